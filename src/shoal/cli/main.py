@@ -1,0 +1,62 @@
+"""The entry point. Commands load on demand, so a volunteer needs no coordinator's libraries."""
+
+import importlib
+from typing import Any
+
+import click
+
+from shoal.errors import BadInput
+
+COMMANDS = {
+    "up": "Start a whole cluster on this machine.",
+    "chat": "Chat in the terminal.",
+    "worker": "Lend this device.",
+    "identity": "Export or import this device's identity.",
+    "status": "Show coverage, prices, devices and versions.",
+    "credits": "Show the volunteers' credit.",
+    "model": "Make, import or publish a model.",
+    "reference": "Answer requests on this machine alone.",
+    "init": "Write the settings, secrets and certificates of a deployment.",
+    "coordinator": "Run one coordinator of a deployment.",
+    "keys": "Manage the accounts' API keys.",
+    "store": "Repair, back up or restore the store.",
+    "bench": "Play a scenario against a real cluster.",
+    "simulate": "Play a scenario's fleet against the market, in virtual time.",
+}
+
+
+class Refusal(click.ClickException):
+    exit_code = 2
+
+
+class Commands(click.Group):
+    """Each command is the `command` of the module that has its name."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(COMMANDS)
+
+    def get_command(self, ctx: click.Context, name: str) -> click.Command | None:
+        if name not in COMMANDS:
+            return None
+        command: click.Command = importlib.import_module(f"shoal.cli.{name}").command
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl(list(COMMANDS.items()))
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BadInput as error:
+            raise Refusal(str(error)) from None
+        except ModuleNotFoundError as error:
+            raise Refusal(
+                f"this command needs '{error.name}': install shoal-moe with the extra 'coordinator'"
+            ) from None
+
+
+@click.group(cls=Commands)
+@click.version_option(package_name="shoal-moe")
+def main() -> None:
+    """Serve a mixture-of-experts model, bit for bit, on devices lent by strangers."""

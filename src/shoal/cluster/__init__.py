@@ -1,0 +1,1 @@
+"""Settings, membership, supervision, the origin and publishing."""

@@ -1,0 +1,1 @@
+"""Runs chats through everything but the experts."""

@@ -1,0 +1,1 @@
+"""The HTTP API: admission, request ids, deadlines and the web pages."""

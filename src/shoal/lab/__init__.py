@@ -1,0 +1,1 @@
+"""Plays scenarios against a real cluster, and audits the promises."""

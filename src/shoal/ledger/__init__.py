@@ -1,0 +1,1 @@
+"""Credits each piece of work exactly once."""

@@ -1,0 +1,1 @@
+"""Exact arithmetic, the forward pass, checkable experts and the model folder."""

@@ -1,0 +1,1 @@
+"""Five single-record calls over SQLite or MongoDB."""

@@ -1,0 +1,1 @@
+"""The messages and links between devices, and between the processes of a cluster."""

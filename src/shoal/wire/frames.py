@@ -1,0 +1,88 @@
+"""The binary frames between a device and a dispatcher. A frame's first byte tells its kind.
+
+call:   kind, flags, lease count, call id, ticket, lease ids, work
+result: kind, call id, size of the sums, sums, proofs
+claim:  kind, slice count, claim id, ticket, sizes of the work and the sums, slice hashes, work, sums, proofs
+
+`shoal.model.work` defines the work, the sums and the proofs. All numbers are little-endian.
+"""
+
+import struct
+from typing import NamedTuple
+
+from shoal.errors import BadInput
+
+CALL, RESULT, CLAIM = 1, 2, 3
+CONTROL = ord("{")
+HEDGE = 1  # A flag: these pieces were asked of another device too.
+MAX_FRAME_BYTES = 4 << 20
+HASH_BYTES = 32
+
+# The dispatcher's run, the call's first piece and its count of pieces, then an authenticator.
+INTERVAL = struct.Struct("<16sQI")
+AUTHENTICATOR_BYTES = 16
+TICKET_BYTES = INTERVAL.size + AUTHENTICATOR_BYTES
+
+_CALL = struct.Struct(f"<BBHI{TICKET_BYTES}s")
+_RESULT = struct.Struct("<BxxxII")
+_CLAIM = struct.Struct(f"<BxHI{TICKET_BYTES}sII")
+
+
+class Claim(NamedTuple):
+    id: int
+    ticket: bytes
+    hashes: bytes  # Of the call's slices, in the order of its leases.
+    work: bytes
+    sums: bytes
+    proofs: bytes
+
+
+def pack_lease_ids(ids: list[int]) -> bytes:
+    return struct.pack(f"<{len(ids)}I", *ids)
+
+
+def unpack_lease_ids(packed: bytes) -> tuple[int, ...]:
+    return struct.unpack(f"<{len(packed) // 4}I", packed)
+
+
+def pack_call(call: int, flags: int, ticket: bytes, lease_ids: bytes, work: bytes) -> bytes:
+    return _CALL.pack(CALL, flags, len(lease_ids) // 4, call, ticket) + lease_ids + work
+
+
+def unpack_call(frame: bytes) -> tuple[int, int, bytes, bytes, bytes]:
+    """The arguments of `pack_call`."""
+    _, flags, leases, call, ticket = _header(_CALL, frame, "call")
+    work_at = _CALL.size + 4 * leases
+    return call, flags, ticket, frame[_CALL.size : work_at], frame[work_at:]
+
+
+def pack_result(call: int, sums: bytes, proofs: bytes) -> bytes:
+    return _RESULT.pack(RESULT, call, len(sums)) + sums + proofs
+
+
+def unpack_result(frame: bytes) -> tuple[int, bytes, bytes]:
+    """The arguments of `pack_result`."""
+    _, call, sums_size = _header(_RESULT, frame, "result")
+    proofs_at = _RESULT.size + sums_size
+    return call, frame[_RESULT.size : proofs_at], frame[proofs_at:]
+
+
+def pack_claim(claim: Claim) -> bytes:
+    slices = len(claim.hashes) // HASH_BYTES
+    header = _CLAIM.pack(CLAIM, slices, claim.id, claim.ticket, len(claim.work), len(claim.sums))
+    return b"".join((header, claim.hashes, claim.work, claim.sums, claim.proofs))
+
+
+def unpack_claim(frame: bytes) -> Claim:
+    _, slices, claim, ticket, work_size, sums_size = _header(_CLAIM, frame, "claim")
+    work_at = _CLAIM.size + HASH_BYTES * slices
+    sums_at = work_at + work_size
+    proofs_at = sums_at + sums_size
+    hashes, work, sums = frame[_CLAIM.size : work_at], frame[work_at:sums_at], frame[sums_at:proofs_at]
+    return Claim(claim, ticket, hashes, work, sums, frame[proofs_at:])
+
+
+def _header(layout: struct.Struct, frame: bytes, kind: str) -> tuple:  # type: ignore[type-arg]
+    if len(frame) < layout.size:
+        raise BadInput(f"a {kind} frame has at least {layout.size} bytes, not {len(frame)}")
+    return layout.unpack_from(frame)

@@ -1,0 +1,70 @@
+"""Between the market and a dispatcher. The market dials.
+
+A dispatcher reports the devices that are connected to it, and the market answers with their grants.
+It sends a device's grant to every dispatcher that reports the device: when the grant changes, and
+whenever a report shows another one. The dispatcher passes the grant on to the device, which then
+dials the dispatchers of its cells, and those lease it the slices.
+"""
+
+import msgspec
+
+from shoal.wire.peers import Message
+
+Slot = tuple[int, str]  # A cell's id and a slice's hash.
+
+
+class Speed(msgspec.Struct, array_like=True, frozen=True):
+    """Measured. A call takes `rtt_s`, and keeps the device busy for its rows and its pieces."""
+
+    rtt_s: float
+    row_s: float  # 0 until the device has answered a call.
+    piece_s: float
+
+
+class DeviceReport(msgspec.Struct, array_like=True):
+    device: str
+    domain: str
+    budget_bytes: int
+    cached: list[str]  # The device's word: slices that it has, whole.
+    loading: str | None  # The device's word: the slice that it is downloading, and how far it is.
+    loaded_bytes: int
+    granted: list[Slot] | None  # The last grant that this dispatcher had for it.
+    proven: list[str]  # Leased here, and it has answered a checked call for each.
+    answering: bool  # False while it is silent or its leases have expired.
+    leaving: bool
+    barred_s: float  # Above 0 when it has failed a check: for how much longer it is barred.
+    speed: Speed
+    name: str = ""
+    owner: str = ""
+
+
+class Lead(Message):
+    """The market's first message. A dispatcher that knows a newer epoch closes the link."""
+
+    epoch: int
+
+
+class Report(Message):
+    """Sent a few times a second. The first on a link has every device, the others what changed."""
+
+    devices: list[DeviceReport]
+    gone: list[str]  # Devices whose connection ended.
+    demand: list[tuple[int, str, float]]  # Cell, slice, pieces asked of it since the last report.
+
+
+class Grant(msgspec.Struct, array_like=True):
+    """All that a device may hold. It downloads what it lacks, in order, one at a time, and drops
+    other slices only to make room. An empty grant ends its leases."""
+
+    device: str
+    slots: list[Slot]
+    idle_reason: str = ""  # For the volunteer, when there are no slots.
+    barred_s: float = 0.0  # Spreads a bar to the device's other dispatchers.
+
+
+class Grants(Message):
+    serial: int  # Rises within an epoch, so that a device can tell which grant is the newest.
+    grants: list[Grant]
+
+
+FromMarket = Lead | Grants

@@ -1,0 +1,231 @@
+"""Links between the processes of a cluster: typed messages over TCP, one write per loop turn.
+
+A frame is a 32-bit length and a MessagePack list of messages; an empty list is a keep-alive.
+The dialler first sends the cluster's token. A link that falls silent is closed, and whatever
+was in flight on it may be lost, so every protocol above starts afresh on a new link.
+"""
+
+import asyncio
+import hmac
+import logging
+import random
+import ssl
+import struct
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cache
+from typing import Any, cast
+
+import msgspec
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.2
+MAX_FRAME_BYTES = 256 << 20
+MAX_UNSENT_BYTES = 512 << 20
+SERVER_PATIENCE_S = 10.0
+DIAL_TIMEOUT_S = 2.0
+REDIAL_S = (0.1, 0.4)
+
+_LENGTH = struct.Struct("<I")
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Message(msgspec.Struct, tag=True, array_like=True):
+    """Base of all peer messages. New fields go last and have defaults, for rolling upgrades."""
+
+
+@dataclass(frozen=True)
+class Security:
+    token: bytes
+    server_tls: ssl.SSLContext | None = None
+    client_tls: ssl.SSLContext | None = None
+
+
+OnMessage = Callable[["Link", Any], None]
+OnLink = Callable[["Link"], None]
+
+
+def _ignore(link: "Link") -> None:
+    pass
+
+
+@cache
+def _decoder(accepts: Any) -> Callable[[memoryview], list[Any]]:
+    return msgspec.msgpack.Decoder(list[accepts]).decode
+
+
+class Link(asyncio.Protocol):
+    """One connection. `accepts` is the union of the message types that it may receive."""
+
+    def __init__(
+        self,
+        accepts: Any,
+        on_message: OnMessage,
+        on_open: OnLink,
+        on_close: OnLink,
+        patience_s: float,
+        greeting: bytes = b"",
+        awaited_token: bytes = b"",
+    ) -> None:
+        self.open = False
+        self.closed = asyncio.Event()
+        self._decode = _decoder(accepts)
+        self._on_message, self._on_open, self._on_close = on_message, on_open, on_close
+        self._greeting, self._awaited_token = greeting, awaited_token
+        self._patience_ticks = round(patience_s / TICK_S)
+        self._loop = asyncio.get_running_loop()
+        self._inbox = bytearray()
+        self._outbox: list[Message] = []
+        self._flush_due = self._wrote = False
+        self._silent_ticks = 0
+
+    def send(self, message: Message) -> None:
+        self._outbox.append(message)
+        if not self._flush_due:
+            self._flush_due = True
+            self._loop.call_soon(self.flush)
+
+    def send_lazily(self, message: Message) -> None:
+        """Send with the next message, or at the next tick."""
+        self._outbox.append(message)
+
+    def flush(self) -> None:
+        self._flush_due = False
+        body = _encode(self._outbox)
+        self._outbox.clear()
+        if not self._transport.is_closing():
+            self._wrote = True
+            self._transport.write(_LENGTH.pack(len(body)) + body)
+
+    def close(self) -> None:
+        self._transport.abort()
+
+    @property
+    def unsent_bytes(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.write(self._greeting)
+        self.flush()
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._timer.cancel()
+        self.closed.set()
+        if self.open:
+            self.open = False
+            self._on_close(self)
+
+    def data_received(self, data: bytes) -> None:
+        self._silent_ticks = 0
+        if not self._inbox and not self._awaited_token:
+            self._inbox += data[self._read_frames(data) :]
+            return
+        self._inbox += data
+        if not self._awaited_token or self._read_token():
+            del self._inbox[: self._read_frames(self._inbox)]
+
+    def _read_token(self) -> bool:
+        size = len(self._awaited_token)
+        if len(self._inbox) < size:
+            return False
+        if not hmac.compare_digest(self._inbox[:size], self._awaited_token):
+            log.warning("refused a peer that does not have this cluster's secret")
+            self.close()
+            return False
+        del self._inbox[:size]
+        self._awaited_token = b""
+        return True
+
+    def _read_frames(self, data: bytes | bytearray) -> int:
+        """Deliver the whole frames in `data`, and return how many bytes they took."""
+        start = 0
+        with memoryview(data) as view:
+            while len(data) - start >= _LENGTH.size:
+                (size,) = _LENGTH.unpack_from(data, start)
+                if size > MAX_FRAME_BYTES:
+                    raise ValueError(f"a peer sent a frame of {size} bytes")
+                end = start + _LENGTH.size + size
+                if end > len(data):
+                    break
+                if not self.open:
+                    self.open = True
+                    self._on_open(self)
+                for message in self._decode(view[end - size : end]):
+                    self._on_message(self, message)
+                start = end
+        return start
+
+    def _tick(self) -> None:
+        # Ticks are counted, not timed, so a process that was itself paused blames no peer.
+        self._silent_ticks += 1
+        if self._silent_ticks > self._patience_ticks or self.unsent_bytes > MAX_UNSENT_BYTES:
+            self.close()
+            return
+        if self._outbox or not self._wrote:
+            self.flush()
+        self._wrote = False
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+
+
+async def serve(
+    host: str, port: int, security: Security, accepts: Any, on_message: OnMessage, on_close: OnLink = _ignore
+) -> asyncio.Server:
+    def accept() -> Link:
+        return Link(accepts, on_message, _ignore, on_close, SERVER_PATIENCE_S, awaited_token=security.token)
+
+    return await asyncio.get_running_loop().create_server(
+        accept, host, port, ssl=security.server_tls, reuse_address=True, backlog=1024
+    )
+
+
+class Dialer:
+    """Keeps a link to one peer. `link` is set from when the peer is first heard until it is lost."""
+
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        security: Security,
+        accepts: Any,
+        on_message: OnMessage,
+        on_open: OnLink = _ignore,
+        on_close: OnLink = _ignore,
+        patience_s: float = 1.0,
+    ) -> None:
+        self.link: Link | None = None
+
+        def opened(link: Link) -> None:
+            self.link = link
+            on_open(link)
+
+        def closed(link: Link) -> None:
+            self.link = None
+            on_close(link)
+
+        def connect() -> Link:
+            return Link(accepts, on_message, opened, closed, patience_s, greeting=security.token)
+
+        self._task = asyncio.create_task(self._keep(connect, host, port, security.client_tls))
+
+    def close(self) -> None:
+        self._task.cancel()
+
+    @staticmethod
+    async def _keep(connect: Callable[[], Link], host: str, port: int, tls: ssl.SSLContext | None) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            try:
+                async with asyncio.timeout(DIAL_TIMEOUT_S):
+                    _, link = await loop.create_connection(connect, host, port, ssl=tls)
+            except OSError as error:
+                level = logging.WARNING if isinstance(error, ssl.SSLError) else logging.DEBUG
+                log.log(level, "cannot reach %s:%d: %r", host, port, error)
+            else:
+                try:
+                    await link.closed.wait()
+                finally:
+                    link.close()
+            await asyncio.sleep(random.uniform(*REDIAL_S))

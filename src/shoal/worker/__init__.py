@@ -1,0 +1,1 @@
+"""The volunteer: it holds slices, answers calls and claims its credit."""

@@ -1,0 +1,51 @@
+"""What a worker needs from the device that it runs on. The worker itself does no I/O."""
+
+from collections.abc import Callable, Mapping
+from typing import Protocol
+
+from shoal.model.expert import Slice
+from shoal.wire.messages import Offer
+
+
+class Listener(Protocol):
+    def on_frame(self, frame: bytes) -> None: ...
+
+    def on_close(self) -> None:
+        """Called once, when either side has closed the connection."""
+
+
+class Connection(Protocol):
+    def send(self, frame: bytes) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Shelf(Protocol):
+    """The slices on this device."""
+
+    @property
+    def slices(self) -> Mapping[str, Slice]:
+        """Those that are whole and checked, by hash."""
+
+    def size_bytes(self, slice_hash: str) -> int: ...
+
+    async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
+        """Download a slice, or resume. Raises OSError or BadInput; may be cancelled."""
+
+    def remove(self, slice_hash: str) -> None: ...
+
+
+class Host(Protocol):
+    @property
+    def shelf(self) -> Shelf: ...
+
+    async def sleep(self, seconds: float) -> None: ...
+
+    async def find_dispatchers(self) -> list[str]:
+        """Ask a coordinator where to dial. Raises OSError."""
+
+    async def dial(self, url: str, listener: Listener) -> Connection:
+        """Raises OSError. The listener hears nothing before this returns."""
+
+    def compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
+        """Call `done` with the sums and the proofs, now or later. Calls are computed in order."""
