@@ -1,0 +1,41 @@
+"""The numbers in a report that a scenario's `[expect]` tables may limit."""
+
+PROMISE_FIELDS = (
+    "wrong_answers",
+    "second_answers",
+    "missed_deadlines",
+    "stale_results_used",
+    "credits_lost",
+    "credits_doubled",
+)
+
+BENCH_FIELDS = (
+    *PROMISE_FIELDS,
+    "replies_completed",
+    "replies_completed_last_30s",
+    "tokens_checked",
+    "stale_results_refused",
+    "corrupt_results_refused",
+    "gap_p99_s",
+    "gap_p50_s",
+    "stalled_share",
+    "first_token_p50_s",
+    "first_token_p99_s",
+    "first_token_long_p99_s",
+    "first_try_share",
+    "tokens_per_s",
+    "uncovered_slice_s",
+    "covered_at_s",
+    "downloads",
+    "peak_downloads",
+    "cached_downloads",
+    "hedge_share",
+    "pieces_per_core_s",
+    "coordinator_gbit",
+    "emulator_late_p99_ms",
+)
+
+# What `shoal simulate` reports besides some of the above.
+SIMULATE_FIELDS: tuple[str, ...] = ()
+
+LIMITABLE_FIELDS = frozenset(BENCH_FIELDS + SIMULATE_FIELDS)
