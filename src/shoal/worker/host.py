@@ -4,20 +4,8 @@ from collections.abc import Callable, Mapping
 from typing import Protocol
 
 from shoal.model.expert import Slice
+from shoal.wire.connection import Connection, Listener
 from shoal.wire.messages import Offer
-
-
-class Listener(Protocol):
-    def on_frame(self, frame: bytes) -> None: ...
-
-    def on_close(self) -> None:
-        """Called once, when either side has closed the connection."""
-
-
-class Connection(Protocol):
-    def send(self, frame: bytes) -> None: ...
-
-    def close(self) -> None: ...
 
 
 class Shelf(Protocol):

@@ -1,0 +1,49 @@
+"""`shoal identity`: move a device's identity, and so its credit, to another device."""
+
+from pathlib import Path
+
+import click
+import msgspec
+
+from shoal.errors import BadInput
+from shoal.worker.identity import FILE_NAME, load_identity, read_identity, save_identity
+
+folder_option = click.option(
+    "--dir",
+    "folder",
+    type=click.Path(file_okay=False, path_type=Path),
+    default=Path(click.get_app_dir("shoal")) / "worker",
+    show_default=True,
+    help="Where the device keeps its identity and slices.",
+)
+
+
+@click.group("identity")
+def command() -> None:
+    """Export or import this device's identity."""
+
+
+@command.command()
+@folder_option
+def show(folder: Path) -> None:
+    """Print the id under which this device is credited."""
+    click.echo(load_identity(folder).id)
+
+
+@command.command()
+@folder_option
+def export(folder: Path) -> None:
+    """Print the identity. Whoever has it can act as this device."""
+    click.echo(msgspec.json.encode(load_identity(folder)))
+
+
+@command.command("import")
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@folder_option
+def import_(file: Path, folder: Path) -> None:
+    """Take the identity in FILE, from `export` or from the join page."""
+    identity, kept = read_identity(file), folder / FILE_NAME
+    if kept.exists() and read_identity(kept) != identity:
+        raise BadInput(f"{kept} holds another identity: export and delete it first, or use another --dir")
+    save_identity(identity, folder)
+    click.echo(identity.id)

@@ -1,0 +1,116 @@
+"""`shoal worker`: lend this device."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import aiohttp
+import click
+from filelock import FileLock, Timeout
+
+from shoal.cli.identity import folder_option
+from shoal.cli.sizes import ByteSize
+from shoal.errors import BadInput
+from shoal.wire.messages import MAX_NAME_CHARS
+from shoal.wire.tls import client_context
+from shoal.worker.backend import choose_backend
+from shoal.worker.core import Worker
+from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.display import show
+from shoal.worker.identity import load_identity
+from shoal.worker.machine import Machine, Uplink
+
+DRAIN_S = 8.0
+BYTES_PER_MBIT = 125_000
+
+_megabits = click.FloatRange(min=0, min_open=True)
+
+
+def _check_urls(ctx: click.Context, param: click.Parameter, urls: tuple[str, ...]) -> tuple[str, ...]:
+    for url in urls:
+        if urlsplit(url).scheme not in ("http", "https"):
+            raise click.BadParameter(f"{url!r} must begin with https:// or http://")
+    return urls
+
+
+def _check_name(ctx: click.Context, param: click.Parameter, name: str) -> str:
+    if len(name) > MAX_NAME_CHARS:
+        raise click.BadParameter(f"at most {MAX_NAME_CHARS} characters")
+    return name
+
+
+@click.command("worker")
+@click.argument("urls", metavar="URL...", nargs=-1, required=True, callback=_check_urls)
+@click.option("--budget", type=ByteSize(), required=True, help="Most memory and disk for slices: 1GB.")
+@folder_option
+@click.option("--name", default="", callback=_check_name, help="Shown beside this device's credit.")
+@click.option("--owner", default="", callback=_check_name, help="Devices of one owner add up.")
+@click.option("--cores", type=click.IntRange(min=1), help="Cores to compute on.  [default: half]")
+@click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
+@click.option("--up-mbit", type=_megabits, help="Limit on results sent, in Mbit/s.")
+@click.option("--down-mbit", type=_megabits, help="Limit on downloads, in Mbit/s.")
+@click.option(
+    "--ca",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    envvar="SHOAL_CA",
+    help="The cluster's own certificate authority, if it has one.",
+)
+def command(
+    urls: tuple[str, ...],
+    budget: int,
+    folder: Path,
+    name: str,
+    owner: str,
+    cores: int | None,
+    device: str,
+    up_mbit: float | None,
+    down_mbit: float | None,
+    ca: Path | None,
+) -> None:
+    """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it."""
+    logging.basicConfig(level=logging.WARNING, format="%(message)s")
+    identity = load_identity(folder)
+    compute = choose_backend(device, cores or max(1, (os.cpu_count() or 1) // 2))
+
+    async def lend() -> None:
+        connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)
+        async with aiohttp.ClientSession(connector=connector) as session:
+            shelf = DiskShelf(folder / "slices", budget, session, down_mbit and down_mbit * BYTES_PER_MBIT)
+            machine = Machine(
+                list(urls), session, shelf, compute, Uplink(up_mbit and up_mbit * BYTES_PER_MBIT)
+            )
+            worker = Worker(machine, identity.secret, budget, name, owner)
+            showing = asyncio.create_task(show(worker, shelf))
+            await _serve_until_stopped(worker)
+            showing.cancel()
+            click.echo(f"\nStopped, with {worker.credited:,} pieces credited in this run.", err=True)
+
+    try:
+        with FileLock(folder / "lock", blocking=False):
+            click.echo(f"Device {identity.id}", err=True)
+            asyncio.run(lend())
+    except Timeout:
+        raise BadInput(f"another worker is using {folder}: give this one its own --dir") from None
+
+
+async def _serve_until_stopped(worker: Worker) -> None:
+    loop = asyncio.get_running_loop()
+    serving = asyncio.create_task(worker.run())
+    draining: list[asyncio.Task[None]] = []
+
+    async def drain() -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(worker.drain(), 0 if len(draining) > 1 else DRAIN_S)
+        serving.cancel()
+
+    def stop(*_: object) -> None:
+        loop.call_soon_threadsafe(lambda: draining.append(asyncio.create_task(drain())))
+
+    signal.signal(signal.SIGINT, stop)
+    signal.signal(signal.SIGTERM, stop)
+    with contextlib.suppress(asyncio.CancelledError):
+        await serving

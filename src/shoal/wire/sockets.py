@@ -1,0 +1,141 @@
+"""Binary WebSockets on picows, for the processes that hold thousands of them."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Callable, Mapping
+
+import picows
+from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
+
+from shoal.wire.connection import Connection, Listener
+from shoal.wire.frames import MAX_FRAME_BYTES
+
+MAX_FRAGMENTS = 1024
+MAX_UNSENT_BYTES = 4 * MAX_FRAME_BYTES
+MAX_SOCKET_PINGS_PER_MESSAGE = 100
+READ_BUFFER_BYTES = 4096
+HANDSHAKE_TIMEOUT_S = 10.0
+CLOSE_TIMEOUT_S = 2.0
+WAITING_CONNECTIONS = 4096
+
+_BINARY = WSMsgType.BINARY
+
+
+class Socket(picows.WSListener):
+    """A `Connection`. picows delivers frames, so fragmented messages are put together here."""
+
+    def __init__(self, attach: Callable[["Socket"], Listener]) -> None:
+        self._attach = attach
+        self._fragments: list[bytes] = []
+        self._fragment_bytes = self._socket_pings = 0
+
+    def send(self, frame: bytes) -> None:
+        self._transport.send(_BINARY, frame)
+
+    def close(self, code: WSCloseCode = WSCloseCode.OK, reason: str = "") -> None:
+        if not self._transport.is_close_frame_sent:
+            self._transport.send_close(code, reason.encode())
+            self._transport.disconnect()
+            # A peer that reads nothing would keep a graceful close waiting for ever.
+            asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_S, self._transport.disconnect, False)
+
+    @property
+    def peer_address(self) -> str:
+        peer = self._transport.underlying_transport.get_extra_info("peername")
+        return str(peer[0]) if peer else "0.0.0.0"
+
+    def on_ws_connected(self, transport: WSTransport) -> None:
+        self._transport = transport
+        # Writing "pauses" only past the limit, which `pause_writing` treats as the end.
+        transport.underlying_transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
+        self._listener = self._attach(self)
+
+    def pause_writing(self) -> None:
+        self._transport.disconnect(False)
+
+    def on_ws_disconnected(self, transport: WSTransport) -> None:
+        self._listener.on_close()
+        del self._listener, self._attach
+
+    def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        kind = frame.msg_type
+        if kind == _BINARY and frame.fin and not self._fragments:
+            self._socket_pings = 0
+            self._listener.on_frame(frame.get_payload_as_bytes())
+        elif kind == WSMsgType.CLOSE:
+            self.close()
+        elif kind in (WSMsgType.PING, WSMsgType.PONG):
+            self._on_socket_ping(frame)
+        elif kind == (WSMsgType.CONTINUATION if self._fragments else _BINARY):
+            self._on_fragment(frame)
+        else:
+            self.close(WSCloseCode.UNSUPPORTED_DATA, "only binary messages are understood")
+
+    def _on_socket_ping(self, frame: WSFrame) -> None:
+        self._socket_pings += 1
+        if self._socket_pings > MAX_SOCKET_PINGS_PER_MESSAGE:
+            self.close(WSCloseCode.POLICY_VIOLATION, "too many pings")
+        elif frame.msg_type == WSMsgType.PING:
+            self._transport.send_pong(frame.get_payload_as_bytes())
+
+    def _on_fragment(self, frame: WSFrame) -> None:
+        self._fragment_bytes += frame.payload_size
+        if self._fragment_bytes > MAX_FRAME_BYTES or len(self._fragments) >= MAX_FRAGMENTS:
+            limits = f"a message has at most {MAX_FRAME_BYTES} bytes, in {MAX_FRAGMENTS} fragments"
+            self.close(WSCloseCode.MESSAGE_TOO_BIG, limits)
+            return
+        self._fragments.append(frame.get_payload_as_bytes())
+        if frame.fin:
+            message = b"".join(self._fragments)
+            self._fragments, self._fragment_bytes = [], 0
+            self._listener.on_frame(message)
+
+
+async def dial(
+    url: str, listener: Listener, headers: Mapping[str, str] | None = None, tls: ssl.SSLContext | None = None
+) -> Connection:
+    """Raises OSError. A dispatcher is silent until the hello, so the listener hears nothing early."""
+    connection = Socket(lambda _: listener)
+    try:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            await picows.ws_connect(
+                lambda: connection,
+                url,
+                ssl_context=tls,
+                extra_headers=headers,
+                websocket_handshake_timeout=HANDSHAKE_TIMEOUT_S / 2,
+                enable_auto_pong=False,
+                max_frame_size=MAX_FRAME_BYTES,
+                read_buffer_init_size=READ_BUFFER_BYTES,
+            )
+    except picows.WSError as error:
+        raise ConnectionError(str(error)) from error
+    return connection
+
+
+async def serve(
+    host: str, port: int, tls: ssl.SSLContext | None, accept: Callable[[Connection, str, str], Listener]
+) -> asyncio.Server:
+    """`accept` gets each connection, its peer's address and its X-Forwarded-For header."""
+
+    def upgrade(request: picows.WSUpgradeRequest) -> Socket:
+        forwarded = ",".join(request.headers.getall("X-Forwarded-For", []))
+        return Socket(lambda connection: accept(connection, connection.peer_address, forwarded))
+
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    listening = socket.create_server((host, port), family=family)
+    # The backlog is also how many connections a loop turn accepts. One at a time keeps a herd's
+    # TLS handshakes from holding up calls; the kernel's queue is then made deep again.
+    server = await picows.ws_create_server(
+        upgrade,
+        sock=listening,
+        backlog=1,
+        ssl=tls,
+        websocket_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+        enable_auto_pong=False,
+        max_frame_size=MAX_FRAME_BYTES,
+        read_buffer_init_size=READ_BUFFER_BYTES,
+    )
+    listening.listen(WAITING_CONNECTIONS)
+    return server

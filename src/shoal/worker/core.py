@@ -1,0 +1,209 @@
+"""The volunteer: it dials the dispatchers that it is assigned to, and claims what they left unsettled."""
+
+import asyncio
+import logging
+import random
+
+from shoal.errors import BadInput
+from shoal.wire import frames, messages
+from shoal.worker.downloads import Downloads
+from shoal.worker.host import Host
+from shoal.worker.line import Line
+from shoal.worker.receipts import Receipts
+
+log = logging.getLogger(__name__)
+
+MAX_UNANSWERED_HEARTBEATS = 4
+FIRST_REDIAL_S, LONGEST_REDIAL_S = 0.5, 8.0
+LOOK_AROUND_S = 2.0
+CLAIMS_WHEN_IDLE = 16
+CLAIM_PAUSE_S = 0.05
+
+
+class Worker:
+    def __init__(
+        self,
+        host: Host,
+        secret: str,
+        budget_bytes: int,
+        name: str = "",
+        owner: str = "",
+        rng: random.Random | None = None,
+    ) -> None:
+        self.lines: dict[str, Line] = {}
+        self.assignment = messages.Assignment((), [], [], [], "waiting for the market's first grant")
+        self.receipts = Receipts()
+        self.trouble = ""
+        self._host, self._rng = host, rng or random.Random()
+        self.downloads = Downloads(host, budget_bytes, self._rng, self._report_holdings)
+        self._introduction = secret, budget_bytes, name, owner
+        self._keepers: dict[str, asyncio.Task[None]] = {}
+        self._claimer: asyncio.Task[None] | None = None
+        self._stirred = asyncio.Event()
+        self._leaving = False
+
+    @property
+    def unsettled(self) -> int:
+        return self.receipts.count
+
+    @property
+    def credited(self) -> int:
+        return self.receipts.credited_pieces
+
+    async def run(self) -> None:
+        """Serves until cancelled. Raises BadInput if the cluster will never take this worker."""
+        try:
+            async with asyncio.TaskGroup() as self._tasks:
+                self._tasks.create_task(self.downloads.run())
+                await self._stay_connected()
+        except* BadInput as refusals:
+            raise refusals.exceptions[0] from None
+
+    async def drain(self) -> None:
+        """Takes no more calls, and returns when every answered one has its fate."""
+        self._leaving = True
+        for line in self.lines.values():
+            line.say(messages.Goodbye())
+            line.heartbeat()
+        for line in list(self.lines.values()):
+            await line.caught_up.wait()
+        while self.unsettled:
+            self._start_claiming()
+            await self._host.sleep(0.1)
+
+    def redial(self) -> None:
+        """Drops every connection and volunteers again at once."""
+        for line in list(self.lines.values()):
+            line.close()
+        for keeper in self._keepers.values():
+            keeper.cancel()
+        self._keepers.clear()
+        self.lines.clear()
+        self._dial_assigned()
+        self._stirred.set()
+
+    async def _stay_connected(self) -> None:
+        """With no dispatcher at all, asks a coordinator for any one, which will tell it where to go."""
+        failures = 0
+        while True:
+            if any(line.welcomed for line in self.lines.values()):
+                failures = 0
+                self._stirred.clear()
+                await self._stirred.wait()
+            elif not self._keepers or failures:
+                await self._look_around()
+            await self._host.sleep(LOOK_AROUND_S + self._backoff_s(failures))
+            failures += 1
+
+    async def _look_around(self) -> None:
+        try:
+            urls = await self._host.find_dispatchers()
+        except OSError as error:
+            self.trouble = f"no coordinator answers: {error}"
+        else:
+            if urls:
+                self._dial(self._rng.choice(urls))
+
+    def _on_assignment(self, assignment: messages.Assignment) -> None:
+        if assignment.order >= self.assignment.order or not self._is_connected_as_assigned():
+            self.assignment = assignment
+            self.downloads.follow(assignment)
+            self._dial_assigned()
+
+    def _is_connected_as_assigned(self) -> bool:
+        """If not, any word is taken: the cluster may have been rebuilt, with its epochs from zero."""
+        return any(self.lines[url].leases for url in self.assignment.dispatchers if url in self.lines)
+
+    def _dial_assigned(self) -> None:
+        for url in self.assignment.dispatchers:
+            self._dial(url)
+
+    def _dial(self, url: str) -> None:
+        if url not in self._keepers:
+            self._keepers[url] = self._tasks.create_task(self._keep(url))
+
+    async def _keep(self, url: str) -> None:
+        """Dials once, and again for as long as the assignment names this dispatcher."""
+        failures = 0
+        while True:
+            line = Line(self._host, self.receipts, self._on_assignment)
+            await self._converse(url, line)
+            self._stirred.set()
+            failures = 0 if line.welcomed and not line.refusal else failures + 1
+            await self._host.sleep(self._heed(line.refusal) + self._backoff_s(failures))
+            if url not in self.assignment.dispatchers:
+                del self._keepers[url]
+                return
+
+    async def _converse(self, url: str, line: Line) -> None:
+        try:
+            connection = await self._host.dial(url, line)
+        except OSError as error:
+            self.trouble = f"cannot reach {url}: {error}"
+            return
+        self.trouble = ""
+        secret, budget_bytes, name, owner = self._introduction
+        holdings = self.downloads.holdings()
+        line.open(connection, messages.Hello(messages.PROTOCOL, secret, budget_bytes, holdings, name, owner))
+        if self._leaving:
+            line.say(messages.Goodbye())
+        self.lines[url] = line
+        beating = asyncio.create_task(self._beat(url, line))
+        try:
+            await line.closed.wait()
+        finally:
+            beating.cancel()
+            line.close()
+            if self.lines.get(url) is line:
+                del self.lines[url]
+
+    async def _beat(self, url: str, line: Line) -> None:
+        # A random first wait keeps devices that dialled together from beating together.
+        await self._host.sleep(self._rng.uniform(0.1, 1.0))
+        while line.unanswered_heartbeats < MAX_UNANSWERED_HEARTBEATS and not self._is_spare(url, line):
+            line.heartbeat()
+            self._start_claiming()
+            await self._host.sleep(line.heartbeat_s * self._rng.uniform(0.8, 1.0))
+        line.close()
+
+    def _is_spare(self, url: str, line: Line) -> bool:
+        if url in self.assignment.dispatchers or line.awaiting.calls or line.awaiting.claims:
+            return False
+        return any(self.lines[other].welcomed for other in self.assignment.dispatchers if other in self.lines)
+
+    def _heed(self, refusal: messages.Refusal | None) -> float:
+        if refusal is None:
+            return 0.0
+        self.trouble = refusal.reason
+        if refusal.retry_after_s is None:
+            raise BadInput(refusal.reason)
+        return refusal.retry_after_s
+
+    def _backoff_s(self, failures: int) -> float:
+        return self._rng.uniform(0, min(LONGEST_REDIAL_S, FIRST_REDIAL_S * 2 ** min(failures, 10)))
+
+    def _report_holdings(self) -> None:
+        frame = messages.encode(self.downloads.holdings())
+        for line in self.lines.values():
+            line.forget_slices()
+            line.send(frame)
+
+    def _start_claiming(self) -> None:
+        if self.receipts.unclaimed and (self._claimer is None or self._claimer.done()):
+            self._claimer = self._tasks.create_task(self._claim())
+
+    async def _claim(self) -> None:
+        """Claims yield to calls: while calls come, one claim at a time is on the uplink."""
+        calls_seen, turns = 0, len(self.receipts.unclaimed)
+        while turns > 0 and self.receipts.unclaimed:
+            lines = [line for line in self.lines.values() if line.welcomed and not line.unanswered_heartbeats]
+            if lines:
+                line = self._rng.choice(lines)
+                calls = sum(line.calls for line in self.lines.values())
+                count = min(CLAIMS_WHEN_IDLE if calls == calls_seen else 1, len(self.receipts.unclaimed))
+                for _ in range(count):
+                    line.send(frames.pack_claim(self.receipts.claim_next(line.awaiting)))
+                line.heartbeat()
+                await line.caught_up.wait()
+                calls_seen, turns = calls, turns - count
+            await self._host.sleep(CLAIM_PAUSE_S if lines else LOOK_AROUND_S / 4)

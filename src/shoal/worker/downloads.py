@@ -1,0 +1,97 @@
+"""Brings the shelf in line with the assignment, one download at a time, within the budget."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable
+
+from shoal.errors import BadInput
+from shoal.wire.messages import Assignment, Holdings, Offer
+from shoal.worker.host import Host
+
+log = logging.getLogger(__name__)
+
+RETRY_S = (1.0, 4.0)
+PROGRESS_EVERY_S = 2.0
+
+
+class Downloads:
+    def __init__(
+        self, host: Host, budget_bytes: int, rng: random.Random, on_change: Callable[[], None]
+    ) -> None:
+        self.loading: Offer | None = None
+        self.loaded_bytes = 0
+        self.trouble = ""
+        self._host, self._budget_bytes, self._rng, self._on_change = host, budget_bytes, rng, on_change
+        self._wanted: dict[str, Offer] = {}
+        self._origins: list[str] = []
+        self._assigned = asyncio.Event()
+
+    def holdings(self) -> Holdings:
+        loading = self.loading.hash if self.loading else None
+        return Holdings(list(self._host.shelf.slices), loading, self.loaded_bytes)
+
+    def follow(self, assignment: Assignment) -> None:
+        self._wanted, self._origins = {}, assignment.origins
+        free_bytes = self._budget_bytes
+        for offer in assignment.slices:
+            if offer.size_bytes <= free_bytes and offer.hash not in self._wanted:
+                self._wanted[offer.hash] = offer
+                free_bytes -= offer.size_bytes
+        self._assigned.set()
+
+    async def run(self) -> None:
+        while True:
+            self._assigned.clear()
+            shelved = self._host.shelf.slices
+            offer = next((offer for offer in self._wanted.values() if offer.hash not in shelved), None)
+            if offer is None or not self._origins:
+                await self._assigned.wait()
+                continue
+            self._make_room(offer.size_bytes)
+            self.loading, self.loaded_bytes = offer, 0
+            self._on_change()
+            try:
+                await self._download(offer)
+            finally:
+                self.loading, self.loaded_bytes = None, 0
+            self._on_change()
+
+    def _make_room(self, size_bytes: int) -> None:
+        shelf = self._host.shelf
+        used_bytes = sum(map(shelf.size_bytes, shelf.slices))
+        for spare in [slice_hash for slice_hash in shelf.slices if slice_hash not in self._wanted]:
+            if used_bytes + size_bytes <= self._budget_bytes:
+                break
+            used_bytes -= shelf.size_bytes(spare)
+            shelf.remove(spare)
+
+    async def _download(self, offer: Offer) -> None:
+        """Returns when the slice is on the shelf, or is no longer wanted."""
+        fetching = asyncio.create_task(self._fetch(offer))
+        try:
+            while offer.hash in self._wanted:
+                tick = asyncio.create_task(self._host.sleep(PROGRESS_EVERY_S))
+                await asyncio.wait((fetching, tick), return_when=asyncio.FIRST_COMPLETED)
+                tick.cancel()
+                if fetching.done():
+                    return fetching.result()
+                self._on_change()
+        finally:
+            fetching.cancel()
+            await asyncio.wait((fetching,))
+
+    async def _fetch(self, offer: Offer) -> None:
+        def on_progress(loaded_bytes: int) -> None:
+            self.loaded_bytes = loaded_bytes
+
+        while True:
+            try:
+                await self._host.shelf.fetch(offer, self._rng.choice(self._origins), on_progress)
+            except (OSError, BadInput) as error:
+                self.trouble = f"a download failed and will be retried: {error}"
+                log.info(self.trouble)
+                await self._host.sleep(self._rng.uniform(*RETRY_S))
+            else:
+                self.trouble = ""
+                return

@@ -1,0 +1,127 @@
+"""A worker's conversation with one dispatcher: leases, calls and their fates."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from shoal.errors import BadInput
+from shoal.model.expert import Slice
+from shoal.model.work import PROOFS
+from shoal.wire import frames, messages
+from shoal.wire.connection import Connection
+from shoal.worker.host import Host
+from shoal.worker.receipts import Awaiting, Receipts
+
+log = logging.getLogger(__name__)
+
+FIRST_HEARTBEAT_S = 5.0
+WANTS_AT = 6  # Where the work's header says what is wanted.
+
+
+class Line:
+    def __init__(
+        self, host: Host, receipts: Receipts, on_assignment: Callable[[messages.Assignment], None]
+    ) -> None:
+        self.awaiting = Awaiting()
+        self.leases: dict[int, str] = {}
+        self.heartbeat_s = FIRST_HEARTBEAT_S
+        self.unanswered_heartbeats = self.calls = 0
+        self.welcomed = False
+        self.refusal: messages.Refusal | None = None
+        self.closed = asyncio.Event()
+        self.caught_up = asyncio.Event()  # The dispatcher has read all that was sent before.
+        self._host, self._receipts, self._on_assignment = host, receipts, on_assignment
+        self._leased: dict[bytes, tuple[tuple[Slice, ...], bytes]] = {}
+
+    def open(self, connection: Connection, hello: messages.Hello) -> None:
+        self._connection = connection
+        self.say(hello)
+
+    def say(self, message: messages.Control) -> None:
+        self.send(messages.encode(message))
+
+    def send(self, frame: bytes) -> None:
+        if not self.closed.is_set():
+            self._connection.send(frame)
+
+    def heartbeat(self) -> None:
+        self.unanswered_heartbeats += 1
+        self.caught_up.clear()
+        self.say(messages.Heartbeat())
+
+    def close(self) -> None:
+        if not self.closed.is_set():
+            self.on_close()
+            self._connection.close()
+
+    def on_close(self) -> None:
+        self.closed.set()
+        self.caught_up.set()
+        self._receipts.orphan(self.awaiting)
+
+    def forget_slices(self) -> None:
+        """Lets go of slices that the shelf is about to remove."""
+        self._leased.clear()
+
+    def on_frame(self, frame: bytes) -> None:
+        if self.closed.is_set():
+            return
+        try:
+            if frame and frame[0] == frames.CALL:
+                self._on_call(frame)
+            else:
+                self._on_control(messages.decode_to_device(frame))
+        except (BadInput, msgspec.DecodeError) as error:
+            log.warning("ignored a message from a dispatcher: %s", error)
+
+    def _on_call(self, frame: bytes) -> None:
+        call, _, ticket, lease_ids, work = frames.unpack_call(frame)
+        leased = self._leased.get(lease_ids) or self._look_up(lease_ids)
+        if leased is None:
+            self.say(messages.Decline(call))
+            return
+        slices, hashes = leased
+        self.calls += 1
+
+        def done(sums: bytes, proofs: bytes) -> None:
+            self._receipts.keep(self.awaiting, call, (ticket, hashes, work, sums, proofs))
+            if self.closed.is_set():
+                self._receipts.orphan(self.awaiting)
+            else:
+                wanted_proofs = proofs if work[WANTS_AT] & PROOFS else b""
+                self._connection.send(frames.pack_result(call, sums, wanted_proofs))
+
+        self._host.compute(slices, work, done)
+
+    def _look_up(self, lease_ids: bytes) -> tuple[tuple[Slice, ...], bytes] | None:
+        try:
+            hashes = [self.leases[lease] for lease in frames.unpack_lease_ids(lease_ids)]
+            slices = tuple(self._host.shelf.slices[slice_hash] for slice_hash in hashes)
+        except KeyError:
+            return None
+        self._leased[lease_ids] = slices, bytes.fromhex("".join(hashes))
+        return self._leased[lease_ids]
+
+    def _on_control(self, message: messages.ToDevice) -> None:
+        match message:
+            case messages.Renewal(fates):
+                self.unanswered_heartbeats = 0
+                self.caught_up.set()
+                if fates:
+                    self._receipts.settle(self.awaiting, fates)
+            case messages.Fates():
+                self._receipts.settle(self.awaiting, message)
+            case messages.Ping(nonce):
+                self.say(messages.Pong(nonce))
+            case messages.Leases(leases):
+                self.leases = dict(leases)
+                self._leased.clear()
+            case messages.Assignment():
+                self._on_assignment(message)
+            case messages.Welcome(heartbeat_s):
+                self.welcomed, self.heartbeat_s = True, heartbeat_s
+            case messages.Refusal():
+                self.refusal = message
+                self.close()

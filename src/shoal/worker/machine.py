@@ -1,0 +1,133 @@
+"""The `Host` of a real volunteer: aiohttp for the network, and a thread for heavy calls."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import aiohttp
+import msgspec
+
+from shoal.errors import BadInput
+from shoal.model.expert import Slice
+from shoal.model.work import HEADER
+from shoal.wire.connection import Connection, Listener
+from shoal.wire.frames import MAX_FRAME_BYTES
+from shoal.wire.messages import Directory
+from shoal.worker.backend import Compute
+from shoal.worker.host import Shelf
+
+log = logging.getLogger(__name__)
+
+DIAL_TIMEOUT_S = 10.0
+MAX_UNSENT_FRAMES = 4096
+# Below this many weights read, a call costs less than the trip to a thread would add to it.
+INLINE_WEIGHTS = 100_000_000
+
+
+class WebSocket:
+    """A `Connection`, whose uplink may be limited."""
+
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse, listener: Listener, uplink: "Uplink") -> None:
+        self._socket, self._listener, self._uplink = socket, listener, uplink
+        self._unsent: asyncio.Queue[bytes] = asyncio.Queue()
+        self._writing = asyncio.create_task(self._write())
+        self.task = asyncio.create_task(self._read())
+
+    def send(self, frame: bytes) -> None:
+        self._unsent.put_nowait(frame)
+        if self._unsent.qsize() > MAX_UNSENT_FRAMES:
+            self.close()
+
+    def close(self) -> None:
+        self.task.cancel()
+
+    async def _read(self) -> None:
+        try:
+            async for message in self._socket:
+                if message.type == aiohttp.WSMsgType.BINARY:
+                    self._listener.on_frame(message.data)
+        finally:
+            self._writing.cancel()
+            self._listener.on_close()
+            await self._socket.close()
+
+    async def _write(self) -> None:
+        try:
+            while True:
+                frame = await self._unsent.get()
+                await self._uplink.admit(len(frame))
+                await self._socket.send_bytes(frame)
+        except (OSError, aiohttp.ClientError):
+            self.close()
+
+
+class Uplink:
+    """The owner's limit on what all connections send together. Dispatchers measure it, and adapt."""
+
+    def __init__(self, bytes_per_s: float | None) -> None:
+        self._bytes_per_s = bytes_per_s
+        self._turn = asyncio.Lock()
+
+    async def admit(self, size_bytes: int) -> None:
+        if self._bytes_per_s:
+            async with self._turn:
+                await asyncio.sleep(size_bytes / self._bytes_per_s)
+
+
+class Machine:
+    def __init__(
+        self, urls: list[str], session: aiohttp.ClientSession, shelf: Shelf, compute: Compute, uplink: Uplink
+    ) -> None:
+        self.shelf = shelf
+        self._given_urls = self._urls = urls
+        self._session, self._compute, self._uplink = session, compute, uplink
+        self._thread = ThreadPoolExecutor(1)
+        self._calls_in_thread = 0
+        self._readers: set[asyncio.Task[None]] = set()
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    async def find_dispatchers(self) -> list[str]:
+        url = random.choice(self._urls).rstrip("/")
+        try:
+            async with asyncio.timeout(DIAL_TIMEOUT_S), self._session.get(f"{url}/v1/directory") as response:
+                response.raise_for_status()
+                directory = msgspec.json.decode(await response.read(), type=Directory)
+        except (aiohttp.ClientError, msgspec.DecodeError) as error:
+            raise ConnectionError(f"{url}: {error}") from error
+        self._urls = list({*self._given_urls, *directory.coordinators})
+        return directory.dispatchers
+
+    async def dial(self, url: str, listener: Listener) -> Connection:
+        try:
+            async with asyncio.timeout(DIAL_TIMEOUT_S):
+                socket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES)
+        except aiohttp.ClientError as error:
+            raise ConnectionError(str(error)) from error
+        connection = WebSocket(socket, listener, self._uplink)
+        self._readers.add(connection.task)
+        connection.task.add_done_callback(self._readers.discard)
+        return connection
+
+    def compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
+        if not slices or len(work) < HEADER.size:
+            raise BadInput("a call names no slice or has no work")
+        pieces = HEADER.unpack_from(work)[1]
+        weights = pieces * 3 * slices[0].hidden * slices[0].intermediate
+        if weights < INLINE_WEIGHTS and not self._calls_in_thread:
+            done(*self._compute(slices, work))
+            return
+
+        def finish(result: asyncio.Future[tuple[bytes, bytes]]) -> None:
+            self._calls_in_thread -= 1
+            try:
+                done(*result.result())
+            except BadInput as error:
+                log.warning("ignored a call: %s", error)
+
+        self._calls_in_thread += 1
+        loop = asyncio.get_running_loop()
+        loop.run_in_executor(self._thread, self._compute, slices, work).add_done_callback(finish)
