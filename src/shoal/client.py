@@ -1,0 +1,245 @@
+"""Shoal's own client. It takes a request from coordinator to coordinator until it has the answer.
+
+A front enforces deadlines, but a dead or frozen one can't. So this client gives up on a silent
+stream, sends the request elsewhere under the same id, and skips the text that it already has.
+"""
+
+import asyncio
+import random
+import time
+import uuid
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import aiohttp
+import msgspec
+
+DEFAULT_URL = "http://127.0.0.1:8600"
+DEFAULT_DEADLINE_S = 1800.0
+PATIENCE_S = 6.0  # Three missed keep-alives, and longer than a front waits for its store.
+FIRST_BACKOFF_S = 0.25
+MAX_BACKOFF_S = 8.0
+MAX_EVENT_BYTES = 1 << 20
+FINAL_STATUSES = frozenset({400, 401, 403, 404, 405, 409, 410, 413, 504})
+
+
+class RequestFailed(Exception):
+    """`status` is the error's HTTP status, or None if the coordinator gave none."""
+
+    def __init__(self, message: str, status: int | None = None, retry_after_s: float = 0.0) -> None:
+        super().__init__(message)
+        self.status = status
+        self.retry_after_s = retry_after_s
+
+
+class SecondAnswer(Exception):
+    """A retry contradicted text that had already arrived, which a cluster promises never to do."""
+
+
+class Receipt(msgspec.Struct):
+    request_id: str
+    seed: int
+    logits_digest: str
+
+
+@dataclass(slots=True)
+class Attempt:
+    """One HTTP request, and all that came back. Times are on `time.monotonic`."""
+
+    url: str
+    started_s: float = field(default_factory=time.monotonic)
+    ended_s: float | None = None
+    version: str | None = None
+    pieces: list[str] = field(default_factory=list)
+    finish_reason: str | None = None
+    receipt: Receipt | None = None
+    error: RequestFailed | None = None
+
+    @property
+    def text(self) -> str:
+        return "".join(self.pieces)
+
+
+class _Delta(msgspec.Struct):
+    content: str | None = None
+
+
+class _Choice(msgspec.Struct):
+    delta: _Delta | None = None
+    text: str | None = None
+    finish_reason: str | None = None
+
+
+class _Error(msgspec.Struct):
+    message: str
+    status: int | None = None
+
+
+class _Event(msgspec.Struct):
+    choices: list[_Choice] = []
+    system_fingerprint: str | None = None
+    shoal: Receipt | None = None
+    error: _Error | None = None
+
+
+_decode_event = msgspec.json.Decoder(_Event).decode
+
+
+def _ignore(_: object) -> None:
+    pass
+
+
+def bearer(key: str | None) -> dict[str, str]:
+    return {"Authorization": f"Bearer {key}"} if key else {}
+
+
+async def refusal(response: aiohttp.ClientResponse) -> RequestFailed:
+    """The error that a response other than 200 carries."""
+    try:
+        error = _decode_event(await response.read()).error
+    except msgspec.DecodeError:
+        error = None  # A proxy's page.
+    message = error.message if error else f"{response.url} answered {response.status} {response.reason}"
+    retry_after = response.headers.get("Retry-After", "")
+    return RequestFailed(message, response.status, float(retry_after) if retry_after.isdecimal() else 0.0)
+
+
+class Client:
+    """`session` needs a connector without a limit if there are to be over 100 streams at once."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        urls: Sequence[str],
+        api_key: str | None = None,
+        *,
+        patience_s: float = PATIENCE_S,
+        rng: random.Random | None = None,
+    ) -> None:
+        self.urls = [url.rstrip("/") for url in urls]
+        self._session = session
+        self._headers = {"Content-Type": "application/json", **bearer(api_key)}
+        self._patience_s = patience_s
+        self._timeout = aiohttp.ClientTimeout(sock_read=patience_s)
+        self._rng = rng or random.Random()
+
+    async def complete(
+        self,
+        body: dict[str, Any],
+        on_text: Callable[[str], None] = _ignore,
+        *,
+        request_id: str | None = None,
+        deadline_s: float = DEFAULT_DEADLINE_S,
+        first: int = 0,
+        on_attempt: Callable[[Attempt], None] = _ignore,
+    ) -> Attempt:
+        """Stream an OpenAI request, starting at `urls[first]`, and return the attempt that finished it.
+
+        `on_text` gets each piece of text once. `on_attempt` gets each attempt as it begins, and
+        the attempt is filled in as it goes. Raises `RequestFailed`, with 504 at the deadline.
+        """
+        request_id = request_id or uuid.uuid4().hex
+        transcript = _Transcript(on_text)
+        deadline = time.monotonic() + deadline_s
+        failures, cause = 0, "no coordinator finished the reply"
+        try:
+            async with asyncio.timeout(deadline_s):
+                while True:
+                    attempt = Attempt(self.urls[(first + failures) % len(self.urls)])
+                    on_attempt(attempt)
+                    transcript.rewind()
+                    left_s = max(deadline - time.monotonic(), 0.001)
+                    await self.attempt(attempt, body, request_id, left_s, transcript.add)
+                    if attempt.error is None:
+                        return attempt
+                    if attempt.error.status in FINAL_STATUSES:
+                        raise attempt.error
+                    failures, cause = failures + 1, str(attempt.error)
+                    await asyncio.sleep(self._backoff_s(failures, attempt.error))
+        except TimeoutError:
+            raise RequestFailed(f"the deadline of {deadline_s:g} s has passed: {cause}", 504) from None
+
+    async def attempt(
+        self,
+        attempt: Attempt,
+        body: dict[str, Any],
+        request_id: str,
+        deadline_s: float,
+        on_text: Callable[[str], None] = _ignore,
+    ) -> None:
+        """Try once, at `attempt.url`. Afterwards the attempt has a `finish_reason` or an `error`."""
+        url = attempt.url + ("/v1/chat/completions" if "messages" in body else "/v1/completions")
+        headers = {**self._headers, "Idempotency-Key": request_id, "X-Deadline-Seconds": f"{deadline_s:.3f}"}
+        data = msgspec.json.encode({**body, "stream": True})
+        try:
+            async with asyncio.timeout(self._patience_s):
+                response = await self._session.post(url, data=data, headers=headers, timeout=self._timeout)
+            async with response:
+                if response.status != 200:
+                    raise await refusal(response)
+                await _read_events(response, attempt, on_text)
+        except RequestFailed as error:
+            attempt.error = error
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            if attempt.finish_reason is None:
+                cause = "fell silent" if isinstance(error, TimeoutError) else f"failed: {error}"
+                attempt.error = RequestFailed(f"{attempt.url} {cause}")
+        finally:
+            attempt.ended_s = time.monotonic()
+
+    def _backoff_s(self, failures: int, error: RequestFailed) -> float:
+        rounds, rest = divmod(failures, len(self.urls))
+        if rest and error.status != 429:
+            return self._rng.uniform(0, FIRST_BACKOFF_S)  # The next coordinator may well be fine.
+        backoff_s = max(error.retry_after_s, FIRST_BACKOFF_S * 2.0 ** min(rounds, 10))
+        return min(backoff_s, MAX_BACKOFF_S) * self._rng.uniform(1, 1.5)
+
+
+class _Transcript:
+    """The text so far. Every attempt starts from the beginning, and only what is new is passed on."""
+
+    def __init__(self, on_text: Callable[[str], None]) -> None:
+        self._on_text = on_text
+        self._pieces: list[str] = []
+        self._to_skip = ""
+
+    def rewind(self) -> None:
+        self._to_skip = "".join(self._pieces)
+
+    def add(self, piece: str) -> None:
+        if self._to_skip:
+            overlap = min(len(piece), len(self._to_skip))
+            if piece[:overlap] != self._to_skip[:overlap]:
+                raise SecondAnswer(f"a retry sent {piece!r} in place of {self._to_skip[:overlap]!r}")
+            self._to_skip, piece = self._to_skip[overlap:], piece[overlap:]
+        if piece:
+            self._pieces.append(piece)
+            self._on_text(piece)
+
+
+async def _read_events(
+    response: aiohttp.ClientResponse, attempt: Attempt, on_text: Callable[[str], None]
+) -> None:
+    partial = b""
+    while data := await response.content.readany():
+        *lines, partial = (partial + data).split(b"\n")
+        if len(partial) > MAX_EVENT_BYTES:
+            raise RequestFailed(f"{attempt.url} sent an event of over {MAX_EVENT_BYTES} bytes")
+        for line in lines:
+            if line.startswith(b"data: {"):
+                _take_event(_decode_event(line[6:]), attempt, on_text)
+    if attempt.finish_reason is None:
+        raise RequestFailed(f"{attempt.url} ended the stream before the reply was finished")
+
+
+def _take_event(event: _Event, attempt: Attempt, on_text: Callable[[str], None]) -> None:
+    if event.error:
+        raise RequestFailed(event.error.message, event.error.status)
+    attempt.version = event.system_fingerprint
+    for choice in event.choices:
+        if piece := choice.delta.content if choice.delta else choice.text:
+            attempt.pieces.append(piece)
+            on_text(piece)
+        if choice.finish_reason:
+            attempt.finish_reason, attempt.receipt = choice.finish_reason, event.shoal
