@@ -1,0 +1,107 @@
+"""The specification of an expert. Every other implementation must give these bits."""
+
+from collections.abc import Iterator, Sequence
+from typing import Generic, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.errors import BadInput
+from shoal.model.arithmetic import SIGMOID_MIDDLE, TABLE_STEPS, Floats, ex, matmul_int8, pow2, rot
+from shoal.model.packing import Vector, pack
+from shoal.model.slices import ExpertRange, Slice
+from shoal.model.work import SUMS, Work, read_work
+
+MAX_SHIFT = 24
+MAX_ACTIVATION = np.float32(2.0**40)  # far above any real one; it keeps every later step finite
+MAX_ROW_TERMS = 2**17  # of a row's experts times `intermediate`: its sum then fits packing.SUM_BITS
+
+Held = TypeVar("Held", bound=ExpertRange)
+
+
+class Batch(NamedTuple, Generic[Held]):
+    """The pieces of a call that go through one expert."""
+
+    holder: Held
+    offset: int  # of the expert in its holder
+    pieces: list[int]
+    rows: list[int]
+    values: NDArray[np.int8]  # [pieces, hidden]
+    scales: Floats  # [pieces, 1]
+    gates: Floats  # [pieces, 1]
+
+
+def common_shape(held: Sequence[ExpertRange]) -> tuple[int, int]:
+    """(hidden, intermediate)"""
+    shapes = {(holder.hidden, holder.intermediate) for holder in held}
+    if len(shapes) != 1:
+        raise BadInput("a call needs slices, all of one shape")
+    return shapes.pop()
+
+
+def find_expert(held: Sequence[Held], expert: int) -> tuple[Held, int]:
+    """The first holder of the expert, and the expert's offset in it."""
+    for holder in held:
+        if 0 <= expert - holder.first_expert < holder.experts:
+            return holder, expert - holder.first_expert
+    raise BadInput(f"expert {expert} is not held")
+
+
+def read_call(held: Sequence[ExpertRange], data: bytes) -> Work:
+    hidden, intermediate = common_shape(held)
+    work = read_work(data, hidden)
+    if any(len(row.picks) * intermediate > MAX_ROW_TERMS for row in work.rows):
+        raise BadInput("the work has a row with too many experts")
+    return work
+
+
+def batches(held: Sequence[Held], work: Work) -> Iterator[Batch[Held]]:
+    picks = [(row, *pick) for row in range(len(work.rows)) for pick in work.rows[row].picks]
+    by_expert: dict[int, list[int]] = {}
+    for piece, (_, expert, _) in enumerate(picks):
+        by_expert.setdefault(expert, []).append(piece)
+    for expert, pieces in by_expert.items():
+        holder, offset = find_expert(held, expert)
+        rows = [picks[piece][0] for piece in pieces]
+        values = np.array([work.rows[row].values for row in rows])
+        scales = np.array([[work.rows[row].scale] for row in rows], np.float32)
+        gates = np.array([[picks[piece][2]] for piece in pieces], np.float32)
+        yield Batch(holder, offset, pieces, rows, values, scales, gates)
+
+
+def activate(batch: Batch[Held], accumulators: Vector, floor: int) -> tuple[NDArray[np.int8], Vector]:
+    """From the gate and up products to the input of `down`, in units of 2^(floor + shift).
+
+    accumulators: [pieces, 2 * intermediate] -> [pieces, intermediate], and shifts: [pieces, 1]
+    """
+    holder = batch.holder
+    with np.errstate(over="ignore"):  # each infinity is clipped at once
+        scaled = accumulators.astype(np.float32) * holder.gate_up_scales[batch.offset] * batch.scales
+        scaled = scaled.clip(-MAX_ACTIVATION, MAX_ACTIVATION)
+        gate, up = scaled[:, : holder.intermediate], scaled[:, holder.intermediate :]
+        steps = np.rint((gate * np.float32(TABLE_STEPS)).clip(-SIGMOID_MIDDLE, SIGMOID_MIDDLE))
+        active = gate * holder.sigmoid[steps.astype(np.int32) + SIGMOID_MIDDLE] * up
+        weighted = rot(active) * holder.down_scales[batch.offset] * batch.gates
+        k = (ex(weighted) - 7).clip(floor, floor + MAX_SHIFT)
+        values = np.rint((weighted * pow2(-k)).clip(-127, 127))
+    return values.astype(np.int8), (k - floor).astype(np.int64)
+
+
+def evaluate(slices: Sequence[Slice], work: Work) -> tuple[Vector, Vector]:
+    """The sums, [rows, hidden] in units of 2^floor, and the accumulators, [pieces, 2 * intermediate]."""
+    hidden, intermediate = common_shape(slices)
+    sums = np.zeros((len(work.rows), hidden), np.int64)
+    accumulators = np.zeros((sum(len(row.picks) for row in work.rows), 2 * intermediate), np.int64)
+    for batch in batches(slices, work):
+        accumulators[batch.pieces] = matmul_int8(batch.values, batch.holder.gate_up[batch.offset])
+        if work.wants & SUMS:
+            values, shifts = activate(batch, accumulators[batch.pieces], work.floor)
+            np.add.at(sums, batch.rows, matmul_int8(values, batch.holder.down[batch.offset]) << shifts)
+    return sums, accumulators
+
+
+def compute(slices: tuple[Slice, ...], data: bytes) -> tuple[bytes, bytes]:
+    work = read_call(slices, data)
+    sums, accumulators = evaluate(slices, work)
+    packed_sums = b"".join(map(pack, sums)) if work.wants & SUMS else b""
+    return packed_sums, b"".join(map(pack, accumulators))
