@@ -1,0 +1,149 @@
+"""The report's device-side fields, from the shards' records and the ledger."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import accumulate
+from typing import Any, NamedTuple
+
+from shoal.errors import BadInput
+from shoal.lab.fleet.records import LATENESS_BIN_S, Download, Second, ShardRecord, Span
+from shoal.lab.scenario import Scenario
+
+
+class Serving(NamedTuple):
+    """From `from_s` until the next one's, new requests go to a version with these slice hashes."""
+
+    from_s: float
+    slices: frozenset[str]
+
+
+def summarize(
+    scenario: Scenario,
+    records: list[ShardRecord],
+    balances: Mapping[str, int],
+    versions: list[Serving],
+    coordinators: Mapping[str, str],
+) -> dict[str, Any]:
+    """`balances` are the ledger's, by device id, read after the fleet has finished. `coordinators`
+    names the coordinator of each dispatcher's `device_url`.
+
+    Besides the report's fields, the result has `corrupt_results_used` (a broken promise if above 0),
+    `pieces_used` and `calls` (in the timed part), `unsettled_devices`, and `series`: lists with
+    a value for each second.
+    """
+    recorded = sum(len(record.accounts) for record in records)
+    if recorded != scenario.device_count:
+        raise BadInput(f"the fleet's records have {recorded} devices, not {scenario.device_count}")
+    duration_s = scenario.duration_s
+    seconds = [second for record in records for second in record.seconds]
+    downloads = [download for record in records for download in record.downloads]
+    gaps = list(_uncovered(records, versions, duration_s))
+    return {
+        **_verdicts(records),
+        **_credit(records, balances),
+        **_work(seconds),
+        **_downloads(downloads, duration_s),
+        "uncovered_slice_s": sum(end_s - start_s for start_s, end_s in gaps),
+        "covered_at_s": max((end_s for _, end_s in gaps), default=0.0),
+        "coordinator_gbit": _busiest_intake_bytes(seconds, coordinators) * 8 / 1e9 / duration_s,
+        "emulator_late_p99_ms": _late_p99_s(records) * 1000,
+        "unsettled_devices": sum(record.unsettled_devices for record in records),
+        "series": _series(records, downloads, gaps, math.ceil(duration_s)),
+    }
+
+
+def _verdicts(records: list[ShardRecord]) -> dict[str, int]:
+    return {
+        "stale_results_used": sum(record.verdicts.stale_used for record in records),
+        "stale_results_refused": sum(record.verdicts.stale_refused for record in records),
+        "corrupt_results_used": sum(record.verdicts.corrupt_used for record in records),
+        "corrupt_results_refused": sum(record.verdicts.corrupt_refused for record in records),
+    }
+
+
+def _credit(records: list[ShardRecord], balances: Mapping[str, int]) -> dict[str, int]:
+    """Device by device, so that one's loss cannot hide another's gain."""
+    sent = Counter({device: book.sent for record in records for device, book in record.accounts.items()})
+    credited = Counter(balances)
+    return {"credits_lost": (sent - credited).total(), "credits_doubled": (credited - sent).total()}
+
+
+def _work(seconds: list[Second]) -> dict[str, Any]:
+    done: Counter[str] = Counter()
+    for second in seconds:
+        done.update(second.pieces_done)
+    asked = sum(second.pieces_asked for second in seconds)
+    return {
+        "calls": sum(second.calls for second in seconds),
+        "pieces_used": sum(second.pieces_used for second in seconds),
+        "hedge_share": sum(second.pieces_hedged for second in seconds) / max(1, asked),
+        "work_share": {group: pieces / max(1, done.total()) for group, pieces in done.items()},
+    }
+
+
+def _downloads(downloads: list[Download], duration_s: float) -> dict[str, int]:
+    timed = [download for download in downloads if download.end_s > 0 and download.start_s < duration_s]
+    started = [download for download in timed if download.start_s >= 0]
+    edges = sorted(edge for download in timed for edge in ((download.start_s, 1), (download.end_s, -1)))
+    return {
+        "downloads": sum(not download.resumed for download in started),
+        "peak_downloads": max(accumulate(step for _, step in edges), default=0),
+        "cached_downloads": sum(download.cached for download in started),
+    }
+
+
+def _uncovered(records: list[ShardRecord], versions: list[Serving], duration_s: float) -> Iterator[Span]:
+    """One span for each stretch in which one slice of the serving version had no live holder."""
+    ends_s = [version.from_s for version in versions[1:]] + [duration_s]
+    for version, end_s in zip(versions, ends_s, strict=True):
+        for slice_hash in version.slices:
+            held = (span for record in records for span in record.held.get(slice_hash, ()))
+            yield from _gaps(held, max(0.0, version.from_s), min(end_s, duration_s))
+
+
+def _gaps(spans: Iterable[Span], from_s: float, until_s: float) -> Iterator[Span]:
+    for start_s, end_s in sorted([*spans, (until_s, math.inf)]):
+        if from_s < min(start_s, until_s):
+            yield from_s, start_s
+        from_s = max(from_s, end_s)
+
+
+def _busiest_intake_bytes(seconds: list[Second], coordinators: Mapping[str, str]) -> float:
+    intake = dict.fromkeys(coordinators.values(), 0.0)
+    for second in seconds:
+        for url, size_bytes in second.intake_bytes.items():
+            intake[coordinators[url]] += size_bytes
+    return max(intake.values())
+
+
+def _late_p99_s(records: list[ShardRecord]) -> float:
+    timers: Counter[int] = Counter()
+    for record in records:
+        timers.update(record.lateness)
+    bins, rank = sorted(timers), 0.99 * timers.total()
+    reached = (
+        late for late, seen in zip(bins, accumulate(map(timers.get, bins)), strict=True) if seen >= rank
+    )
+    return (next(reached, -1) + 1) * LATENESS_BIN_S
+
+
+def _series(
+    records: list[ShardRecord], downloads: list[Download], gaps: list[Span], length: int
+) -> dict[str, list[int]]:
+    by_second = list(zip(*(record.seconds for record in records), strict=True))
+    counts = ("calls", "pieces_used", "pieces_hedged", "devices_online")
+    return {
+        **{name: [sum(getattr(part, name) for part in parts) for parts in by_second] for name in counts},
+        "downloads": _overlapping([(download.start_s, download.end_s) for download in downloads], length),
+        "uncovered_slices": _overlapping(gaps, length),
+    }
+
+
+def _overlapping(spans: list[Span], length: int) -> list[int]:
+    """How many spans touch each second."""
+    counts = [0] * length
+    for start_s, end_s in spans:
+        for second in range(max(0, math.floor(start_s)), min(length, math.ceil(end_s))):
+            counts[second] += 1
+    return counts
