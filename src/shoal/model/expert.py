@@ -15,7 +15,7 @@ __all__ = ["Compute", "Slice", "WrongArithmetic", "compute", "encode_slice", "se
 
 Compute = Callable[[tuple[Slice, ...], bytes], tuple[bytes, bytes]]
 
-_KNOWN_ANSWER = "@KNOWN@"
+_KNOWN_ANSWER = "6307ae3ddf468f4a011afae4a31873ad0e5a09640400b098f4317e197d351df3"
 
 
 class WrongArithmetic(RuntimeError):
@@ -47,7 +47,7 @@ def known_call() -> tuple[tuple[Slice, ...], bytes]:
         layer=0,
         first_expert=0,
         gate_up=gate_up,
-        gate_up_scales=_noise("scales", experts, 2 * intermediate) / np.float32(300_000),
+        gate_up_scales=_noise("scales", experts, 2 * intermediate).astype(np.float32) / 300_000,
         down=_noise("down", experts, hidden, intermediate),
         down_scales=np.array([0.003, 0.007], np.float32),
         sigmoid=np.arange(SIGMOID_SIZE, dtype=np.float32) / np.float32(SIGMOID_SIZE),

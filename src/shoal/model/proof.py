@@ -38,7 +38,7 @@ def key_shape(data: bytes) -> tuple[int, int]:
 
 def _draw(secret: bytes, purpose: str, count: int) -> Residues:
     octets = hashlib.shake_256(f"shoal check {purpose}:".encode() + secret).digest(8 * count)
-    return (np.frombuffer(octets, "<u8") >> np.uint64(3)) % np.uint64(P)
+    return np.array(np.frombuffer(octets, "<u8") // 8 % P, np.uint64)
 
 
 def _dot(residues: Residues, vector: NDArray[Any]) -> int:
@@ -46,9 +46,11 @@ def _dot(residues: Residues, vector: NDArray[Any]) -> int:
 
 
 def _project(residues: Residues, weights: NDArray[np.int8]) -> Residues:
-    low, high = np.divmod(residues.astype(np.int64), 2**31)
-    halves = (np.stack([low, high]).astype(np.float64) @ weights).astype(np.int64).astype(object)
-    return np.array((halves[0] + (halves[1] << 31)) % P, np.uint64)
+    """residues . weights mod P. In limbs of 21 bits, the sums are exact in float64."""
+    places = np.array([[0], [21], [42]])
+    limbs = (residues.astype(np.int64) >> places) % 2**21
+    sums = (limbs.astype(np.float64) @ weights).astype(np.int64).astype(object)
+    return np.array((sums << places.astype(object)).sum(axis=0) % P, np.uint64)
 
 
 class Checker:
