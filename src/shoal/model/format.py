@@ -1,0 +1,192 @@
+"""A model folder: `manifest.json` and `files/<sha256>`. The version is the manifest's hash."""
+
+import hashlib
+from pathlib import Path
+from typing import Annotated, Self
+
+import msgspec
+
+from shoal.errors import BadInput
+
+# Rises with any change to the bits that a folder yields.
+ARITHMETIC_REVISION = 1
+MANIFEST_NAME = "manifest.json"
+MAX_MANIFEST_BYTES = 16 * 2**20
+
+Hash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+Size = Annotated[int, msgspec.Meta(ge=1)]
+Index = Annotated[int, msgspec.Meta(ge=0)]
+
+# The ranges keep every integer sum exact, and every count within its field on the wire.
+_RANGES = {
+    "layers": (1, 1024),
+    "experts": (1, 4096),
+    "top_k": (1, 64),
+    "hidden": (16, 16384),
+    "intermediate": (16, 16384),
+    "heads": (1, 256),
+    "kv_heads": (1, 256),
+    "head_dim": (16, 256),
+    "vocab": (1, 2**20),
+    "context": (2, 2**20),
+}
+
+
+class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The forward pass's shape. Constant multipliers are folded into the weights' scales."""
+
+    layers: int
+    experts: int
+    top_k: int
+    hidden: int
+    intermediate: int
+    heads: int
+    kv_heads: int
+    head_dim: int
+    vocab: int
+    context: int
+    norm_epsilon: float
+    attention_scale: float
+    qk_norm: bool  # Each head's query and key pass through an RMSNorm.
+    renormalize_gates: bool  # The softmax runs over the chosen experts, not over all.
+
+    def __post_init__(self) -> None:
+        for name, (least, most) in _RANGES.items():
+            if not least <= getattr(self, name) <= most:
+                raise BadInput(f"{name} must be from {least} to {most}, not {getattr(self, name)}")
+        for name in ("hidden", "intermediate", "head_dim"):
+            if getattr(self, name) % 16:
+                raise BadInput(f"{name} must be a multiple of 16, not {getattr(self, name)}")
+        for name in ("norm_epsilon", "attention_scale"):
+            if not 1e-20 <= getattr(self, name) <= 1e3:
+                raise BadInput(f"{name} must be from 1e-20 to 1000, not {getattr(self, name)}")
+        if self.top_k > self.experts:
+            raise BadInput(f"top_k ({self.top_k}) must not exceed experts ({self.experts})")
+        if self.heads % self.kv_heads:
+            raise BadInput(f"heads ({self.heads}) must be a multiple of kv_heads ({self.kv_heads})")
+
+
+class FileInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    hash: Hash
+    size_bytes: Size
+
+
+class SliceInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    hash: Hash
+    layer: Index
+    first_expert: Index
+    experts: Size
+    size_bytes: Size
+
+    @property
+    def name(self) -> str:
+        return f"layer {self.layer}, experts {self.first_expert}-{self.first_expert + self.experts - 1}"
+
+
+class Chat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    template: str  # Jinja.
+    variables: dict[str, str] = {}  # Such as `eos_token`.
+    date: Annotated[str, msgspec.Meta(pattern=r"\A\d{4}-\d\d-\d\d\Z")]  # The template's "today".
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """All that an answer depends on, by value or by hash."""
+
+    name: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    arithmetic: int = ARITHMETIC_REVISION
+    architecture: Architecture
+    slices: list[list[SliceInfo]]  # By layer, in order of expert.
+    floors: list[Annotated[int, msgspec.Meta(ge=-100, le=60)]]  # A layer's sums count units of 2^floor.
+    layers: list[FileInfo]  # Each layer's norms, attention and router.
+    ends: FileInfo  # The embedding, the RoPE tables, the last norm and the head.
+    tokenizer: FileInfo
+    chat: Chat
+    stop_tokens: list[Index]
+    default_max_tokens: Size
+    made_from: dict[str, str | int | float] = {}
+
+    def __post_init__(self) -> None:
+        if self.arithmetic != ARITHMETIC_REVISION:
+            raise BadInput(
+                f"it needs revision {self.arithmetic} of the arithmetic, "
+                f"and this Shoal has revision {ARITHMETIC_REVISION}"
+            )
+        for name in ("slices", "floors", "layers"):
+            if len(getattr(self, name)) != self.architecture.layers:
+                raise BadInput(f"{name} must have one entry for each layer")
+        for layer, slices in enumerate(self.slices):
+            starts = [(info.layer, info.first_expert) for info in slices]
+            ends = [(layer, info.first_expert + info.experts) for info in slices]
+            if [*starts, (layer, self.architecture.experts)] != [(layer, 0), *ends]:
+                raise BadInput(f"the slices of layer {layer} must cover its experts once, in order")
+
+    def files(self) -> dict[str, int]:
+        """The size of every file, by hash."""
+        slices = {info.hash: info.size_bytes for layer in self.slices for info in layer}
+        return {info.hash: info.size_bytes for info in (*self.layers, self.ends, self.tokenizer)} | slices
+
+
+class Model:
+    """A parsed manifest, and the directory where its files are or will be."""
+
+    def __init__(self, manifest_bytes: bytes, files_dir: Path) -> None:
+        if len(manifest_bytes) > MAX_MANIFEST_BYTES:
+            raise BadInput(f"the manifest is larger than {MAX_MANIFEST_BYTES} bytes")
+        try:
+            self.manifest = msgspec.json.decode(manifest_bytes, type=Manifest)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise BadInput(f"the manifest is unusable: {error}") from None
+        self.manifest_bytes = manifest_bytes
+        self.version = hashlib.sha256(manifest_bytes).hexdigest()
+        self.files = files_dir
+
+    @classmethod
+    def open(cls, folder: Path | str) -> Self:
+        """Checks that every file is there at its full size. Hashes are checked when publishing."""
+        folder = Path(folder)
+        if not (folder / MANIFEST_NAME).is_file():
+            raise BadInput(f"{folder} is not a model folder: it has no {MANIFEST_NAME}")
+        model = cls((folder / MANIFEST_NAME).read_bytes(), folder / "files")
+        for file_hash, size_bytes in model.manifest.files().items():
+            path = model.path(file_hash)
+            if not path.is_file() or path.stat().st_size != size_bytes:
+                raise BadInput(f"{path} is missing, or is not {size_bytes} bytes long")
+        return model
+
+    def path(self, file_hash: str) -> Path:
+        return self.files / file_hash
+
+
+class FolderWriter:
+    """The manifest is written last, so a folder that has one is whole."""
+
+    def __init__(self, folder: Path | str) -> None:
+        self._folder = Path(folder)
+        self._files = self._folder / "files"
+        try:
+            self._files.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise BadInput(f"can't make a model folder at {folder}: {error.strerror}") from None
+
+    def add(self, data: bytes) -> FileInfo:
+        info = FileInfo(hashlib.sha256(data).hexdigest(), len(data))
+        _replace(self._files / info.hash, data)
+        return info
+
+    def add_slice(self, data: bytes, layer: int, first_expert: int, experts: int) -> SliceInfo:
+        return SliceInfo(self.add(data).hash, layer, first_expert, experts, len(data))
+
+    def finish(self, manifest: Manifest) -> Model:
+        model = Model(msgspec.json.encode(manifest, order="deterministic"), self._files)
+        path = self._folder / MANIFEST_NAME
+        if path.exists() and path.read_bytes() != model.manifest_bytes:
+            raise BadInput(f"{self._folder} holds another model: remove it, or choose another folder")
+        _replace(path, model.manifest_bytes)
+        return model
+
+
+def _replace(path: Path, data: bytes) -> None:
+    """Never writes in place: a running process may have the old file mapped."""
+    partial = path.with_suffix(".partial")
+    partial.write_bytes(data)
+    partial.replace(path)

@@ -1,0 +1,154 @@
+"""From messages to tokens, and from tokens to streamed text. Tokenizers are byte-level."""
+
+import codecs
+import datetime
+import json
+import re
+from collections.abc import Callable, Sequence
+from typing import Any, Literal, NoReturn, TypedDict
+
+import jinja2
+from jinja2.sandbox import ImmutableSandboxedEnvironment
+from tokenizers import Tokenizer
+
+from shoal.errors import BadInput
+from shoal.model.format import Chat, Model
+
+FinishReason = Literal["stop", "length"]
+
+# Put inside whatever looks like a special token in a message, until the template's own have been
+# found. It is a lone surrogate, which no valid text holds.
+_SHIELD = "\ud800"
+
+
+class Message(TypedDict):
+    role: str
+    content: str
+
+
+def byte_alphabet() -> list[str]:
+    """The character that stands for each byte in a byte-level vocabulary."""
+    printable = {*range(33, 127), *range(161, 173), *range(174, 256)}
+    spare = iter(range(256, 512))
+    return [chr(byte if byte in printable else next(spare)) for byte in range(256)]
+
+
+class Reply:
+    """Turns a reply's tokens into text that never needs taking back."""
+
+    def __init__(
+        self, spell: Callable[[int], bytes], stop_tokens: Sequence[int], stop: list[str], max_tokens: int
+    ) -> None:
+        self.text = ""
+        self.finish_reason: FinishReason | None = None
+        self._spell = spell
+        self._stop_tokens = stop_tokens
+        self._stop = stop
+        self._tokens_left = max_tokens
+        self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
+        self._held = ""
+
+    def push(self, token: int) -> str:
+        """The new text. Part of a character, or what may begin a stop string, is held back."""
+        self._tokens_left -= 1
+        stopped = token in self._stop_tokens
+        if stopped or self._tokens_left == 0:
+            self.finish_reason = "stop" if stopped else "length"
+        spelling = b"" if stopped else self._spell(token)
+        pending = self._held + self._decoder.decode(spelling, self.finish_reason is not None)
+        end = len(pending)
+        if found := [pending.index(stop) for stop in self._stop if stop in pending]:
+            self.finish_reason, end = "stop", min(found)
+        elif self._stop and self.finish_reason is None:
+            end = next(i for i in range(end + 1) if any(s.startswith(pending[i:]) for s in self._stop))
+        new, self._held = pending[:end], pending[end:]
+        self.text += new
+        return new
+
+
+class Text:
+    def __init__(self, model: Model) -> None:
+        self._manifest = model.manifest
+        self._template = _compile_template(model.manifest.chat)
+        self._tokenizer = _load_tokenizer(model)
+        added = self._tokenizer.get_added_tokens_decoder()
+        self._special = {token.content: index for index, token in added.items() if token.special}
+        any_special = "|".join(map(re.escape, sorted(self._special, key=len, reverse=True))) or "(?!)"
+        self._special_pattern = re.compile(f"({any_special})")
+        self._special_start = re.compile(f"(?={any_special}).", re.DOTALL)
+        self._byte_of = {character: bytes([byte]) for byte, character in enumerate(byte_alphabet())}
+        self._spellings = {i: b"" if token.special else token.content.encode() for i, token in added.items()}
+        longest_token = max(map(len, self._tokenizer.get_vocab()))
+        self._max_characters = longest_token * model.manifest.architecture.context
+
+    def encode(self, text: str) -> list[int]:
+        """Plain text: what looks like a special token is spelled out."""
+        self._check_length(text)
+        ids: list[int] = self._tokenizer.encode(text, add_special_tokens=False).ids
+        return ids
+
+    def encode_chat(self, messages: Sequence[Message]) -> list[int]:
+        """The prompt for the assistant's next turn. Only the template can place a special token."""
+        shielded = [
+            {**message, "content": self._special_start.sub(rf"\g<0>{_SHIELD}", message["content"])}
+            for message in messages
+        ]
+        try:
+            rendered = self._template.render(messages=shielded, add_generation_prompt=True)
+        except jinja2.TemplateError as error:
+            raise BadInput(f"the model's chat template refuses these messages: {error}") from None
+        self._check_length(rendered)
+        tokens = []
+        for index, part in enumerate(self._special_pattern.split(rendered)):
+            if index % 2:
+                tokens.append(self._special[part])
+            elif part:
+                tokens += self.encode(part.replace(_SHIELD, ""))
+        return tokens
+
+    def reply(self, stop: list[str], max_tokens: int) -> Reply:
+        return Reply(self._spell, self._manifest.stop_tokens, stop, max_tokens)
+
+    def _spell(self, token: int) -> bytes:
+        if token not in self._spellings:
+            piece = self._tokenizer.id_to_token(token) or ""  # The head may have spare rows.
+            self._spellings[token] = b"".join(self._byte_of.get(c) or c.encode() for c in piece)
+        return self._spellings[token]
+
+    def _check_length(self, text: str) -> None:
+        """Refuses what can't fit before spending time on it."""
+        if len(text) > self._max_characters:
+            context = self._manifest.architecture.context
+            raise BadInput(f"the model's context is {context} tokens, and the prompt has more")
+
+
+def _load_tokenizer(model: Model) -> Tokenizer:
+    try:
+        tokenizer = Tokenizer.from_file(str(model.path(model.manifest.tokenizer.hash)))
+    except Exception as error:  # The library raises nothing narrower.
+        raise BadInput(f"the model's tokenizer is unusable: {error}") from None
+    tokenizer.encode_special_tokens = True
+    tokenizer.no_padding()
+    tokenizer.no_truncation()
+    return tokenizer
+
+
+def _compile_template(chat: Chat) -> jinja2.Template:
+    """With the settings and helpers that Hugging Face's templates expect."""
+
+    def raise_exception(message: str) -> NoReturn:
+        raise jinja2.TemplateError(message)
+
+    def to_json(value: Any, **options: Any) -> str:
+        return json.dumps(value, **{"ensure_ascii": False, **options})
+
+    environment = ImmutableSandboxedEnvironment(
+        trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
+    )
+    environment.filters["tojson"] = to_json
+    try:
+        today = datetime.date.fromisoformat(chat.date)
+        helpers = {"raise_exception": raise_exception, "strftime_now": today.strftime}
+        return environment.from_string(chat.template, globals={**chat.variables, **helpers})
+    except (jinja2.TemplateError, ValueError) as error:
+        raise BadInput(f"the model's chat template is unusable: {error}") from None
