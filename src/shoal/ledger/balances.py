@@ -1,0 +1,188 @@
+"""Reads credit: the folded totals, plus what the open batches add to them."""
+
+import asyncio
+import heapq
+import time
+from collections import Counter
+from dataclasses import dataclass, field, replace
+
+import msgspec
+
+from shoal.ledger import records
+from shoal.ledger.counting import count_run
+from shoal.ledger.folding import for_each, read_run, settled_head, unite_batches
+from shoal.ledger.records import Batch, Count, Head, Label, Pieces, Shard, decode
+from shoal.store.base import Store, StoreAway, scan_all
+
+RANKING_FRESH_S = 5.0
+RANKING_LENGTH = 1000
+HISTORY_DAYS = 92
+MAX_ATTEMPTS = 10
+
+
+class Volunteer(msgspec.Struct):
+    device: str
+    total: int
+    name: str
+    owner: str
+
+
+class DayCredit(msgspec.Struct):
+    day: str  # In UTC, as 2031-01-31.
+    credited: int
+    refused: int
+
+
+class DeviceCredit(Volunteer):
+    days: list[DayCredit]
+
+
+class Owner(msgspec.Struct):
+    owner: str
+    total: int
+    devices: int
+
+
+@dataclass
+class Folded:
+    """All that stays the same for as long as the head does."""
+
+    head: Head
+    revision: int
+    shards: dict[str, Shard]
+    totals: dict[str, int]
+    labels: dict[str, Label]
+    runs: dict[bytes, Pieces] = field(default_factory=dict)
+
+
+@dataclass
+class View:
+    folded: Folded
+    recent: Batch
+
+    def devices(self) -> set[str]:
+        return set(self.folded.totals).union(*self.recent.runs.values())
+
+    def label(self, device: str) -> Label:
+        return self.recent.labels.get(device) or self.folded.labels.get(device) or Label()
+
+    async def recent_counts(self, devices: set[str]) -> dict[str, Count]:
+        counts: dict[str, Count] = {}
+        for run, pieces in self.recent.runs.items():
+            count_run(counts, run, pieces, self.folded.runs[run], devices.intersection(pieces))
+            await asyncio.sleep(0)  # Replies stream through this process too.
+        return counts
+
+    async def totals(self, devices: set[str]) -> dict[str, int]:
+        totals = {device: self.folded.totals.get(device, 0) for device in devices}
+        for device, count in (await self.recent_counts(devices)).items():
+            totals[device] += count.credited
+        return totals
+
+
+class Balances:
+    """`page` and `of` show all that was acknowledged before the call. Rankings may be seconds old."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._reading, self._ranking = asyncio.Lock(), asyncio.Lock()
+        self._reads_begun = 0
+        self._view: View | None = None
+        self._view_number = 0
+        self._ranked_at: float | None = None
+        self._top: list[Volunteer] = []
+        self._owners: list[Owner] = []
+
+    async def page(self, after: str = "", limit: int = 1000) -> dict[str, int]:
+        """Credited pieces by device, in order of id."""
+        view = await self._fresh_view()
+        devices = heapq.nsmallest(limit, (device for device in view.devices() if device > after))
+        totals = await view.totals(set(devices))
+        return {device: totals[device] for device in devices}
+
+    async def of(self, device: str) -> DeviceCredit:
+        """A device that has done no work has a total of 0 and no days."""
+        view = await self._fresh_view()
+        days = await self._folded_days(view.folded, device)
+        recent = (await view.recent_counts({device})).get(device, Count())
+        days.setdefault(records.day_of(time.time()), Count()).add(recent)
+        total, label = view.folded.totals.get(device, 0) + recent.credited, view.label(device)
+        history = [DayCredit(day, n.credited, n.refused) for day, n in sorted(days.items()) if n != Count()]
+        return DeviceCredit(device, total, label.name, label.owner, history)
+
+    async def top(self, n: int) -> list[Volunteer]:
+        await self._rank()
+        return self._top[:n]
+
+    async def owners(self, n: int) -> list[Owner]:
+        await self._rank()
+        return self._owners[:n]
+
+    async def _rank(self) -> None:
+        async with self._ranking:
+            if self._ranked_at is not None and time.monotonic() - self._ranked_at < RANKING_FRESH_S:
+                return
+            view = await self._fresh_view()
+            totals = Counter(await view.totals(view.devices()))
+            self._top = [
+                Volunteer(device, total, view.label(device).name, view.label(device).owner)
+                for device, total in totals.most_common(RANKING_LENGTH)
+            ]
+            owners: dict[str, Owner] = {}
+            for device, total in totals.items():
+                if name := view.label(device).owner:
+                    owner = owners.setdefault(name, Owner(name, 0, 0))
+                    owner.total += total
+                    owner.devices += 1
+            self._owners = heapq.nlargest(RANKING_LENGTH, owners.values(), key=lambda owner: owner.total)
+            self._ranked_at = time.monotonic()
+
+    async def _folded_days(self, folded: Folded, device: str) -> dict[str, Count]:
+        days: dict[str, Count] = {}
+        if device not in folded.totals:
+            return days
+        index = folded.head.shard_of(device)
+        shard, prefix = folded.shards[records.shard_key(index)], records.days_prefix(index)
+        days.setdefault(shard.day, Count()).add(shard.counts.get(device, Count()))
+        since = records.day_of(time.time() - HISTORY_DAYS * 86_400)
+        async for key, record in scan_all(self._store, prefix, after=prefix + since):
+            day, serial = key.removeprefix(prefix).split("/")
+            if int(serial) < shard.serial:  # A later one repeats what the shard, as read, still holds.
+                days.setdefault(day, Count()).add(decode(record, dict[str, Count]).get(device, Count()))
+        return days
+
+    async def _fresh_view(self) -> View:
+        """Callers that wait together share one read, which begins after all of them have called."""
+        called_at = self._reads_begun
+        async with self._reading:
+            if self._view is None or self._view_number <= called_at:
+                self._reads_begun += 1
+                self._view = await self._read()
+                self._view_number = self._reads_begun
+            return self._view
+
+    async def _read(self) -> View:
+        """If the head is the same afterwards, no fold moved pieces between the records read."""
+        for _ in range(MAX_ATTEMPTS):
+            head, revision = await settled_head(self._store)
+            if self._view and self._view.folded.revision == revision:
+                folded = replace(self._view.folded, runs=dict(self._view.folded.runs))
+            else:
+                folded = await self._read_folded(head, revision)
+            batches = [decode(record, Batch) async for _, record in scan_all(self._store, records.BATCHES)]
+            recent = unite_batches(batches, head)
+            missing = recent.runs.keys() - folded.runs.keys()
+            counted = await for_each(missing, lambda run: read_run(self._store, run))
+            folded.runs.update(zip(missing, counted, strict=True))
+            after = await self._store.get(records.HEAD)
+            if after and after.revision == revision:
+                return View(folded, recent)
+        raise StoreAway("folding overtook every attempt to read the balances")
+
+    async def _read_folded(self, head: Head, revision: int) -> Folded:
+        folded = Folded(head, revision, {}, {}, {})
+        async for key, record in scan_all(self._store, records.SHARDS, page=32):
+            shard = folded.shards[key] = decode(record, Shard)
+            folded.totals |= shard.totals
+            folded.labels |= shard.labels
+        return folded

@@ -1,0 +1,201 @@
+"""Turns batches into totals, and forgets runs that are too old to be claimed.
+
+A fold touches many records, and the store has no transactions. So it is first decided, by one
+compare-and-swap on the head, and then carried out in steps that may each be repeated.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+import msgspec
+
+from shoal.ledger import records
+from shoal.ledger.counting import count_run
+from shoal.ledger.records import Batch, Clock, Count, Fold, Head, Pieces, Shard, decode, encode
+from shoal.store.base import Record, Store, StoreAway, scan_all
+
+log = logging.getLogger(__name__)
+
+ROUND_S = 120.0
+RETRY_S = 5.0
+MAX_FOLD_BYTES = 4 << 20
+MAX_CONFLICTS = 20
+CALLS_AT_ONCE = 8
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+
+async def fold_forever(store: Store) -> None:
+    """The leader runs this. If two do, they only waste work."""
+    folder = Folder(store)
+    while True:
+        try:
+            await folder.fold(time.monotonic(), records.day_of(time.time()))
+        except StoreAway as error:
+            log.warning("folding credit waits: %s", error)
+            await asyncio.sleep(RETRY_S)
+        else:
+            await asyncio.sleep(ROUND_S)
+
+
+class Folder:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._offset_s: float | None = None  # From this process's monotonic clock to the ledger's.
+
+    async def fold(self, monotonic_s: float, day: str) -> None:
+        """One round. The wall clock only names the day, so a wrong one costs nobody credit."""
+        clock = await self._begin_round(monotonic_s)
+        for _ in range(MAX_CONFLICTS):
+            head, revision = await settled_head(self._store)
+            batches = await self._seal_batches(clock.round)
+            if batches:
+                head.serial += 1
+                head.fold = await self._plan(head, batches, day)
+            else:
+                head.floor_s = max(head.floor_s, clock.horizon_s)
+            if await self._store.cas(records.HEAD, revision, encode(head)) and not batches:
+                await self._forget_runs(head.floor_s)
+                return
+        raise StoreAway("the round has more batches to fold")
+
+    async def _begin_round(self, monotonic_s: float) -> Clock:
+        async def advance(record: Record | None) -> bytes:
+            clock = decode(record, Clock)
+            if self._offset_s is None or monotonic_s + self._offset_s < clock.now_s:
+                self._offset_s = clock.now_s - monotonic_s
+            return encode(Clock(clock.round + 1, round(monotonic_s + self._offset_s)))
+
+        return decode(await _update(self._store, records.CLOCK, advance), Clock)
+
+    async def _seal_batches(self, round: int) -> dict[str, Batch]:
+        """Take batches of earlier rounds away from their writers, as many as one fold may hold."""
+        keys, room = [], MAX_FOLD_BYTES
+        async for key, record in scan_all(self._store, records.BATCHES, page=32):
+            if key >= records.batch_prefix(round) or room <= 0:
+                break
+            keys.append(key)
+            room -= len(record.value)
+
+        async def same_value(record: Record | None) -> bytes | None:
+            return record.value if record else None
+
+        sealed = await for_each(keys, lambda key: _update(self._store, key, same_value))
+        return {key: decode(record, Batch) for key, record in zip(keys, sealed, strict=True) if record}
+
+    async def _plan(self, head: Head, batches: dict[str, Batch], day: str) -> Fold:
+        united = unite_batches(batches.values(), head)
+        counts: dict[str, Count] = {}
+
+        async def count(run: bytes) -> None:
+            pieces = united.runs[run]
+            count_run(counts, run, pieces, await read_run(self._store, run), pieces)
+
+        await for_each(united.runs, count)
+        return Fold(list(batches), day, counts, united.labels)
+
+    async def _forget_runs(self, floor_s: int) -> None:
+        async for key, _ in scan_all(self._store, records.RUNS, page=16):
+            if key >= records.run_key(floor_s.to_bytes(4)):
+                return
+            await self._store.delete(key)
+
+
+async def settled_head(store: Store) -> tuple[Head, int]:
+    """The head and its revision, after carrying out any fold that was decided."""
+    for _ in range(MAX_CONFLICTS):
+        record = await store.get(records.HEAD)
+        record = record or await store.put_if_absent(records.HEAD, encode(Head(secrets.token_bytes(16))))
+        head = decode(record, Head)
+        if head.fold is None:
+            return head, record.revision
+        await _carry_out(store, head, head.fold)
+        await store.cas(records.HEAD, record.revision, encode(msgspec.structs.replace(head, fold=None)))
+    raise StoreAway("the ledger is being folded without a break")
+
+
+def unite_batches(batches: Iterable[Batch], head: Head) -> Batch:
+    united = Batch()
+    for batch in batches:
+        united.absorb(batch)
+    united.runs = {run: held for run, held in united.runs.items() if records.stamp_of(run) >= head.floor_s}
+    return united
+
+
+async def read_run(store: Store, run: bytes) -> Pieces:
+    """Those of a run's pieces that the totals hold."""
+    return decode(await store.get(records.run_key(run)), Pieces)
+
+
+async def for_each(items: Iterable[T], call: Callable[[T], Awaitable[R]]) -> list[R]:
+    """A few at a time, so that their writes share a flush to disk."""
+    waiting, results = list(items), []
+    for start in range(0, len(waiting), CALLS_AT_ONCE):
+        results += await asyncio.gather(*map(call, waiting[start : start + CALLS_AT_ONCE]))
+    return results
+
+
+async def _carry_out(store: Store, head: Head, fold: Fold) -> None:
+    # A batch that is gone was deleted below, after its pieces had reached their runs.
+    batches = await for_each(fold.batches, store.get)
+    united = unite_batches((decode(record, Batch) for record in batches), head)
+    await for_each(united.runs, lambda run: _extend_run(store, run, united.runs[run]))
+    devices = defaultdict(list)
+    for device in fold.counts.keys() | fold.labels.keys():
+        devices[head.shard_of(device)].append(device)
+    await for_each(devices, lambda index: _add_to_shard(store, index, head.serial, fold, devices[index]))
+    await for_each(fold.batches, store.delete)
+
+
+async def _extend_run(store: Store, run: bytes, pieces: Pieces) -> None:
+    async def extend(record: Record | None) -> bytes:
+        counted = decode(record, Pieces)
+        records.unite(counted, pieces)
+        return encode(counted)
+
+    await _update(store, records.run_key(run), extend)
+
+
+async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devices: list[str]) -> None:
+    async def add(record: Record | None) -> bytes | None:
+        shard = decode(record, Shard)
+        if shard.serial >= serial:
+            return None
+        if shard.day != fold.day and shard.counts:
+            key = f"{records.days_prefix(index)}{shard.day}/{shard.serial}"
+            await store.put_if_absent(key, encode(shard.counts))
+            shard.counts = {}
+        shard.serial, shard.day = serial, fold.day
+        for device in devices:
+            if count := fold.counts.get(device):
+                shard.totals[device] = shard.totals.get(device, 0) + count.credited
+                shard.counts.setdefault(device, Count()).add(count)
+            if label := fold.labels.get(device):
+                shard.labels[device] = label
+        return encode(shard)
+
+    await _update(store, records.shard_key(index), add)
+
+
+async def _update(
+    store: Store, key: str, change: Callable[[Record | None], Awaitable[bytes | None]]
+) -> Record | None:
+    """Write what `change` makes of the record, unless that is None. Returns the record as it then is."""
+    for _ in range(MAX_CONFLICTS):
+        record = await store.get(key)
+        value = await change(record)
+        if value is None:
+            return record
+        if record is None:
+            record = await store.put_if_absent(key, value)
+            if record.value == value:
+                return record
+        elif await store.cas(key, record.revision, value):
+            return Record(value, record.revision + 1)
+    raise StoreAway(f"others kept changing {key!r}")

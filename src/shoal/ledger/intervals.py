@@ -1,0 +1,38 @@
+"""Sets of piece numbers, as sorted edges: [0, 5, 8, 9] holds 0 to 4, and 8."""
+
+from bisect import bisect_left, bisect_right
+
+Edges = list[int]
+
+
+def add(edges: Edges, start: int, end: int) -> None:
+    # An odd position lies inside an interval, whose own edge then serves.
+    low, high = bisect_left(edges, start), bisect_right(edges, end)
+    edges[low:high] = (start, end)[low & 1 : 2 - (high & 1)]
+
+
+def remove(edges: Edges, start: int, end: int) -> None:
+    low, high = bisect_left(edges, start), bisect_right(edges, end)
+    edges[low:high] = (start, end)[1 - (low & 1) : 1 + (high & 1)]
+
+
+def add_all(edges: Edges, others: Edges) -> None:
+    for index in range(0, len(others), 2):
+        add(edges, others[index], others[index + 1])
+
+
+def remove_all(edges: Edges, others: Edges) -> None:
+    for index in range(0, len(others), 2):
+        remove(edges, others[index], others[index + 1])
+
+
+def size(edges: Edges) -> int:
+    return sum(edges[1::2]) - sum(edges[::2])
+
+
+def size_beyond(edges: Edges, known: Edges) -> int:
+    """How many of the numbers in `edges` are not in `known`."""
+    if known and edges[0] < known[-1]:
+        edges = edges.copy()
+        remove_all(edges, known[bisect_right(known, edges[0]) & ~1 :])
+    return size(edges)

@@ -1,0 +1,170 @@
+"""The ledger's records and their keys. docs/store.md says how they fit together."""
+
+import hashlib
+import secrets
+import time
+from collections.abc import Iterator
+from typing import TypeVar
+
+import msgspec
+
+from shoal.ledger import intervals
+from shoal.ledger.intervals import Edges
+from shoal.store.base import Record
+
+CLOCK = "credit/clock"
+HEAD = "credit/head"
+BATCHES = "credit/batches/"
+RUNS = "credit/runs/"
+SHARDS = "credit/shards/"
+DAYS = "credit/days/"
+
+SHARD_COUNT = 128
+CLAIM_WINDOW_S = 86_400
+RUN_S = 600
+UNDATED = 0xFFFFFFFF  # The stamp of a run begun before its writer first reached the store.
+REFUSALS = b"!"  # A run's id with this appended numbers the pieces that its dispatcher refused.
+
+Pieces = dict[str, Edges]  # By device.
+T = TypeVar("T")
+
+
+class Stored(msgspec.Struct, array_like=True, gc=False):
+    """New fields go last and have defaults."""
+
+
+class Clock(Stored):
+    """The ledger's own time, which counts the seconds that a folder has run."""
+
+    round: int = 0
+    now_s: int = 0
+
+    @property
+    def horizon_s(self) -> int:
+        return self.now_s - CLAIM_WINDOW_S - RUN_S
+
+
+class Label(Stored):
+    name: str = ""
+    owner: str = ""
+
+
+class Count(Stored):
+    credited: int = 0
+    refused: int = 0
+
+    def add(self, other: "Count") -> None:
+        self.credited += other.credited
+        self.refused += other.refused
+
+
+class Batch(Stored):
+    """What one writer has recorded in one round. It rewrites the record until a folder seals it."""
+
+    runs: dict[bytes, Pieces] = {}
+    labels: dict[str, Label] = {}
+
+    def absorb(self, other: "Batch") -> None:
+        for run, pieces in other.runs.items():
+            if self.runs.setdefault(run, pieces) is not pieces:
+                unite(self.runs[run], pieces)
+        self.labels |= other.labels
+
+    def forget(self, durable: "Batch") -> None:
+        for run, pieces in durable.runs.items():
+            mine = self.runs[run]
+            for device, edges in pieces.items():
+                intervals.remove_all(mine[device], edges)
+                if not mine[device]:
+                    del mine[device]
+            if not mine:
+                del self.runs[run]
+        self.labels = {
+            device: label for device, label in self.labels.items() if durable.labels.get(device) != label
+        }
+
+    def first_part(self, limit_bytes: int) -> "Batch":
+        """As much as surely fits, but for one last entry."""
+        part, room = Batch(), limit_bytes
+        for run, device, edges in self._entries():
+            taken = part.runs.setdefault(run, {})[device] = edges[: 2 + room // 18 * 2]
+            room -= len(run) + len(device) + 9 * len(taken) + 16
+            if device in self.labels:
+                part.labels[device] = self.labels[device]
+                room -= len(device) + len(encode(self.labels[device]))
+            if room <= 0:
+                break
+        return part
+
+    def _entries(self) -> Iterator[tuple[bytes, str, Edges]]:
+        return ((run, device, edges) for run, pieces in self.runs.items() for device, edges in pieces.items())
+
+
+class Fold(Stored):
+    """A decided step: these batches add these counts. Anyone may carry it out, any number of times."""
+
+    batches: list[str]
+    day: str
+    counts: dict[str, Count]
+    labels: dict[str, Label]
+
+
+class Head(Stored):
+    salt: bytes  # Keeps strangers from choosing ids that crowd one shard.
+    serial: int = 0  # Of the last fold that was decided.
+    floor_s: int = 0  # Runs below it are forgotten, and count for nothing.
+    fold: Fold | None = None
+
+    def shard_of(self, device: str) -> int:
+        return hashlib.blake2s(device.encode(), key=self.salt, digest_size=1).digest()[0] % SHARD_COUNT
+
+
+class Shard(Stored):
+    """Some devices' totals, and their counts on the last day that any of them earned."""
+
+    serial: int = 0
+    totals: dict[str, int] = {}
+    labels: dict[str, Label] = {}
+    day: str = ""
+    counts: dict[str, Count] = {}
+
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+def decode(record: Record | None, kind: type[T]) -> T:
+    """A missing record is an empty one."""
+    return msgspec.msgpack.decode(record.value, type=kind) if record else kind()
+
+
+def unite(pieces: Pieces, others: Pieces) -> None:
+    for device, edges in others.items():
+        intervals.add_all(pieces.setdefault(device, []), edges)
+
+
+def new_run(stamp_s: int) -> bytes:
+    return stamp_s.to_bytes(4) + secrets.token_bytes(12)
+
+
+def stamp_of(run: bytes) -> int:
+    return int.from_bytes(run[:4])
+
+
+def batch_prefix(round: int) -> str:
+    return f"{BATCHES}{round:010}/"
+
+
+def run_key(run: bytes) -> str:
+    return RUNS + run.hex()
+
+
+def shard_key(shard: int) -> str:
+    return f"{SHARDS}{shard:03}"
+
+
+def days_prefix(shard: int) -> str:
+    return f"{DAYS}{shard:03}/"
+
+
+def day_of(unix_s: float) -> str:
+    return time.strftime("%Y-%m-%d", time.gmtime(unix_s))

@@ -1,0 +1,143 @@
+"""A dispatcher's side of the ledger: it numbers pieces, records credit and makes it durable."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Callable
+
+from shoal.ledger import intervals, records
+from shoal.ledger.records import Batch, Clock, Label, decode, encode
+from shoal.store.base import Record, Store, StoreAway
+
+# A run's record grows with its holes. Were every other call one, it would still stay under 8 MB.
+MAX_RUN_CALLS = 1_500_000
+MAX_BATCH_BYTES = 512 << 10
+MAX_WAITING_LABELS = 100_000
+CLOCK_FRESH_S = 300.0
+MAX_OVERTAKES = 5
+
+
+class CreditWriter:
+    """Commit about once a second, also when idle, and best once before the first `issue`.
+
+    A commit is one write: it replaces this writer's open batch with a larger one. A folder seals
+    the batch by changing its revision, so a write that succeeds is one that folding will count.
+    """
+
+    def __init__(self, store: Store, monotonic: Callable[[], float] = time.monotonic) -> None:
+        self._store, self._monotonic = store, monotonic
+        self._committing = asyncio.Lock()
+        self._batch = Batch()
+        self._changed = False
+        self._waiting_labels: dict[str, Label] = {}
+        self._key: str | None = None  # Of the open batch, while its revision is known.
+        self._durable: Record | None = None  # The part of `_batch` that is known to be stored.
+        self._clock: Clock | None = None
+        self._clock_read_at = 0.0
+        self._begin_run()
+
+    def issue(self, device: str, pieces: int) -> tuple[bytes, int]:
+        """Number a call's pieces. Returns the run, and the first piece's number."""
+        first = self._issued.get(device, 0)
+        self._issued[device] = first + pieces
+        self._calls += 1
+        return self._run, first
+
+    def credit(self, device: str, run: bytes, first: int, pieces: int) -> None:
+        """Record a checked result or claim, of any run. Doing so twice changes nothing."""
+        self._changed = True
+        try:
+            edges = self._batch.runs[run][device]
+        except KeyError:
+            self._batch.runs.setdefault(run, {})[device] = [first, first + pieces]
+            self._attach_label(device)
+            return
+        if edges[-1] == first:
+            edges[-1] += pieces
+        else:
+            intervals.add(edges, first, first + pieces)
+
+    def void(self, device: str, run: bytes, first: int, pieces: int) -> None:
+        """A declined call needs no record: it stays a hole, like one that is never answered."""
+
+    def refuse(self, device: str, pieces: int) -> None:
+        """Count wrong pieces. They are numbered too, so that a repeated write does not double them."""
+        first = self._refused.get(device, 0)
+        self._refused[device] = first + pieces
+        self.credit(device, self._run + records.REFUSALS, first, pieces)
+
+    def describe(self, device: str, name: str, owner: str) -> None:
+        """The label is stored with the device's work, so one that does none leaves nothing behind."""
+        if len(self._waiting_labels) >= MAX_WAITING_LABELS:
+            self._waiting_labels.clear()
+        self._waiting_labels[device] = Label(name, owner)
+        if device in self._batch.runs.get(self._run, ()):
+            self._attach_label(device)
+            self._changed = True
+
+    async def commit(self) -> Callable[[bytes], bool]:
+        """Make all that was recorded durable. The result tells if a run's credit may be acknowledged.
+
+        On StoreAway nothing is lost: the next commit writes it again.
+        """
+        async with self._committing:
+            if self._calls > MAX_RUN_CALLS or self._monotonic() - self._run_began_at > records.RUN_S:
+                self._begin_run()
+            if self._changed:
+                self._changed = False
+                try:
+                    await self._write()
+                except BaseException:
+                    self._changed = True
+                    raise
+            clock = self._clock
+            if clock is None or self._monotonic() - self._clock_read_at > CLOCK_FRESH_S:
+                clock = await self._read_clock()
+        return lambda run: records.stamp_of(run) >= clock.horizon_s
+
+    async def _write(self) -> None:
+        # After a write of unknown outcome the key is given up. If it lands late, it only repeats.
+        key, self._key = self._key, None
+        if key and self._durable and len(value := encode(self._batch)) <= MAX_BATCH_BYTES:
+            revision = self._durable.revision
+            if await self._store.cas(key, revision, value):
+                self._key, self._durable = key, Record(value, revision + 1)
+                return
+        while True:
+            self._batch.forget(decode(self._durable, Batch))
+            self._durable = None
+            if len(value := encode(self._batch)) <= MAX_BATCH_BYTES or not self._batch.runs:
+                self._key, self._durable = await self._open_batch(value)
+                return
+            _, self._durable = await self._open_batch(encode(self._batch.first_part(MAX_BATCH_BYTES)))
+
+    async def _open_batch(self, value: bytes) -> tuple[str, Record]:
+        """A folder begins a round before it scans, so a batch made within one round cannot be missed."""
+        clock = await self._read_clock()
+        for _ in range(MAX_OVERTAKES):
+            key = records.batch_prefix(clock.round) + secrets.token_hex(12)
+            record = await self._store.put_if_absent(key, value)
+            before, clock = clock, await self._read_clock()
+            if clock.round == before.round:
+                return key, record
+        raise StoreAway("folding overtook every attempt to commit credit")
+
+    async def _read_clock(self) -> Clock:
+        self._clock = decode(await self._store.get(records.CLOCK), Clock)
+        self._clock_read_at = self._monotonic()
+        stamp_s = records.stamp_of(self._run)
+        if stamp_s == records.UNDATED or stamp_s < self._clock.now_s - records.RUN_S:
+            self._begin_run()
+        return self._clock
+
+    def _begin_run(self) -> None:
+        self._run_began_at = self._monotonic()
+        since_s = int(self._run_began_at - self._clock_read_at)
+        self._run = records.new_run(self._clock.now_s + since_s if self._clock else records.UNDATED)
+        self._issued: dict[str, int] = {}
+        self._refused: dict[str, int] = {}
+        self._calls = 0
+
+    def _attach_label(self, device: str) -> None:
+        if label := self._waiting_labels.pop(device, None):
+            self._batch.labels[device] = label

@@ -1,0 +1,67 @@
+"""The five calls that every store offers. All other logic is written once, above them."""
+
+import secrets
+from collections.abc import AsyncIterator
+from typing import NamedTuple, Protocol
+
+from shoal.errors import BadInput
+
+MAX_VALUE_BYTES = 15 << 20  # MongoDB's limit is 16 MiB, with the key and the field names.
+
+
+class Record(NamedTuple):
+    value: bytes
+    revision: int
+
+
+class StoreAway(Exception):
+    """The store did not answer in time. A write may have happened, or may yet happen."""
+
+
+class Store(Protocol):
+    """Each call but `scan` is linearizable, and a write is durable when it returns."""
+
+    async def get(self, key: str) -> Record | None: ...
+
+    async def put_if_absent(self, key: str, value: bytes) -> Record:
+        """Return the record that the key now has, whoever wrote it."""
+
+    async def cas(self, key: str, revision: int, value: bytes) -> bool:
+        """Replace the value if the record has this revision. It then has the next one."""
+
+    async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
+        """Records in order of key, above the whole key `after`.
+
+        It sees every write that ended before it began, but it is not a snapshot.
+        """
+
+    async def delete(self, key: str) -> None: ...
+
+    async def close(self) -> None: ...
+
+
+async def scan_all(
+    store: Store, prefix: str, after: str = "", page: int = 200
+) -> AsyncIterator[tuple[str, Record]]:
+    while True:
+        found = await store.scan(prefix, after, page)
+        for item in found:
+            yield item
+        if len(found) < page:
+            return
+        after = found[-1][0]
+
+
+def first_revision() -> int:
+    """Random, so that a revision from before a delete does not match the key's next record."""
+    return secrets.randbits(52)
+
+
+def prefix_end(prefix: str) -> str:
+    """A string above all keys with this prefix. The last code point is not used in keys."""
+    return prefix + "\U0010ffff"
+
+
+def check_size(key: str, value: bytes) -> None:
+    if len(value) > MAX_VALUE_BYTES:
+        raise BadInput(f"the record {key!r} has {len(value)} bytes, and the limit is {MAX_VALUE_BYTES}")

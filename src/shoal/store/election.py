@@ -1,0 +1,86 @@
+"""One leader at a time, by compare-and-swap on one record. No two machines' clocks are compared."""
+
+import asyncio
+import logging
+import secrets
+import time
+
+import msgspec
+
+from shoal.store.base import Record, Store, StoreAway
+
+log = logging.getLogger(__name__)
+
+KEY = "leader"
+BEAT_S = 0.5
+TERM_BEATS = 5
+# Beats are counted, not timed, so time in which the store was away does not count against a leader.
+TAKEOVER_BEATS = TERM_BEATS + 1
+
+
+class Seat(msgspec.Struct):
+    epoch: int
+    name: str
+    candidate: str  # Tells a process from its predecessor of the same name.
+
+
+class Election:
+    def __init__(self, store: Store, name: str, beat_s: float = BEAT_S) -> None:
+        self._store, self._name, self._beat_s = store, name, beat_s
+        self._candidate = secrets.token_hex(8)
+        self._seat: Seat | None = None
+        self._revision: int | None = None
+        self._quiet_beats = 0
+        self._sure_until = 0.0
+
+    @property
+    def epoch(self) -> int | None:
+        """Set only while surely leading. After a lapse it comes back unchanged if nobody took over."""
+        return self._seat.epoch if self._seat and time.monotonic() < self._sure_until else None
+
+    @property
+    def leader(self) -> str | None:
+        """Who led when the store last answered."""
+        return self._seat.name if self._seat else None
+
+    async def run(self) -> None:
+        try:
+            while True:
+                try:
+                    await self._beat()
+                except StoreAway as error:
+                    log.warning("the election waits: %s", error)
+                await asyncio.sleep(self._beat_s)
+        finally:
+            self._sure_until = 0.0
+
+    async def _beat(self) -> None:
+        if self._seat and self.epoch is not None and await self._hold(self._seat):
+            return
+        record = await self._store.get(KEY)
+        seat = self._observe(record or await self._store.put_if_absent(KEY, self._encode_first_seat()))
+        if seat.candidate == self._candidate:
+            await self._hold(seat)
+        elif self._quiet_beats >= TAKEOVER_BEATS:
+            await self._hold(Seat(seat.epoch + 1, self._name, self._candidate))
+
+    def _encode_first_seat(self) -> bytes:
+        return msgspec.json.encode(Seat(1, self._name, self._candidate))
+
+    def _observe(self, record: Record) -> Seat:
+        self._quiet_beats = self._quiet_beats + 1 if record.revision == self._revision else 0
+        self._revision = record.revision
+        self._seat = msgspec.json.decode(record.value, type=Seat)
+        if self._seat.candidate != self._candidate:
+            self._sure_until = 0.0
+        return self._seat
+
+    async def _hold(self, seat: Seat) -> bool:
+        """Take or renew the seat. The term counts from before the write, so it ends before any takeover."""
+        assert self._revision is not None
+        began = time.monotonic()
+        if not await self._store.cas(KEY, self._revision, msgspec.json.encode(seat)):
+            return False
+        self._seat, self._revision = seat, self._revision + 1
+        self._sure_until = began + TERM_BEATS * self._beat_s
+        return True
