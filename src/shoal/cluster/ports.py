@@ -1,0 +1,44 @@
+"""Finding and checking free ports."""
+
+import random
+import socket
+from collections.abc import Iterable
+
+from shoal.errors import BadInput
+
+# Below every system's ephemeral range, so that no outgoing connection takes a stopped server's port.
+SEARCHED_PORTS = range(9024, 16384)
+PAGE_PORTS = 16
+
+# A UDP socket on the first port of each page tells other processes that search that the page is
+# spoken for, also while the TCP servers on it are starting or down.
+_reservations: list[socket.socket] = []
+
+
+def reserve_ports(count: int, host: str = "127.0.0.1") -> int:
+    """The first of `count` free TCP ports in a row, reserved for as long as this process lives."""
+    starts = list(range(SEARCHED_PORTS.start, SEARCHED_PORTS.stop - count, PAGE_PORTS))
+    random.shuffle(starts)
+    for start in starts:
+        markers = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(0, count, PAGE_PORTS)]
+        try:
+            for page, marker in enumerate(markers):
+                marker.bind(("127.0.0.1", start + page * PAGE_PORTS))
+            check_free(host, range(start, start + count))
+        except (OSError, BadInput):
+            for marker in markers:
+                marker.close()
+        else:
+            _reservations.extend(markers)
+            return start
+    raise BadInput(f"found no {count} free ports in a row on {host}")
+
+
+def check_free(host: str, ports: Iterable[int]) -> None:
+    for port in ports:
+        with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as probe:
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            try:
+                probe.bind((host, port))
+            except OSError as error:
+                raise BadInput(f"cannot listen on port {port} of {host}: {error.strerror}") from None

@@ -1,0 +1,190 @@
+"""One coordinator's settings: a TOML file, whose relative paths count from the file's folder."""
+
+import ipaddress
+import os
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+import tomli_w
+from msgspec import Meta
+
+from shoal.errors import BadInput
+
+Kind = Literal["front", "engine", "dispatcher", "steward", "origin", "store"]
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
+Port = Annotated[int, Meta(ge=1, le=65535)]
+Count = Annotated[int, Meta(ge=1, le=1024)]
+Positive = Annotated[float, Meta(gt=0, le=1e9)]
+
+# Offsets from `first_port`. Each dispatcher's port for devices follows the origin's, so that the
+# public ports are one range. The dispatchers' and the engines' peer ports come last.
+MONGOD, GATE, STEWARD, ORIGIN_PEERS, ORIGIN = 0, 1, 3, 4, 5
+STORE_MEMBERS = 3
+
+
+class Address(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Where another coordinator is: its `peer_host` and its `first_port`."""
+
+    host: str
+    first_port: Port = 8610
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The table in docs/deployment.md explains each key."""
+
+    name: Name
+    dir: Path
+    secret_file: Path
+
+    cores: Count = os.cpu_count() or 1
+    roles: tuple[Literal["front", "engine", "dispatcher"], ...] = ("front", "engine", "dispatcher")
+    engines: Count | None = None
+    dispatchers: Count | None = None
+    modules: dict[Kind, str] = {}
+
+    listen: str = "127.0.0.1"
+    peer_host: str = "127.0.0.1"
+    public_host: str = "127.0.0.1"
+    port: Port = 8600
+    first_port: Port = 8610
+
+    tls: bool | None = None
+    api_keys: bool | None = None
+    ca_file: Path | None = None
+    cert_file: Path | None = None
+    key_file: Path | None = None
+    public_cert_file: Path | None = None
+    public_key_file: Path | None = None
+    trusted_proxies: list[str] = []
+    prefix_table: Path | None = None
+
+    store_members: dict[Name, Address] = {}
+    store_uri: str | None = None
+    store_cache_gb: Annotated[float, Meta(ge=0.25, le=1e4)] = 1.0
+
+    lease_s: Annotated[float, Meta(ge=0.5, le=3600)] = 30.0
+    away_s: Annotated[float, Meta(ge=3, le=86400)] = 30.0
+    drain_s: Annotated[float, Meta(ge=0, le=86400)] = 600.0
+    cells_per_layer: Count = 1
+    origin_gbit: Positive = 10.0
+    origin_url: str | None = None
+    kv_cache_gb: Positive = 2.0
+    engine_threads: Count = 1
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+
+    def __post_init__(self) -> None:
+        ipaddress.ip_address(self.listen)
+        for network in self.trusted_proxies:
+            ipaddress.ip_network(network)
+        if self.uses_tls and not (self.ca_file and self.cert_file and self.key_file):
+            raise ValueError(
+                "TLS needs `ca_file`, `cert_file` and `key_file`, which `shoal init` makes; "
+                "on a private network, `tls = false` turns it off"
+            )
+        if bool(self.public_cert_file) != bool(self.public_key_file):
+            raise ValueError("`public_cert_file` and `public_key_file` go together")
+        if self.store_members and self.store_uri:
+            raise ValueError("give `store_members` or `store_uri`, not both")
+        if len(self.store_members) > STORE_MEMBERS:
+            raise ValueError(f"`store_members` has at most {STORE_MEMBERS} entries")
+        if self.ports.stop > 65536 or self.port in self.ports:
+            raise ValueError(f"`first_port` needs {len(self.ports)} ports below 65536, apart from `port`")
+
+    @property
+    def on_loopback(self) -> bool:
+        return ipaddress.ip_address(self.listen).is_loopback
+
+    @property
+    def uses_tls(self) -> bool:
+        return not self.on_loopback if self.tls is None else self.tls
+
+    @property
+    def needs_keys(self) -> bool:
+        """Whether chats need an API key, and publishing the admin key."""
+        return not self.on_loopback if self.api_keys is None else self.api_keys
+
+    @property
+    def local_host(self) -> str:
+        """Where this coordinator's processes reach each other."""
+        return {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(self.listen, self.listen)
+
+    @property
+    def url(self) -> str:
+        return self.public_url("http", self.port)
+
+    @property
+    def ports(self) -> range:
+        """Every port but the front's."""
+        return range(self.first_port, self.peer_port("engine", self.count("engine")))
+
+    @property
+    def bootstrap_file(self) -> Path:
+        """While it exists, this member may found a new store."""
+        return self.dir / "bootstrap"
+
+    def public_url(self, scheme: Literal["http", "ws"], port: int) -> str:
+        return make_url(scheme, self.uses_tls, self.public_host, port)
+
+    def count(self, kind: Kind) -> int:
+        """How many processes of this kind the coordinator runs."""
+        if kind == "store":
+            return int(self.name in self.store_members)
+        if kind in ("steward", "origin"):
+            return 1
+        if kind not in self.roles:
+            return 0
+        return {
+            "front": 1,
+            "engine": self.engines or max(1, self.cores // 4),
+            "dispatcher": self.dispatchers or max(1, self.cores // 2),
+        }[kind]
+
+    def process_name(self, kind: Kind, index: int) -> str:
+        return f"{self.name}/{kind}-{index}"
+
+    def peer_port(self, kind: Kind, index: int = 0) -> int:
+        dispatchers = ORIGIN + 1 + self.count("dispatcher")
+        engines = dispatchers + self.count("dispatcher")
+        offsets = {"steward": STEWARD, "origin": ORIGIN_PEERS, "dispatcher": dispatchers, "engine": engines}
+        return self.first_port + offsets[kind] + index
+
+    def public_port(self, kind: Kind, index: int = 0) -> int:
+        if kind == "front":
+            return self.port
+        return self.first_port + {"origin": ORIGIN, "dispatcher": ORIGIN + 1}[kind] + index
+
+
+def make_url(scheme: str, tls: bool, host: str, port: int) -> str:
+    return f"{scheme}{'s' if tls else ''}://{f'[{host}]' if ':' in host else host}:{port}"
+
+
+def parse_settings(values: dict[str, Any], folder: Path) -> Settings:
+    def read_path(kind: type, value: Any) -> Path:
+        return folder / value
+
+    try:
+        return msgspec.convert(values, Settings, dec_hook=read_path)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"bad setting: {error}") from None
+
+
+def load_settings(path: Path) -> Settings:
+    try:
+        return parse_settings(tomllib.loads(path.read_text()), path.absolute().parent)
+    except (OSError, ValueError) as error:
+        raise BadInput(f"{path}: {error}") from None
+
+
+def save_settings(settings: Settings, path: Path) -> None:
+    """Paths inside the file's folder are saved as relative ones, so that the folder can move."""
+    folder = path.absolute().parent
+
+    def write_path(value: Path) -> str:
+        return str(value.relative_to(folder) if value.is_relative_to(folder) else value)
+
+    values = msgspec.to_builtins(settings, enc_hook=write_path) | {"cores": settings.cores}
+    draft = path.with_suffix(".draft")
+    draft.write_text(tomli_w.dumps(values))
+    draft.replace(path)

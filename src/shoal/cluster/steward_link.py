@@ -1,0 +1,59 @@
+"""A link to a steward, from one of its roles or from another steward."""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+from typing import Literal
+
+from shoal.cluster.state import Answer, Ask, Follow, FromSteward, State, ToSteward, Uncovered, View
+from shoal.wire.peers import Dialer, Link, Security
+
+PATIENCE_S = 5.0
+ANSWER_TIMEOUT_S = 3.0
+
+News = State | View | Uncovered
+
+
+class StewardLink:
+    def __init__(
+        self, host: str, port: int, security: Security, follow: Follow, on_news: Callable[[News], None]
+    ) -> None:
+        self._on_news = on_news
+        self._ids = itertools.count()
+        self._asked: dict[int, asyncio.Future[bytes | None]] = {}
+        self._dialer = Dialer(
+            host,
+            port,
+            security,
+            FromSteward,
+            self._receive,
+            on_open=lambda link: link.send(follow),
+            patience_s=PATIENCE_S,
+        )
+
+    def send(self, message: ToSteward) -> None:
+        if self._dialer.link:
+            self._dialer.link.send(message)
+
+    async def ask(self, what: Literal["status", "metrics"]) -> bytes | None:
+        """JSON, or None if no answer comes."""
+        if self._dialer.link is None:
+            return None
+        question = Ask(next(self._ids), what)
+        answer = self._asked[question.id] = asyncio.get_running_loop().create_future()
+        self.send(question)
+        try:
+            return await asyncio.wait_for(answer, ANSWER_TIMEOUT_S)
+        except TimeoutError:
+            return None
+        finally:
+            del self._asked[question.id]
+
+    def close(self) -> None:
+        self._dialer.close()
+
+    def _receive(self, link: Link, message: FromSteward) -> None:
+        if not isinstance(message, Answer):
+            self._on_news(message)
+        elif (answer := self._asked.get(message.id)) and not answer.done():
+            answer.set_result(message.json)
