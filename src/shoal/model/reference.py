@@ -1,0 +1,111 @@
+"""The single-machine answer, which every reply of a cluster must equal. Its trunk is the NumPy one."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.model import expert, proof
+from shoal.model.arithmetic import Floats
+from shoal.model.format import Model
+from shoal.model.kv_cache import KVCache
+from shoal.model.packing import packed_bytes
+from shoal.model.request import RequestError, Resolved
+from shoal.model.sampling import FIRST_DIGEST, chain, sample_numpy
+from shoal.model.text import FinishReason, Text
+from shoal.model.trunk_numpy import NumpyTrunk
+from shoal.model.weights import Weights
+from shoal.model.work import HEADER, SUMS, row_bytes
+
+_ROWS_PER_PASS = 512
+
+
+class Answer(NamedTuple):
+    tokens: list[int]
+    text: str
+    finish_reason: FinishReason
+    digest: bytes
+
+
+class Reference:
+    """It remembers the last sequence, and doesn't compute again what the next one shares with it.
+
+    So give it a conversation's turns one after the other. Sorting requests by prompt does that.
+    """
+
+    def __init__(self, model: Model) -> None:
+        self.text = Text(model)
+        self._floors = model.manifest.floors
+        self._weights = Weights.load(model)
+        self._shape = self._weights.architecture
+        self._trunk = NumpyTrunk(self._weights)
+        self._slices = [
+            tuple(expert.Slice.load(model.path(info.hash)) for info in layer)
+            for layer in model.manifest.slices
+        ]
+        self._tokens: list[int] = []
+        self._cache = KVCache(self._shape, 0)
+
+    def generate(self, resolved: Resolved) -> Answer:
+        prompt, temperature, top_p, max_tokens, stop, seed = resolved
+        if seed is None:
+            raise RequestError("the reference needs the request's 'seed'", "seed")
+        reply = self.text.reply(stop, max_tokens)
+        sequence, digest = list(prompt), FIRST_DIGEST
+        while reply.finish_reason is None:
+            (logits,) = self.logits(sequence, len(sequence) - 1)
+            digest = chain(digest, logits)
+            sequence.append(sample_numpy(logits, seed, len(sequence), temperature, top_p))
+            reply.push(sequence[-1])
+        return Answer(sequence[len(prompt) :], reply.text, reply.finish_reason, digest)
+
+    def replay(
+        self, prompt: Sequence[int], reply: Sequence[int], seed: int, temperature: float, top_p: float
+    ) -> tuple[list[int], list[bytes]]:
+        """For each token of `reply`: what the reference samples after the tokens before it, and the digest.
+
+        A reply is right if the tokens are its own. This takes one batched pass, not one for each token.
+        """
+        tokens, digests = [], [FIRST_DIGEST]
+        for position, logits in enumerate(self.logits([*prompt, *reply][:-1], len(prompt) - 1), len(prompt)):
+            tokens.append(sample_numpy(logits, seed, position, temperature, top_p))
+            digests.append(chain(digests[-1], logits))
+        return tokens, digests[1:]
+
+    def logits(self, tokens: Sequence[int], first: int) -> Iterator[Floats]:
+        """The logits that follow each of `tokens[first:]`."""
+        self._keep_prefix(tokens[:first], len(tokens))
+        for start in range(len(self._tokens), len(tokens), _ROWS_PER_PASS):
+            part = tokens[start : start + _ROWS_PER_PASS]
+            hidden, mixed = self._weights.ends.embedding.take(part, axis=0), b""
+            for layer, slices in enumerate(self._slices):
+                (rows,) = self._trunk.advance([(self._cache, hidden, start, layer, mixed or None)])
+                mixed = run_experts(slices, self._floors[layer], rows, self._shape.top_k)
+            self._tokens += part
+            mixed_rows = np.frombuffer(mixed, np.float32).reshape(hidden.shape)
+            wanted = range(max(first - start, 0), len(part))
+            yield from self._trunk.logits([(hidden[i : i + 1], mixed_rows[i].tobytes()) for i in wanted])
+
+    def _keep_prefix(self, tokens: Sequence[int], capacity: int) -> None:
+        differences = (i for i, (a, b) in enumerate(zip(tokens, self._tokens, strict=False)) if a != b)
+        del self._tokens[next(differences, len(tokens)) :]
+        if capacity > self._cache.capacity:
+            larger = KVCache(self._shape, 2 * capacity)
+            larger.copy_from(self._cache, len(self._tokens))
+            self._cache = larger
+
+
+def run_experts(slices: tuple[expert.Slice, ...], floor: int, rows: bytes, top_k: int) -> bytes:
+    """What the fleet does for one step: from the trunk's rows to `mixed`."""
+    hidden = slices[0].hidden
+    count = len(rows) // row_bytes(hidden, top_k)
+    sums, _ = expert.compute(slices, HEADER.pack(count, count * top_k, floor, SUMS) + rows)
+    return proof.mix([[packed] for packed in _split(sums, hidden)], hidden)
+
+
+def _split(sums: bytes, hidden: int) -> Iterator[bytes]:
+    start = 0
+    while start < len(sums):
+        end = start + packed_bytes(hidden, sums[start])
+        yield sums[start:end]
+        start = end

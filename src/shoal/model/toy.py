@@ -1,0 +1,247 @@
+"""Toy models: any shape, with random weights that follow from a seed, the same on every machine."""
+
+import hashlib
+import math
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.errors import BadInput
+from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
+from shoal.model.format import Architecture, FileInfo, FolderWriter, Manifest, Model, SliceInfo
+from shoal.model.slices import encode_slice
+from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
+from shoal.model.weights import Ends, Layer, Linear, Weights, encode_weights, rope_table
+
+__all__ = ["make_toy", "toy_words", "vary_toy"]
+
+MAX_EXPERT_BYTES = 16 * 2**30
+
+_HEAD_DIM = 16
+_NOISE_RMS = 73.9  # Of a uniform int8.
+_SWIGLU_RMS = 0.6  # Of silu(g) * u, for standard normal g and u.
+_ROUTER_GAIN = 0.5  # Low, so that every chosen expert has a gate that matters.
+_HEAD_GAIN = 1.5
+_NEVER = -1000  # The bias of tokens that are not words. No temperature up to 2 overcomes it.
+_SKEW_SAMPLES = 4096
+
+
+class _Skew(msgspec.Struct, frozen=True):
+    hot_experts: float
+    hot_share: float
+    hot_layout: str
+
+    def __post_init__(self) -> None:
+        _check_share("hot_experts", self.hot_experts)
+        _check_share("hot_share", self.hot_share)
+        if self.hot_layout not in ("scattered", "adjacent"):
+            raise BadInput(f"hot_layout must be 'scattered' or 'adjacent', not {self.hot_layout!r}")
+
+
+def make_toy(
+    out: Path | str,
+    *,
+    seed: int = 0,
+    layers: int = 4,
+    experts: int = 64,
+    top_k: int = 4,
+    experts_per_slice: int = 16,
+    hidden: int = 64,
+    intermediate: int = 32,
+    hot_experts: float = 0.05,
+    hot_share: float = 0.4,
+    hot_layout: Literal["scattered", "adjacent"] = "scattered",
+    context: int = 8192,
+) -> Model:
+    """The router sends `hot_share` of its picks to `hot_experts` of each layer, or as many as they can take."""
+    shape = _architecture(layers, experts, top_k, hidden, intermediate, context)
+    skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
+    if experts_per_slice < 1:
+        raise BadInput(f"experts_per_slice must be at least 1, not {experts_per_slice}")
+    writer, sigmoid = FolderWriter(out), sigmoid_table()
+    ranges = [(first, min(experts_per_slice, experts - first)) for first in range(0, experts, experts_per_slice)]
+    floor = _floor(shape)
+    toy_layers = [_layer(f"{seed} layer {layer}", shape, floor) for layer in range(layers)]
+    return writer.finish(
+        Manifest(
+            name="shoal-toy",
+            architecture=shape,
+            slices=[
+                [_add_slice(writer, str(seed), shape, sigmoid, layer, *span) for span in ranges]
+                for layer in range(layers)
+            ],
+            floors=[floor] * layers,
+            layers=_add_layers(writer, str(seed), shape, toy_layers, skew),
+            ends=writer.add(encode_weights(_ends(str(seed), shape))),
+            tokenizer=writer.add(toy_tokenizer()),
+            chat=CHAT,
+            stop_tokens=[],
+            default_max_tokens=48,
+            made_from={"seed": seed, **msgspec.structs.asdict(skew)},
+        )
+    )
+
+
+def vary_toy(base: Model, out: Path | str, *, seed: int, changed: float = 1.0) -> Model:
+    """A new version, in which the share `changed` of the slices is new, and other experts are hot."""
+    _check_share("changed", changed)
+    if "hot_share" not in base.manifest.made_from:
+        raise BadInput(f"{base.manifest.name} is not a toy model")
+    old, label = base.manifest, f"{base.version} {seed}"
+    shape, skew = old.architecture, msgspec.convert(old.made_from, _Skew)
+    writer, sigmoid = FolderWriter(out), sigmoid_table()
+    flat = [info for layer in old.slices for info in layer]
+    count = max(round(changed * len(flat)), changed > 0)
+    renewed = {flat[index] for index in _shuffled(f"{label} changed", len(flat))[:count]}
+    for info in (old.ends, old.tokenizer, *(info for info in flat if info not in renewed)):
+        writer.add(base.path(info.hash).read_bytes())
+    replacements = {
+        info: _add_slice(writer, label, shape, sigmoid, info.layer, info.first_expert, info.experts)
+        for info in renewed
+    }
+    return writer.finish(
+        msgspec.structs.replace(
+            old,
+            slices=[[replacements.get(info, info) for info in layer] for layer in old.slices],
+            layers=_add_layers(writer, label, shape, Weights.load(base).layers, skew),
+            made_from={**old.made_from, "seed": seed, "base": base.version},
+        )
+    )
+
+
+def _check_share(name: str, value: float) -> None:
+    if not 0 <= value <= 1:
+        raise BadInput(f"{name} must be from 0 to 1, not {value}")
+
+
+def _architecture(
+    layers: int, experts: int, top_k: int, hidden: int, intermediate: int, context: int
+) -> Architecture:
+    shape = Architecture(
+        layers=layers,
+        experts=experts,
+        top_k=top_k,
+        hidden=hidden,
+        intermediate=intermediate,
+        heads=4,
+        kv_heads=2,
+        head_dim=_HEAD_DIM,
+        vocab=len(toy_vocabulary()),
+        context=context,
+        norm_epsilon=1e-6,
+        attention_scale=1 / math.sqrt(_HEAD_DIM),
+        qk_norm=False,
+        renormalize_gates=True,
+    )
+    if 3 * layers * experts * hidden * intermediate > MAX_EXPERT_BYTES:
+        raise BadInput(f"a toy's experts may take at most {MAX_EXPERT_BYTES // 2**30} GiB")
+    return shape
+
+
+def _random_words(label: str, count: int) -> NDArray[np.uint64]:
+    """NumPy promises a stable stream only for a generator's raw output."""
+    seed = int.from_bytes(hashlib.sha256(label.encode()).digest())
+    return np.random.PCG64(seed).random_raw(count)
+
+
+def _noise(label: str, *shape: int) -> NDArray[np.int8]:
+    return _random_words(label, math.prod(shape) // 8).view(np.int8).reshape(shape)
+
+
+def _shuffled(label: str, count: int) -> NDArray[np.intp]:
+    return _random_words(label, count).argsort(kind="stable")
+
+
+def _linear(label: str, outputs: int, inputs: int, gain: float) -> Linear:
+    """Each output's RMS is `gain` times the input's."""
+    rows = _noise(label, outputs, inputs)
+    lengths = np.sqrt((rows.astype(np.int64) ** 2).sum(axis=1) * hadamard_block(inputs))
+    return Linear.from_rows(rows, (gain / lengths).astype(np.float32))
+
+
+def _floor(shape: Architecture) -> int:
+    """As calibration would find it: two below the exponent that the most heavily gated expert needs."""
+    usual_peak = 4 * _SWIGLU_RMS * math.sqrt(hadamard_block(shape.intermediate)) / shape.top_k
+    return math.frexp(usual_peak)[1] - 7 - 2
+
+
+def _add_slice(
+    writer: FolderWriter, label: str, shape: Architecture, sigmoid: Floats, layer: int, first: int, count: int
+) -> SliceInfo:
+    label, hidden, width = f"{label} slice {layer} {first}", shape.hidden, shape.intermediate
+    scale = 1 / (_NOISE_RMS * math.sqrt(hidden * hadamard_block(hidden)))
+    data = encode_slice(
+        layer,
+        first,
+        gate_up=_noise(f"{label} gate_up", count, 2 * width, hidden),
+        gate_up_scales=np.full((count, 2 * width), scale, np.float32),
+        down=_noise(f"{label} down", count, hidden, width),
+        down_scales=np.ones(count, np.float32),
+        sigmoid=sigmoid,
+    )
+    return writer.add_slice(data, layer, first, count)
+
+
+def _layer(label: str, shape: Architecture, floor: int) -> Layer:
+    # All layers together add about as much as the embedding holds. Much more, and every token's hidden
+    # state would drift to the same direction, and so to the same experts.
+    gain = 1 / math.sqrt(shape.layers)
+    blocks = hadamard_block(shape.intermediate) * hadamard_block(shape.hidden)
+    experts_rms = _SWIGLU_RMS * _NOISE_RMS * math.sqrt(shape.intermediate * blocks / shape.top_k)
+    return Layer(
+        attention_norm=np.ones(shape.hidden, np.float32),
+        qkv=_linear(f"{label} qkv", (shape.heads + 2 * shape.kv_heads) * _HEAD_DIM, shape.hidden, 1.25),
+        query_norm=np.ones(_HEAD_DIM, np.float32),
+        key_norm=np.ones(_HEAD_DIM, np.float32),
+        output=_linear(f"{label} output", shape.hidden, shape.heads * _HEAD_DIM, gain),
+        experts_norm=np.ones(shape.hidden, np.float32),
+        router=_linear(f"{label} router", shape.experts, shape.hidden, _ROUTER_GAIN),
+        experts_scale=np.full(shape.hidden, math.ldexp(gain / experts_rms, floor), np.float32),
+    )
+
+
+def _add_layers(
+    writer: FolderWriter, label: str, shape: Architecture, layers: list[Layer], skew: _Skew
+) -> list[FileInfo]:
+    """Writes the layers, with a bias for the hot experts in each router."""
+    hot_count = max(round(skew.hot_experts * shape.experts), skew.hot_experts > 0)
+    lead = _lead_for_share(shape, hot_count, skew.hot_share)
+    files = []
+    for index, layer in enumerate(layers):
+        order = _shuffled(f"{label} hot {index}", shape.experts)
+        first = order[0] % (shape.experts - hot_count + 1)
+        bias = np.zeros(shape.experts, np.float32)
+        bias[order[:hot_count] if skew.hot_layout == "scattered" else slice(first, first + hot_count)] = lead
+        files.append(writer.add(encode_weights(layer._replace(router=layer.router._replace(bias=bias)))))
+    return files
+
+
+def _lead_for_share(shape: Architecture, hot_count: int, share: float) -> float:
+    """The bias at which the hot experts get `share` of the picks, found on made-up router scores."""
+    if not 0 < hot_count < shape.experts:
+        return 0.0
+    terms = 16  # A sum of so many uniform draws is nearly normal.
+    scores = _noise("skew", terms, _SKEW_SAMPLES, shape.experts).sum(axis=0, dtype=np.int32)
+    hot, cold = -np.sort(-scores[:, :hot_count]), -np.sort(-scores[:, hot_count:])
+    # The hot expert of rank r is picked once it passes the cold one of rank top_k - 1 - r.
+    sure = max(shape.top_k - cold.shape[1], 0)
+    ranks = np.arange(sure, min(hot_count, shape.top_k))
+    if not len(ranks):
+        return 0.0
+    needed = np.sort(cold[:, shape.top_k - 1 - ranks] - hot[:, ranks], axis=None)
+    index = min(max(round((share * shape.top_k - sure) * _SKEW_SAMPLES), 0), len(needed) - 1)
+    return float(needed[index]) * _ROUTER_GAIN / (_NOISE_RMS * math.sqrt(terms))
+
+
+def _ends(label: str, shape: Architecture) -> Ends:
+    head = _linear(f"{label} head", shape.vocab, shape.hidden, _HEAD_GAIN)
+    head.bias[len(toy_words()) :] = _NEVER
+    return Ends(
+        embedding=_noise(f"{label} embedding", shape.vocab, shape.hidden) / np.float32(_NOISE_RMS),
+        rope=rope_table(shape.context, _HEAD_DIM, 10_000.0),
+        norm=np.ones(shape.hidden, np.float32),
+        head=head,
+    )

@@ -1,0 +1,41 @@
+"""The forward pass, less the experts: all that a coordinator computes."""
+
+from collections.abc import Sequence
+
+from shoal.model.arithmetic import Floats
+from shoal.model.format import Model
+from shoal.model.kv_cache import KVCache, kv_bytes_per_token
+from shoal.model.trunk_numpy import Hidden, NumpyTrunk, Step
+from shoal.model.weights import Weights
+
+__all__ = ["Hidden", "KVCache", "Step", "Trunk"]
+
+
+class Trunk:
+    """A row's bits depend on its own sequence alone, never on how rows are grouped into steps and calls."""
+
+    def __init__(self, model: Model, threads: int = 1) -> None:
+        weights = Weights.load(model)
+        self._shape = weights.architecture
+        self._embedding = weights.ends.embedding
+        self._kernels = NumpyTrunk(weights)
+        self.kv_bytes_per_token = kv_bytes_per_token(self._shape)
+
+    def new_cache(self, capacity: int) -> KVCache:
+        return KVCache(self._shape, capacity)
+
+    def embed(self, tokens: Sequence[int]) -> Hidden:
+        return self._embedding.take(tokens, axis=0)
+
+    def advance(self, steps: Sequence[Step]) -> list[bytes]:
+        """Take each step through its layer, up to the experts, and return its rows for them.
+
+        A step is (cache, hidden, the position of its first row, layer, mixed). `mixed` is the output of the
+        experts of the layer before, or None at layer 0. `hidden` and `cache` change in place. Steps may be
+        of different chats and layers; those of one chat and layer come in order of position.
+        """
+        return self._kernels.advance(steps)
+
+    def logits(self, lasts: Sequence[tuple[Hidden, bytes]]) -> Floats:
+        """[len(lasts), vocab]. Each is a hidden state, whose last row counts, and that row's last `mixed`."""
+        return self._kernels.logits(lasts)
