@@ -28,6 +28,7 @@ class Account(msgspec.Struct, array_like=True):
 
     sent: int = 0
     acknowledged: int = 0
+    barred: bool = False  # It cheated, and at the end was still not let in to claim the rest.
 
 
 class Verdicts(msgspec.Struct):

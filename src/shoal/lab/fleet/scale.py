@@ -14,7 +14,8 @@ class Scale:
         self.full_slice_bytes = model.experts_per_slice * weights
         self.full_per_toy_byte = self.full_slice_bytes / toy_slice_bytes
         self.origin_gbit = scenario.origin_gbit * scenario.download_speedup / self.full_per_toy_byte
+        self._toy_slice_bytes = toy_slice_bytes
 
     def budget_bytes(self, budget_gb: float) -> int:
         """What a device offers the product: room for just as many slices as fit at full size."""
-        return int(budget_gb * 1e9 / self.full_per_toy_byte)
+        return round(budget_gb * 1e9) * self._toy_slice_bytes // self.full_slice_bytes

@@ -64,9 +64,13 @@ def _verdicts(records: list[ShardRecord]) -> dict[str, int]:
 
 def _credit(records: list[ShardRecord], balances: Mapping[str, int]) -> dict[str, int]:
     """Device by device, so that one's loss cannot hide another's gain."""
-    sent = Counter({device: book.sent for record in records for device, book in record.accounts.items()})
+    books = {device: book for record in records for device, book in record.accounts.items()}
+    sent = Counter({device: book.sent for device, book in books.items()})
+    owed = Counter(
+        {device: book.acknowledged if book.barred else book.sent for device, book in books.items()}
+    )
     credited = Counter(balances)
-    return {"credits_lost": (sent - credited).total(), "credits_doubled": (credited - sent).total()}
+    return {"credits_lost": (owed - credited).total(), "credits_doubled": (credited - sent).total()}
 
 
 def _work(seconds: list[Second]) -> dict[str, Any]:
@@ -121,11 +125,12 @@ def _late_p99_s(records: list[ShardRecord]) -> float:
     timers: Counter[int] = Counter()
     for record in records:
         timers.update(record.lateness)
-    bins, rank = sorted(timers), 0.99 * timers.total()
-    reached = (
-        late for late, seen in zip(bins, accumulate(map(timers.get, bins)), strict=True) if seen >= rank
-    )
-    return (next(reached, -1) + 1) * LATENESS_BIN_S
+    left = 0.99 * timers.total()
+    for late_bins, count in sorted(timers.items()):
+        left -= count
+        if left <= 0:
+            return (late_bins + 1) * LATENESS_BIN_S
+    return 0.0
 
 
 def _series(

@@ -1,0 +1,64 @@
+"""What the toy model's frames would weigh at full size, and how much computing they stand for."""
+
+import math
+
+from shoal.lab.scenario import ModelShape
+from shoal.model.packing import HEADER_BYTES
+from shoal.model.work import COUNT, HEADER, PICK, PROOFS, input_bytes
+from shoal.wire import frames
+
+FURTHER_ROW_COST = 0.1  # Of an expert's first row.
+RESULT_HEADER_BYTES = len(frames.pack_result(0, b"", b""))
+
+
+class Vectors:
+    """Packed vectors whose values are each a sum of products: `terms` of them, or `full_terms`."""
+
+    def __init__(self, length: int, full_length: int, terms: int, full_terms: int) -> None:
+        # A sum of independent terms grows with the square root of their number.
+        extra_bits = math.log2(full_terms / terms) / 2
+        self._stretch = full_length / length
+        self._extra_bytes = full_length * extra_bits / 8 - HEADER_BYTES * (self._stretch - 1)
+
+    def full_bytes(self, count: int, toy_bytes: int) -> float:
+        """Starts from the bits that the toy values really took, so it follows the product's encoding."""
+        return toy_bytes * self._stretch + count * self._extra_bytes if toy_bytes else 0.0
+
+
+class Charges:
+    def __init__(self, shape: ModelShape) -> None:
+        hidden, full_hidden = shape.hidden, shape.full_hidden
+        intermediate, full_intermediate = shape.intermediate, shape.full_intermediate
+        self._sums = Vectors(hidden, full_hidden, intermediate, full_intermediate)
+        self._proofs = Vectors(2 * intermediate, 2 * full_intermediate, hidden, full_hidden)
+        self._extra_row_bytes = input_bytes(full_hidden) - input_bytes(hidden)
+        self._input_bytes = input_bytes(hidden)
+
+    def call_bytes(self, toy_bytes: int, rows: int) -> int:
+        return toy_bytes + rows * self._extra_row_bytes
+
+    def result_bytes(self, rows: int, pieces: int, wants: int, sums: bytes, proofs: bytes) -> float:
+        size_bytes = RESULT_HEADER_BYTES + self._sums.full_bytes(rows, len(sums))
+        return size_bytes + self._proofs.full_bytes(pieces, len(proofs)) if wants & PROOFS else size_bytes
+
+    def claim_bytes(self, toy_bytes: int, claim: frames.Claim) -> float:
+        rows, pieces, _, _ = HEADER.unpack_from(claim.work)
+        sums_bytes, proofs_bytes = len(claim.sums), len(claim.proofs)
+        return (
+            self.call_bytes(toy_bytes - sums_bytes - proofs_bytes, rows)
+            + self._sums.full_bytes(rows, sums_bytes)
+            + self._proofs.full_bytes(pieces, proofs_bytes)
+        )
+
+    def expert_times(self, work: bytes, rows: int, pieces: int) -> float:
+        """How many times `expert_ms` the work takes."""
+        if rows == 1:
+            return pieces
+        picks, end = [], HEADER.size
+        for _ in range(rows):
+            count_at = end + self._input_bytes
+            start = count_at + COUNT.size
+            end = start + PICK.size * (work[count_at] | work[count_at + 1] << 8)
+            picks.append(work[start:end])
+        experts = len(set(memoryview(b"".join(picks)).cast("H")[:: PICK.size // 2]))
+        return experts + (pieces - experts) * FURTHER_ROW_COST

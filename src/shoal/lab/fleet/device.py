@@ -1,0 +1,155 @@
+"""An emulated device: the `Host` of a real worker, and all that can go wrong with it."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable
+
+import msgspec
+
+from shoal.errors import BadInput
+from shoal.lab.fleet.origin import http_get
+from shoal.lab.fleet.roster import Profile
+from shoal.lab.fleet.session import Session
+from shoal.lab.fleet.shelf import Place, Shelf, place_of
+from shoal.lab.fleet.tap import Book, Call
+from shoal.lab.fleet.timeline import Timeline
+from shoal.lab.fleet.world import World
+from shoal.model.expert import Slice, compute
+from shoal.model.work import PROOFS
+from shoal.wire.connection import Connection, Listener
+from shoal.wire.messages import MAX_NAME_CHARS, Directory
+from shoal.worker.core import Worker
+
+log = logging.getLogger(__name__)
+
+HANDSHAKE_ROUND_TRIPS = 3  # TCP, TLS and the request.
+SINGLE_BIT_SHARE = 0.75  # Of lies.
+MAX_FLIPPED_BITS = 64
+
+
+def corrupt(data: bytes, rng: random.Random) -> bytes:
+    flips = 1 if rng.random() < SINGLE_BIT_SHARE else rng.randint(2, MAX_FLIPPED_BITS)
+    corrupted = bytearray(data)
+    for bit in rng.sample(range(8 * len(data)), min(flips, len(data))):
+        corrupted[bit // 8] ^= 1 << bit % 8
+    return bytes(corrupted)
+
+
+class Device:
+    call: Call  # The one that the worker is reading; it computes and answers before it returns.
+    answer_due: float
+
+    def __init__(self, profile: Profile, world: World) -> None:
+        self.profile, self._world = profile, world
+        self.book = Book(profile.group.name)
+        self.timeline = Timeline(profile, world.rng)
+        self.shelf = Shelf(world, self.timeline, lambda: self.absences > 0, self._note_holdings)
+        self.sessions: list[Session] = []
+        self.absences = self.replays = 0  # Counts, since faults may overlap.
+        self.present = asyncio.Event()
+        self.present.set()
+        self._lies, self._charges = profile.group.lies, world.charges
+        self._started = self._lost_connections = False
+        budget_bytes = world.scale.budget_bytes(profile.group.budget_gb)
+        name = f"{profile.group.name}-{profile.number}"[-MAX_NAME_CHARS:]
+        self.worker = Worker(self, profile.secret, budget_bytes, name, rng=world.rng)
+
+    async def run(self, delay_s: float) -> None:
+        await self.sleep(delay_s)
+        self._started = True
+        try:
+            await self.worker.run()
+        except BadInput as refusal:
+            log.warning("device %d was refused for good: %s", self.profile.number, refusal)
+        finally:
+            self._started = False
+
+    def check_in(self, now: float) -> bool:
+        """Notes leases that have run out unrenewed, and tells whether the device is online."""
+        for session in self.sessions:
+            if session.tap.leases.expire(now):
+                session.note_holding()
+        return bool(self.sessions) and not self.absences
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+        if self.absences:
+            await self.present.wait()
+
+    async def find_dispatchers(self) -> list[str]:
+        await self.sleep(HANDSHAKE_ROUND_TRIPS * self.timeline.rtt_s)
+        url = self._world.rng.choice(self._world.urls).rstrip("/")
+        body = await http_get(self._world.http, f"{url}/v1/directory")
+        return msgspec.json.decode(body, type=Directory).dispatchers
+
+    async def dial(self, url: str, listener: Listener) -> Connection:
+        await self.sleep(HANDSHAKE_ROUND_TRIPS * self.timeline.rtt_s)
+        session = Session(self, self._world, url, listener)
+        await session.open()
+        return session
+
+    def compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
+        """Computes at once. The result's frame is then held back until the device would have sent it."""
+        call, charges = self.call, self._charges
+        sums, proofs = compute(slices, work)
+        if self._lies or self.shelf.faked:
+            sums, proofs = self._cheat(slices, work, sums, proofs)
+        call.result_bytes = charges.result_bytes(call.rows, call.pieces, call.wants, sums, proofs)
+        expert_times = charges.expert_times(work, call.rows, call.pieces)
+        self.answer_due = self.timeline.answer(expert_times, call.result_bytes)
+        done(sums, proofs)
+
+    def go_away(self, *, losing_connections: bool) -> None:
+        """Falls silent, with its sockets open."""
+        self.absences += 1
+        self._lost_connections |= losing_connections
+        self.present.clear()
+        self._note_holdings()
+
+    def come_back(self) -> None:
+        self.absences -= 1
+        if self.absences:
+            return
+        self.present.set()
+        if self._lost_connections and self._started:
+            self.timeline.clear()
+            self.worker.redial()
+        self._lost_connections = False
+        for session in list(self.sessions):
+            session.wake()
+        self._note_holdings()
+
+    def replay(self, frame: bytes, size_bytes: float, first_sent_on: Session) -> None:
+        if self.replays:
+            for session in self.sessions:
+                session.send_again(frame, size_bytes, first_sent_on)
+
+    def holds(self, place: Place) -> bool:
+        leased = (
+            slice_hash for session in self.sessions for slice_hash in session.tap.leases.hashes.values()
+        )
+        return place in (
+            place_of(held) for slice_hash in leased if (held := self.shelf.slices.get(slice_hash))
+        )
+
+    def _cheat(
+        self, slices: tuple[Slice, ...], work: bytes, sums: bytes, proofs: bytes
+    ) -> tuple[bytes, bytes]:
+        """Only what is sent is corrupted, so that a result and its claim are both right or both wrong."""
+        rng, shelf, sends_proofs = self._world.rng, self.shelf, self.call.wants & PROOFS
+        told_sums, told_proofs = sums, proofs
+        if shelf.faked:
+            old = {id(shelf.slices[slice_hash]): weights for slice_hash, weights in shelf.faked.items()}
+            told_sums, told_proofs = compute(tuple(old.get(id(held), held) for held in slices), work)
+        if rng.random() < self._lies:
+            if sums and (not sends_proofs or rng.random() < 0.5):
+                told_sums = corrupt(told_sums, rng)
+            else:
+                told_proofs = corrupt(told_proofs, rng)
+        self.call.corrupt = told_sums != sums or bool(sends_proofs and told_proofs != proofs)
+        return (told_sums, told_proofs) if self.call.corrupt else (sums, proofs)
+
+    def _note_holdings(self) -> None:
+        for session in self.sessions:
+            session.note_holding()

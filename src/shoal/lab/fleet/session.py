@@ -1,0 +1,154 @@
+"""One connection of an emulated device: the stretch between the real socket and the real worker."""
+
+from __future__ import annotations
+
+from time import monotonic
+from typing import TYPE_CHECKING
+
+from shoal.lab.fleet.tap import Call, Tap
+from shoal.lab.fleet.world import World
+from shoal.wire import frames, messages, sockets
+from shoal.wire.connection import Listener
+
+if TYPE_CHECKING:
+    from shoal.lab.fleet.device import Device
+
+
+class Session:
+    """A `Listener` to the socket and a `Connection` to the worker. While the device is away, the tap
+    goes on reading, and the frames wait here."""
+
+    def __init__(self, device: Device, world: World, url: str, worker: Listener) -> None:
+        self.tap = Tap(device.book, world.tally)
+        self.holding: frozenset[str] = frozenset()
+        self._device, self._timeline, self._url, self._worker = device, device.timeline, url, worker
+        self._timers, self._tally, self._charges = world.timers, world.tally, world.charges
+        self._socket_open = True
+        self._unread: list[tuple[bytes, Call | None]] = []
+        self._unsent: list[Call | tuple[bytes, float]] = []
+
+    async def open(self) -> None:
+        headers = {"X-Forwarded-For": self._device.profile.address}
+        self._socket = await sockets.dial(self._url, self, headers)
+        try:
+            await self._device.present.wait()
+        except BaseException:
+            self.close()
+            raise
+        if not self._socket_open:
+            raise ConnectionResetError(f"{self._url} closed the connection")
+        self._device.sessions.append(self)
+
+    def on_frame(self, frame: bytes) -> None:
+        if not self._socket_open:
+            return
+        now, call = monotonic(), None
+        if frame[0] == frames.CALL:
+            call = self.tap.on_call(frame)
+        else:
+            leased = self.tap.leases.hashes
+            self.tap.on_control(messages.decode_to_device(frame), now)
+            if self.tap.leases.hashes is not leased:
+                self.note_holding()
+        if self._device.absences:
+            self._unread.append((frame, call))
+        else:
+            self._deliver(frame, call, now)
+        self._timers.fire()
+
+    def on_close(self) -> None:
+        self._socket_open = False
+        self.note_holding()
+        if not self._device.absences:
+            self._tell_closed()
+
+    def send(self, frame: bytes) -> None:
+        if frame[0] == frames.RESULT:
+            call = self._device.call
+            call.result = frame
+            self.tap.answered[call.id] = call
+            self._timers.at(self._device.answer_due, self._emit_result, call)
+        elif frame[0] == frames.CLAIM:
+            size_bytes = self._charges.claim_bytes(len(frame), frames.unpack_claim(frame))
+            self._say(frame, size_bytes)
+            self._device.replay(frame, size_bytes, self)
+        else:
+            self._say(frame, len(frame))
+
+    def close(self) -> None:
+        self._socket_open = False
+        self._socket.close()
+        self._leave()
+
+    def send_again(self, frame: bytes, size_bytes: float, first_sent_on: Session) -> None:
+        if frame[0] == frames.RESULT and first_sent_on is not self:
+            self.tap.on_result_misdirected(frames.unpack_result(frame)[0])
+        self._say(frame, size_bytes)
+
+    def wake(self) -> None:
+        """Sends what was on its way, then lets the worker read what came meanwhile."""
+        now = monotonic()
+        unsent, unread, self._unsent, self._unread = self._unsent, self._unread, [], []
+        for waiting in unsent:
+            if isinstance(waiting, Call):
+                self._emit_result(waiting, now)
+            else:
+                self._emit(waiting, now)
+        for frame, call in unread:
+            self._deliver(frame, call, now)
+        if not self._socket_open:
+            self._tell_closed()
+
+    def note_holding(self) -> None:
+        """Records the slices of which this connection makes the device a live holder."""
+        shelf, holding = self._device.shelf, frozenset[str]()
+        if self._socket_open and not self._device.absences:
+            holding = frozenset(shelf.slices.keys() & self.tap.leases.hashes.values()).difference(shelf.faked)
+        self._tally.hold(self.holding, holding, monotonic())
+        self.holding = holding
+
+    def _deliver(self, frame: bytes, call: Call | None, now: float) -> None:
+        if call is None:
+            self._timeline.receive(now, len(frame))
+        else:
+            self._timeline.receive(now, self._charges.call_bytes(len(frame), call.rows))
+            self._device.call = call
+        self._worker.on_frame(frame)
+
+    def _say(self, frame: bytes, size_bytes: float) -> None:
+        self._timers.at(self._timeline.say(monotonic(), size_bytes), self._emit, (frame, size_bytes))
+
+    def _emit_result(self, call: Call, now: float) -> None:
+        if self._device.absences:
+            self._unsent.append(call)
+        elif self._socket_open:
+            self._write(call.result, call.result_bytes)
+            self.tap.on_result_sent(call, now)
+            if self._device.replays:
+                self._device.replay(call.result, call.result_bytes, self)
+            call.result = b""
+
+    def _emit(self, sized_frame: tuple[bytes, float], now: float) -> None:
+        frame, size_bytes = sized_frame
+        if self._device.absences:
+            self._unsent.append(sized_frame)
+        elif self._socket_open:
+            self._write(frame, size_bytes)
+            if frame[0] == frames.CLAIM:
+                self.tap.on_claim_sent(frames.unpack_claim(frame))
+
+    def _write(self, frame: bytes, size_bytes: float) -> None:
+        self._socket.send(frame)
+        intake = self._tally.second.intake_bytes
+        intake[self._url] = intake.get(self._url, 0.0) + size_bytes
+
+    def _tell_closed(self) -> None:
+        if self in self._device.sessions:
+            self._leave()
+            self._worker.on_close()
+
+    def _leave(self) -> None:
+        if self in self._device.sessions:
+            self._device.sessions.remove(self)
+        self.tap.close()
+        self.note_holding()

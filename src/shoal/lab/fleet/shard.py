@@ -1,0 +1,124 @@
+"""One process of the fleet, from the first join to the record."""
+
+import asyncio
+import gc
+import logging
+import math
+import time
+from pathlib import Path
+from time import monotonic
+
+import aiohttp
+
+from shoal.lab.fleet.device import Device
+from shoal.lab.fleet.faults import Faults, sleep_until
+from shoal.lab.fleet.plan import FleetFolder, FleetPlan
+from shoal.lab.fleet.records import ShardRecord, write_record
+from shoal.lab.fleet.roster import deal, draw_roster
+from shoal.lab.fleet.world import World
+
+log = logging.getLogger(__name__)
+
+JOINS_PER_COORDINATOR_S = 400
+POLL_S = 0.05
+HTTP_TIMEOUT_S = 10.0
+HTTP_CONNECTIONS_PER_HOST = 16
+LINGER_S = 1.0  # Devices outlast the chats, so that the end of the run is no outage.
+SETTLE_S = 90.0
+
+
+async def run_shard(plan: FleetPlan, number: int, folder: Path) -> None:
+    connector = aiohttp.TCPConnector(limit=0, limit_per_host=HTTP_CONNECTIONS_PER_HOST)
+    timeout = aiohttp.ClientTimeout(total=HTTP_TIMEOUT_S)
+    async with aiohttp.ClientSession(connector=connector, timeout=timeout) as http:
+        record = await Shard(plan, number, folder, World(plan, number, folder, http)).run()
+    write_record(record, folder, number)
+
+
+class Shard:
+    def __init__(self, plan: FleetPlan, number: int, folder: Path, world: World) -> None:
+        self._scenario, self._number, self._world = plan.scenario, number, world
+        self._folder = FleetFolder(folder)
+        roster = draw_roster(plan.scenario)
+        profiles = deal(deal(roster, plan.machine, plan.machines), number, plan.shards)
+        self._devices = [Device(profile, world) for profile in profiles]
+        self._faults = Faults(plan.scenario, roster, self._devices, world.origin)
+
+    async def run(self) -> ShardRecord:
+        async with asyncio.TaskGroup() as tasks:
+            time_zero = tasks.create_task(self._await_time_zero())
+            running = [tasks.create_task(self._live(time_zero)), tasks.create_task(self._world.origin.run())]
+            zero = await time_zero
+            # Collecting what lives for the whole run would stall every device of the shard.
+            gc.freeze()
+            await sleep_until(zero - self._scenario.ramp_s)
+            gc.freeze()
+            self._world.origin.throttled = True
+            faults = tasks.create_task(self._faults.play(zero))
+            lateness = await self._keep_time(zero)
+            await asyncio.sleep(LINGER_S)
+            faults.cancel()
+            await asyncio.wait([faults])
+            unsettled = await self._settle()
+            accounts = {device.profile.id: device.book.account for device in self._devices}
+            record = self._world.tally.close(zero, accounts, lateness, unsettled)
+            for task in running:
+                task.cancel()
+        return record
+
+    async def _await_time_zero(self) -> float:
+        while not self._folder.time_zero.exists():
+            await asyncio.sleep(POLL_S)
+        return float(self._folder.time_zero.read_text()) - time.time() + monotonic()
+
+    async def _live(self, time_zero: asyncio.Task[float]) -> None:
+        """Devices join in a random order, no faster than the coordinators can greet them."""
+        scenario, joined = self._scenario, self._folder.joined(self._number)
+        if scenario.start == "cold":
+            joined.touch()
+            await sleep_until(await time_zero)
+        joining_s = scenario.device_count / (JOINS_PER_COORDINATOR_S * scenario.coordinators)
+        async with asyncio.TaskGroup() as tasks:
+            for device in self._devices:
+                tasks.create_task(device.run(self._world.rng.uniform(0, joining_s)))
+            waiting = self._devices
+            while waiting := [device for device in waiting if not device.book.welcomed]:
+                await asyncio.sleep(POLL_S)
+            joined.touch()
+
+    async def _keep_time(self, zero: float) -> dict[int, int]:
+        """Lasts until the timed part is over, and returns how late its timers were."""
+        tally, timers, duration_s = self._world.tally, self._world.timers, self._scenario.duration_s
+        await sleep_until(zero)
+        timers.lateness.clear()
+        for second in range(math.ceil(duration_s)):
+            tally.start_second(sum(device.check_in(monotonic()) for device in self._devices))
+            await sleep_until(zero + min(second + 1, duration_s))
+        tally.stop_timing()
+        return dict(timers.lateness)
+
+    async def _settle(self) -> int:
+        """Returns how many devices were left with results that have no fate."""
+        deadline = monotonic() + SETTLE_S
+        draining = {device: asyncio.create_task(device.worker.drain()) for device in self._devices}
+        waiting = self._devices
+        while waiting and monotonic() < deadline:
+            await asyncio.sleep(POLL_S)
+            waiting = [
+                device
+                for device in waiting
+                if (device.worker.unsettled or not draining[device].done())
+                and not device.book.is_barred(monotonic())
+            ]
+        for device, task in draining.items():
+            task.cancel()
+            device.book.account.barred = device.worker.unsettled > 0 and device not in waiting
+        for device in waiting:
+            worker = device.worker
+            log.warning(
+                "device %d has %d calls unsettled: %s",
+                device.profile.number,
+                worker.unsettled,
+                worker.trouble,
+            )
+        return len(waiting)

@@ -1,0 +1,52 @@
+"""A shard's record while it is being made. Times are on the monotonic clock until `close`."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Set
+
+from shoal.lab.fleet.records import Account, Download, Second, ShardRecord, Span, Verdicts
+
+
+class Tally:
+    def __init__(self) -> None:
+        self.second = Second()  # Outside the timed part, one that is thrown away.
+        self.verdicts = Verdicts()
+        self.downloads: list[Download] = []
+        self._seconds: list[Second] = []
+        self._holders: Counter[str] = Counter()
+        self._held: defaultdict[str, list[Span]] = defaultdict(list)
+
+    def start_second(self, devices_online: int) -> None:
+        self.second = Second(devices_online=devices_online)
+        self._seconds.append(self.second)
+
+    def stop_timing(self) -> None:
+        self.second = Second()
+
+    def hold(self, before: Set[str], after: Set[str], now: float) -> None:
+        """One connection was a live holder of the slices `before`, and now is of those `after`."""
+        for slice_hash in after - before:
+            self._holders[slice_hash] += 1
+            if self._holders[slice_hash] == 1:
+                self._held[slice_hash].append((now, math.inf))
+        for slice_hash in before - after:
+            self._holders[slice_hash] -= 1
+            if not self._holders[slice_hash]:
+                start, _ = self._held[slice_hash].pop()
+                self._held[slice_hash].append((start, now))
+
+    def close(
+        self, zero: float, accounts: dict[str, Account], lateness: dict[int, int], unsettled_devices: int
+    ) -> ShardRecord:
+        downloads = [
+            Download(download.start_s - zero, download.end_s - zero, download.resumed, download.cached)
+            for download in self.downloads
+            if download.end_s > zero
+        ]
+        held = {
+            slice_hash: [(start - zero, end - zero) for start, end in spans if end > zero]
+            for slice_hash, spans in self._held.items()
+        }
+        return ShardRecord(
+            self._seconds, accounts, self.verdicts, downloads, held, lateness, unsettled_devices
+        )

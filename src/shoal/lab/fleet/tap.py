@@ -1,0 +1,172 @@
+"""A device's own record of its leases and its work, from the frames that cross its sockets.
+
+Nothing here asks the worker or trusts a dispatcher's counts, and nothing here does I/O.
+"""
+
+import math
+
+import msgspec
+
+from shoal.lab.fleet.records import Account, Second
+from shoal.lab.fleet.tally import Tally
+from shoal.model.work import HEADER, SUMS
+from shoal.wire import frames, messages
+
+# A renewal that was granted in time may wait this long to be read by a busy emulator.
+RENEWAL_GRACE_S = 0.25
+
+
+class Call(msgspec.Struct, gc=False):
+    id: int
+    ticket: bytes
+    lease_ids: bytes
+    rows: int
+    pieces: int
+    wants: int
+    second: Second
+    result: bytes = b""  # The frame, until it is sent.
+    result_bytes: float = 0.0  # At full size.
+    corrupt: bool = False
+    stale: bool = False
+    sent: bool = False
+
+
+class LeaseRecord:
+    """The leases of one connection. Each message is dated when it arrives, later than the dispatcher
+    dates it, so a lease that has ended here has surely ended there."""
+
+    def __init__(self) -> None:
+        self.term_s = 0.0
+        self.hashes: dict[int, str] = {}
+        self._live: frozenset[int] = frozenset()
+        self._ended: set[int] = set()
+        self._expires_at = -math.inf
+
+    def renew(self, now: float) -> None:
+        self.expire(now)
+        self._expires_at = now + self.term_s + RENEWAL_GRACE_S
+
+    def replace(self, leases: list[tuple[int, str]], now: float) -> None:
+        self.renew(now)
+        self._keep_only({lease: slice_hash for lease, slice_hash in leases if lease not in self._ended})
+
+    def expire(self, now: float) -> bool:
+        """Whether any lease ended just now."""
+        if now <= self._expires_at or not self._live:
+            return False
+        self._keep_only({})
+        return True
+
+    def covers(self, lease_ids: bytes, now: float) -> bool:
+        return now <= self._expires_at and self._live.issuperset(frames.unpack_lease_ids(lease_ids))
+
+    def _keep_only(self, hashes: dict[int, str]) -> None:
+        self._ended |= self._live.difference(hashes)
+        self.hashes, self._live = hashes, frozenset(hashes)
+
+
+class Book:
+    """What one device is owed, over all its connections."""
+
+    def __init__(self, group: str) -> None:
+        self.group = group
+        self.account = Account()
+        self.claimable: dict[bytes, Call] = {}  # By ticket.
+        self.welcomed = self.has_cheated = False
+        self.turned_away_until = -math.inf
+
+    def is_barred(self, now: float) -> bool:
+        """Turned away for a reason. An honest device that is turned away has no such excuse."""
+        return self.has_cheated and now < self.turned_away_until
+
+    def note_sent(self, call: Call) -> None:
+        if call.corrupt:
+            self.has_cheated = True
+        elif not call.sent:
+            self.account.sent += call.pieces
+            done = call.second.pieces_done
+            done[self.group] = done.get(self.group, 0) + call.pieces
+        call.sent = True
+
+
+class Tap:
+    """One connection."""
+
+    def __init__(self, book: Book, tally: Tally) -> None:
+        self.leases = LeaseRecord()
+        self.answered: dict[int, Call] = {}  # By id, until the fate comes.
+        self._book, self._tally = book, tally
+        self._claims: dict[int, bytes] = {}
+        self._misdirected: set[int] = set()
+
+    def on_call(self, frame: bytes) -> Call:
+        call_id, flags, ticket, lease_ids, work = frames.unpack_call(frame)
+        rows, pieces, _, wants = HEADER.unpack_from(work)
+        second = self._tally.second
+        second.calls += 1
+        second.pieces_asked += pieces
+        if flags & frames.HEDGE:
+            second.pieces_hedged += pieces
+        return Call(call_id, ticket, lease_ids, rows, pieces, wants, second)
+
+    def on_control(self, message: messages.ToDevice, now: float) -> None:
+        match message:
+            case messages.Renewal(fates):
+                self.leases.renew(now)
+                if fates:
+                    self._settle(fates)
+            case messages.Fates():
+                self._settle(message)
+            case messages.Leases(leases):
+                self.leases.replace(leases, now)
+            case messages.Welcome(lease_s=lease_s):
+                self.leases.term_s, self._book.welcomed = lease_s, True
+            case messages.Refusal(retry_after_s=retry_after_s):
+                self._book.turned_away_until = now + (math.inf if retry_after_s is None else retry_after_s)
+
+    def on_result_sent(self, call: Call, now: float) -> None:
+        call.stale = not self.leases.covers(call.lease_ids, now)
+        self._book.note_sent(call)
+
+    def on_claim_sent(self, claim: frames.Claim) -> None:
+        if call := self._book.claimable.get(claim.ticket):
+            self._claims[claim.id] = claim.ticket
+            self._book.note_sent(call)
+
+    def on_result_misdirected(self, call_id: int) -> None:
+        """Another connection's result was replayed here, where its id may mean another call."""
+        self._misdirected.add(call_id)
+        self._book.has_cheated = True
+
+    def close(self) -> None:
+        self._book.claimable.update((call.ticket, call) for call in self.answered.values())
+        self.answered.clear()
+
+    def _settle(self, fates: messages.Fates) -> None:
+        verdicts = self._tally.verdicts
+        used, stale = self._take(fates.used), self._take(fates.stale)
+        for call in used:
+            verdicts.stale_used += call.stale
+            verdicts.corrupt_used += call.corrupt
+            if call.wants & SUMS:
+                call.second.pieces_used += call.pieces
+        verdicts.stale_refused += len(stale)
+        credited = used + stale + self._take(fates.late) + self._take_claimed(fates.claims_credited)
+        self._book.account.acknowledged += sum([call.pieces for call in credited if not call.corrupt])
+        for call in self._take(fates.wrong):
+            if call.id in self._misdirected and not call.corrupt:
+                self._book.account.sent -= call.pieces if call.sent else 0
+                call.corrupt = True
+            verdicts.corrupt_refused += call.corrupt
+        for call in self._take_claimed(fates.claims_refused):
+            verdicts.corrupt_refused += call.corrupt
+        for call in self._take(fates.unchecked):
+            self._book.claimable[call.ticket] = call
+
+    def _take(self, ids: list[int]) -> list[Call]:
+        answered = self.answered
+        return [answered.pop(call_id) for call_id in ids if call_id in answered] if ids else []
+
+    def _take_claimed(self, ids: list[int]) -> list[Call]:
+        calls = (self._book.claimable.pop(self._claims.pop(claim_id, b""), None) for claim_id in ids)
+        return [call for call in calls if call] if ids else []
