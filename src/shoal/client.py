@@ -17,6 +17,7 @@ import msgspec
 
 DEFAULT_URL = "http://127.0.0.1:8600"
 DEFAULT_DEADLINE_S = 1800.0
+MAX_DEADLINE_S = 86_400.0
 PATIENCE_S = 6.0  # Three missed keep-alives, and longer than a front waits for its store.
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 8.0

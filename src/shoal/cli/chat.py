@@ -1,0 +1,84 @@
+"""`shoal chat`: a chat in the terminal."""
+
+import asyncio
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import click
+
+from shoal.cli.remote import ca_option, call, open_session, printable, url_option
+from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
+
+
+@click.command("chat")
+@click.argument("prompt", required=False)
+@url_option
+@ca_option
+@click.option("--key", envvar="SHOAL_API_KEY", show_envvar=True, help="An API key, where one is needed.")
+@click.option("--system", help="A system prompt.")
+@click.option("--max-tokens", type=int, help="Longest reply.")
+@click.option("--temperature", type=float, help="From 0 to 2.  [default: 1]")
+@click.option("--seed", type=int, help="The same seed and messages give the same reply.")
+@click.option(
+    "--deadline",
+    type=click.FloatRange(0, MAX_DEADLINE_S, min_open=True),
+    default=DEFAULT_DEADLINE_S,
+    show_default=True,
+    help="Seconds to allow for each reply.",
+)
+@click.option("--verbose", "-v", is_flag=True, help="Show each reply's version, seed and digest.")
+def command(
+    prompt: str | None,
+    url: str,
+    ca: Path | None,
+    key: str | None,
+    system: str | None,
+    deadline: float,
+    verbose: bool,
+    **sampling: float | None,
+) -> None:
+    """Answer PROMPT, or chat line by line until Ctrl-D. A reply survives the loss of its coordinator."""
+    others = call("GET", f"{url}/v1/directory", ca)["coordinators"]
+    urls = [url, *(other for other in others if other != url)]
+    messages = [{"role": "system", "content": system}] if system else []
+
+    async def answer(body: dict[str, Any]) -> Attempt:
+        attempts: list[Attempt] = []
+
+        def note(attempt: Attempt) -> None:
+            if attempts and (verbose or not any(earlier.pieces for earlier in attempts)):
+                click.secho(f"[{printable(str(attempts[-1].error))} Trying again.]", dim=True, err=True)
+            attempts.append(attempt)
+
+        async with open_session(ca) as session:
+            return await Client(session, urls, key).complete(
+                body, _show, deadline_s=deadline, on_attempt=note
+            )
+
+    for line in _lines() if prompt is None else [prompt]:
+        messages.append({"role": "user", "content": line.encode(errors="replace").decode()})
+        try:
+            done = asyncio.run(answer({"messages": messages, **sampling}))
+        except (RequestFailed, SecondAnswer) as error:
+            raise click.ClickException(printable(str(error))) from None
+        click.echo()
+        if verbose and done.receipt:
+            receipt = f"version {done.version}\nseed {done.receipt.seed}\ndigest {done.receipt.logits_digest}"
+            click.secho(receipt, dim=True, err=True)
+        messages.append({"role": "assistant", "content": done.text})
+
+
+def _lines() -> Iterator[str]:
+    while True:
+        try:
+            line = input("> " if sys.stdin.isatty() else "")
+        except EOFError:
+            return
+        if line.strip():
+            yield line
+
+
+def _show(text: str) -> None:
+    click.echo(printable(text, keep="\n\t") if sys.stdout.isatty() else text, nl=False)

@@ -1,0 +1,104 @@
+"""`shoal keys`: accounts and their API keys."""
+
+import functools
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Protocol
+from urllib.parse import quote
+
+import click
+
+from shoal.cli.remote import ca_option, call, echo_table, json_option, url_option
+
+
+class Send(Protocol):
+    def __call__(self, method: str, path: str, body: object = None) -> Any: ...
+
+
+def as_admin(action: Callable[..., None]) -> Callable[..., None]:
+    """Adds the options that find the cluster, and passes the action a way to call it."""
+
+    @url_option
+    @ca_option
+    @click.option("--admin-key", envvar="SHOAL_ADMIN_KEY", show_envvar=True, help="From `shoal init`.")
+    @click.option(
+        "--config",
+        type=click.Path(exists=True, dir_okay=False, path_type=Path),
+        help="A coordinator's settings, in place of --url, --ca and --admin-key.",
+    )
+    @functools.wraps(action)
+    def wrapper(url: str, ca: Path | None, admin_key: str | None, config: Path | None, **rest: Any) -> None:
+        if config:
+            # These need the coordinator's libraries, which an operator's laptop may not have.
+            from shoal.cluster import secrets
+            from shoal.cluster.settings import load_settings
+
+            settings = load_settings(config)
+            url, ca, admin_key = settings.url, settings.ca_file, secrets.admin_key(settings)
+        if not admin_key:
+            raise click.UsageError("set SHOAL_ADMIN_KEY, or give a coordinator's settings with --config")
+
+        def send(method: str, path: str, body: object = None) -> Any:
+            return call(method, f"{url}/v1/accounts{path}", ca, admin_key, body)
+
+        action(send, **rest)
+
+    return wrapper
+
+
+def _given(limits: dict[str, int | None]) -> dict[str, int]:
+    return {name: value for name, value in limits.items() if value is not None}
+
+
+_chats = click.option("--chats", type=int, help="Chats at once on each coordinator; 0 for no limit.")
+_rate = click.option("--requests-per-minute", type=int, help="On each coordinator; 0 for no limit.")
+
+
+@click.group("keys")
+def command() -> None:
+    """Manage the accounts' API keys. A key is shown once: the store has only its hash."""
+
+
+@command.command()
+@click.argument("account")
+@_chats
+@_rate
+@as_admin
+def create(send: Send, account: str, **limits: int | None) -> None:
+    """Create ACCOUNT, and print its key. By default it gets 16 chats and 120 requests a minute."""
+    click.echo(send("POST", "", {"name": account, **_given(limits)})["key"])
+
+
+@command.command("list")
+@json_option
+@as_admin
+def list_accounts(send: Send, as_json: bool) -> None:
+    """List the accounts and their limits."""
+    answer = send("GET", "")
+    if as_json:
+        click.echo(json.dumps(answer))
+        return
+    rows = [
+        [each["name"], each["chats"], each["requests_per_minute"], "revoked" if each["revoked"] else "valid"]
+        for each in answer["accounts"]
+    ]
+    echo_table(["account", "chats", "requests a minute", "key"], rows)
+
+
+@command.command()
+@click.argument("account")
+@_chats
+@_rate
+@as_admin
+def rotate(send: Send, account: str, **limits: int | None) -> None:
+    """Replace ACCOUNT's key, and any limits given. Its request ids stay valid."""
+    click.echo(send("POST", f"/{quote(account, safe='')}/key", _given(limits))["key"])
+
+
+@command.command()
+@click.argument("account")
+@as_admin
+def revoke(send: Send, account: str) -> None:
+    """End ACCOUNT's key, within seconds everywhere. `rotate` gives it a new one."""
+    send("DELETE", f"/{quote(account, safe='')}/key")

@@ -1,0 +1,118 @@
+"""Accounts and their API keys. A key names its account, and the store has only the key's hash."""
+
+import hashlib
+import hmac
+import re
+import secrets
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from shoal.front.cache import Cache
+from shoal.front.errors import ApiError
+from shoal.front.records import patiently
+from shoal.store.base import Record, Store, scan_all
+
+KEY_PREFIX = "shoal_"
+KEY_TRUSTED_S = 5.0  # So a revoked key works on other fronts for at most this long.
+MAX_CACHED_KEYS = 50_000
+MAX_TRIES = 5
+
+_NAME = r"[a-z0-9][a-z0-9.-]{0,47}"
+_KEY = re.compile(rf"{KEY_PREFIX}({_NAME})_[0-9a-f]{{48}}")
+_Limit = Annotated[int, Meta(ge=0, le=1_000_000)]
+
+
+class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A limit of 0 is no limit."""
+
+    name: Annotated[str, Meta(pattern=rf"^{_NAME}\Z")]
+    chats: _Limit = 16
+    requests_per_minute: _Limit = 120
+
+
+class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Changes to an account's limits."""
+
+    chats: _Limit | None = None
+    requests_per_minute: _Limit | None = None
+
+
+class _Stored(msgspec.Struct):
+    account: Account
+    key_hash: str | None  # None once revoked. The account stays, and so do its request ids.
+
+
+# Whoever needs no key. No account can be created under this name.
+ANONYMOUS = Account("(anonymous)", chats=0, requests_per_minute=0)
+
+
+def _hash(key: str) -> str:
+    # Keys are long and random, so a fast hash is enough.
+    return hashlib.sha256(key.encode()).hexdigest()
+
+
+def _new_key(name: str) -> str:
+    return f"{KEY_PREFIX}{name}_{secrets.token_hex(24)}"
+
+
+def _read(record: Record) -> _Stored:
+    return msgspec.json.decode(record.value, type=_Stored)
+
+
+class Accounts:
+    def __init__(self, store: Store, needs_keys: bool) -> None:
+        self._store = store
+        self._needs_keys = needs_keys
+        self._by_key: Cache[Account | None] = Cache(KEY_TRUSTED_S, MAX_CACHED_KEYS)
+
+    async def authenticate(self, key: str) -> Account:
+        # OpenAI's clients insist on some key, so where none is needed, any placeholder will do.
+        if not self._needs_keys and not key.startswith(KEY_PREFIX):
+            return ANONYMOUS
+        match = _KEY.fullmatch(key)
+        if match and (account := await self._by_key.get(lambda: self._look_up(match[1], key), key)):
+            return account
+        cause = "The API key is wrong or revoked." if key else "Send an API key: 'Authorization: Bearer KEY'."
+        raise ApiError(401, "invalid_api_key", cause)
+
+    async def create(self, account: Account) -> str:
+        key = _new_key(account.name)
+        value = msgspec.json.encode(_Stored(account, _hash(key)))
+        record = await patiently(lambda: self._store.put_if_absent(f"account/{account.name}", value))
+        if record.value != value:
+            raise ApiError(409, "account_exists", f"The account '{account.name}' exists. Rotate its key.")
+        return key
+
+    async def rotate(self, name: str, limits: Limits) -> str:
+        key = _new_key(name)
+        await self._update(name, _hash(key), limits)
+        return key
+
+    async def revoke(self, name: str) -> None:
+        await self._update(name, None, Limits())
+
+    async def describe_all(self) -> list[dict[str, object]]:
+        stored = [_read(record) async for _, record in scan_all(self._store, "account/")]
+        return [{**msgspec.structs.asdict(each.account), "revoked": not each.key_hash} for each in stored]
+
+    async def _get(self, name: str) -> Record | None:
+        return await patiently(lambda: self._store.get(f"account/{name}"))
+
+    async def _look_up(self, name: str, key: str) -> Account | None:
+        if (record := await self._get(name)) is None:
+            return None
+        stored = _read(record)
+        return stored.account if hmac.compare_digest(stored.key_hash or "", _hash(key)) else None
+
+    async def _update(self, name: str, key_hash: str | None, limits: Limits) -> None:
+        for _ in range(MAX_TRIES):
+            if (record := await self._get(name)) is None:
+                raise ApiError(404, "no_such_account", f"There is no account '{name}'.")
+            account = msgspec.structs.replace(_read(record).account, **msgspec.to_builtins(limits))
+            value = msgspec.json.encode(_Stored(account, key_hash))
+            if await self._store.cas(f"account/{name}", record.revision, value):
+                self._by_key.clear()
+                return
+        raise ApiError(409, "account_busy", f"Someone else is changing the account '{name}'.")

@@ -1,0 +1,56 @@
+"""The errors of the HTTP API, as OpenAI's error objects."""
+
+from typing import Any
+
+RETRY_AFTER_S = 2
+_TYPES = {401: "authentication_error", 429: "rate_limit_error"}
+
+
+class ApiError(Exception):
+    def __init__(
+        self,
+        status: int,
+        code: str,
+        message: str,
+        *,
+        param: str | None = None,
+        retry_after_s: int = RETRY_AFTER_S,
+    ) -> None:
+        super().__init__(message)
+        self.status, self.code, self.param = status, code, param
+        self._retry_after_s = retry_after_s
+
+    def body(self) -> dict[str, Any]:
+        """It repeats the status, because an error that ends a stream has no header to carry it."""
+        kind = "server_error" if self.status >= 500 else _TYPES.get(self.status, "invalid_request_error")
+        fields = {"message": str(self), "type": kind, "param": self.param, "code": self.code}
+        return {"error": {**fields, "status": self.status}}
+
+    def headers(self) -> dict[str, str]:
+        if self.status in (429, 503):
+            return {"Retry-After": str(self._retry_after_s)}
+        if self.status == 401:
+            return {"WWW-Authenticate": "Bearer"}
+        # OpenAI's clients would otherwise send a 409 or a 504 again.
+        return {"X-Should-Retry": "false"} if self.status in (409, 504) else {}
+
+
+def store_away() -> ApiError:
+    return ApiError(503, "store_away", "The store is away. Send the request again under the same id.")
+
+
+def uncovered(slice_name: str) -> ApiError:
+    return ApiError(503, "slice_uncovered", f"No device holds the slice '{slice_name}'.")
+
+
+def overloaded() -> ApiError:
+    return ApiError(429, "overloaded", "The fleet is running as many chats as it can. Try again shortly.")
+
+
+def unavailable(cause: str) -> ApiError:
+    return ApiError(503, "unavailable", f"This coordinator can't serve the request: {cause}.")
+
+
+def version_gone(version: str) -> ApiError:
+    message = f"The request id is bound to version {version}, which has retired, and no answer is kept."
+    return ApiError(410, "version_gone", message)

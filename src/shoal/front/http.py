@@ -1,0 +1,89 @@
+"""What all routes share: JSON, errors as OpenAI's objects, CORS and bounded bodies."""
+
+import asyncio
+import logging
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.typedefs import Handler
+
+from shoal.errors import BadInput
+from shoal.front import errors
+from shoal.front.errors import ApiError
+from shoal.model.request import MAX_BODY_BYTES, RequestError
+from shoal.store.base import StoreAway
+
+log = logging.getLogger(__name__)
+
+BODY_TIMEOUT_S = 30.0
+
+# Keys travel in a header and never in a cookie, so another site's page gains nothing by calling.
+_EVERY_RESPONSE = {
+    "Access-Control-Allow-Origin": "*",
+    "Access-Control-Expose-Headers": "Retry-After, X-Request-Id, X-Should-Retry",
+    "X-Content-Type-Options": "nosniff",
+}
+_PREFLIGHT = {
+    "Access-Control-Allow-Methods": "GET, POST, DELETE",
+    "Access-Control-Allow-Headers": "Authorization, *",
+    "Access-Control-Max-Age": "86400",
+}
+
+
+def json_response(body: object, status: int = 200, headers: dict[str, str] | None = None) -> web.Response:
+    data = msgspec.json.encode(body)
+    return web.Response(body=data, status=status, headers=headers, content_type="application/json")
+
+
+def bearer_key(request: web.Request) -> str:
+    scheme, _, key = request.headers.get("Authorization", "").partition(" ")
+    return key.strip() if scheme.lower() == "bearer" else ""
+
+
+async def read_body(request: web.Request) -> bytes:
+    too_large = ApiError(413, "too_large", f"The body is larger than {MAX_BODY_BYTES} bytes.")
+    if (request.content_length or 0) > MAX_BODY_BYTES:
+        raise too_large
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            return await request.read()
+    except web.HTTPRequestEntityTooLarge:
+        raise too_large from None
+    except TimeoutError:
+        raise ApiError(408, "slow_body", f"The body took over {BODY_TIMEOUT_S:g} s to arrive.") from None
+    except (web.RequestPayloadError, HttpProcessingError):
+        raise BadInput("the body does not match its Content-Encoding or Transfer-Encoding") from None
+
+
+def as_api_error(failure: Exception) -> ApiError:
+    match failure:
+        case ApiError():
+            return failure
+        case RequestError():
+            return ApiError(400, "bad_input", str(failure), param=failure.param)
+        case BadInput():
+            return ApiError(400, "bad_input", str(failure))
+        case StoreAway():
+            return ApiError(503, "store_away", f"The store is away: {failure}.")
+        case web.HTTPClientError():
+            return ApiError(failure.status, failure.reason.lower().replace(" ", "_"), f"{failure.reason}.")
+        case ConnectionResetError():
+            return errors.unavailable("the connection was lost")
+    log.error("a request failed", exc_info=failure)
+    return ApiError(500, "internal", "The front failed. Its log has the cause.")
+
+
+@web.middleware
+async def openai_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.method == "OPTIONS":
+        return web.Response(status=204, headers=_PREFLIGHT)
+    try:
+        return await handler(request)
+    except Exception as failure:
+        error = as_api_error(failure)
+        return json_response(error.body(), error.status, error.headers())
+
+
+async def add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(_EVERY_RESPONSE)

@@ -1,0 +1,117 @@
+"""What the store keeps of requests: each id's binding for good, and finished answers for a day.
+
+An answer is a pure function of its binding and the content, so the binding alone keeps a retry
+from ever getting another. The stored answer only saves the work. Prompts are never stored.
+"""
+
+import asyncio
+import hashlib
+import logging
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+
+from shoal.front import errors
+from shoal.model.text import FinishReason
+from shoal.store.base import Store, StoreAway, scan_all
+
+log = logging.getLogger(__name__)
+
+STORE_PATIENCE_S = 5.0
+STORE_RETRY_S = 0.25
+SAVE_TRIES = 6
+MAX_UNSAVED = 10_000
+ANSWER_KEPT_S = 86_400
+
+T = TypeVar("T")
+
+
+class Binding(msgspec.Struct, frozen=True):
+    content: bytes  # A hash of what was asked for, the same under every version.
+    version: str
+    model_name: str
+    seed: int
+    created_s: float
+    engine: str  # Where a retry finds the first attempt,
+    mirror: str | None  # and where it finds a copy.
+
+
+class Answer(msgspec.Struct, frozen=True):
+    pieces: list[str]  # One for each token. As text, they outlive the version's tokenizer.
+    finish_reason: FinishReason
+    digest: bytes
+    prompt_tokens: int
+    cached_tokens: int
+    finished_s: float
+
+
+def request_key(account: str, request_id: str) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode([account, request_id])).hexdigest()[:40]
+
+
+async def patiently(call: Callable[[], Awaitable[T]]) -> T:
+    """Repeat an idempotent call for a few seconds, which rides out most of a store's failover."""
+    try:
+        async with asyncio.timeout(STORE_PATIENCE_S):
+            while True:
+                try:
+                    return await call()
+                except StoreAway:
+                    await asyncio.sleep(STORE_RETRY_S)
+    except TimeoutError:
+        raise errors.store_away() from None
+
+
+def _answer_key(key: str, binding: Binding) -> str:
+    # In order of age, so that a sweep reads little more than it deletes.
+    return f"answer/{int(binding.created_s):012d}/{key}"
+
+
+class Records:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._saving: set[asyncio.Task[None]] = set()
+
+    async def bind(self, key: str, binding: Binding) -> Binding:
+        """Returns the binding that won, which is an earlier one if there is one."""
+        value = msgspec.msgpack.encode(binding)
+        record = await patiently(lambda: self._store.put_if_absent(f"request/{key}", value))
+        return msgspec.msgpack.decode(record.value, type=Binding)
+
+    async def binding(self, key: str) -> Binding | None:
+        record = await patiently(lambda: self._store.get(f"request/{key}"))
+        return None if record is None else msgspec.msgpack.decode(record.value, type=Binding)
+
+    async def answer(self, key: str, binding: Binding) -> Answer | None:
+        record = await patiently(lambda: self._store.get(_answer_key(key, binding)))
+        return None if record is None else msgspec.msgpack.decode(record.value, type=Answer)
+
+    def save_soon(self, key: str, binding: Binding, answer: Answer) -> None:
+        """Nobody waits for this. If it fails, a retry computes the same answer again."""
+        if len(self._saving) < MAX_UNSAVED:
+            task = asyncio.create_task(self._save(_answer_key(key, binding), msgspec.msgpack.encode(answer)))
+            self._saving.add(task)
+            task.add_done_callback(self._saving.discard)
+
+    async def finish_saving(self, timeout_s: float) -> None:
+        if self._saving:
+            await asyncio.wait(self._saving, timeout=timeout_s)
+
+    async def sweep(self, now_s: float) -> None:
+        """Delete the answers that are over a day old. Safe to run on several fronts at once."""
+        cutoff_s = int(now_s) - ANSWER_KEPT_S
+        async for store_key, record in scan_all(self._store, "answer/"):
+            if store_key >= f"answer/{cutoff_s:012d}":
+                return
+            if msgspec.msgpack.decode(record.value, type=Answer).finished_s < cutoff_s:
+                await self._store.delete(store_key)
+
+    async def _save(self, store_key: str, value: bytes) -> None:
+        for _ in range(SAVE_TRIES):
+            try:
+                await patiently(lambda: self._store.put_if_absent(store_key, value))
+            except errors.ApiError:
+                continue
+            return
+        log.warning("the store is away, so a finished answer was not kept")

@@ -1,0 +1,113 @@
+"""The front's process: puts the parts together, serves until cancelled, and drains."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from aiohttp import web
+
+from shoal.cluster.role import Role
+from shoal.cluster.secrets import admin_key
+from shoal.front import pages
+from shoal.front.accounts import Accounts
+from shoal.front.admin import Admin
+from shoal.front.admission import Admission
+from shoal.front.completions import Completions
+from shoal.front.engines import Engines
+from shoal.front.http import add_common_headers, openai_errors
+from shoal.front.prompts import Prompts
+from shoal.front.records import Records
+from shoal.front.reports import Credits, Reports
+from shoal.front.traffic import Traffic
+from shoal.ledger.balances import Balances
+from shoal.model.request import MAX_BODY_BYTES
+from shoal.store.base import StoreAway
+
+log = logging.getLogger(__name__)
+
+TICK_S = 1.0
+SWEEP_PERIOD_S = 60.0
+STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients, before the supervisor kills us.
+LAST_WRITES_S = 1.0
+IDLE_CONNECTION_S = 75.0
+BACKLOG = 4096
+
+
+class Front:
+    def __init__(self, role: Role) -> None:
+        self._role = role
+        self._store = store = role.open_store()
+        self._traffic = traffic = Traffic()
+        self._engines = engines = Engines(role.settings.name, role.security)
+        self._records = records = Records(store)
+        accounts, prompts = Accounts(store, role.settings.needs_keys), Prompts(role.library)
+        admission = Admission(role, engines, records, prompts, traffic)
+        self._completions = Completions(role, accounts, admission, records, engines, traffic)
+
+        app = web.Application(middlewares=[openai_errors], client_max_size=MAX_BODY_BYTES + 1)
+        app.on_response_prepare.append(add_common_headers)
+        app.add_routes(self._completions.routes())
+        app.add_routes(Reports(role, accounts, prompts, self._completions, engines, traffic).routes())
+        app.add_routes(Credits(Balances(store)).routes())
+        app.add_routes(Admin(accounts, admin_key(role.settings)).routes())
+        app.add_routes(pages.routes())
+        self._runner = web.AppRunner(
+            app,
+            access_log=None,
+            handler_cancellation=True,  # So a client that hangs up stops its chat at once.
+            keepalive_timeout=IDLE_CONNECTION_S,
+            shutdown_timeout=LAST_WRITES_S,
+        )
+
+    async def run(self) -> None:
+        role = self._role
+        role.follow_map(self._engines.follow)
+        role.report_metrics(self._metrics)
+        await self._runner.setup()
+        listen = role.settings.listen, role.public_port
+        await web.TCPSite(self._runner, *listen, ssl_context=role.public_tls, backlog=BACKLOG).start()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._sweep_forever())
+                while True:
+                    await self._tick()
+        finally:
+            await self._stop()
+
+    async def _tick(self) -> None:
+        await asyncio.sleep(TICK_S)
+        self._traffic.tick()
+        self._completions.tick(time.monotonic())
+
+    async def _sweep_forever(self) -> None:
+        while True:
+            await asyncio.sleep(SWEEP_PERIOD_S)
+            fronts = [each.name for each in self._role.map.coordinators if each.url] if self._role.map else []
+            if min(fronts, default=None) == self._role.settings.name:
+                with contextlib.suppress(StoreAway):
+                    await self._records.sweep(time.time())
+
+    async def _stop(self) -> None:
+        self._completions.draining = True
+        log.info("draining %d requests", len(self._completions.open))
+        deadline_s = time.monotonic() + self._role.settings.drain_s - STOPPING_S
+        while self._completions.open and time.monotonic() < deadline_s:
+            await self._tick()
+        self._completions.end_all()
+        await self._runner.cleanup()
+        await self._records.finish_saving(LAST_WRITES_S)
+        self._engines.close()
+        await self._store.close()
+
+    def _metrics(self) -> dict[str, float]:
+        return {
+            "open_requests": len(self._completions.open),
+            "engines_reached": self._engines.up,
+            "streamed_tokens_total": self._traffic.tokens,
+            "moved_streams_total": self._traffic.moves,
+        }
+
+
+async def main(role: Role) -> None:
+    await Front(role).run()
