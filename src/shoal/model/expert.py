@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.model import expert_numpy
+from shoal.model import expert_native, expert_numpy
 from shoal.model.arithmetic import SIGMOID_SIZE
 from shoal.model.slices import Slice, encode_slice
 from shoal.model.work import BOTH, Row, Work, encode_work
@@ -28,6 +28,8 @@ def compute(slices: tuple[Slice, ...], work: bytes, threads: int = 1) -> tuple[b
     `slices` are of one layer, and may include some that the work doesn't need.
     Raises BadInput if the work is malformed or names an expert that is not held.
     """
+    if expert_native.BUILT:
+        return expert_native.kernels.compute(slices, work, threads)
     return expert_numpy.compute(slices, work)
 
 
@@ -47,7 +49,7 @@ def known_call() -> tuple[tuple[Slice, ...], bytes]:
         layer=0,
         first_expert=0,
         gate_up=gate_up,
-        gate_up_scales=_noise("scales", experts, 2 * intermediate).astype(np.float32) / 300_000,
+        gate_up_scales=np.divide(_noise("scales", experts, 2 * intermediate), 300_000, dtype=np.float32),
         down=_noise("down", experts, hidden, intermediate),
         down_scales=np.array([0.003, 0.007], np.float32),
         sigmoid=np.arange(SIGMOID_SIZE, dtype=np.float32) / np.float32(SIGMOID_SIZE),

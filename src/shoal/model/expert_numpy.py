@@ -15,6 +15,7 @@ from shoal.model.work import SUMS, Work, read_work
 MAX_SHIFT = 24
 MAX_ACTIVATION = np.float32(2.0**40)  # far above any real one; it keeps every later step finite
 MAX_ROW_TERMS = 2**17  # of a row's experts times `intermediate`: its sum then fits packing.SUM_BITS
+MAX_CALL_VALUES = 2**26  # in the sums and proofs together: it bounds the memory that a call takes
 
 Held = TypeVar("Held", bound=ExpertRange)
 
@@ -44,14 +45,15 @@ def find_expert(held: Sequence[Held], expert: int) -> tuple[Held, int]:
     for holder in held:
         if 0 <= expert - holder.first_expert < holder.experts:
             return holder, expert - holder.first_expert
-    raise BadInput(f"expert {expert} is not held")
+    raise BadInput(f"the work names an expert that is not held: {expert}")
 
 
 def read_call(held: Sequence[ExpertRange], data: bytes) -> Work:
     hidden, intermediate = common_shape(held)
     work = read_work(data, hidden)
-    if any(len(row.picks) * intermediate > MAX_ROW_TERMS for row in work.rows):
-        raise BadInput("the work has a row with too many experts")
+    terms = [len(row.picks) * intermediate for row in work.rows]
+    if max(terms, default=0) > MAX_ROW_TERMS or len(terms) * hidden + 2 * sum(terms) > MAX_CALL_VALUES:
+        raise BadInput("the work is too large for one call")
     return work
 
 

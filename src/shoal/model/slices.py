@@ -12,6 +12,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
+from shoal.model import expert_native
 from shoal.model.arithmetic import SIGMOID_SIZE, Floats
 from shoal.model.work import MAX_FACTOR
 
@@ -83,6 +84,15 @@ class ExpertRange:
             raise BadInput(f"an expert has a scale that is not a number or is above {MAX_FACTOR:g}")
         self.sigmoid = _shared_table(take(tensors, "sigmoid", np.float32, SIGMOID_SIZE).tobytes())
 
+    def hold(self, gate_up: NDArray[Any], down: NDArray[Any], *, keys: bool) -> object:
+        """The C kernels' own view of these arrays, made once so that a call needn't look at them again."""
+        if not expert_native.BUILT:
+            return None
+        arrays = gate_up, down, self.gate_up_scales, self.down_scales, self.sigmoid
+        return expert_native.kernels.hold(
+            keys, self.first_expert, self.experts, self.hidden, self.intermediate, *arrays
+        )
+
     @property
     def layout(self) -> tuple[int, int, int, int, int]:
         return self.layer, self.first_expert, self.experts, self.hidden, self.intermediate
@@ -102,6 +112,7 @@ class Slice(ExpertRange):
         experts, hidden, intermediate = self.experts, self.hidden, self.intermediate
         self.gate_up: NDArray[np.int8] = take(tensors, "gate_up", np.int8, experts, 2 * intermediate, hidden)
         self.down: NDArray[np.int8] = take(tensors, "down", np.int8, experts, hidden, intermediate)
+        self.native = self.hold(self.gate_up, self.down, keys=False)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:

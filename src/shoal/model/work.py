@@ -70,7 +70,7 @@ def read_rows(data: bytes, hidden: int) -> list[Row]:
         count = int.from_bytes(data[picks_start - COUNT.size : picks_start], "little")
         end = start + row_bytes(hidden, count)
         if end > len(data):
-            raise BadInput("the work's rows do not match its length")
+            raise BadInput("the work's rows do not match its header and length")
         (scale,) = SCALE.unpack_from(data, start)
         picks = list(PICK.iter_unpack(data[picks_start:end]))
         if not math.isfinite(scale) or not all(abs(gate) <= MAX_FACTOR for _, gate in picks):
@@ -88,5 +88,5 @@ def read_work(data: bytes, hidden: int) -> Work:
         raise BadInput("the work's header is malformed")
     rows = read_rows(data[HEADER.size :], hidden)
     if len(rows) != row_count or sum(len(row.picks) for row in rows) != pieces:
-        raise BadInput("the work's rows do not match its header")
+        raise BadInput("the work's rows do not match its header and length")
     return Work(floor, wants, rows)

@@ -1,0 +1,106 @@
+/* The experts in C: the same bits as expert_numpy.py, for the formats of work.py and packing.py.
+ *
+ * This core (expert_call.c and the paths) allocates nothing and uses neither Python nor libc, but for
+ * memcpy and memset, so it also builds for WebAssembly. A call goes:
+ *
+ *     shoal_read_header, shoal_plan (in shoal_scratch_bytes of memory),
+ *     a path's shoal_run for each phase in turn, then shoal_gather. */
+#ifndef SHOAL_EXPERT_H
+#define SHOAL_EXPERT_H
+
+#include <stdbool.h>
+
+#include "arithmetic.h"
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "the formats are read in place, which takes a little-endian machine"
+#endif
+
+#define SHOAL_WANTS_SUMS 1
+#define SHOAL_WIDTH_STEP 16
+#define SHOAL_MAX_WIDTH 32768
+#define SHOAL_TILE_LINES 4
+
+/* A slice, or its keys: then gate_up and down are one line of uint64_t for each expert. */
+typedef struct {
+    size_t first_expert, experts, hidden, intermediate;
+    const void *gate_up, *down;
+    const float *gate_up_scales, *down_scales, *sigmoid;
+} ShoalHolder;
+
+typedef struct {
+    const ShoalHolder *holder;
+    size_t offset; /* of the expert in its holder */
+    size_t row;
+    const int8_t *values;
+    float scale, gate;
+} ShoalPiece;
+
+/* One vector to be multiplied by a matrix, and where its product goes. */
+typedef struct {
+    const int8_t *values;
+    int64_t *product;
+    int32_t total; /* of the values */
+    int shift;     /* of the product */
+} ShoalOperand;
+
+typedef struct {
+    const ShoalHolder *const *holders;
+    size_t holder_count, hidden, intermediate;
+    const uint8_t *rows_data;
+    size_t rows, piece_count;
+    int floor, wants;
+    ShoalPiece *pieces;
+    /* The rest is set by shoal_plan. `order` holds expert << 16 | piece, sorted, and the operands follow it. */
+    uint32_t *order;
+    ShoalOperand *inputs, *activations;
+    int32_t *input_totals;
+    int8_t *input_values, *activation_values;
+    int64_t *proofs, *sums; /* slots */
+    float *floats;          /* 2 * intermediate for each part */
+} ShoalCall;
+
+typedef enum {
+    SHOAL_OK,
+    SHOAL_BAD_SHAPES,
+    SHOAL_BAD_HEADER,
+    SHOAL_BAD_ROWS,
+    SHOAL_BAD_FACTOR,
+    SHOAL_TOO_LARGE,
+    SHOAL_NOT_HELD,
+} ShoalStatus;
+
+typedef enum { SHOAL_INPUTS, SHOAL_GATE_UP, SHOAL_ACTIVATE, SHOAL_DOWN, SHOAL_PACK_SUMS, SHOAL_PHASES } ShoalPhase;
+
+/* Does one of a phase's `parts`. The parts of a phase may run at the same time. */
+typedef void ShoalRun(const ShoalCall *call, ShoalPhase phase, size_t part, size_t parts);
+
+/* A vector is packed where it lies. Its slot begins with this many spare values, so that the writer
+ * never catches up with the reader. */
+#define SHOAL_SLOT_LEAD 8
+
+SHOAL_INLINE int64_t *shoal_slot(int64_t *slots, size_t index, size_t length) {
+    return slots + index * (SHOAL_SLOT_LEAD + length);
+}
+
+/* The holders must outlive the call, and so must the work. */
+ShoalStatus shoal_read_header(ShoalCall *call, const ShoalHolder *const *holders, size_t holder_count,
+                              const uint8_t *work, size_t work_bytes);
+
+/* Reads the rows into `pieces`, which has room for call->piece_count. */
+ShoalStatus shoal_read_pieces(ShoalCall *call, ShoalPiece *pieces);
+
+size_t shoal_scratch_bytes(const ShoalCall *call, size_t parts);
+
+/* Reads the rows, and lays the call out in `scratch`, for phases of up to `parts` parts. */
+ShoalStatus shoal_plan(ShoalCall *call, void *scratch, size_t parts);
+
+/* Returns the size of the packed vectors in `count` slots, and copies them to `out` unless it is NULL. */
+size_t shoal_gather(int64_t *slots, size_t count, size_t length, uint8_t *out);
+
+ShoalRun shoal_run_portable, shoal_run_avx2, shoal_run_avx512;
+
+#define SHOAL_AVX2 __attribute__((target("avx2,bmi2")))
+#define SHOAL_AVX512 __attribute__((target("avx2,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
+
+#endif

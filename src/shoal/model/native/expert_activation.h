@@ -1,0 +1,41 @@
+/* The step between an expert's two products. Workers do it, and checkers do it again. */
+#ifndef SHOAL_EXPERT_ACTIVATION_H
+#define SHOAL_EXPERT_ACTIVATION_H
+
+#include "expert.h"
+
+#define SHOAL_MAX_SHIFT 24
+#define SHOAL_MAX_ACTIVATION 0x1p40f
+
+/* expert_numpy.activate, for one piece. `floats` has room for 2 * intermediate. Returns the shift. */
+SHOAL_INLINE int shoal_activate(const ShoalPiece *piece, const int64_t *restrict accumulators, int floor,
+                                float *restrict floats, int8_t *restrict values) {
+    const ShoalHolder *holder = piece->holder;
+    const size_t n = holder->intermediate / SHOAL_WIDTH_STEP * SHOAL_WIDTH_STEP; /* no loop needs a tail */
+    const float *restrict scales = holder->gate_up_scales + piece->offset * 2 * n;
+    const float *restrict sigmoid = holder->sigmoid + SHOAL_SIGMOID_MIDDLE;
+    const float scale = piece->scale, down_scale = holder->down_scales[piece->offset], gate = piece->gate;
+
+    for (size_t i = 0; i < 2 * n; i++) {
+        floats[i] = shoal_clip((float)(int32_t)accumulators[i] * scales[i] * scale, SHOAL_MAX_ACTIVATION);
+    }
+    for (size_t start = 0; start < n; start += SHOAL_WIDTH_STEP) {
+        float *restrict gates = floats + start;
+        const float *restrict ups = gates + n;
+        int32_t steps[SHOAL_WIDTH_STEP];
+        for (size_t i = 0; i < SHOAL_WIDTH_STEP; i++) {
+            steps[i] = shoal_rint(shoal_clip(gates[i] * SHOAL_TABLE_STEPS, SHOAL_SIGMOID_MIDDLE));
+        }
+        for (size_t i = 0; i < SHOAL_WIDTH_STEP; i++) gates[i] = gates[i] * sigmoid[steps[i]] * ups[i];
+    }
+    shoal_rot(floats, floats, n);
+    for (size_t i = 0; i < n; i++) floats[i] = floats[i] * down_scale * gate;
+
+    int shift = shoal_ex(floats, n) - 7 - floor;
+    shift = shift < 0 ? 0 : shift > SHOAL_MAX_SHIFT ? SHOAL_MAX_SHIFT : shift;
+    const float unit = shoal_pow2(-(floor + shift));
+    for (size_t i = 0; i < n; i++) values[i] = (int8_t)shoal_rint(shoal_clip(floats[i] * unit, 127));
+    return shift;
+}
+
+#endif

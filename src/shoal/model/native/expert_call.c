@@ -1,0 +1,141 @@
+/* Reads a call's work, trusting none of it, and lays the call out in memory. */
+#include "expert.h"
+#include "expert_packing.h"
+
+#define HEADER_BYTES 8
+#define PICK_BYTES 6
+#define MAX_FLOOR 100
+#define MAX_FACTOR 0x1p16f
+#define MAX_ROW_TERMS (1 << 17)
+#define MAX_CALL_VALUES (1 << 26)
+#define CACHE_LINE 64
+
+static size_t read_u16(const uint8_t *data) { return (size_t)data[0] | (size_t)data[1] << 8; }
+
+static float read_f32(const uint8_t *data) {
+    float value;
+    __builtin_memcpy(&value, data, sizeof value);
+    return value;
+}
+
+ShoalStatus shoal_read_header(ShoalCall *call, const ShoalHolder *const *holders, size_t holder_count,
+                              const uint8_t *work, size_t work_bytes) {
+    if (!holder_count) return SHOAL_BAD_SHAPES;
+    const size_t hidden = holders[0]->hidden, intermediate = holders[0]->intermediate;
+    for (size_t i = 1; i < holder_count; i++) {
+        if (holders[i]->hidden != hidden || holders[i]->intermediate != intermediate) return SHOAL_BAD_SHAPES;
+    }
+    if (work_bytes < HEADER_BYTES) return SHOAL_BAD_HEADER;
+    *call = (ShoalCall){
+        .holders = holders,
+        .holder_count = holder_count,
+        .hidden = hidden,
+        .intermediate = intermediate,
+        .rows_data = work + HEADER_BYTES,
+        .rows = read_u16(work),
+        .piece_count = read_u16(work + 2),
+        .floor = (int16_t)read_u16(work + 4),
+        .wants = work[6],
+    };
+    if (call->floor < -MAX_FLOOR || call->floor > MAX_FLOOR) return SHOAL_BAD_HEADER;
+    if (call->wants < 1 || call->wants > 3 || work[7]) return SHOAL_BAD_HEADER;
+    const uint64_t rows = call->rows, pieces = call->piece_count;
+    if (HEADER_BYTES + rows * (hidden + 6) + pieces * PICK_BYTES != work_bytes) return SHOAL_BAD_ROWS;
+    return rows * hidden + pieces * 2 * intermediate > MAX_CALL_VALUES ? SHOAL_TOO_LARGE : SHOAL_OK;
+}
+
+static bool find_expert(const ShoalCall *call, size_t expert, ShoalPiece *piece) {
+    for (size_t i = 0; i < call->holder_count; i++) {
+        piece->holder = call->holders[i];
+        piece->offset = expert - piece->holder->first_expert;
+        if (piece->offset < piece->holder->experts) return true;
+    }
+    return false;
+}
+
+ShoalStatus shoal_read_pieces(ShoalCall *call, ShoalPiece *pieces) {
+    /* The length matches the header, so no read can overrun while the counts stay within the header's. */
+    const uint8_t *next = call->rows_data;
+    size_t pieces_left = call->piece_count;
+    call->pieces = pieces;
+    for (size_t row = 0; row < call->rows; row++) {
+        ShoalPiece piece = {.row = row, .scale = read_f32(next), .values = (const int8_t *)next + 4};
+        const size_t count = read_u16(next + 4 + call->hidden);
+        next += call->hidden + 6;
+        if (count > pieces_left) return SHOAL_BAD_ROWS;
+        if (count * call->intermediate > MAX_ROW_TERMS) return SHOAL_TOO_LARGE;
+        if (!__builtin_isfinite(piece.scale)) return SHOAL_BAD_FACTOR;
+        pieces_left -= count;
+        for (size_t i = 0; i < count; i++, next += PICK_BYTES) {
+            piece.gate = read_f32(next + 2);
+            if (!(__builtin_fabsf(piece.gate) <= MAX_FACTOR)) return SHOAL_BAD_FACTOR;
+            if (!find_expert(call, read_u16(next), &piece)) return SHOAL_NOT_HELD;
+            *pieces++ = piece;
+        }
+    }
+    return pieces_left ? SHOAL_BAD_ROWS : SHOAL_OK;
+}
+
+static void *carve(uintptr_t *next, size_t size) {
+    const uintptr_t start = (*next + CACHE_LINE - 1) / CACHE_LINE * CACHE_LINE;
+    *next = start + size;
+    return (void *)start;
+}
+
+/* Places the call's arrays from `next` on, and returns their end. */
+static uintptr_t lay_out(ShoalCall *call, uintptr_t next, size_t parts) {
+    const size_t pieces = call->piece_count, accumulators = 2 * call->intermediate;
+    call->pieces = carve(&next, pieces * sizeof(ShoalPiece));
+    call->order = carve(&next, pieces * sizeof(uint32_t));
+    call->inputs = carve(&next, pieces * sizeof(ShoalOperand));
+    call->activations = carve(&next, pieces * sizeof(ShoalOperand));
+    call->input_totals = carve(&next, call->rows * sizeof(int32_t));
+    call->input_values = carve(&next, call->rows * call->hidden);
+    call->activation_values = carve(&next, pieces * call->intermediate);
+    call->proofs = carve(&next, pieces * (SHOAL_SLOT_LEAD + accumulators) * sizeof(int64_t));
+    call->sums = carve(&next, call->rows * (SHOAL_SLOT_LEAD + call->hidden) * sizeof(int64_t));
+    call->floats = carve(&next, parts * accumulators * sizeof(float));
+    return next;
+}
+
+size_t shoal_scratch_bytes(const ShoalCall *call, size_t parts) {
+    ShoalCall copy = *call;
+    return lay_out(&copy, 0, parts) + CACHE_LINE;
+}
+
+/* Shell's sort: short, in place, and quick for the few pieces of most calls. */
+static void sort(uint32_t *keys, size_t count) {
+    size_t gap = 1;
+    while (gap < count / 9) gap = 3 * gap + 1;
+    for (; gap; gap /= 3) {
+        for (size_t i = gap; i < count; i++) {
+            const uint32_t key = keys[i];
+            size_t place = i;
+            for (; place >= gap && keys[place - gap] > key; place -= gap) keys[place] = keys[place - gap];
+            keys[place] = key;
+        }
+    }
+}
+
+ShoalStatus shoal_plan(ShoalCall *call, void *scratch, size_t parts) {
+    lay_out(call, (uintptr_t)scratch, parts);
+    const ShoalStatus status = shoal_read_pieces(call, call->pieces);
+    if (status != SHOAL_OK) return status;
+    for (size_t i = 0; i < call->piece_count; i++) {
+        const ShoalPiece *piece = &call->pieces[i];
+        call->order[i] = (uint32_t)((piece->holder->first_expert + piece->offset) << 16 | i);
+    }
+    sort(call->order, call->piece_count);
+    return SHOAL_OK;
+}
+
+size_t shoal_gather(int64_t *slots, size_t count, size_t length, uint8_t *out) {
+    size_t size = 0;
+    for (size_t i = 0; i < count; i++) {
+        const uint8_t *packed = (const uint8_t *)shoal_slot(slots, i, length);
+        const size_t packed_bytes = shoal_packed_bytes(length, packed[0]);
+        if (out) __builtin_memcpy(out + size, packed, packed_bytes);
+        size += packed_bytes;
+    }
+    return size;
+}

@@ -1,0 +1,362 @@
+/* shoal.model._expert_kernels: Python's way in. _expert_kernels.pyi has the signatures. */
+#include <Python.h>
+
+#include "expert_proof.h"
+#include "expert_threads.h"
+
+#define WEIGHTS_PER_THREAD 2000000 /* about 50 us of work: less is not worth a thread, or letting go of the GIL */
+#define PARTS_PER_THREAD 2
+#define FASTCALL(name) static PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Py_ssize_t count)
+
+typedef struct {
+    const char *name;
+    ShoalRun *run;
+    const ShoalChecks *checks;
+} Path;
+
+/* Each needs all the instructions of those before it. */
+static const Path PATHS[] = {
+    {"portable", shoal_run_portable, &shoal_checks_portable},
+#ifdef __x86_64__
+    {"avx2", shoal_run_avx2, &shoal_checks_avx2},
+    {"avx512", shoal_run_avx512, &shoal_checks_avx512},
+#endif
+};
+
+static const char *const COMPLAINTS[] = {
+    [SHOAL_BAD_SHAPES] = "a call needs slices, all of one shape",
+    [SHOAL_BAD_HEADER] = "the work's header is malformed",
+    [SHOAL_BAD_ROWS] = "the work's rows do not match its header and length",
+    [SHOAL_BAD_FACTOR] = "the work has a scale or a gate that is out of range",
+    [SHOAL_TOO_LARGE] = "the work is too large for one call",
+    [SHOAL_NOT_HELD] = "the work names an expert that is not held",
+};
+
+static const char SLICE[] = "slice", KEYS[] = "keys";
+static const Path *path;
+static PyObject *bad_input, *native_name;
+
+static size_t usable_paths(void) {
+#ifdef __x86_64__
+#define HAS __builtin_cpu_supports
+    if (!HAS("avx2") || !HAS("bmi2")) return 1;
+    return HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl") && HAS("avx512vnni") ? 3 : 2;
+#else
+    return 1;
+#endif
+}
+
+static PyObject *refuse(const char *complaint) {
+    PyErr_SetString(bad_input, complaint);
+    return NULL;
+}
+
+static bool expect_arguments(Py_ssize_t count, Py_ssize_t expected) {
+    if (count != expected) PyErr_Format(PyExc_TypeError, "expected %zd arguments", expected);
+    return count == expected;
+}
+
+static bool is_width(Py_ssize_t width) { return width > 0 && width <= SHOAL_MAX_WIDTH && width % SHOAL_WIDTH_STEP == 0; }
+
+static void *allocate(size_t size) {
+    void *memory = PyMem_Malloc(size);
+    return memory ? memory : (void *)PyErr_NoMemory();
+}
+
+/* The residues in a bytes object, and how many they are. */
+static const uint64_t *read_residues(PyObject *object, size_t *length) {
+    const char *data = PyBytes_AsString(object);
+    if (!data) return NULL;
+    *length = (size_t)PyBytes_GET_SIZE(object) / sizeof(uint64_t);
+    return *length && *length % SHOAL_WIDTH_STEP == 0 ? (const void *)data : refuse("the secret has a bad width");
+}
+
+/* A holder, with the arrays that it points into. */
+typedef struct {
+    ShoalHolder holder;
+    Py_buffer arrays[5];
+} Held;
+
+static void free_held(Held *held) {
+    for (size_t i = 0; i < Py_ARRAY_LENGTH(held->arrays); i++) PyBuffer_Release(&held->arrays[i]);
+    PyMem_Free(held);
+}
+
+static void drop_capsule(PyObject *capsule) { free_held(PyCapsule_GetPointer(capsule, PyCapsule_GetName(capsule))); }
+
+static PyObject *hold(PyObject *Py_UNUSED(module), PyObject *args) {
+    Held *held = PyMem_Calloc(1, sizeof *held);
+    if (!held) return PyErr_NoMemory();
+    Py_buffer *arrays = held->arrays;
+    Py_ssize_t first, experts, hidden, intermediate;
+    int keys;
+    if (!PyArg_ParseTuple(args, "pnnnny*y*y*y*y*", &keys, &first, &experts, &hidden, &intermediate, &arrays[0],
+                          &arrays[1], &arrays[2], &arrays[3], &arrays[4])) {
+        PyMem_Free(held);
+        return NULL;
+    }
+    const bool fits = is_width(hidden) && is_width(intermediate) && first >= 0 && experts > 0 &&
+                      experts <= 65536 - first &&
+                      arrays[0].len == (int64_t)experts * hidden * (keys ? 8 : 2 * intermediate) &&
+                      arrays[1].len == (int64_t)experts * intermediate * (keys ? 8 : hidden) &&
+                      arrays[2].len == (int64_t)experts * intermediate * 8 && arrays[3].len == experts * 4 &&
+                      arrays[4].len == SHOAL_SIGMOID_SIZE * 4;
+    held->holder = (ShoalHolder){first,         experts,       hidden,        intermediate, arrays[0].buf,
+                                 arrays[1].buf, arrays[2].buf, arrays[3].buf, arrays[4].buf};
+    PyObject *capsule = fits ? PyCapsule_New(held, keys ? KEYS : SLICE, drop_capsule)
+                             : refuse("the experts' arrays do not match their shape");
+    if (!capsule) free_held(held);
+    return capsule;
+}
+
+/* A call's arguments, kept alive until close_call. */
+typedef struct {
+    ShoalCall call;
+    Py_buffer work;
+    const ShoalHolder **holders;
+    PyObject **capsules;
+    size_t count;
+} OpenCall;
+
+static void close_call(OpenCall *open) {
+    for (size_t i = 0; i < open->count; i++) Py_DECREF(open->capsules[i]);
+    PyMem_Free(open->holders);
+    PyBuffer_Release(&open->work);
+}
+
+static bool is_ok(ShoalStatus status) { return status == SHOAL_OK || refuse(COMPLAINTS[status]); }
+
+/* Must be followed by close_call, whether it succeeds or not. */
+static bool open_call(OpenCall *open, PyObject *owners, const char *kind, PyObject *work) {
+    *open = (OpenCall){0};
+    if (!PyTuple_Check(owners)) return PyErr_Format(PyExc_TypeError, "expected a tuple of %s", kind);
+    const size_t count = (size_t)PyTuple_GET_SIZE(owners);
+    if (!(open->holders = allocate(2 * count * sizeof(void *)))) return false;
+    open->capsules = (PyObject **)(open->holders + count);
+    for (size_t i = 0; i < count; i++) {
+        if (!(open->capsules[i] = PyObject_GetAttr(PyTuple_GET_ITEM(owners, i), native_name))) return false;
+        open->count++;
+        if (!(open->holders[i] = PyCapsule_GetPointer(open->capsules[i], kind))) return false;
+    }
+    if (PyObject_GetBuffer(work, &open->work, PyBUF_SIMPLE)) return false;
+    return is_ok(shoal_read_header(&open->call, open->holders, count, open->work.buf, (size_t)open->work.len));
+}
+
+static PyObject *gather(int64_t *slots, size_t count, size_t length) {
+    PyObject *bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)shoal_gather(slots, count, length, NULL));
+    if (bytes) shoal_gather(slots, count, length, (uint8_t *)PyBytes_AS_STRING(bytes));
+    return bytes;
+}
+
+/* (first, second), taking over both references, either of which may be NULL. */
+static PyObject *pair(PyObject *first, PyObject *second) {
+    PyObject *both = first && second ? PyTuple_Pack(2, first, second) : NULL;
+    Py_XDECREF(first);
+    Py_XDECREF(second);
+    return both;
+}
+
+static PyObject *run_call(ShoalCall *call, long most_threads) {
+    const uint64_t shares = (uint64_t)call->piece_count * 3 * call->hidden * call->intermediate / WEIGHTS_PER_THREAD;
+    const size_t threads = Py_MIN(shares, (uint64_t)Py_MIN(Py_MAX(most_threads, 1), SHOAL_MAX_THREADS));
+    const size_t parts = threads > 1 ? threads * PARTS_PER_THREAD : 1;
+    void *scratch = allocate(shoal_scratch_bytes(call, parts));
+    PyObject *result = NULL;
+    if (scratch && is_ok(shoal_plan(call, scratch, parts))) {
+        ShoalRun *run = path->run;
+        PyThreadState *state = shares ? PyEval_SaveThread() : NULL;
+        shoal_run_phases(run, call, parts, threads);
+        if (state) PyEval_RestoreThread(state);
+        PyObject *sums = gather(call->sums, call->wants & SHOAL_WANTS_SUMS ? call->rows : 0, call->hidden);
+        result = pair(sums, gather(call->proofs, call->piece_count, 2 * call->intermediate));
+    }
+    PyMem_Free(scratch);
+    return result;
+}
+
+FASTCALL(compute) {
+    if (!expect_arguments(count, 3)) return NULL;
+    const long threads = PyLong_AsLong(args[2]);
+    if (threads == -1 && PyErr_Occurred()) return NULL;
+    OpenCall open;
+    PyObject *result = open_call(&open, args[0], SLICE, args[1]) ? run_call(&open.call, threads) : NULL;
+    close_call(&open);
+    return result;
+}
+
+static PyObject *list_of(const uint64_t *numbers, size_t count) {
+    PyObject *list = PyList_New((Py_ssize_t)count);
+    for (size_t i = 0; list && i < count; i++) {
+        PyObject *number = PyLong_FromUnsignedLongLong(numbers[i]);
+        PyList_SET_ITEM(list, i, number);
+        if (!number) Py_CLEAR(list);
+    }
+    return list;
+}
+
+static PyObject *check_call(ShoalCall *call, const uint64_t *r1, size_t length, const Py_buffer *proofs) {
+    if (length != 2 * call->intermediate) return refuse("the keys are of another shape than the secret");
+    const size_t pieces = call->piece_count;
+    int64_t *vector = allocate(length * (8 + 4 + 1) + pieces * (8 + sizeof(ShoalPiece)));
+    if (!vector) return NULL;
+    const ShoalCheckScratch scratch = {vector, (float *)(vector + length), (int8_t *)vector + length * (8 + 4)};
+    uint64_t *terms = (uint64_t *)(scratch.values + length);
+    PyObject *result = NULL;
+    if (is_ok(shoal_read_pieces(call, (ShoalPiece *)(terms + pieces)))) {
+        const bool right = path->checks->terms(call, r1, proofs->buf, (size_t)proofs->len, scratch, terms);
+        result = right ? list_of(terms, pieces) : Py_NewRef(Py_None);
+    }
+    PyMem_Free(vector);
+    return result;
+}
+
+FASTCALL(terms) {
+    size_t length;
+    const uint64_t *r1 = expect_arguments(count, 4) ? read_residues(args[0], &length) : NULL;
+    Py_buffer proofs;
+    if (!r1 || PyObject_GetBuffer(args[3], &proofs, PyBUF_SIMPLE)) return NULL;
+    OpenCall open;
+    PyObject *result = open_call(&open, args[1], KEYS, args[2]) ? check_call(&open.call, r1, length, &proofs) : NULL;
+    close_call(&open);
+    PyBuffer_Release(&proofs);
+    return result;
+}
+
+static PyObject *split_sums(const uint64_t *r2, size_t hidden, const Py_buffer *sums, Py_ssize_t rows, int64_t *vector) {
+    if (rows < 0 || rows > sums->len) Py_RETURN_NONE;
+    PyObject *list = PyList_New(rows);
+    const uint8_t *next = sums->buf;
+    size_t left = (size_t)sums->len;
+    Py_ssize_t row = 0;
+    for (; list && row < rows; row++) {
+        uint64_t residue;
+        const size_t used = path->checks->read_sum(r2, hidden, next, left, vector, &residue);
+        if (!used) break;
+        PyObject *item = pair(PyBytes_FromStringAndSize((const char *)next, (Py_ssize_t)used),
+                              PyLong_FromUnsignedLongLong(residue));
+        PyList_SET_ITEM(list, row, item);
+        if (!item) Py_CLEAR(list);
+        next += used;
+        left -= used;
+    }
+    if (list && (row < rows || left)) Py_SETREF(list, Py_NewRef(Py_None));
+    return list;
+}
+
+FASTCALL(read_sums) {
+    size_t hidden;
+    const uint64_t *r2 = expect_arguments(count, 3) ? read_residues(args[0], &hidden) : NULL;
+    if (!r2) return NULL;
+    const Py_ssize_t rows = PyLong_AsSsize_t(args[2]);
+    Py_buffer sums;
+    if ((rows == -1 && PyErr_Occurred()) || PyObject_GetBuffer(args[1], &sums, PyBUF_SIMPLE)) return NULL;
+    int64_t *vector = allocate(hidden * sizeof *vector);
+    PyObject *result = vector ? split_sums(r2, hidden, &sums, rows, vector) : NULL;
+    PyMem_Free(vector);
+    PyBuffer_Release(&sums);
+    return result;
+}
+
+/* `scratch` has room for two vectors. */
+static bool mix_row(PyObject *row, size_t hidden, int64_t *scratch, float *mixed) {
+    if (!PyList_Check(row)) return PyErr_Format(PyExc_TypeError, "expected a list of sums");
+    uint64_t *total = memset(scratch + hidden, 0, hidden * sizeof *total);
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(row); i++) {
+        char *sum;
+        Py_ssize_t size;
+        if (PyBytes_AsStringAndSize(PyList_GET_ITEM(row, i), &sum, &size)) return false;
+        if (!path->checks->add_sum((const uint8_t *)sum, (size_t)size, hidden, scratch, total)) {
+            return refuse("a sum to be mixed is malformed");
+        }
+    }
+    path->checks->mix(total, hidden, mixed);
+    return true;
+}
+
+FASTCALL(mix) {
+    if (!expect_arguments(count, 2)) return NULL;
+    const Py_ssize_t hidden = PyLong_AsSsize_t(args[1]);
+    if (!is_width(hidden)) return PyErr_Occurred() ? NULL : refuse("sums cannot have that width");
+    if (!PyList_Check(args[0])) return PyErr_Format(PyExc_TypeError, "expected a list of rows");
+    const Py_ssize_t rows = PyList_GET_SIZE(args[0]);
+    int64_t *scratch = allocate(2 * (size_t)hidden * sizeof *scratch);
+    PyObject *mixed = scratch ? PyBytes_FromStringAndSize(NULL, rows * hidden * 4) : NULL;
+    for (Py_ssize_t row = 0; mixed && row < rows; row++) {
+        float *out = (float *)PyBytes_AS_STRING(mixed) + row * hidden;
+        if (!mix_row(PyList_GET_ITEM(args[0], row), (size_t)hidden, scratch, out)) Py_CLEAR(mixed);
+    }
+    PyMem_Free(scratch);
+    return mixed;
+}
+
+static PyObject *project_matrix(const uint64_t *r, size_t lines, const Py_buffer *weights) {
+    const size_t width = (size_t)weights->len / lines;
+    if (width * lines != (size_t)weights->len) return refuse("the weights are of another shape than the secret");
+    int64_t *halves = allocate(2 * width * sizeof *halves);
+    PyObject *key = halves ? PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(width * sizeof(uint64_t))) : NULL;
+    if (key) {
+        const ShoalChecks *checks = path->checks;
+        PyThreadState *state = weights->len > WEIGHTS_PER_THREAD / 8 ? PyEval_SaveThread() : NULL;
+        checks->project(r, weights->buf, lines, width, halves, (uint64_t *)PyBytes_AS_STRING(key));
+        if (state) PyEval_RestoreThread(state);
+    }
+    PyMem_Free(halves);
+    return key;
+}
+
+FASTCALL(project) {
+    size_t lines;
+    const uint64_t *r = expect_arguments(count, 2) ? read_residues(args[0], &lines) : NULL;
+    Py_buffer weights;
+    if (!r || PyObject_GetBuffer(args[1], &weights, PyBUF_SIMPLE)) return NULL;
+    PyObject *key = project_matrix(r, lines, &weights);
+    PyBuffer_Release(&weights);
+    return key;
+}
+
+static PyObject *paths(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    PyObject *names = PyList_New((Py_ssize_t)usable_paths());
+    for (size_t i = 0; names && i < usable_paths(); i++) {
+        PyObject *name = PyUnicode_FromString(PATHS[i].name);
+        PyList_SET_ITEM(names, i, name);
+        if (!name) Py_CLEAR(names);
+    }
+    return names;
+}
+
+static PyObject *use_path(PyObject *Py_UNUSED(module), PyObject *name) {
+    for (size_t i = 0; PyUnicode_Check(name) && i < usable_paths(); i++) {
+        if (PyUnicode_CompareWithASCIIString(name, PATHS[i].name) == 0) {
+            path = &PATHS[i];
+            Py_RETURN_NONE;
+        }
+    }
+    return PyErr_Format(bad_input, "this processor has no path %R", name);
+}
+
+#define FAST_METHOD(name) {#name, (PyCFunction)(void (*)(void))name, METH_FASTCALL, NULL}
+
+static PyMethodDef METHODS[] = {
+    FAST_METHOD(compute),
+    FAST_METHOD(terms),
+    FAST_METHOD(read_sums),
+    FAST_METHOD(mix),
+    FAST_METHOD(project),
+    {"hold", hold, METH_VARARGS, NULL},
+    {"paths", paths, METH_NOARGS, NULL},
+    {"use_path", use_path, METH_O, NULL},
+    {0},
+};
+
+static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "_expert_kernels", .m_size = -1, .m_methods = METHODS};
+
+PyMODINIT_FUNC PyInit__expert_kernels(void) {
+    PyObject *errors = PyImport_ImportModule("shoal.errors");
+    if (!errors) return NULL;
+    bad_input = PyObject_GetAttrString(errors, "BadInput");
+    Py_DECREF(errors);
+    if (!bad_input || !(native_name = PyUnicode_InternFromString("native"))) return NULL;
+    if (!shoal_threads_init()) return PyErr_NoMemory();
+    path = &PATHS[usable_paths() - 1];
+    return PyModule_Create(&MODULE);
+}

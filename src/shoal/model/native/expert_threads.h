@@ -1,0 +1,14 @@
+#ifndef SHOAL_EXPERT_THREADS_H
+#define SHOAL_EXPERT_THREADS_H
+
+#include "expert.h"
+
+#define SHOAL_MAX_THREADS 64
+
+/* Call once, first. Returns false if there is no memory. */
+bool shoal_threads_init(void);
+
+/* Runs all of a call's phases, in `parts` parts each, on up to `threads` threads. Needs no GIL. */
+void shoal_run_phases(ShoalRun *run, const ShoalCall *call, size_t parts, size_t threads);
+
+#endif
