@@ -1,1 +1,1 @@
-"""Decides which device holds which slice."""
+"""Decides which device holds which slice. Only `service` does I/O; the rest takes time as an argument."""

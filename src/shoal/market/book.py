@@ -1,0 +1,158 @@
+"""Supply, demand and prices: what one more holder is worth to each slot.
+
+    price = risk_weight x (risk now - risk with this device) + load_weight x (demand / capacity)^2
+    risk  = 10^-independent holders
+
+A slot with no holder, and none on the way, outranks every price.
+"""
+
+from collections import Counter
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.market.catalogue import Catalogue, Slot
+from shoal.market.devices import Device, Holding, Network, Standing
+from shoal.market.rules import Rules
+
+FIRST_COPY = 1e9
+ENOUGH_HOLDERS = 3  # With fewer, a hedge and its hedge have nowhere to go.
+MAX_UTILISATION = 1000.0
+IDLE_DEMAND = 0.01  # Keeps capacity even before the first chat.
+RISKLESS_HOLDERS = 32
+MAX_DEPTH = 16  # Further holders on one network add no safety.
+
+Prices = NDArray[np.float64]
+
+
+class Book:
+    def __init__(self, catalogue: Catalogue, rules: Rules) -> None:
+        self.catalogue, self._rules = catalogue, rules
+        size = len(catalogue.slots)
+        self.risk: Prices = np.full(size, FIRST_COPY)
+        self.load: Prices = np.zeros(size)
+        self.coming = 0
+        self.unsupplied = size
+        self._few = np.ones(size, dtype=bool)
+        self._one_network = np.zeros(size, dtype=bool)
+        self._weight = [rules.same_network**depth for depth in range(MAX_DEPTH)] + [0.0]
+        self._independence = np.cumsum([0.0, *self._weight]).tolist()
+        self._relief = 1 - 10.0 ** -np.array(self._weight)
+        self._layer_capacity = self._slice_capacity = 0.0
+
+    def enter(self, device: Device, holding: Holding, standing: Standing, capacity: float) -> None:
+        """Count a holding anew."""
+        self._count(device, holding, -1)
+        holding.standing, holding.capacity = standing, capacity
+        self._count(device, holding, 1)
+        self._post(holding.slot)
+
+    def reprice(self, elapsed_s: float, window_s: float) -> None:
+        """Fold the pieces asked in the last `elapsed_s` into each slot's demand."""
+        slots = self.catalogue.slots
+        weight = min(1.0, elapsed_s / window_s)
+        for slot in slots:
+            slot.measured_demand += weight * (slot.asked / elapsed_s - slot.measured_demand)
+            slot.asked = 0.0
+        mean = sum(slot.measured_demand for slot in slots) / self.catalogue.version_slots
+        floor = max(IDLE_DEMAND, self._rules.demand_floor * mean)
+        # Prices see only part of the whole-layer holders' capacity, so they see only that part of demand.
+        seen = self._slice_capacity + self._layer_capacity
+        total = self._slice_capacity + self._layer_capacity / self._rules.layer_holder_share
+        visible = seen / total if seen > IDLE_DEMAND else 1.0
+        for slot in slots:
+            slot.demand = visible * max(slot.measured_demand, 0.0 if slot.draining else floor)
+            self._post(slot)
+
+    def prices(self, network: Network) -> Prices:
+        """By slot, for a device on this network."""
+        prices: Prices = self._relief.take(network.holders, mode="clip")
+        prices *= self.risk
+        prices += self.load
+        return prices
+
+    def posted(self) -> Prices:
+        """By slot, for a device on a network of its own: the highest that anyone is offered."""
+        prices: Prices = self.risk * self._relief[0] + self.load
+        return prices
+
+    def scarce(self, network: Network) -> NDArray[np.bool_]:
+        """By slot: whether it is worth a device's holding slices of two layers."""
+        scarce: NDArray[np.bool_] = self._few | (self._one_network & (network.holders == 0))
+        return scarce
+
+    def scarce_without(self, device: Device, slot: Slot) -> bool:
+        """Like `scarce`, on the other live holders alone."""
+        if len(slot.live) - (device in slot.live) < ENOUGH_HOLDERS:
+            return True
+        networks = {holder.network for holder in slot.live if holder is not device}
+        return len(networks) == 1 and device.network not in networks
+
+    def staying(self, device: Device, holding: Holding) -> float:
+        """The price that the slot would offer this device if it left. Only live holders count."""
+        slot = holding.slot
+        if len(slot.live) < 2:
+            return float("inf")
+        value = self._load_price(slot.demand, slot.live_capacity - holding.capacity)
+        if len(slot.live) < RISKLESS_HOLDERS or slot.networks < ENOUGH_HOLDERS * 2:
+            others = Counter([holder.network for holder in slot.live if holder is not device])
+            independence = sum([self._independence[min(count, MAX_DEPTH)] for count in others.values()])
+            relief = self._relief.item(min(others[device.network], MAX_DEPTH))
+            value += self._rules.risk_weight * 10.0**-independence * relief
+        return value
+
+    def _count(self, device: Device, holding: Holding, sign: int) -> None:
+        slot, standing, capacity = holding.slot, holding.standing, sign * holding.capacity
+        if standing is Standing.NONE:
+            return
+        if standing is Standing.AWAY:
+            slot.away += sign
+            slot.away_capacity += capacity
+            return
+        if standing is Standing.COMING:
+            self.coming += sign
+        else:
+            slot.live_capacity += capacity
+            if sign > 0:
+                slot.live[device] = None
+            else:
+                del slot.live[device]
+        neighbours = device.network.holders.item(slot.index)
+        device.network.holders[slot.index] = neighbours + sign
+        depth = neighbours if sign > 0 else neighbours - 1
+        slot.independence += sign * self._weight[min(depth, MAX_DEPTH)]
+        slot.networks += sign * (depth == 0)
+        slot.capacity += capacity
+        self.unsupplied -= sign * (slot.present == (sign < 0))
+        slot.present += sign
+        if device.shelf:
+            self._layer_capacity += capacity
+        else:
+            self._slice_capacity += capacity
+
+    def _post(self, slot: Slot) -> None:
+        holders, independence, networks, capacity = (
+            slot.present,
+            slot.independence,
+            slot.networks,
+            slot.capacity,
+        )
+        if slot.away and len(slot.live) >= 2 and slot.demand <= capacity:
+            # Holders that vanished are waited for, unless the slot is at risk. They may share one fate.
+            holders += slot.away
+            independence += 1
+            networks += 1
+            capacity += slot.away_capacity
+        index = slot.index
+        self.risk[index] = self._rules.risk_weight * 10.0**-independence if holders else FIRST_COPY
+        self.load[index] = self._load_price(slot.demand, capacity)
+        self._few[index] = holders < ENOUGH_HOLDERS
+        self._one_network[index] = networks == 1
+
+    def _load_price(self, demand: float, capacity: float) -> float:
+        utilisation = demand / capacity if demand < capacity * MAX_UTILISATION else MAX_UTILISATION
+        return self._rules.load_weight * utilisation**2 if demand else 0.0
+
+
+def is_first_copy(price: float) -> bool:
+    return price > FIRST_COPY / 2

@@ -1,0 +1,127 @@
+"""What is on offer: one slot for each slice in each cell, over all versions in service."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+
+from shoal.model.format import SliceInfo
+
+if TYPE_CHECKING:
+    from shoal.market.devices import Device
+
+Layers = list[list[SliceInfo]]
+
+
+class Offering(NamedTuple):
+    """The part of the cluster's map that the market follows."""
+
+    cell_layers: list[int]
+    versions: dict[str, Layers]  # Oldest first: those before `serving` drain, those after it fill.
+    serving: str | None
+
+
+@dataclass(eq=False, slots=True)
+class Slot:
+    """A slice in a cell, with the supply that the book keeps for it. Capacities are pieces a second."""
+
+    index: int
+    cell: int
+    info: SliceInfo
+    draining: bool = True
+    live: dict[Device, None] = field(default_factory=dict)
+    live_capacity: float = 0.0
+    present: int = 0  # Live holders and those on the way. The next three are theirs.
+    independence: float = 0.0
+    networks: int = 0
+    capacity: float = 0.0
+    away: int = 0
+    away_capacity: float = 0.0
+    asked: float = 0.0  # Pieces since the last repricing.
+    measured_demand: float = 0.0
+    demand: float = 0.0  # What the price assumes.
+
+    @property
+    def key(self) -> tuple[int, str]:
+        return self.cell, self.info.hash
+
+
+@dataclass(eq=False, slots=True)
+class Shelf:
+    """All that one version has in one cell: what a device takes if it fits a whole layer."""
+
+    index: int
+    cell: int
+    slots: list[Slot]
+
+
+class Catalogue:
+    """Slots are numbered cell by cell. A slice that two versions share is one slot."""
+
+    def __init__(self, offering: Offering) -> None:
+        self.offering = offering
+        self.slots: list[Slot] = []
+        self.by_key: dict[tuple[int, str], Slot] = {}
+        self.by_hash: dict[str, list[Slot]] = {}
+        self.by_cell: dict[int, list[Slot]] = {}
+        self.by_version: dict[str, list[Slot]] = {version: [] for version in offering.versions}
+        self.shelves: list[Shelf] = []
+        self.shelves_by_cell: dict[int, list[Shelf]] = {}
+        for cell, layer in enumerate(offering.cell_layers):
+            for version, layers in offering.versions.items():
+                if layer < len(layers):
+                    self._stock(cell, version, layers[layer])
+        self.serve(offering)
+        self.sizes = np.array([slot.info.size_bytes for slot in self.slots])
+        self.cell_starts = np.array([slots[0].index for slots in self.by_cell.values()])
+        self.cell_sizes = np.array([len(slots) for slots in self.by_cell.values()])
+        self.slice_bytes = max((slot.info.size_bytes for slot in self.slots), default=1)
+        self.smallest_bytes = min((slot.info.size_bytes for slot in self.slots), default=1)
+        self.layer_bytes = max((_bytes(shelf.slots) for shelf in self.shelves), default=1)
+        self.model_bytes = max(map(_bytes, self.by_version.values()), default=1)
+        self.layer_slices = max((len(shelf.slots) for shelf in self.shelves), default=1)
+        self.version_slots = max(map(len, self.by_version.values()), default=1)
+
+    def lists_the_same(self, offering: Offering) -> bool:
+        mine = self.offering
+        return mine.cell_layers == offering.cell_layers and mine.versions.keys() == offering.versions.keys()
+
+    def serve(self, offering: Offering) -> None:
+        """Note which versions drain, in an offering that lists the same slots."""
+        self.offering = offering
+        versions = list(offering.versions)
+        first_wanted = versions.index(offering.serving) if offering.serving in versions else 0
+        wanted = {slot for version in versions[first_wanted:] for slot in self.by_version[version]}
+        for slot in self.slots:
+            slot.draining = slot not in wanted
+
+    def uncovered(self, version: str) -> list[SliceInfo]:
+        """The version's slices that lack a live holder in some cell, or whose layer has no cell."""
+        return [
+            info
+            for layer in self.offering.versions.get(version, [])
+            for info in layer
+            if info.hash not in self.by_hash or not all(slot.live for slot in self.by_hash[info.hash])
+        ]
+
+    def _stock(self, cell: int, version: str, slices: list[SliceInfo]) -> None:
+        slots = [self.by_key.get((cell, info.hash)) or self._add(cell, info) for info in slices]
+        self.by_version[version] += slots
+        shelves = self.shelves_by_cell.setdefault(cell, [])
+        if all(shelf.slots != slots for shelf in shelves):
+            shelves.append(Shelf(len(self.shelves), cell, slots))
+            self.shelves.append(shelves[-1])
+
+    def _add(self, cell: int, info: SliceInfo) -> Slot:
+        slot = Slot(len(self.slots), cell, info)
+        self.slots.append(slot)
+        self.by_key[slot.key] = slot
+        self.by_hash.setdefault(info.hash, []).append(slot)
+        self.by_cell.setdefault(cell, []).append(slot)
+        return slot
+
+
+def _bytes(slots: list[Slot]) -> int:
+    return sum(slot.info.size_bytes for slot in slots)

@@ -1,0 +1,117 @@
+"""What the market knows of devices and of their networks."""
+
+from __future__ import annotations
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from enum import Enum
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.market.catalogue import Shelf, Slot
+from shoal.wire.market_messages import DeviceReport
+
+
+class Standing(Enum):
+    """How a holding counts as supply."""
+
+    LIVE = "has answered a checked call for the slice, and still answers"
+    COMING = "is downloading the slice, or about to prove it"
+    AWAY = "vanished, and is expected back"
+    NONE = "does not count"
+
+
+@dataclass(eq=False, slots=True)
+class Network:
+    """A failure domain. It also answers for its newcomers, since identities cost nothing."""
+
+    name: str
+    holders: NDArray[np.int32]  # By slot: this network's holders that are live or on the way.
+    members: int = 0
+    trusted: int = 0
+    newcomers_loading: int = 0
+    strikes: float = 0.0  # Newcomers that took a slice and never served it. Decays.
+
+    def distrusted(self, free_strikes: float) -> bool:
+        return self.strikes > free_strikes + self.trusted + self.newcomers_loading / 2
+
+
+@dataclass(eq=False, slots=True)
+class Holding:
+    slot: Slot
+    cached: bool
+    prove_by: float
+    late: bool = False
+    standing: Standing = Standing.NONE
+    capacity: float = 0.0  # As booked.
+
+
+@dataclass(eq=False, slots=True)
+class Device:
+    id: str
+    network: Network
+    reports: dict[str, DeviceReport] = field(default_factory=dict)  # By dispatcher.
+
+    # The reports, merged.
+    budget_bytes: int = 0
+    cached: Collection[str] = ()
+    proven: Collection[str] = ()
+    loading: str | None = None
+    loaded_bytes: int = 0
+    rtt_s: float = 0.0
+    pieces_per_s: float = 0.0  # 0 until measured.
+    present: bool = False
+    leaving: bool = False
+
+    # What the market has decided.
+    holdings: dict[str, Holding] = field(default_factory=dict)  # By hash, in the order of the grant.
+    held_bytes: int = 0
+    cell: int | None = None  # Its home. It holds slices elsewhere only while they are scarce.
+    shelf: Shelf | None = None  # Set if it fits a whole layer.
+    distance: int = 0  # Its round trip's class on that shelf.
+    share: float = 0.0  # The capacity that each holding is booked with.
+    idle_reason: str = ""
+    told: bool = False  # Whether this market has sent it a grant.
+
+    # Its record.
+    trusted: bool = False
+    struck: bool = False
+    stalled: bool = False
+    slow_link: bool = False
+    queued: Network | None = None  # The network under which it waits for a download.
+    absent_since: float | None = None
+    excused_until: float = 0.0
+    barred_until: float = 0.0  # 0 unless it is barred.
+    wake_at: float = float("inf")
+
+    @property
+    def free_bytes(self) -> int:
+        return self.budget_bytes - self.held_bytes
+
+    def missing(self) -> Holding | None:
+        """The holding that it should be downloading."""
+        for holding in self.holdings.values():
+            if not holding.cached:
+                return holding
+        return None
+
+    def merge_reports(self) -> None:
+        """Dispatchers hear the device at different moments, and each proves only its own cells' slices."""
+        heard = [report for report in self.reports.values() if report.answering]
+        self.present = bool(heard)
+        if not heard:
+            self.proven = ()
+            return
+        newest = heard[-1]
+        self.budget_bytes = newest.budget_bytes
+        self.loading, self.loaded_bytes = newest.loading, newest.loaded_bytes
+        self.leaving = newest.leaving
+        self.cached = {digest for report in heard for digest in report.cached} or ()
+        self.proven = {digest for report in heard for digest in report.proven} or ()
+        self.rtt_s = min([report.speed.rtt_s for report in heard if report.speed.rtt_s > 0], default=0.0)
+        busy_s = max(
+            [report.speed.row_s + report.speed.piece_s for report in heard if report.speed.row_s] or [0]
+        )
+        if busy_s > 0:
+            self.pieces_per_s = 1 / busy_s

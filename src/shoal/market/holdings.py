@@ -1,0 +1,132 @@
+"""Who holds what. Every grant is booked here before the next is made, so a herd cannot pile on one slice."""
+
+import heapq
+import itertools
+
+from shoal.market.book import Book
+from shoal.market.catalogue import Catalogue, Shelf, Slot
+from shoal.market.devices import Device, Holding, Standing
+from shoal.market.downloads import Downloads
+from shoal.market.rules import Rules
+from shoal.market.spread import Spread, distance_class
+
+REBOOK_RATIO = 1.25  # A smaller change of speed is noise.
+UNMEASURED_SHARE = 30.0  # Pieces a second for each slice, until any device has been measured.
+
+
+class Holdings:
+    def __init__(self, catalogue: Catalogue, rules: Rules) -> None:
+        self.rules = rules
+        self.downloads = Downloads(rules)
+        self.changed: dict[Device, None] = {}  # Devices whose grant must be sent.
+        self.edits = 0  # Rises with every slot that is granted or taken back.
+        self.struck: list[Device] = []  # Newcomers that have just failed to deliver.
+        self._typical_share = UNMEASURED_SHARE
+        self._alarms: list[tuple[float, int, Device]] = []
+        self._order = itertools.count()
+        self.restock(catalogue)
+
+    def restock(self, catalogue: Catalogue) -> None:
+        """Open empty books. The caller enters each device again."""
+        self.catalogue = catalogue
+        self.edits += 1
+        self.book = Book(catalogue, self.rules)
+        self.spread = Spread(catalogue)
+
+    def fits_layer(self, device: Device) -> bool:
+        return device.budget_bytes >= self.catalogue.layer_bytes
+
+    def settle(self, device: Device, cell: int | None, shelf: Shelf | None = None) -> None:
+        """Give the device a new home, or none."""
+        if device.shelf:
+            self.spread.count(device.shelf, device.distance, -1)
+        device.cell, device.shelf, device.distance = cell, shelf, distance_class(device.rtt_s)
+        if shelf:
+            self.spread.count(shelf, device.distance, 1)
+
+    def add(self, device: Device, slot: Slot, now: float) -> None:
+        """Grant a slot. It is booked by the next `recount`."""
+        cached = slot.info.hash in device.cached
+        device.holdings[slot.info.hash] = Holding(slot, cached, now + self.rules.proof_s)
+        device.held_bytes += slot.info.size_bytes
+        self.changed[device] = None
+        self.edits += 1
+
+    def remove(self, device: Device, holding: Holding) -> None:
+        self.book.enter(device, holding, Standing.NONE, 0.0)
+        del device.holdings[holding.slot.info.hash]
+        device.held_bytes -= holding.slot.info.size_bytes
+        self.changed[device] = None
+        self.edits += 1
+
+    def release(self, device: Device, now: float) -> None:
+        for holding in list(device.holdings.values()):
+            self.remove(device, holding)
+        self.settle(device, None)
+        self.downloads.follow(device, now)
+
+    def recount(self, device: Device, now: float) -> None:
+        """Bring the book in line with what is known of the device."""
+        if device.holdings:
+            self._measure(device)
+        self.downloads.follow(device, now)
+        for digest, holding in device.holdings.items():
+            standing = Standing.LIVE if digest in device.proven else self._standing(device, holding, now)
+            if device.leaving:
+                standing = Standing.NONE
+            if standing is not holding.standing or holding.capacity != device.share:
+                self.book.enter(device, holding, standing, device.share)
+
+    def wake(self, device: Device, at: float) -> None:
+        """Have the device looked at again at that time, or earlier."""
+        if at < device.wake_at:
+            device.wake_at = at
+            heapq.heappush(self._alarms, (at, next(self._order), device))
+
+    def due(self, now: float) -> list[Device]:
+        devices = []
+        while self._alarms and self._alarms[0][0] <= now:
+            at, _, device = heapq.heappop(self._alarms)
+            if at == device.wake_at:
+                device.wake_at = float("inf")
+                devices.append(device)
+        return devices
+
+    def _standing(self, device: Device, holding: Holding, now: float) -> Standing:
+        """Of a holding that is not live."""
+        if holding.standing is Standing.LIVE or (device.trusted and not device.present):
+            holding.prove_by = now + self.rules.proof_s
+        if not device.present:
+            if now < device.excused_until:
+                counted = device.trusted or holding.standing is not Standing.NONE
+                return Standing.COMING if counted else Standing.NONE
+            self._strike(device)
+            return Standing.AWAY if holding.cached and device.trusted else Standing.NONE
+        if now >= holding.prove_by if holding.cached else device.stalled:
+            self._strike(device)
+            return Standing.NONE
+        if holding.cached:
+            self.wake(device, holding.prove_by)
+        elif holding.late:
+            return Standing.NONE
+        if not device.trusted and device.network.distrusted(self.rules.free_strikes):
+            return Standing.NONE
+        return Standing.COMING
+
+    def _strike(self, device: Device) -> None:
+        if not device.trusted and not device.struck:
+            device.struck = True
+            self.struck.append(device)
+
+    def _measure(self, device: Device) -> None:
+        """Split the device's capacity between the slices that it has room for."""
+        catalogue = self.catalogue
+        seen = self.rules.layer_holder_share if device.shelf else 1.0
+        if not device.pieces_per_s:
+            device.share = device.share or seen * self._typical_share
+            return
+        places = min(device.budget_bytes // catalogue.slice_bytes, catalogue.layer_slices)
+        share = device.pieces_per_s / max(1, places, len(device.holdings))
+        if not device.share / REBOOK_RATIO < seen * share < device.share * REBOOK_RATIO:
+            device.share = seen * share
+            self._typical_share *= (share / self._typical_share) ** 0.05

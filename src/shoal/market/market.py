@@ -1,0 +1,165 @@
+"""The market: reports in, grants out."""
+
+import itertools
+from collections import defaultdict
+from typing import Any
+
+from shoal.market import placement, status
+from shoal.market.catalogue import Catalogue, Offering
+from shoal.market.devices import Device
+from shoal.market.holdings import Holdings
+from shoal.market.moves import Moves
+from shoal.market.roster import Roster
+from shoal.market.rules import Rules
+from shoal.market.volunteers import Volunteers
+from shoal.model.format import SliceInfo
+from shoal.wire.market_messages import Grant, Report
+
+READS_PER_ROUND = 1000
+TICK_S = 1.0
+
+
+class Market:
+    def __init__(self, rules: Rules | None = None) -> None:
+        self.holdings = Holdings(Catalogue(Offering([], {}, None)), rules or Rules())
+        self.roster = Roster(self.holdings)
+        self.volunteers = Volunteers(self.holdings)
+        self.moves = Moves(self.holdings, self.volunteers)
+        self._caught_up = False
+        self._opened_at: float | None = None
+        self._ticked_at = 0.0
+
+    @property
+    def origin_bytes_per_s(self) -> float:
+        return self.holdings.downloads.origin_bytes_per_s
+
+    @origin_bytes_per_s.setter
+    def origin_bytes_per_s(self, rate: float) -> None:
+        self.holdings.downloads.origin_bytes_per_s = rate
+
+    @property
+    def busy(self) -> bool:
+        """Whether the last round left work for the next."""
+        return bool(self.roster.unread) or self.volunteers.busy
+
+    @property
+    def settled(self) -> bool:
+        """Nothing to grant, load or move."""
+        return self.moves.calm and not (self.busy or self.volunteers or self.holdings.book.coming)
+
+    def follow(self, offering: Offering, now: float) -> None:
+        """Slices that stay on offer keep their holders and their demand; the others free their room."""
+        holdings, old = self.holdings, self.holdings.catalogue
+        if old.lists_the_same(offering):
+            old.serve(offering)
+            return
+        catalogue = Catalogue(offering)
+        for slot in old.slots:
+            if successor := catalogue.by_key.get(slot.key):
+                successor.measured_demand, successor.demand = slot.measured_demand, slot.demand
+        holdings.restock(catalogue)
+        self.roster.restock()
+        for device in self.roster.devices.values():
+            placement.carry_over(holdings, device, now)
+            if device.free_bytes >= catalogue.smallest_bytes:
+                self.roster.unread[device] = None
+
+    def report(self, dispatcher: str, report: Report, now: float) -> None:
+        self.roster.hear(dispatcher, report, now)
+        for cell, digest, pieces in report.demand:
+            if slot := self.holdings.catalogue.by_key.get((cell, digest)):
+                slot.asked += pieces
+
+    def lose(self, dispatcher: str, now: float) -> None:
+        self.roster.lose(dispatcher, now)
+
+    def clear(self, now: float, may_decide: bool = True) -> dict[str, list[Grant]]:
+        """One round, of bounded work. Returns the grants to send, by dispatcher.
+
+        Without `may_decide`, it only confirms what devices hold or have cached.
+        """
+        holdings, roster = self.holdings, self.roster
+        self._tick(now)
+        roster.unread.update(dict.fromkeys(holdings.due(now)))
+        read = list(itertools.islice(roster.unread, READS_PER_ROUND))
+        for device in read:
+            del roster.unread[device]
+            self._read(device, now)
+        self._caught_up = may_decide and (self._caught_up or not roster.unread)
+        if self._caught_up and holdings.catalogue.slots:
+            self._decide(now)
+        roster.charge_strikes()
+        return self._grants(read, now)
+
+    def uncovered(self, version: str) -> list[SliceInfo]:
+        return self.holdings.catalogue.uncovered(version)
+
+    def carries(self, version: str) -> bool:
+        """Whether the version is covered, with the capacity to take over new requests."""
+        catalogue = self.holdings.catalogue
+        if version not in catalogue.by_version or self.uncovered(version):
+            return False
+        return self.settled or status.can_take_over(catalogue, version)
+
+    def status(self) -> dict[str, Any]:
+        return status.describe(self.holdings, self.roster) | {
+            "waiting_devices": len(self.volunteers),
+            "moves": self.moves.count,
+            "settled": self.settled,
+        }
+
+    def _read(self, device: Device, now: float) -> None:
+        self.roster.read(device, now)
+        if device.cell is None and device.present and not device.leaving and not device.barred_until:
+            placement.recall(self.holdings, device, now)
+        if device.cell is None or device.free_bytes >= self.holdings.catalogue.smallest_bytes:
+            self.volunteers.offer(device)
+
+    def _decide(self, now: float) -> None:
+        # While a network returns, slices look scarcer than they are about to be.
+        thawed = now >= self.roster.frozen_until
+        self.volunteers.place(now, may_span=thawed)
+        if thawed and not self.volunteers.busy:
+            self.moves.review(self.roster.devices.values(), now)
+
+    def _tick(self, now: float) -> None:
+        if self._opened_at is None:
+            self._opened_at = self._ticked_at = now
+        elapsed_s = now - self._ticked_at
+        if elapsed_s < TICK_S:
+            return
+        self._ticked_at = now
+        holdings = self.holdings
+        holdings.book.reprice(elapsed_s, min(holdings.rules.demand_window_s, now - self._opened_at))
+        holdings.spread.reweigh()
+        self.roster.tick(elapsed_s)
+        for device in holdings.downloads.judge(now):
+            holdings.recount(device, now)
+
+    def _grants(self, read: list[Device], now: float) -> dict[str, list[Grant]]:
+        grants: dict[str, list[Grant]] = defaultdict(list)
+        changed = self.holdings.changed
+        for device in dict.fromkeys(read) | changed:
+            if not device.present and not device.told and not device.barred_until:
+                continue  # An earlier leader's grant stands until the device is heard.
+            slots = [holding.slot.key for holding in device.holdings.values()]
+            reason = "" if slots else self._idle_reason(device)
+            news = device in changed or reason != device.idle_reason
+            device.idle_reason = reason
+            grant = Grant(device.id, slots, reason, max(0.0, device.barred_until - now))
+            for dispatcher, report in device.reports.items():
+                if news or report.granted != slots or (grant.barred_s and not report.barred_s):
+                    grants[dispatcher].append(grant)
+                    device.told = True
+        changed.clear()
+        return grants
+
+    def _idle_reason(self, device: Device) -> str:
+        catalogue = self.holdings.catalogue
+        if device.barred_until:
+            return "this device returned a wrong result, and is barred for a while"
+        if not catalogue.slots:
+            return "no model has been published yet"
+        if device.budget_bytes < catalogue.smallest_bytes:
+            return f"the budget is too small: a slice needs {catalogue.smallest_bytes:,} bytes"
+        return "waiting for a turn to download: the scarcest slices and the fastest links go first"

@@ -1,0 +1,187 @@
+"""Moves holders to where they are worth clearly more. A move never takes a slice's last live holder."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from shoal.market import placement
+from shoal.market.book import is_first_copy
+from shoal.market.catalogue import Slot
+from shoal.market.devices import Device, Holding, Network, Standing
+from shoal.market.holdings import Holdings
+from shoal.market.spread import distance_class
+from shoal.market.volunteers import Volunteers
+
+REVIEWS_PER_ROUND = 500
+MAX_MOVES_PER_ROUND = 100
+REST_S = 5.0
+DISTANCE_DRIFT = 3
+
+
+class Moves:
+    """Sweeps the fleet, a batch each round, and rests after a sweep that found nothing to do."""
+
+    def __init__(self, holdings: Holdings, volunteers: Volunteers) -> None:
+        self.count = 0
+        self._holdings, self._volunteers = holdings, volunteers
+        self._unreviewed: list[Device] = []
+        self._rest_until = 0.0
+        self._edits_at_start = self._calm_edits = -1
+        self._unsupplied = 0
+        self._refused = False
+
+    @property
+    def calm(self) -> bool:
+        """Whether a whole sweep has found nothing to do since the last grant."""
+        return self._calm_edits == self._holdings.edits
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._unreviewed)
+
+    def review(self, devices: Iterable[Device], now: float) -> None:
+        book = self._holdings.book
+        if not self._unreviewed:
+            if self.calm and now < self._rest_until and book.unsupplied <= self._unsupplied:
+                return
+            self._unreviewed = list(devices)
+            self._edits_at_start, self._unsupplied, self._refused = (
+                self._holdings.edits,
+                book.unsupplied,
+                False,
+            )
+        batch = self._unreviewed[-REVIEWS_PER_ROUND:]
+        del self._unreviewed[-REVIEWS_PER_ROUND:]
+        self._review([device for device in batch if _steady(device)], now)
+        if not self._unreviewed and not self._refused and not book.coming:
+            self._calm_edits = self._edits_at_start
+        self._rest_until = now + REST_S
+
+    def _review(self, batch: list[Device], now: float) -> None:
+        holdings, rules = self._holdings, self._holdings.rules
+        limit = self.count + MAX_MOVES_PER_ROUND
+        dearest: dict[Network, float] = {}
+        candidates: list[tuple[bool, float, int, Device]] = []
+        for device in batch:
+            self._shed(device, now)
+            if device.shelf and self.count < limit and self._respread(device, now):
+                continue
+            if device.network not in dearest:
+                dearest[device.network] = holdings.book.prices(device.network).max()
+            price = dearest[device.network]
+            if device.free_bytes >= holdings.catalogue.smallest_bytes:
+                if holdings.book.scarce(device.network).any() or len(device.holdings) < _home_size(device):
+                    self._volunteers.offer(device)
+            elif price >= rules.urgent_price and device.holdings:
+                staying = min(self._staying(device))
+                if price > rules.move_gain * staying:
+                    candidates.append((bool(device.shelf), staying, len(candidates), device))
+        for *_, device in sorted(candidates):
+            if self.count >= limit:
+                break
+            self._trade(device, now)
+
+    def _staying(self, device: Device) -> list[float]:
+        return [self._holdings.book.staying(device, holding) for holding in device.holdings.values()]
+
+    def _shed(self, device: Device, now: float) -> None:
+        """Give up slices away from home that are no longer scarce."""
+        if len(device.holdings) < 2:
+            return
+        holdings = self._holdings
+        for holding in _abroad(device):
+            if not holdings.book.scarce_without(device, holding.slot):
+                holdings.remove(device, holding)
+                self._volunteers.offer(device)
+        if not device.holdings:
+            holdings.release(device, now)
+
+    def _trade(self, device: Device, now: float) -> None:
+        """Swap the device's least valuable slice, or failing that all of them."""
+        holdings, rules = self._holdings, self._holdings.rules
+        values = self._staying(device)
+        staying = min(values)
+        weakest = list(device.holdings.values())[values.index(staying)]
+        prices = placement.offers(holdings, device, device.free_bytes + weakest.slot.info.size_bytes)
+        if len(values) == 1 and not device.shelf:
+            options = [holdings.catalogue.slots[prices.argmax()]]
+        else:
+            options = placement.scarce_slots(holdings, device, prices)[:1]
+            if device.shelf and weakest.slot in device.shelf.slots:
+                options = [slot for slot in options if is_first_copy(prices[slot.index])]
+            options += placement.ranked(placement.home_slots(holdings, device), device, prices)
+        price, slot = max(((prices.item(s.index), s) for s in options), key=_first, default=(0.0, None))
+        if slot and price >= rules.urgent_price and price > rules.move_gain * staying:
+            if self._admits(device, slot, price):
+                self._move(device, [weakest], slot, now)
+        elif not device.shelf and len(values) > 1:
+            self._relocate(device, sum(values) / len(values), now)
+
+    def _relocate(self, device: Device, staying: float, now: float) -> None:
+        holdings, rules = self._holdings, self._holdings.rules
+        prices = placement.offers(holdings, device, device.budget_bytes)
+        cell, _ = placement.best_home(holdings, device, prices)
+        slots = placement.ranked(holdings.catalogue.by_cell[cell], device, prices)[: len(device.holdings)]
+        price = float(np.sum([prices[slot.index] for slot in slots])) / len(device.holdings)
+        gains = price >= rules.urgent_price and price > rules.move_gain * staying
+        if cell != device.cell and gains and self._admits(device, slots[0], price):
+            self._move(device, list(device.holdings.values()), slots[0], now)
+
+    def _respread(self, device: Device, now: float) -> bool:
+        """Move a whole-layer holder to a layer, or a version, that has clearly fewer of its kind."""
+        holdings, book, home = self._holdings, self._holdings.book, device.shelf
+        assert home is not None
+        if abs(distance_class(device.rtt_s) - device.distance) >= DISTANCE_DRIFT:
+            holdings.settle(device, home.cell, home)
+        shelf = holdings.spread.better(home, device.distance)
+        if shelf is None:
+            return False
+        prices = placement.offers(holdings, device, device.budget_bytes)
+        gained = placement.ranked(shelf.slots, device, prices)
+        dropped = [holding for holding in device.holdings.values() if holding.slot not in shelf.slots]
+        needed = [holding for holding in dropped if book.scarce_without(device, holding.slot)]
+        lost = sum(book.staying(device, holding) for holding in needed)
+        if lost > sum(prices.item(slot.index) for slot in gained):
+            return False
+        price = holdings.rules.urgent_price if shelf.cell == home.cell else 0.0
+        if gained and not self._admits(device, gained[0], price):
+            return False
+        holdings.settle(device, shelf.cell, shelf)
+        if gained:
+            self._move(device, dropped, gained[0], now)
+        return True
+
+    def _admits(self, device: Device, slot: Slot, price: float) -> bool:
+        cached = slot.info.hash in device.cached
+        admitted = cached or self._holdings.downloads.admits(price, slot.info.size_bytes)
+        self._refused |= not admitted
+        return admitted
+
+    def _move(self, device: Device, dropped: list[Holding], slot: Slot, now: float) -> None:
+        holdings = self._holdings
+        for holding in dropped:
+            holdings.remove(device, holding)
+        if not device.shelf and all(held.slot.cell != device.cell for held in device.holdings.values()):
+            holdings.settle(device, slot.cell)
+        holdings.add(device, slot, now)
+        holdings.recount(device, now)
+        self._volunteers.offer(device)
+        self.count += 1
+
+
+def _steady(device: Device) -> bool:
+    return bool(device.holdings) and all(h.standing is Standing.LIVE for h in device.holdings.values())
+
+
+def _abroad(device: Device) -> list[Holding]:
+    if device.shelf:
+        return [holding for holding in device.holdings.values() if holding.slot not in device.shelf.slots]
+    return [holding for holding in device.holdings.values() if holding.slot.cell != device.cell]
+
+
+def _home_size(device: Device) -> float:
+    return len(device.shelf.slots) if device.shelf else float("inf")
+
+
+def _first(pair: tuple[float, object]) -> float:
+    return pair[0]

@@ -1,0 +1,165 @@
+"""Turns the dispatchers' reports into one view of each device, and keeps the books in step with it."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.market.devices import Device, Network
+from shoal.market.holdings import Holdings
+from shoal.wire.market_messages import DeviceReport, Report
+
+BAR_ECHO_S = 2.0  # A bar that we spread is reported back, a little later; that does not lengthen it.
+STRIKE_MEMORY_S = 900.0
+RETURN_WINDOW_S = 5.0
+RETURNING_SHARE = 0.03
+
+
+class Roster:
+    def __init__(self, holdings: Holdings) -> None:
+        self.devices: dict[str, Device] = {}
+        self.networks: dict[str, Network] = {}
+        self.unread: dict[Device, None] = {}  # Devices with news that `read` has not seen.
+        self.present = 0
+        self.frozen_until = -math.inf
+        self._holdings, self._rules = holdings, holdings.rules
+        self._by_dispatcher: dict[str, dict[Device, None]] = {}
+        self._struck_networks: dict[Network, None] = {}
+        self._returns = 0.0
+
+    def hear(self, dispatcher: str, report: Report, now: float) -> None:
+        connected = self._by_dispatcher.setdefault(dispatcher, {})
+        for name in report.gone:
+            if (device := self.devices.get(name)) in connected:
+                del connected[device]
+                del device.reports[dispatcher]
+                self.unread[device] = None
+        for news in report.devices:
+            device = self.devices.get(news.device) or self._enrol(news)
+            device.reports.pop(dispatcher, None)  # The newest report goes last.
+            device.reports[dispatcher] = news
+            connected[device] = self.unread[device] = None
+            if news.barred_s > 0 and now + news.barred_s > device.barred_until + BAR_ECHO_S:
+                device.barred_until = now + news.barred_s
+                self._holdings.changed[device] = None
+
+    def lose(self, dispatcher: str, now: float) -> None:
+        """Its devices are probably well, and will soon be reported by another."""
+        for device in self._by_dispatcher.pop(dispatcher, {}):
+            del device.reports[dispatcher]
+            if device.present:
+                device.excused_until = now + self._rules.orphan_s
+            self.unread[device] = None
+
+    def read(self, device: Device, now: float) -> None:
+        """Take in what the reports and the clock say about the device."""
+        was_present = device.present
+        device.merge_reports()
+        self.present += device.present - was_present
+        if now >= device.barred_until:
+            device.barred_until = 0.0
+        if device.barred_until:
+            self._trust(device, False)
+            self._holdings.release(device, now)
+            self._holdings.wake(device, device.barred_until)
+        elif device.present:
+            if not was_present:
+                self._arrive(device, now)
+            self._check_holdings(device, now)
+        else:
+            self._miss(device, now)
+
+    def tick(self, elapsed_s: float) -> None:
+        self._returns *= math.exp(-elapsed_s / RETURN_WINDOW_S)
+        for network in list(self._struck_networks):
+            network.strikes *= math.exp(-elapsed_s / STRIKE_MEMORY_S)
+            if network.strikes < 0.5:
+                network.strikes = 0.0
+                del self._struck_networks[network]
+                self._forget_if_empty(network)
+
+    def charge_strikes(self) -> None:
+        for device in self._holdings.struck:
+            if device.struck:
+                device.network.strikes += 1
+                self._struck_networks[device.network] = None
+        self._holdings.struck.clear()
+
+    def restock(self) -> None:
+        for network in self.networks.values():
+            network.holders = self._no_holders()
+
+    def _enrol(self, news: DeviceReport) -> Device:
+        device = self.devices[news.device] = Device(news.device, self._network(news.domain))
+        device.network.members += 1
+        return device
+
+    def _network(self, name: str) -> Network:
+        if name not in self.networks:
+            self.networks[name] = Network(name, self._no_holders())
+        return self.networks[name]
+
+    def _no_holders(self) -> NDArray[np.int32]:
+        return np.zeros(len(self._holdings.catalogue.slots), dtype=np.int32)
+
+    def _arrive(self, device: Device, now: float) -> None:
+        rules = self._rules
+        if device.cached and (device.absent_since is None or now - device.absent_since > rules.silence_s):
+            self._returns += 1
+            # A thaw as long as the freeze follows it, so that flapping devices cannot stop moves for good.
+            many = self._returns >= max(2, RETURNING_SHARE * len(self.devices))
+            if many and now > self.frozen_until + rules.freeze_s:
+                self.frozen_until = now + rules.freeze_s
+        device.absent_since = None
+        domain = next(reversed(device.reports.values())).domain
+        if domain != device.network.name:
+            self._holdings.release(device, now)  # Its cached slices are granted again, on the new network.
+            self._leave_network(device)
+            device.network = self._network(domain)
+            device.network.members += 1
+
+    def _check_holdings(self, device: Device, now: float) -> None:
+        holdings = self._holdings
+        if device.proven:
+            self._trust(device, True)
+        for digest, holding in list(device.holdings.items()):
+            if digest not in device.cached:
+                if holding.cached:  # Wiped: the download must be admitted like any other.
+                    holdings.remove(device, holding)
+            elif not holding.cached:
+                holding.cached, holding.prove_by = True, now + self._rules.proof_s
+        misplaced = device.free_bytes < 0 or holdings.fits_layer(device) != bool(device.shelf)
+        if device.cell is not None and (misplaced or not device.holdings):
+            holdings.release(device, now)
+        holdings.recount(device, now)
+
+    def _miss(self, device: Device, now: float) -> None:
+        holdings, rules = self._holdings, self._rules
+        if device.absent_since is None:
+            device.absent_since = now
+            device.excused_until = max(device.excused_until, now + rules.silence_s)
+        expected_until = max(device.excused_until, device.absent_since + rules.grace_s)
+        if device.holdings and now < expected_until and not device.leaving:
+            holdings.recount(device, now)
+            holdings.wake(device, device.excused_until if now < device.excused_until else expected_until)
+            return
+        holdings.release(device, now)
+        if not device.reports and self.devices.get(device.id) is device:
+            del self.devices[device.id]
+            self._leave_network(device)
+
+    def _trust(self, device: Device, trusted: bool) -> None:
+        device.network.trusted += trusted - device.trusted
+        device.trusted = trusted
+        if trusted and device.struck:
+            device.struck = False
+            device.network.strikes = max(0.0, device.network.strikes - 1)
+
+    def _leave_network(self, device: Device) -> None:
+        self._trust(device, False)
+        device.network.members -= 1
+        self._forget_if_empty(device.network)
+
+    def _forget_if_empty(self, network: Network) -> None:
+        if not network.members and not network.strikes and self.networks.get(network.name) is network:
+            del self.networks[network.name]

@@ -1,0 +1,116 @@
+"""Runs the market in the leader's steward: a link to every dispatcher, and a round every few moments."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from shoal.market.catalogue import Offering
+from shoal.market.market import Market
+from shoal.model.format import Manifest, SliceInfo
+from shoal.wire.cluster_map import ClusterMap
+from shoal.wire.market_messages import Grants, Lead, Report
+from shoal.wire.peers import Dialer, Link, Security
+
+ROUND_S = 0.05
+BUSY_ROUND_S = 0.005
+QUIET_S = 0.5  # After the last dispatcher's first report.
+UNREACHABLE_S = 3.0  # A dispatcher that has not answered by then is not waited for.
+PATIENCE_S = 5.0
+
+
+class MarketService:
+    def __init__(
+        self,
+        epoch: int,
+        security: Security,
+        may_decide: Callable[[], bool],
+        market_factory: Callable[[], Market] = Market,
+    ) -> None:
+        self._epoch, self._security, self._may_decide = epoch, security, may_decide
+        self._market = market_factory()
+        self._dialers: dict[tuple[str, str, int], Dialer] = {}
+        self._links: dict[str, Link] = {}
+        self._awaited: dict[str, float] = {}  # Dispatchers that have not reported yet, and until when.
+        self._quiet_until = 0.0
+        self._following = self._rebuilt = False
+        self._serial = 0
+
+    @property
+    def origin_bytes_per_s(self) -> float:
+        return self._market.origin_bytes_per_s
+
+    @origin_bytes_per_s.setter
+    def origin_bytes_per_s(self, rate: float) -> None:
+        self._market.origin_bytes_per_s = rate
+
+    def follow(self, cluster_map: ClusterMap, manifests: dict[str, Manifest]) -> None:
+        known = [version for version in cluster_map.versions if version in manifests]
+        # A leader that lacks a manifest would revoke the grants of that version.
+        if not self._following and known != cluster_map.versions:
+            return
+        self._following = True
+        versions = {version: manifests[version].slices for version in known}
+        cell_layers = [cell.layer for cell in cluster_map.cells]
+        self._market.follow(Offering(cell_layers, versions, cluster_map.serving), time.monotonic())
+        self._dial({(process.name, process.host, process.port) for process in cluster_map.dispatchers})
+
+    async def run(self) -> None:
+        try:
+            while True:
+                self._round(time.monotonic())
+                await asyncio.sleep(BUSY_ROUND_S if self._market.busy else ROUND_S)
+        finally:
+            self._dial(set())
+
+    def carries(self, version: str) -> bool:
+        return self._market.carries(version)
+
+    def uncovered(self, version: str) -> list[SliceInfo]:
+        return self._market.uncovered(version)
+
+    def status(self) -> dict[str, Any]:
+        return self._market.status() | {"rebuilt": self._rebuilt}
+
+    def _round(self, now: float) -> None:
+        if not self._rebuilt and self._dialers:
+            waiting = any(name in self._links or now < until for name, until in self._awaited.items())
+            self._rebuilt = not waiting and now >= self._quiet_until
+        self._serial += 1
+        for name, grants in self._market.clear(now, self._rebuilt and self._may_decide()).items():
+            if link := self._links.get(name):
+                link.send(Grants(self._serial, grants))
+
+    def _dial(self, addresses: set[tuple[str, str, int]]) -> None:
+        for address in self._dialers.keys() - addresses:
+            self._dialers.pop(address).close()
+        for name, host, port in addresses - self._dialers.keys():
+            self._awaited[name] = time.monotonic() + UNREACHABLE_S
+            self._dialers[name, host, port] = Dialer(
+                host,
+                port,
+                self._security,
+                Report,
+                on_message=partial(self._hear, name),
+                on_open=partial(self._opened, name),
+                on_close=partial(self._closed, name),
+                patience_s=PATIENCE_S,
+            )
+
+    def _opened(self, name: str, link: Link) -> None:
+        self._market.lose(name, time.monotonic())  # The first report on a link has every device.
+        self._links[name] = link
+        link.send(Lead(self._epoch))
+
+    def _closed(self, name: str, link: Link) -> None:
+        if self._links.get(name) is link:
+            del self._links[name]
+            self._market.lose(name, time.monotonic())
+
+    def _hear(self, name: str, link: Link, report: Report) -> None:
+        now = time.monotonic()
+        if self._awaited.pop(name, None):
+            self._quiet_until = now + QUIET_S
+        if self._links.get(name) is link:
+            self._market.report(name, report, now)

@@ -1,0 +1,166 @@
+"""Devices that have room for a slice, in the order in which they get the origin."""
+
+import heapq
+import itertools
+from collections import Counter, deque
+
+from shoal.market import placement
+from shoal.market.book import FIRST_COPY, Prices, is_first_copy
+from shoal.market.catalogue import Slot
+from shoal.market.devices import Device, Network, Standing
+from shoal.market.holdings import Holdings
+
+MAX_SLOTS_PER_ROUND = 1500
+MAX_REFUSALS_PER_ROUND = 64
+RETRY_S = 3.0
+PROBATION_DOWNLOADS = 2
+FREE_DOWNLOADS = 8
+
+_Queue = list[tuple[bool, int, float, int, Device]]
+
+
+class Volunteers:
+    def __init__(self, holdings: Holdings) -> None:
+        self.busy = False  # Whether the last round stopped at its limit.
+        self._holdings = holdings
+        self._homeless: _Queue = []
+        self._growing: _Queue = []
+        self._refused: deque[tuple[float, Device]] = deque()
+        self._held_back: dict[Network, deque[Device]] = {}
+        self._waiting: Counter[Network] = Counter()
+        self._count = 0
+        self._order = itertools.count()
+
+    def __len__(self) -> int:
+        """Not counting those whose network has used its turn."""
+        return len(self._homeless) + len(self._growing) + len(self._refused)
+
+    def offer(self, device: Device) -> None:
+        if not device.queued and self.can_load(device):
+            device.queued = device.network
+            self._waiting[device.network] += 1
+            self._count += 1
+            self._push(device)
+
+    def can_load(self, device: Device) -> bool:
+        """It has room, and has delivered all that it was given, or is about to."""
+        return (
+            device.present
+            and not device.leaving
+            and not device.barred_until
+            and device.free_bytes >= self._holdings.catalogue.smallest_bytes
+            and all(h.cached and h.standing is not Standing.NONE for h in device.holdings.values())
+        )
+
+    def place(self, now: float, may_span: bool) -> None:
+        holdings = self._holdings
+        self._requeue(now)
+        slots = refusals = 0
+        # The lane that the best offer could use. While it is shut, nobody needs to be asked.
+        urgent_price = holdings.rules.urgent_price
+        if not self._growing and self._homeless:
+            urgent_price = min(urgent_price, holdings.book.posted().max())
+        while slots < MAX_SLOTS_PER_ROUND and refusals < MAX_REFUSALS_PER_ROUND:
+            # An idle device brings a first copy soonest. After that, half-filled layers are finished first.
+            first, second = self._homeless, self._growing
+            queue = (first or second) if holdings.book.unsupplied else (second or first)
+            ceiling = FIRST_COPY if holdings.book.unsupplied else urgent_price
+            if not queue or not holdings.downloads.admits(ceiling, holdings.catalogue.slice_bytes):
+                break
+            device = heapq.heappop(queue)[-1]
+            slots += 1
+            if not self.can_load(device):
+                self._drop(device)
+            elif not device.trusted and self._allowance(device.network) <= 0:
+                self._held_back.setdefault(device.network, deque()).append(device)
+            elif (granted := self._fill(device, now, may_span and not self._homeless)) is None:
+                self._refused.append((now + RETRY_S, device))
+                refusals += 1
+            else:
+                self._drop(device)
+                slots += granted
+        self.busy = slots >= MAX_SLOTS_PER_ROUND
+
+    def _fill(self, device: Device, now: float, may_span: bool) -> int | None:
+        """Grant what the origin admits. Returns how many slots, or None if the device must wait."""
+        holdings = self._holdings
+        prices = placement.offers(holdings, device, device.free_bytes)
+        if device.cell is None:
+            holdings.settle(device, *placement.best_home(holdings, device, prices))
+        granted, loading, refused = 0, False, False
+        for slot in self._wishes(device, prices, may_span):
+            if slot.info.size_bytes > device.free_bytes or slot.info.hash in device.holdings:
+                continue
+            if slot.info.hash not in device.cached:
+                if loading and not holdings.downloads.roomy(holdings.catalogue.model_bytes):
+                    break
+                refused = not loading and not self._admits(device, slot, prices)
+                if refused:
+                    break
+                loading = True
+            holdings.add(device, slot, now)
+            granted += 1
+        if not device.holdings:
+            holdings.settle(device, None)
+        holdings.recount(device, now)
+        return None if refused else granted
+
+    def _wishes(self, device: Device, prices: Prices, may_span: bool) -> list[Slot]:
+        """The slots to take, best first."""
+        holdings = self._holdings
+        home = placement.ranked(placement.home_slots(holdings, device), device, prices)
+        if not may_span or not device.holdings:
+            return home
+        scarce = placement.scarce_slots(holdings, device, prices)
+        if not home or not scarce:
+            return home or scarce
+        dearer = prices[scarce[0].index] > holdings.rules.move_gain * prices[home[0].index]
+        # A whole layer is given up for nothing but a first copy.
+        worth_it = is_first_copy(prices[scarce[0].index]) if device.shelf else True
+        return scarce[:1] + home if dearer and worth_it else home
+
+    def _admits(self, device: Device, slot: Slot, prices: Prices) -> bool:
+        holdings = self._holdings
+        price = prices.item(slot.index)
+        if device.shelf and device.holdings:  # Half a layer is of little use to the token path.
+            price = max(price, holdings.rules.urgent_price)
+        return holdings.downloads.admits(price, slot.info.size_bytes)
+
+    def _allowance(self, network: Network) -> int:
+        """How many more downloads the network's newcomers may start."""
+        holdings = self._holdings
+        running, loading = len(holdings.downloads.running), network.newcomers_loading
+        if network.distrusted(holdings.rules.free_strikes):
+            limit = PROBATION_DOWNLOADS + network.trusted
+        elif holdings.downloads.roomy(holdings.catalogue.model_bytes):
+            return MAX_SLOTS_PER_ROUND
+        else:
+            limit = holdings.catalogue.version_slots + network.trusted
+            if self._count > self._waiting[network]:
+                limit = min(limit, FREE_DOWNLOADS + 2 * (running - loading) + network.trusted)
+        return limit - loading
+
+    def _requeue(self, now: float) -> None:
+        while self._refused and self._refused[0][0] <= now:
+            self._push(self._refused.popleft()[1])
+        for network, devices in list(self._held_back.items()):
+            room = min(self._allowance(network), MAX_SLOTS_PER_ROUND)
+            while devices and (room > 0 or not devices[0].present):
+                room -= devices[0].present
+                self._push(devices.popleft())
+            if not devices:
+                del self._held_back[network]
+
+    def _push(self, device: Device) -> None:
+        # Before its first download, a device's size and round trip are the only hints at its link.
+        size = min(device.budget_bytes, self._holdings.catalogue.layer_bytes)
+        queue = self._homeless if device.cell is None else self._growing
+        heapq.heappush(queue, (device.slow_link, -size, device.rtt_s, next(self._order), device))
+
+    def _drop(self, device: Device) -> None:
+        assert device.queued is not None
+        self._count -= 1
+        self._waiting[device.queued] -= 1
+        if not self._waiting[device.queued]:
+            del self._waiting[device.queued]
+        device.queued = None
