@@ -9,7 +9,8 @@ import hashlib
 from functools import lru_cache
 from pathlib import Path
 
-from shoal.model.format import Model
+from shoal.errors import BadInput
+from shoal.model.format import Manifest, Model
 
 CHECKSUM_BYTES = 32
 CACHED_MODELS = 8
@@ -24,6 +25,13 @@ class Library:
 
     def model(self, version: str) -> Model:
         return _open_model(self.files, version)
+
+    def manifest(self, version: str) -> Manifest | None:
+        """It may be here before the version's other files are."""
+        try:
+            return self.model(version).manifest
+        except (FileNotFoundError, BadInput):
+            return None
 
     def keys(self, slice_hash: str) -> bytes | None:
         """None if they are gone or damaged. With damaged keys, honest devices would look like liars."""
@@ -51,4 +59,7 @@ class Library:
 
 @lru_cache(CACHED_MODELS)
 def _open_model(files: Path, version: str) -> Model:
-    return Model((files / version).read_bytes(), files)
+    model = Model((files / version).read_bytes(), files)
+    if model.version != version:
+        raise BadInput(f"the manifest of version {version} is damaged")
+    return model

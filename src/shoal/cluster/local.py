@@ -131,10 +131,11 @@ async def wait_for_status(
     holds: Callable[[dict[str, Any]], bool] = lambda status: True,
     watched: Iterable[ProcessGroup] = (),
     ca: Path | None = None,
+    ready: bool = False,
 ) -> dict[str, Any]:
     """Poll each front until its `/v1/status` satisfies `holds`. The caller sets the time limit.
 
-    Raises BadInput as soon as one of the `watched` stops.
+    With `ready`, its `/readyz` must pass too. Raises BadInput as soon as one of the `watched` stops.
     """
     status: dict[str, Any] = {}
     connector = aiohttp.TCPConnector(ssl=client_context(ca))
@@ -144,9 +145,11 @@ async def wait_for_status(
                 for group in watched:
                     group.check_running()
                 with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                    if ready:
+                        (await session.get(f"{url}/readyz", raise_for_status=True)).release()
                     async with session.get(f"{url}/v1/status", raise_for_status=True) as response:
                         status = await response.json()
-                    if holds(status):
+                    if status.get("leader") and holds(status):
                         break
                 await asyncio.sleep(POLL_S)
     return status
@@ -157,7 +160,7 @@ async def wait_until_ready(coordinators: Sequence[LocalCoordinator]) -> dict[str
     names = {each.settings.name for each in coordinators}
     return await wait_for_status(
         [each.url for each in coordinators if each.settings.count("front")],
-        lambda status: names <= {each["name"] for each in status.get("coordinators", [])},
+        lambda status: names <= {each["name"] for each in status["coordinators"]},
         coordinators,
         coordinators[0].settings.ca_file,
     )

@@ -39,7 +39,7 @@ class Role:
         self.settings = load_settings(config)
         self.name = self.settings.process_name(kind, index)
         self.security = secrets.peer_security(self.settings)
-        self.library = Library(self.settings.dir / "library")
+        self.library = Library(self.settings.library_dir)
         self.map: ClusterMap | None = None
         self.uncovered: list[str] = []
         self._followers: list[Callable[[ClusterMap], None]] = []
@@ -59,7 +59,7 @@ class Role:
         return secrets.public_tls(self.settings)
 
     def secret(self, purpose: str) -> bytes:
-        return secrets.derive(self.settings, purpose)
+        return secrets.derive(self.settings.secret_file, purpose)
 
     def open_store(self) -> Store:
         return open_store(self.settings)

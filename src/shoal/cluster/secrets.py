@@ -31,23 +31,23 @@ def read_private(path: Path) -> str:
         raise BadInput(f"cannot read the secret {path}: {error.strerror}") from None
 
 
-def derive(settings: Settings, purpose: str) -> bytes:
+def derive(secret_file: Path, purpose: str) -> bytes:
     """32 bytes that every coordinator agrees on, and that say nothing of other purposes' bytes."""
-    secret = read_private(settings.secret_file)
+    secret = read_private(secret_file)
     if len(secret) < MIN_SECRET_CHARS:
-        raise BadInput(f"the secret {settings.secret_file} needs at least {MIN_SECRET_CHARS} characters")
+        raise BadInput(f"the secret {secret_file} needs at least {MIN_SECRET_CHARS} characters")
     return hmac.digest(secret.encode(), purpose.encode(), "sha256")
 
 
 def admin_key(settings: Settings) -> str:
-    return derive(settings, "admin").hex()
+    return derive(settings.secret_file, "admin").hex()
 
 
 def peer_security(settings: Settings) -> Security:
-    token = derive(settings, "peers")
+    token = derive(settings.secret_file, "peers")
     if not settings.uses_tls:
         return Security(token)
-    server = _server_context(settings.cert_file, settings.key_file)
+    server = _server_context(settings.cert_file, settings.cert_file)
     client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     # The cluster's CA signs only coordinators, and they trust each other under any address.
     client.check_hostname = False
@@ -62,7 +62,7 @@ def public_tls(settings: Settings) -> ssl.SSLContext | None:
     if not settings.uses_tls:
         return None
     return _server_context(
-        settings.public_cert_file or settings.cert_file, settings.public_key_file or settings.key_file
+        settings.public_cert_file or settings.cert_file, settings.public_key_file or settings.cert_file
     )
 
 

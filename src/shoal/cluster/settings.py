@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import tomllib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -53,8 +54,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     tls: bool | None = None
     api_keys: bool | None = None
     ca_file: Path | None = None
-    cert_file: Path | None = None
-    key_file: Path | None = None
+    cert_file: Path | None = None  # With its key, in one file.
     public_cert_file: Path | None = None
     public_key_file: Path | None = None
     trusted_proxies: list[str] = []
@@ -78,9 +78,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         ipaddress.ip_address(self.listen)
         for network in self.trusted_proxies:
             ipaddress.ip_network(network)
-        if self.uses_tls and not (self.ca_file and self.cert_file and self.key_file):
+        if self.uses_tls and not (self.ca_file and self.cert_file):
             raise ValueError(
-                "TLS needs `ca_file`, `cert_file` and `key_file`, which `shoal init` makes; "
+                "TLS needs `ca_file` and `cert_file`, which `shoal init` makes; "
                 "on a private network, `tls = false` turns it off"
             )
         if bool(self.public_cert_file) != bool(self.public_key_file):
@@ -118,6 +118,10 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def ports(self) -> range:
         """Every port but the front's."""
         return range(self.first_port, self.peer_port("engine", self.count("engine")))
+
+    @property
+    def library_dir(self) -> Path:
+        return self.dir / "library"
 
     @property
     def bootstrap_file(self) -> Path:
@@ -170,6 +174,14 @@ def parse_settings(values: dict[str, Any], folder: Path) -> Settings:
         raise BadInput(f"bad setting: {error}") from None
 
 
+def parse_assignments(assignments: Iterable[str]) -> dict[str, Any]:
+    """Settings from the command line, each as a line of TOML."""
+    try:
+        return tomllib.loads("\n".join(assignments))
+    except tomllib.TOMLDecodeError as error:
+        raise BadInput(f"""--set takes TOML, such as lease_s=10 or 'dir="data"': {error}""") from None
+
+
 def load_settings(path: Path) -> Settings:
     try:
         return parse_settings(tomllib.loads(path.read_text()), path.absolute().parent)
@@ -184,7 +196,7 @@ def save_settings(settings: Settings, path: Path) -> None:
     def write_path(value: Path) -> str:
         return str(value.relative_to(folder) if value.is_relative_to(folder) else value)
 
-    values = msgspec.to_builtins(settings, enc_hook=write_path) | {"cores": settings.cores}
+    values = msgspec.to_builtins(settings, enc_hook=write_path)
     draft = path.with_suffix(".draft")
     draft.write_text(tomli_w.dumps(values))
     draft.replace(path)

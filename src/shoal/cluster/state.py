@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from shoal.cluster.settings import Address
+from shoal.store.base import Store
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.peers import Message
 
@@ -68,3 +69,16 @@ class Answer(Message):
 
 ToSteward = Follow | Metrics | Ask
 FromSteward = State | View | Uncovered | Answer
+
+
+def round_s(state: State | None) -> float:
+    """The pause between a steward's visits to the store: short while a cluster's first start waits."""
+    return 0.5 if state and state.map.serving else 0.1
+
+
+async def overwrite(store: Store, key: str, value: bytes) -> bool:
+    """False if another writer came between."""
+    record = await store.get(key)
+    if record is None:
+        return (await store.put_if_absent(key, value)).value == value
+    return await store.cas(key, record.revision, value)

@@ -1,0 +1,20 @@
+"""`shoal coordinator`."""
+
+from pathlib import Path
+
+import click
+
+from shoal.cluster.supervisor import supervise
+
+
+@click.command()
+@click.option(
+    "--config", required=True, type=click.Path(path_type=Path), help="Its settings, from `shoal init`."
+)
+@click.option("--bootstrap", is_flag=True, help="Found the store. Only for a new cluster's very first start.")
+def command(config: Path, bootstrap: bool) -> None:
+    """Run one coordinator of a deployment.
+
+    SIGTERM or Ctrl-C lets open replies finish and then stops it. A second one cuts them off.
+    """
+    supervise(config, bootstrap)

@@ -1,0 +1,32 @@
+"""`shoal init`."""
+
+from pathlib import Path
+
+import click
+
+from shoal.cluster.deployment import add_coordinators
+from shoal.cluster.settings import parse_assignments
+from shoal.errors import BadInput
+
+
+@click.command()
+@click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("hosts", metavar="HOST...", nargs=-1, required=True)
+@click.option(
+    "--set", "assignments", multiple=True, metavar="KEY=VALUE", help="A setting for these hosts, in TOML."
+)
+def command(folder: Path, hosts: tuple[str, ...], assignments: tuple[str, ...]) -> None:
+    """Write the settings, secrets and certificates for a coordinator on each HOST.
+
+    Write PRIVATE,PUBLIC for a host that other coordinators dial under another name than users do.
+    Run it again on the same DIR to add coordinators.
+    """
+    try:
+        coordinators = add_coordinators(folder, hosts, parse_assignments(assignments))
+    except OSError as error:
+        raise BadInput(f"cannot write to {folder}: {error}") from None
+    for settings in coordinators:
+        first_start = " --bootstrap" if settings.count("store") else ""
+        click.echo(f"Copy {folder / settings.name} to {settings.peer_host}, which will serve {settings.url}.")
+        click.echo(f"  Its first start: shoal coordinator --config shoal.toml{first_start}")
+    click.echo(f"Give {folder / 'ca.pem'} to users. Keep the rest of {folder} private, and back it up.")

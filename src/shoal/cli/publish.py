@@ -1,0 +1,34 @@
+"""`shoal model publish`."""
+
+import asyncio
+from pathlib import Path
+
+import click
+from tqdm import tqdm
+
+from shoal.cluster.publishing import publish
+
+
+@click.command("publish")
+@click.argument("folder", metavar="DIR", type=click.Path(path_type=Path))
+@click.option("--url", envvar="SHOAL_URL", default="http://127.0.0.1:8600", help="Any coordinator.")
+@click.option("--admin-key", envvar="SHOAL_ADMIN_KEY", show_envvar=True, help="Needed off loopback.")
+@click.option(
+    "--ca", envvar="SHOAL_CA", show_envvar=True, type=click.Path(path_type=Path), help="The cluster's CA."
+)
+@click.option("--no-wait", is_flag=True, help="Return once the coordinators have it, before it serves.")
+def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_wait: bool) -> None:
+    """Roll the model in DIR out. If this is stopped, run it again: it resumes.
+
+    To roll back, publish the older folder.
+    """
+    with tqdm(unit_scale=True, unit="", disable=None, leave=False) as bar:
+
+        def show(stage: str, done: int, total: int) -> None:
+            bar.desc, bar.total = stage, total
+            bar.update(done - bar.n)
+
+        version = asyncio.run(
+            publish(folder, url, admin_key, ca=ca, until_serving=not no_wait, on_progress=show)
+        )
+    click.echo(f"Version {version} is {'rolling out' if no_wait else 'serving'}.")

@@ -1,0 +1,54 @@
+"""`shoal up`."""
+
+import asyncio
+import contextlib
+import signal
+from pathlib import Path
+
+import click
+
+from shoal.cluster.settings import parse_assignments
+from shoal.cluster.supervisor import own_folder
+from shoal.cluster.up import LoopbackCluster, Wishes
+
+
+@click.command()
+@click.option("--dir", "folder", type=click.Path(path_type=Path), default=".shoal", show_default=True)
+@click.option(
+    "--port", type=click.IntRange(0, 65535), help="The first front's; 0 finds one.  [default: 8600]"
+)
+@click.option("--coordinators", type=click.IntRange(1, 64), help="Several need `mongod`.  [default: 1]")
+@click.option("--workers", type=click.IntRange(0, 1024), help="[default: 8]")
+@click.option("--model", help="A model folder, or a Hugging Face name.  [default: a toy]")
+@click.option(
+    "--set", "assignments", multiple=True, metavar="KEY=VALUE", help="A coordinator setting, in TOML."
+)
+def command(
+    folder: Path,
+    port: int | None,
+    coordinators: int | None,
+    workers: int | None,
+    model: str | None,
+    assignments: tuple[str, ...],
+) -> None:
+    """Start a whole cluster on this machine, until Ctrl-C. Run again on the same folder, it resumes."""
+    wishes = Wishes(port, coordinators, workers, model, parse_assignments(assignments))
+    with own_folder(folder):
+        (folder / "cluster.json").unlink(missing_ok=True)
+        cluster = LoopbackCluster(folder.absolute(), wishes, click.echo)
+        with contextlib.suppress(asyncio.CancelledError):
+            asyncio.run(_run(cluster))
+
+
+async def _run(cluster: LoopbackCluster) -> None:
+    task = asyncio.current_task()
+    assert task is not None
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+    try:
+        await cluster.start()
+        url = cluster.coordinators[0].url
+        click.echo(f"Shoal is up at {url}. Try `shoal chat --url {url}`. Ctrl-C stops it.")
+        await cluster.watch()
+    finally:
+        await cluster.stop()

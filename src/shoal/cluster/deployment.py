@@ -1,0 +1,103 @@
+"""The operator's folder: the cluster's secret and authority, and a folder to copy to each coordinator."""
+
+import ipaddress
+import itertools
+import re
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import tomli_w
+
+from shoal.cluster import secrets
+from shoal.cluster.certificates import make_authority, make_certificate
+from shoal.cluster.settings import STORE_MEMBERS, Address, Settings, load_settings, parse_settings
+from shoal.errors import BadInput
+
+DATA_DIR = "/var/lib/shoal"
+_HOST_NAME = re.compile(r"(?!.{254})[A-Za-z0-9][A-Za-z0-9-]*(\.[A-Za-z0-9][A-Za-z0-9-]*)*")
+
+
+def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, Any]) -> list[Settings]:
+    """Each host is `HOST` or `PEER_HOST,PUBLIC_HOST`. The first call founds the deployment."""
+    existing = [load_settings(path) for path in sorted(folder.glob("*/shoal.toml"))]
+    names = (name for index in itertools.count() if not (folder / (name := f"c{index}")).exists())
+    drafts = [_draft(name, host) | overrides for host, name in zip(hosts, names, strict=False)]
+    planned = [parse_settings(values, folder / str(values["name"])) for values in drafts]
+    for key, values in (
+        ("name", [each.name for each in existing + planned]),
+        ("host", [f"{each.peer_host} (first_port {each.first_port})" for each in existing + planned]),
+    ):
+        if repeated := [value for value in values if values.count(value) > 1]:
+            raise BadInput(f"two coordinators would have the {key} {repeated[0]}")
+    store = _store_settings(existing, planned)
+    if not (folder / "secret").exists():
+        _found(folder)
+    return [_write_coordinator(folder, values | store) for values in drafts]
+
+
+def _draft(name: str, hosts: str) -> dict[str, Any]:
+    peer_host, _, public_host = hosts.partition(",")
+    public_host = public_host or peer_host
+    _parse_host(public_host)
+    address = _parse_host(peer_host)
+    listen = "::" if address and address.version == 6 else "0.0.0.0"
+    return {
+        "name": name,
+        "dir": DATA_DIR,
+        "secret_file": "secret",
+        "listen": peer_host if address and address.is_loopback else listen,
+        "peer_host": peer_host,
+        "public_host": public_host,
+        "tls": True,
+        "api_keys": True,
+        "ca_file": "ca.pem",
+        "cert_file": "coordinator.pem",
+    }
+
+
+def _parse_host(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        if _HOST_NAME.fullmatch(host):
+            return None
+        raise BadInput(f"{host!r} is neither a host name nor an IP address") from None
+
+
+def _store_settings(existing: Sequence[Settings], planned: Sequence[Settings]) -> dict[str, Any]:
+    if uri := (existing or planned)[0].store_uri:
+        return {"store_uri": uri}
+    if existing:
+        members = existing[0].store_members
+        if not members:
+            raise BadInput("this deployment has one coordinator, whose embedded store no other can share")
+    elif len(planned) == 1:
+        return {}
+    else:
+        members = {each.name: Address(each.peer_host, each.first_port) for each in planned[:STORE_MEMBERS]}
+    return {"store_members": msgspec.to_builtins(members)}
+
+
+def _found(folder: Path) -> None:
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    certificate, key = make_authority()
+    (folder / "ca.pem").write_text(certificate)
+    secrets.write_private(folder / "ca.key", key)
+    secrets.write_private(folder / "secret", secrets.new_secret())
+
+
+def _write_coordinator(folder: Path, values: dict[str, Any]) -> Settings:
+    home = folder / str(values["name"])
+    settings = parse_settings(values, home)
+    authority = (folder / "ca.pem").read_text()
+    hosts = [settings.peer_host, settings.public_host, settings.local_host, "localhost"]
+    certificate = make_certificate(settings.name, hosts, authority, secrets.read_private(folder / "ca.key"))
+    home.mkdir(mode=0o700)
+    (home / "ca.pem").write_text(authority)
+    secrets.write_private(home / "coordinator.pem", certificate)
+    secrets.write_private(home / "secret", secrets.read_private(folder / "secret"))
+    secrets.write_private(home / "shoal.toml", tomli_w.dumps(values))  # A store's URI may hold a password.
+    secrets.write_private(folder / "admin.key", secrets.admin_key(settings))
+    return settings

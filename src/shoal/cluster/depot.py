@@ -1,0 +1,128 @@
+"""The writing side of the library: files come in resumably, and count only once their hash is right."""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import os
+import shutil
+import time
+from collections.abc import AsyncIterable, Collection, Mapping
+from pathlib import Path
+
+from shoal.cluster.library import Library
+from shoal.errors import BadInput
+
+log = logging.getLogger(__name__)
+
+DAY_S = 86_400
+SPARE_BYTES = 256 << 20  # Left free, so that a model does not starve the store.
+KEYS_SHARE = 0.02  # Check keys weigh less than this share of real slices.
+CHUNK_BYTES = 1 << 20
+CHUNK_PATIENCE_S = 20.0
+
+
+class Interrupted(Exception):
+    """The transfer cannot go on from here. Ask how much has arrived, and resume."""
+
+
+def hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+class Depot:
+    def __init__(self, library: Library) -> None:
+        self.library = library
+        self._partial = library.root / "partial"
+        self._partial.mkdir(exist_ok=True)
+        self._verified: dict[str, tuple[tuple[int, int], float]] = {}  # Its size and mtime then, and when.
+        self._receiving: set[str] = set()
+
+    def trusts(self, file_hash: str) -> bool:
+        """Whether it was verified within a day, and looks untouched since."""
+        looks, at = self._verified.get(file_hash, (None, 0.0))
+        return looks is not None and looks == self._looks(file_hash) and time.monotonic() - at < DAY_S
+
+    async def verify(self, file_hash: str) -> bool:
+        """Whether the file is here and right. A damaged one is removed."""
+        if self.trusts(file_hash):
+            return True
+        path, looks = self.library.files / file_hash, self._looks(file_hash)
+        if looks is None:
+            return False
+        if await asyncio.to_thread(hash_file, path) != file_hash:
+            log.error("removed %s, which was damaged", path)
+            path.unlink(missing_ok=True)
+            return False
+        self._verified[file_hash] = looks, time.monotonic()
+        return True
+
+    def received_bytes(self, file_hash: str) -> int:
+        try:
+            return (self._partial / file_hash).stat().st_size
+        except FileNotFoundError:
+            return 0
+
+    def check_room(self, sizes: Mapping[str, int]) -> None:
+        lacking = [name for name in sizes if self._looks(name) is None]
+        needed = sum(sizes[name] * (1 + KEYS_SHARE) - self.received_bytes(name) for name in lacking)
+        free = shutil.disk_usage(self.library.root).free
+        if lacking and needed + SPARE_BYTES > free:
+            raise BadInput(
+                f"not enough disk: {self.library.root} needs {(needed + SPARE_BYTES) / 1e9:.2f} GB, "
+                f"and {free / 1e9:.2f} GB is free"
+            )
+
+    async def receive(
+        self, file_hash: str, offset: int, limit_bytes: int, chunks: AsyncIterable[bytes]
+    ) -> None:
+        """Take the rest of a file, from `offset` on. What has arrived is kept if the stream breaks."""
+        if file_hash in self._receiving or offset not in (0, self.received_bytes(file_hash)):
+            raise Interrupted(f"another transfer of {file_hash} is ahead")
+        self._receiving.add(file_hash)
+        partial = self._partial / file_hash
+        try:
+            await _append(partial, offset, limit_bytes, chunks)
+            if await asyncio.to_thread(hash_file, partial) != file_hash:
+                partial.unlink()
+                error = Interrupted if offset else BadInput  # The part from before may be the bad one.
+                raise error(f"the file {file_hash} does not have that hash")
+            partial.replace(self.library.files / file_hash)
+            if looks := self._looks(file_hash):
+                self._verified[file_hash] = looks, time.monotonic()
+        finally:
+            self._receiving.discard(file_hash)
+
+    def sweep(self, kept: Collection[str]) -> None:
+        """Remove all other files. Their keys stay for a day, for late claims."""
+        for folder in (self.library.files, self._partial):
+            for path in folder.iterdir():
+                if path.name not in kept and path.name not in self._receiving:
+                    with contextlib.suppress(FileNotFoundError):
+                        os.utime(self.library.keys_dir / path.name)
+                    path.unlink()
+                    self._verified.pop(path.name, None)
+        for path in self.library.keys_dir.iterdir():
+            if path.name not in kept and time.time() - path.stat().st_mtime > DAY_S:
+                path.unlink()
+
+    def _looks(self, file_hash: str) -> tuple[int, int] | None:
+        try:
+            stat = (self.library.files / file_hash).stat()
+        except FileNotFoundError:
+            return None
+        return stat.st_size, stat.st_mtime_ns
+
+
+async def _append(path: Path, offset: int, limit_bytes: int, chunks: AsyncIterable[bytes]) -> None:
+    with path.open("ab") as file:
+        file.truncate(offset)
+        stream = aiter(chunks)
+        while chunk := await asyncio.wait_for(anext(stream, b""), CHUNK_PATIENCE_S):
+            offset += len(chunk)
+            if offset > limit_bytes:
+                raise BadInput(f"the file {path.name} is longer than {limit_bytes} bytes")
+            await asyncio.to_thread(file.write, chunk)
+        file.flush()
+        await asyncio.to_thread(os.fsync, file.fileno())

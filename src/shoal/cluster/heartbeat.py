@@ -1,0 +1,77 @@
+"""A coordinator's record in the store: what it runs, what it has, and that it lives."""
+
+import contextlib
+from functools import partial
+
+import msgspec
+
+from shoal.cluster.role import Role
+from shoal.cluster.settings import Address, Kind, load_settings
+from shoal.cluster.state import MEMBERS_PREFIX, Member, State, overwrite
+from shoal.errors import BadInput
+from shoal.store.base import Store
+from shoal.wire.chat_messages import FromEngine, Load, Watch
+from shoal.wire.cluster_map import Coordinator, Process
+from shoal.wire.peers import Dialer, Link
+
+
+class Heartbeat:
+    def __init__(self, role: Role, store: Store) -> None:
+        self._role, self._store = role, store
+        self._key = MEMBERS_PREFIX + role.settings.name
+        self._origin_gbit = role.settings.origin_gbit
+        self._running: dict[int, list[str]] = {}  # By engine: the versions that have chats.
+        self._watchers = [
+            Dialer(
+                role.settings.local_host,
+                engine.port,
+                role.security,
+                FromEngine,
+                partial(self._note_load, index),
+                on_open=lambda link: link.send(Watch()),
+            )
+            for index, engine in enumerate(self._processes("engine"))
+        ]
+
+    async def beat(self, state: State | None) -> None:
+        await overwrite(self._store, self._key, msgspec.msgpack.encode(self._member(state)))
+
+    def _member(self, state: State | None) -> Member:
+        settings = self._role.settings
+        with contextlib.suppress(BadInput):  # The file may be in the middle of an edit.
+            self._origin_gbit = load_settings(self._role.config).origin_gbit
+        own_origin_url = settings.public_url("http", settings.public_port("origin"))
+        busy = {version for versions in self._running.values() for version in versions}
+        if state and state.map.serving:
+            busy.add(state.map.serving)
+        return Member(
+            coordinator=Coordinator(
+                settings.name,
+                settings.url if settings.count("front") else "",
+                settings.origin_url or own_origin_url,
+            ),
+            address=Address(settings.peer_host, settings.first_port),
+            publish_url=f"{own_origin_url}/publish",
+            engines=self._processes("engine"),
+            dispatchers=self._processes("dispatcher"),
+            origin_gbit=self._origin_gbit,
+            ready=self._role.library.ready_versions(),
+            busy=sorted(busy),
+        )
+
+    def _processes(self, kind: Kind) -> list[Process]:
+        settings = self._role.settings
+        return [
+            Process(
+                settings.process_name(kind, index),
+                settings.name,
+                settings.peer_host,
+                settings.peer_port(kind, index),
+                settings.public_url("ws", settings.public_port(kind, index)) if kind == "dispatcher" else "",
+            )
+            for index in range(settings.count(kind))
+        ]
+
+    def _note_load(self, engine: int, link: Link, message: FromEngine) -> None:
+        if isinstance(message, Load):
+            self._running[engine] = message.versions

@@ -1,0 +1,109 @@
+"""A steward's links: it feeds its own roles, and trades news with the other coordinators' stewards."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.cluster.role import Role
+from shoal.cluster.settings import STEWARD, Address
+from shoal.cluster.state import Answer, Ask, Follow, Metrics, State, ToSteward, Uncovered, View
+from shoal.cluster.steward_link import News, StewardLink
+from shoal.wire.peers import Link, serve
+
+METRICS_KEPT_S = 5.0
+
+
+class Hub:
+    def __init__(
+        self, role: Role, on_rumour: Callable[[State], None], own_status: Callable[[], dict[str, Any] | None]
+    ) -> None:
+        self._role, self._on_rumour, self._own_status = role, on_rumour, own_status
+        self._followers: dict[Link, str] = {}
+        self._peers: dict[Address, StewardLink] = {}
+        self._leader: StewardLink | None = None
+        self._metrics: dict[str, tuple[float, dict[str, float]]] = {}
+        self._news: dict[tuple[str, type], News] = {}  # The latest of each kind, for each audience.
+        self._answering: set[asyncio.Task[None]] = set()
+
+    async def serve(self) -> asyncio.Server:
+        role = self._role
+        return await serve(
+            role.settings.listen, role.peer_port, role.security, ToSteward, self._receive, self._lose
+        )
+
+    def announce(self, state: State, ready: list[str]) -> None:
+        """Pass on the state, and to this coordinator's roles the part of its map that they can run."""
+        self._tell("state", state)
+        versions = [version for version in state.map.versions if version in ready]
+        serving = state.map.serving if state.map.serving in versions else None
+        self._tell("view", View(replace(state.map, versions=versions, serving=serving)))
+
+    def announce_uncovered(self, names: list[str]) -> None:
+        for audience in ("state", "view"):
+            self._tell(audience, Uncovered(names))
+
+    def dial_peers(self, state: State | None) -> None:
+        """Keep links to the leader and to the store's members, which are known even to an empty disk."""
+        settings = self._role.settings
+        addresses = dict(settings.store_members)
+        leader = state.map.leader if state else ""
+        if state and leader in state.addresses:
+            addresses[leader] = state.addresses[leader]
+        addresses.pop(settings.name, None)
+        for address in self._peers.keys() - addresses.values():
+            self._peers.pop(address).close()
+        for address in set(addresses.values()) - self._peers.keys():
+            self._peers[address] = self._dial(address)
+        self._leader = self._peers[addresses[leader]] if leader in addresses else None
+
+    def _dial(self, address: Address) -> StewardLink:
+        def hear(news: News) -> None:
+            if isinstance(news, State):
+                self._on_rumour(news)
+            elif link is self._leader:
+                self._tell("view", news)
+
+        link = StewardLink(
+            address.host, address.first_port + STEWARD, self._role.security, Follow("state"), hear
+        )
+        return link
+
+    def _tell(self, audience: str, news: News) -> None:
+        if self._news.get((audience, type(news))) != news:
+            self._news[audience, type(news)] = news
+            for link, follows in self._followers.items():
+                if follows == audience:
+                    link.send(news)
+
+    def _receive(self, link: Link, message: ToSteward) -> None:
+        if isinstance(message, Follow):
+            self._followers[link] = message.what
+            for (audience, _), news in self._news.items():
+                if audience == message.what:
+                    link.send(news)
+        elif isinstance(message, Metrics):
+            self._metrics[message.process] = time.monotonic(), message.values
+        else:
+            task = asyncio.create_task(self._answer(link, message))
+            self._answering.add(task)
+            task.add_done_callback(self._answering.discard)
+
+    def _lose(self, link: Link) -> None:
+        self._followers.pop(link, None)
+
+    async def _answer(self, link: Link, question: Ask) -> None:
+        answer = None
+        if question.what == "metrics":
+            oldest = time.monotonic() - METRICS_KEPT_S
+            answer = msgspec.json.encode(
+                {name: values for name, (at, values) in self._metrics.items() if at > oldest}
+            )
+        elif (status := self._own_status()) is not None:
+            answer = msgspec.json.encode(status)
+        elif self._leader and self._followers.get(link) == "view":  # A peer's question goes no further.
+            answer = await self._leader.ask("status")
+        link.send(Answer(question.id, answer))

@@ -1,0 +1,193 @@
+"""Keeps a coordinator's library in step with the cluster: fetches from peers, makes keys, repairs, removes."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+
+import aiohttp
+
+from shoal.cluster.depot import CHUNK_BYTES, DAY_S, Depot, Interrupted
+from shoal.cluster.role import Role
+from shoal.cluster.settings import ORIGIN_PEERS, make_url
+from shoal.cluster.state import State
+from shoal.cluster.steward_link import News
+from shoal.errors import BadInput
+from shoal.model.format import MAX_MANIFEST_BYTES, Manifest, SliceInfo
+from shoal.model.proof import Checker
+from shoal.model.slices import Slice
+
+log = logging.getLogger(__name__)
+
+ROUND_S = 2.0
+SCRUB_S = 1.0  # Of each round, so that checking old files never holds up new ones for long.
+PARALLEL_FILES = 4
+
+
+class Keeper:
+    def __init__(self, role: Role, depot: Depot, session: aiohttp.ClientSession) -> None:
+        self._role, self._library, self._depot, self._session = role, role.library, depot, session
+        self._offers = role.library.root / "offered"  # Versions that somebody has begun to publish.
+        self._offers.mkdir(exist_ok=True)
+        self._state: State | None = None
+        self._changed = asyncio.Event()
+        self._slices: dict[str, set[str]] = {}  # Of each version that this process has installed.
+        self._installing = asyncio.Lock()
+        self._complaints: dict[str, str] = {}
+        self._failed_at: dict[str, float] = {}
+
+    def hear(self, news: News) -> None:
+        if isinstance(news, State):
+            self._state = news
+            self._changed.set()
+
+    def is_slice(self, file_hash: str) -> bool:
+        return any(file_hash in slices for slices in self._slices.values())
+
+    def offer(self, version: str) -> None:
+        """Keep this version's files for a day, so that publishing can resume."""
+        (self._offers / version).touch()
+
+    async def run(self) -> None:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._changed.wait(), ROUND_S)
+            self._changed.clear()
+            if self._state is None or self._state.wanted is None:
+                continue
+            needed = _needed(self._state)
+            # Manifests come first: a leader needs them all for its market.
+            for step in (self._fetch_manifest, self.install, self._scrub):
+                for version in needed:
+                    try:
+                        await step(version)
+                    except (BadInput, OSError) as error:
+                        self._complain(version, str(error))
+            async with self._installing:
+                self._sweep(self._state)
+
+    async def install(self, version: str) -> None:
+        """Make a version ready. Slices that have their keys are left for the scrub to verify:
+        they are nearly all of a model, and devices check what they download."""
+        if version in self._slices or (manifest := self._library.manifest(version)) is None:
+            return
+        async with self._installing:
+            sizes, slices = manifest.files(), _slices_by_hash(manifest)
+            self._depot.check_room(sizes)
+            waiting = iter(sizes)
+
+            async def work() -> None:
+                for name in waiting:
+                    if name not in slices or not await asyncio.to_thread(self._has_slice, name):
+                        await self._tend(manifest, name, sizes[name], slices.get(name))
+
+            for outcome in await asyncio.gather(
+                *(work() for _ in range(PARALLEL_FILES)), return_exceptions=True
+            ):
+                if outcome is not None:
+                    raise outcome
+            self._slices[version] = set(slices)
+            self._library.mark_ready(version)
+            self._complaints.pop(version, None)
+            log.info("version %s is ready here", version)
+
+    def _has_slice(self, file_hash: str) -> bool:
+        return (self._library.files / file_hash).exists() and self._library.keys(file_hash) is not None
+
+    async def _scrub(self, version: str) -> None:
+        if version not in self._slices:
+            return
+        manifest = self._library.model(version).manifest
+        slices, deadline = _slices_by_hash(manifest), time.monotonic() + SCRUB_S
+        doubtful = [item for item in manifest.files().items() if not self._depot.trusts(item[0])]
+        random.shuffle(doubtful)  # One that cannot be repaired must not hide the others.
+        for name, size_bytes in doubtful:
+            await self._tend(manifest, name, size_bytes, slices.get(name))
+            if time.monotonic() > deadline:
+                return
+
+    async def _fetch_manifest(self, version: str) -> None:
+        await self._fetch(version, MAX_MANIFEST_BYTES)
+
+    async def _tend(
+        self, manifest: Manifest, file_hash: str, size_bytes: int, info: SliceInfo | None
+    ) -> None:
+        await self._fetch(file_hash, size_bytes)
+        if info:
+            await asyncio.to_thread(self._make_keys, manifest, info)
+
+    def _make_keys(self, manifest: Manifest, info: SliceInfo) -> None:
+        if self._library.keys(info.hash) is None:
+            shape = manifest.architecture.hidden, manifest.architecture.intermediate
+            loaded = Slice.load(self._library.files / info.hash)
+            place = loaded.layer, loaded.first_expert, loaded.experts, loaded.hidden, loaded.intermediate
+            if place != (info.layer, info.first_expert, info.experts, *shape):
+                raise BadInput(f"the file {info.hash} is not {info.name}, as the manifest says")
+            self._library.save_keys(info.hash, Checker(self._role.secret("check"), *shape).make_keys(loaded))
+
+    async def _fetch(self, file_hash: str, limit_bytes: int) -> None:
+        if await self._depot.verify(file_hash):
+            return
+        for url in self._peer_urls():
+            offset = self._depot.received_bytes(file_hash)
+            offset = offset if offset < limit_bytes else 0
+            try:
+                headers = {"Range": f"bytes={offset}-"}
+                async with self._session.get(
+                    f"{url}/{file_hash}", headers=headers, raise_for_status=True
+                ) as got:
+                    await self._depot.receive(
+                        file_hash, offset, limit_bytes, got.content.iter_chunked(CHUNK_BYTES)
+                    )
+                return
+            except (aiohttp.ClientError, TimeoutError, Interrupted, BadInput) as error:
+                log.debug("could not fetch %s from %s: %r", file_hash, url, error)
+                if not isinstance(error, aiohttp.ClientResponseError):
+                    self._failed_at[url] = time.monotonic()
+        raise BadInput(f"no coordinator could supply the file {file_hash}; if this lasts, publish it again")
+
+    def _peer_urls(self) -> list[str]:
+        """In random order, but those that failed lately last: a frozen one costs a timeout each time."""
+        settings = self._role.settings
+        urls = [
+            make_url("http", settings.uses_tls, address.host, address.first_port + ORIGIN_PEERS)
+            for name, address in (self._state.addresses if self._state else {}).items()
+            if name != settings.name
+        ]
+        random.shuffle(urls)
+        return sorted(urls, key=lambda url: self._failed_at.get(url, 0.0))
+
+    def _sweep(self, state: State) -> None:
+        for path in self._offers.iterdir():
+            if path.name == state.wanted or time.time() - path.stat().st_mtime > DAY_S:
+                path.unlink()
+        versions = {*_needed(state), *(path.name for path in self._offers.iterdir())}
+        for version in {*self._library.ready_versions(), *self._slices} - versions:
+            self._library.unmark(version)
+            self._slices.pop(version, None)
+            log.info("version %s has retired", version)
+        manifests = {version: self._library.manifest(version) for version in versions}
+        # Without a needed version's manifest, any file might be one of its own.
+        if all(manifests[version] for version in _needed(state)):
+            self._depot.sweep(
+                versions.union(*(manifest.files() for manifest in manifests.values() if manifest))
+            )
+
+    def _complain(self, version: str, complaint: str) -> None:
+        if self._complaints.get(version) != complaint:
+            self._complaints[version] = complaint
+            log.error("version %s is not whole here: %s", version, complaint)
+
+
+def _needed(state: State) -> list[str]:
+    """The most urgent first."""
+    return [
+        version
+        for version in dict.fromkeys([state.map.serving, *state.map.versions, state.wanted])
+        if version
+    ]
+
+
+def _slices_by_hash(manifest: Manifest) -> dict[str, SliceInfo]:
+    return {info.hash: info for layer in manifest.slices for info in layer}

@@ -1,0 +1,133 @@
+"""One term as leader: keeps the cluster's state in the store, and runs the market and the folding."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from shoal.cluster.planner import FIRST_STATE, Planner
+from shoal.cluster.role import Role
+from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, WANTED_KEY, Member, State, round_s
+from shoal.ledger.folding import fold_forever
+from shoal.market.service import MarketService
+from shoal.model.format import Manifest
+from shoal.store.base import Store, StoreAway
+
+log = logging.getLogger(__name__)
+
+# A round that took longer was held up by the store or by a pause, and so were the heartbeats.
+MAX_COUNTED_ROUND_S = 1.0
+
+
+class Leader:
+    def __init__(
+        self, role: Role, store: Store, epoch: int, market: MarketService, on_state: Callable[[State], None]
+    ) -> None:
+        self.epoch = epoch
+        self._role, self._store, self._market, self._on_state = role, store, market, on_state
+        self._planner: Planner | None = None
+        self._state = FIRST_STATE
+        self._followed = FIRST_STATE.map
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._market.run())
+            tasks.create_task(fold_forever(self._store))
+            last = time.monotonic()
+            while True:
+                elapsed_s, last = time.monotonic() - last, time.monotonic()
+                try:
+                    await self._round(min(elapsed_s, MAX_COUNTED_ROUND_S))
+                except StoreAway as error:
+                    log.debug("the store is away: %s", error)
+                await asyncio.sleep(round_s(self._state))
+
+    def uncovered(self) -> list[str]:
+        serving = self._followed.serving
+        return [info.name for info in self._market.uncovered(serving)] if serving else []
+
+    def status(self) -> dict[str, Any] | None:
+        """None until the market knows the map."""
+        if self._planner is None or self._followed != self._state.map:
+            return None
+        state, roster = self._state, self._planner.roster
+        coordinators = {
+            name: {
+                **msgspec.structs.asdict(member.coordinator),
+                "publish_url": member.publish_url,
+                "live": name in roster.live,
+                "versions": member.ready,
+            }
+            for name, member in roster.members.items()
+        }
+        return self._market.status() | {
+            "leader": state.map.leader,
+            "epoch": self.epoch,
+            "coordinators": [each for name, each in coordinators.items() if name in state.members],
+            "joining": [
+                each for name, each in coordinators.items() if name not in state.members and each["live"]
+            ],
+            "cells": state.map.cells,
+            "versions": state.map.versions,
+            "serving": state.map.serving,
+            "wanted": state.wanted,
+        }
+
+    async def _round(self, elapsed_s: float) -> None:
+        record = await self._store.get(STATE_KEY)
+        record = record or await self._store.put_if_absent(STATE_KEY, msgspec.msgpack.encode(FIRST_STATE))
+        state = msgspec.msgpack.decode(record.value, type=State)
+        if state.map.epoch > self.epoch:
+            return
+        wanted = await self._store.get(WANTED_KEY)
+        beats = {
+            key.removeprefix(MEMBERS_PREFIX): (beat.revision, msgspec.msgpack.decode(beat.value, type=Member))
+            for key, beat in await self._store.scan(MEMBERS_PREFIX)
+        }
+        if self._planner is None:
+            self._planner = Planner(self._role.settings, self.epoch, state, self._layers_of, self._carries)
+        planned = self._planner.step(state, beats, wanted.value.decode() if wanted else None, elapsed_s)
+        if planned is not state:
+            if not await self._store.cas(STATE_KEY, record.revision, msgspec.msgpack.encode(planned)):
+                return
+            _log_changes(state, planned)
+        self._state = planned
+        self._on_state(planned)
+        roster = self._planner.roster
+        gbit = sum(member.origin_gbit for name, member in roster.members.items() if name in roster.live)
+        self._inform_market(gbit or self._role.settings.origin_gbit)
+        for name in roster.gone:
+            await self._store.delete(MEMBERS_PREFIX + name)
+
+    def _inform_market(self, origin_gbit: float) -> None:
+        self._market.origin_bytes_per_s = origin_gbit * 1e9 / 8
+        cluster_map = self._state.map
+        if cluster_map == self._followed:
+            return
+        manifests: dict[str, Manifest] = {}
+        for version in cluster_map.versions:
+            manifest = self._role.library.manifest(version)
+            if manifest is None:  # It is on its way. A map without it would end the version's grants.
+                return
+            manifests[version] = manifest
+        self._market.follow(cluster_map, manifests)
+        self._followed = cluster_map
+
+    def _layers_of(self, version: str) -> int | None:
+        manifest = self._role.library.manifest(version)
+        return manifest.architecture.layers if manifest else None
+
+    def _carries(self, version: str) -> bool:
+        return version in self._followed.versions and self._market.carries(version)
+
+
+def _log_changes(before: State, after: State) -> None:
+    if after.members != before.members:
+        log.info("the coordinators are now %s", after.members)
+    if (after.map.versions, after.map.serving) != (before.map.versions, before.map.serving):
+        log.info("the versions are now %s, and %s serves", after.map.versions, after.map.serving)
+    if after.map.cells != before.map.cells:
+        log.info("placed %d cells anew", sum(cell not in before.map.cells for cell in after.map.cells))

@@ -1,0 +1,53 @@
+"""Which coordinators are there, as one leader sees them. No I/O and no clock.
+
+Time passes only while the leader reads the store, so an outage of the store counts against nobody.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from shoal.cluster.state import Member
+
+LIVE_S = 4.0
+
+
+class Roster:
+    def __init__(self, expected: Iterable[str], away_s: float) -> None:
+        """The `expected` count as just heard. Any other record may be old, until it changes."""
+        self.members: dict[str, Member] = {}
+        self._away_s = away_s
+        self._revisions: dict[str, int] = {}
+        self._silent_s = dict.fromkeys(expected, 0.0)
+        self._unfit_s = dict.fromkeys(expected, 0.0)
+
+    def observe(self, beats: Mapping[str, tuple[int, Member]], serving: str | None, elapsed_s: float) -> None:
+        """Take in one reading of all heartbeats, each with its record's revision."""
+        for waited in (self._silent_s, self._unfit_s):
+            for name in waited:
+                waited[name] += elapsed_s
+        for name, (revision, member) in beats.items():
+            self._silent_s.setdefault(name, LIVE_S)
+            if self._revisions.get(name, revision) != revision:
+                self._silent_s[name] = 0.0
+                if serving is None or serving in member.ready:
+                    self._unfit_s[name] = 0.0
+        self._revisions = {name: revision for name, (revision, _) in beats.items()}
+        self.members = {name: member for name, (_, member) in sorted(beats.items())}
+
+    @property
+    def live(self) -> list[str]:
+        return sorted(name for name, silent_s in self._silent_s.items() if silent_s < LIVE_S)
+
+    @property
+    def mapped(self) -> list[str]:
+        """Those that belong in the map: within `away_s`, they were heard and had the serving version."""
+        return [name for name in self.members if self._unfit_s.get(name, self._away_s) < self._away_s]
+
+    @property
+    def gone(self) -> list[str]:
+        return [name for name in self.members if self._silent_s[name] >= self._away_s + LIVE_S]
+
+    def all_live_have(self, version: str) -> bool:
+        live = self.live
+        return bool(live) and all(
+            name in self.members and version in self.members[name].ready for name in live
+        )

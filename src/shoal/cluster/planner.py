@@ -1,0 +1,82 @@
+"""The leader's decisions: from the last state and the heartbeats, the next state. No I/O and no clock."""
+
+from collections.abc import Callable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from shoal.cluster import placement
+from shoal.cluster.membership import Roster
+from shoal.cluster.rollout import Rollout
+from shoal.cluster.settings import Settings
+from shoal.cluster.state import Member, State
+from shoal.wire.cluster_map import Cell, ClusterMap, Process
+
+# How long devices get to dial a cell's new dispatcher, and prove their slices there, before the next step.
+SETTLE_S = 10.0
+
+FIRST_STATE = State(ClusterMap(0, 0, "", [], [], [], [], [], None), [], {}, None)
+
+
+class Planner:
+    def __init__(
+        self,
+        settings: Settings,
+        epoch: int,
+        inherited: State,
+        layers_of: Callable[[str], int | None],
+        carries: Callable[[str], bool],
+    ) -> None:
+        self._settings, self._epoch = settings, epoch
+        self._layers_of, self._carries = layers_of, carries
+        # The founders start together, so the first layout waits for them all.
+        self.roster = Roster(inherited.members or list(settings.store_members), settings.away_s)
+        self._rollout = Rollout()
+        self._settled_s = 0.0
+
+    def step(
+        self, state: State, beats: Mapping[str, tuple[int, Member]], wanted: str | None, elapsed_s: float
+    ) -> State:
+        """Returns `state` itself when nothing changes."""
+        before, roster = state.map, self.roster
+        roster.observe(beats, before.serving, elapsed_s)
+        members = [roster.members[name] for name in roster.mapped]
+        versions, serving = self._rollout.step(
+            before.versions,
+            before.serving,
+            wanted,
+            copied=roster.all_live_have,
+            carries=self._carries,
+            busy={version for member in members for version in member.busy},
+            elapsed_s=elapsed_s,
+        )
+        dispatchers = [process for member in members for process in member.dispatchers]
+        after = ClusterMap(
+            epoch=self._epoch,
+            serial=before.serial,
+            leader=self._settings.name,
+            coordinators=[member.coordinator for member in members if member.coordinator.url],
+            engines=[process for member in members for process in member.engines],
+            dispatchers=dispatchers,
+            cells=self._place(before, versions, dispatchers, elapsed_s),
+            versions=versions,
+            serving=serving,
+        )
+        addresses = {name: member.address for name, member in roster.members.items()}
+        planned = State(after, roster.mapped, addresses, wanted)
+        return state if planned == state else replace(planned, map=replace(after, serial=before.serial + 1))
+
+    def _place(
+        self, before: ClusterMap, versions: Sequence[str], dispatchers: Sequence[Process], elapsed_s: float
+    ) -> list[Cell]:
+        cells = before.cells
+        depths = [layers for version in versions if (layers := self._layers_of(version))]
+        if versions and len(depths) == len(versions):
+            cells = placement.resize(cells, max(depths), self._settings.cells_per_layer)
+        cells = placement.repair(cells, dispatchers)
+        # While a member is silent, a step could leave a cell with no dispatcher that has its devices.
+        calm = cells == before.cells and set(self.roster.mapped) <= set(self.roster.live)
+        self._settled_s = self._settled_s + elapsed_s if calm else 0.0
+        if self._settled_s >= SETTLE_S:
+            self._settled_s = 0.0
+            cells = placement.rebalance(cells, dispatchers)
+        return cells

@@ -1,0 +1,181 @@
+"""The publisher's side: send a model folder to one coordinator, and see it copied to the others."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from shoal.cluster.depot import CHUNK_BYTES
+from shoal.errors import BadInput
+from shoal.model.format import Model
+from shoal.wire.tls import client_context
+
+PATIENCE_S = 60.0  # Of failures with no progress in between.
+POLL_S = 0.1
+RETRY_S = 0.2
+STATUS_TIMEOUT = aiohttp.ClientTimeout(5)
+WATCH_S = 2.0
+
+
+class _Coordinator(msgspec.Struct):
+    name: str
+    url: str
+    publish_url: str
+    live: bool
+    versions: list[str]
+
+
+class _Status(msgspec.Struct):
+    coordinators: list[_Coordinator]
+    versions: list[str]
+    serving: str | None
+    wanted: str | None
+
+    @property
+    def live(self) -> list[_Coordinator]:
+        return [coordinator for coordinator in self.coordinators if coordinator.live]
+
+
+class _Setback(Exception):
+    """Another try, here or at another coordinator, may do better."""
+
+
+async def publish(
+    folder: Path,
+    url: str,
+    admin_key: str | None = None,
+    *,
+    ca: Path | None = None,
+    until_serving: bool = False,
+    on_progress: Callable[[str, int, int], None] = lambda stage, done, total: None,
+) -> str:
+    """Returns the version once every live coordinator has it. The cluster then rolls it out by itself."""
+    model = Model.open(folder)
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=client_context(ca)),
+        headers={"Authorization": f"Bearer {admin_key}"} if admin_key else None,
+        timeout=aiohttp.ClientTimeout(sock_connect=5),
+    ) as session:
+        await _Publisher(model, url.rstrip("/"), session, on_progress).run(until_serving)
+    return model.version
+
+
+class _Publisher:
+    def __init__(
+        self,
+        model: Model,
+        url: str,
+        session: aiohttp.ClientSession,
+        on_progress: Callable[[str, int, int], None],
+    ) -> None:
+        self._model, self._session, self._on_progress = model, session, on_progress
+        self._sizes = model.manifest.files()
+        self._urls = [url]
+        self._contacted = self._committed = self._acknowledged = False
+        self._progressed_at = time.monotonic()
+        self._sent_bytes = 0
+        self._source = ""  # The coordinator that the files go to.
+
+    async def run(self, until_serving: bool) -> None:
+        while True:
+            try:
+                if await self._step(await self._status(), until_serving):
+                    return
+                self._progressed_at = time.monotonic()
+                await asyncio.sleep(POLL_S)
+            except (aiohttp.ClientError, TimeoutError, _Setback) as error:
+                if not self._contacted or time.monotonic() - self._progressed_at > PATIENCE_S:
+                    hint = "; give its CA with --ca" if isinstance(error, aiohttp.ClientSSLError) else ""
+                    raise BadInput(
+                        f"cannot publish to {self._urls[0]}: {error or 'no answer'}{hint}"
+                    ) from None
+                await asyncio.sleep(RETRY_S)
+
+    async def _step(self, status: _Status, until_serving: bool) -> bool:
+        version = self._model.version
+        if not status.live:
+            raise _Setback("no coordinator is ready")
+        if self._acknowledged and status.wanted != version:
+            raise BadInput(f"version {status.wanted} was published in the meantime, and replaces this one")
+        self._acknowledged = self._committed and status.wanted == version
+        if self._committed and not self._acknowledged:
+            raise _Setback(f"the cluster wants version {status.wanted}")
+        if self._acknowledged and version in status.versions:
+            self._on_progress("waiting for the fleet", 0, 1)
+            return status.serving == version or not until_serving
+        holders = [coordinator for coordinator in status.live if version in coordinator.versions]
+        stranded = not holders and self._source not in [coordinator.name for coordinator in status.live]
+        if not self._committed or stranded:
+            await self._send_while_live(status)
+        self._on_progress("copying to coordinators", len(holders), len(status.live))
+        return False
+
+    async def _status(self) -> _Status:
+        self._urls.append(self._urls.pop(0))
+        async with self._session.get(f"{self._urls[0]}/v1/status", timeout=STATUS_TIMEOUT) as response:
+            self._contacted = True
+            body = await _read(response)
+        try:
+            status = msgspec.json.decode(body, type=_Status)
+        except msgspec.DecodeError as error:
+            raise _Setback(f"its status is incomplete: {error}") from None
+        self._urls += [each.url for each in status.coordinators if each.url and each.url not in self._urls]
+        return status
+
+    async def _send_while_live(self, before: _Status) -> None:
+        """Checking a large model takes minutes, so it is the leader, not a timeout, that tells who is gone."""
+        sending = asyncio.create_task(self._send_version(before))
+        try:
+            while not (await asyncio.wait([sending], timeout=WATCH_S))[0]:
+                with contextlib.suppress(aiohttp.ClientError, TimeoutError, _Setback):
+                    live = {coordinator.name for coordinator in (await self._status()).live}
+                    if any(coordinator.name not in live for coordinator in before.live):
+                        return
+            await sending
+        finally:
+            sending.cancel()
+
+    async def _send_version(self, status: _Status) -> None:
+        """Every coordinator checks its disk first. The one that lacks least gets the rest."""
+        offers = []
+        for coordinator in status.live:
+            url = f"{coordinator.publish_url}/{self._model.version}"
+            received = msgspec.json.decode(
+                await self._put(url, self._model.manifest_bytes), type=dict[str, int]
+            )
+            offsets = {name: received[name] for name in self._sizes if name in received}
+            offers.append(
+                (sum(self._sizes[name] - at for name, at in offsets.items()), coordinator.name, url, offsets)
+            )
+        lacking_bytes, self._source, url, offsets = min(offers)
+        self._sent_bytes = sum(self._sizes.values()) - lacking_bytes
+        for name, offset in offsets.items():
+            await self._put(f"{url}/{name}?offset={offset}", self._stream(name, offset))
+        await self._put(f"{url}/wanted", b"")
+        self._committed = True
+
+    async def _stream(self, name: str, offset: int) -> AsyncIterator[bytes]:
+        total_bytes = sum(self._sizes.values())
+        with self._model.path(name).open("rb") as file:
+            file.seek(offset)
+            while chunk := await asyncio.to_thread(file.read, CHUNK_BYTES):
+                yield chunk
+                self._sent_bytes += len(chunk)
+                self._progressed_at = time.monotonic()
+                self._on_progress("sending", self._sent_bytes, total_bytes)
+
+    async def _put(self, url: str, data: bytes | AsyncIterator[bytes]) -> bytes:
+        async with self._session.put(url, data=data) as response:
+            return await _read(response)
+
+
+async def _read(response: aiohttp.ClientResponse) -> bytes:
+    body = await response.read()
+    if response.ok:
+        return body
+    error = _Setback if response.status == 503 else BadInput
+    raise error(f"{response.url.origin()} answered {response.status}: {body[:500].decode(errors='replace')}")

@@ -1,0 +1,132 @@
+"""The steward: its coordinator's member of the cluster. It beats, follows the map, and may lead."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from shoal.cluster.heartbeat import Heartbeat
+from shoal.cluster.hub import Hub
+from shoal.cluster.leader import Leader
+from shoal.cluster.role import Role, run_role
+from shoal.cluster.state import STATE_KEY, State, round_s
+from shoal.market.market import Market
+from shoal.market.service import MarketService
+from shoal.store.base import StoreAway
+from shoal.store.election import Election
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.1
+
+
+class Steward:
+    def __init__(self, role: Role, market_factory: Callable[..., Market]) -> None:
+        self._role, self._market_factory = role, market_factory
+        self._store = role.open_store()
+        self._election = Election(self._store, role.settings.name)
+        self._hub = Hub(role, self._hear_rumour, self._status)
+        self._heartbeat = Heartbeat(role, self._store)
+        self._leader: Leader | None = None
+        self._store_answers = False
+        self._saved = role.settings.dir / "state"
+        self._state: State | None = None
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            self._state = msgspec.msgpack.decode(self._saved.read_bytes(), type=State)
+        role.report_metrics(self._metrics)
+
+    async def run(self) -> None:
+        with contextlib.closing(await self._hub.serve()):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._election.run())
+                tasks.create_task(self._visit_store())
+                tasks.create_task(self._spread_news())
+                tasks.create_task(self._lead_when_elected())
+
+    async def _visit_store(self) -> None:
+        while True:
+            try:
+                await self._heartbeat.beat(self._state)
+                known, record = self._state, await self._store.get(STATE_KEY)
+            except StoreAway as error:
+                if self._store_answers:
+                    log.warning("the store is away, so the map stands still: %s", error)
+                self._store_answers = False
+            else:
+                if not self._store_answers:
+                    log.info("the store answers")
+                self._store_answers = True
+                if record and self._state is known:  # Otherwise something newer came during the read.
+                    self._adopt(msgspec.msgpack.decode(record.value, type=State))
+            await asyncio.sleep(round_s(self._state))
+
+    def _hear_rumour(self, state: State) -> None:
+        """A peer's word counts only without the store's, whose serial goes back after a restore."""
+        if not self._store_answers and (self._state is None or state.map.serial > self._state.map.serial):
+            self._adopt(state)
+
+    def _adopt(self, state: State) -> None:
+        if state == self._state:
+            return
+        self._state = state
+        try:
+            draft = self._saved.with_suffix(".draft")
+            draft.write_bytes(msgspec.msgpack.encode(state))
+            draft.replace(self._saved)
+        except OSError as error:
+            log.error("cannot save the map: %s", error)
+
+    async def _spread_news(self) -> None:
+        while True:
+            self._hub.dial_peers(self._state)
+            if self._state:
+                self._hub.announce(self._state, self._role.library.ready_versions())
+            if self._leader and self._election.epoch == self._leader.epoch:
+                self._hub.announce_uncovered(self._leader.uncovered())
+            await asyncio.sleep(TICK_S)
+
+    async def _lead_when_elected(self) -> None:
+        while True:
+            if (epoch := self._election.epoch) is not None:
+                log.info("leading, in epoch %d", epoch)
+                await self._lead(epoch)
+                log.info("no longer leading epoch %d", epoch)
+            await asyncio.sleep(TICK_S)
+
+    async def _lead(self, epoch: int) -> None:
+        """A term outlasts an outage of the store, with the market idle, unless another takes over."""
+        election, role = self._election, self._role
+        market = MarketService(epoch, role.security, lambda: election.epoch == epoch, self._market_factory)
+        self._leader = Leader(role, self._store, epoch, market, self._adopt)
+        async with asyncio.TaskGroup() as tasks:
+            term = tasks.create_task(self._leader.run())
+            while election.epoch == epoch or (
+                election.epoch is None and election.leader == role.settings.name
+            ):
+                await asyncio.sleep(TICK_S)
+            self._leader = None
+            term.cancel()
+
+    def _status(self) -> dict[str, Any] | None:
+        return self._leader.status() if self._leader and self._election.epoch == self._leader.epoch else None
+
+    def _metrics(self) -> dict[str, float]:
+        state = self._state
+        return {
+            "leading": float(self._election.epoch is not None),
+            "store_answers": float(self._store_answers),
+            "epoch": state.map.epoch if state else 0,
+            "map_serial": state.map.serial if state else 0,
+            "coordinators": len(state.members) if state else 0,
+        }
+
+
+async def main(role: Role, market_factory: Callable[..., Market] = Market) -> None:
+    await Steward(role, market_factory).run()
+
+
+if __name__ == "__main__":
+    run_role("steward", main)

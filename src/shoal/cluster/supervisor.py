@@ -1,0 +1,161 @@
+"""Runs a coordinator's roles as child processes, restarts those that crash, and stops them in order."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+import resource
+import signal
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from shoal.cluster import secrets
+from shoal.cluster.library import Library
+from shoal.cluster.logs import start_logging
+from shoal.cluster.ports import check_free
+from shoal.cluster.settings import Kind, Settings, load_settings
+from shoal.cluster.stores import check_store
+from shoal.errors import BadInput
+
+log = logging.getLogger(__name__)
+
+MODULES: dict[Kind, str] = {
+    "store": "shoal.cluster.store_role",
+    "steward": "shoal.cluster.steward",
+    "origin": "shoal.cluster.origin",
+    "dispatcher": "shoal.dispatch",
+    "engine": "shoal.engine",
+    "front": "shoal.front",
+}
+# Dispatchers commit their last credit while the store is still up.
+STOP_ORDER: tuple[tuple[Kind, ...], ...] = (("engine", "dispatcher", "origin", "steward"), ("store",))
+STOP_GRACE_S = 20.0
+FIRST_BACKOFF_S, MAX_BACKOFF_S = 0.1, 10.0
+HEALTHY_AFTER_S = 30.0
+MAX_OPEN_FILES = 1 << 20
+
+ENVIRONMENT = {
+    # Otherwise glibc returns each frame's buffer to the kernel, and faults it in again for the next.
+    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+    # The cores are already divided among the processes.
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "TOKENIZERS_PARALLELISM": "false",
+}
+
+
+class Child:
+    def __init__(self, config: Path, settings: Settings, kind: Kind, index: int) -> None:
+        self.kind = kind
+        self._name = settings.process_name(kind, index)
+        self._command = [
+            sys.executable,
+            "-m",
+            settings.modules.get(kind, MODULES[kind]),
+            str(config),
+            str(index),
+        ]
+        self._process: asyncio.subprocess.Process | None = None
+        self._keeper = asyncio.create_task(self._keep_running())
+
+    async def stop(self, grace_s: float) -> None:
+        self._keeper.cancel()
+        if self._process is None or self._process.returncode is not None:
+            return
+        self._process.terminate()
+        try:
+            await asyncio.wait_for(self._process.wait(), grace_s)
+        except TimeoutError:
+            log.warning("%s did not stop within %g s", self._name, grace_s)
+        finally:
+            if self._process.returncode is None:
+                self._process.kill()
+                await self._process.wait()
+
+    async def _keep_running(self) -> None:
+        backoff_s = FIRST_BACKOFF_S
+        while True:
+            started = time.monotonic()
+            try:
+                # The role watches this pipe, and exits when it closes.
+                self._process = await asyncio.create_subprocess_exec(
+                    *self._command, stdin=asyncio.subprocess.PIPE, env=os.environ | ENVIRONMENT
+                )
+                outcome = f"exited with status {await self._process.wait()}"
+            except OSError as error:
+                outcome = f"could not start: {error}"
+            if time.monotonic() - started > HEALTHY_AFTER_S:
+                backoff_s = FIRST_BACKOFF_S
+            log.error("%s %s; starting it again in %g s", self._name, outcome, backoff_s)
+            await asyncio.sleep(backoff_s)
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+
+def supervise(config: Path, bootstrap: bool) -> None:
+    """Run a coordinator until SIGTERM or Ctrl-C. What can be refused is refused before any role starts."""
+    settings = load_settings(config)
+    secrets.peer_security(settings)
+    secrets.public_tls(settings)
+    check_store(settings)
+    with own_folder(settings.dir):
+        check_free(settings.listen, [settings.port] * settings.count("front") + list(settings.ports))
+        start_logging(f"{settings.name}/supervisor", settings.log_level)
+        _raise_file_limit()
+        os.umask(0o077)  # The data includes the check keys and the answers.
+        if bootstrap:
+            settings.bootstrap_file.touch()
+        # The disk may have changed while nothing ran, so the origin checks each version again.
+        library = Library(settings.library_dir)
+        for version in library.ready_versions():
+            library.unmark(version)
+        asyncio.run(_run(config.absolute(), settings))
+
+
+async def _run(config: Path, settings: Settings) -> None:
+    asked_to_stop = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, asked_to_stop.set)
+    children = [
+        Child(config, settings, kind, index) for kind in MODULES for index in range(settings.count(kind))
+    ]
+    log.info("started %d processes; the API is at %s", len(children), settings.url)
+    await asked_to_stop.wait()
+
+    async def stop(kinds: Iterable[Kind], grace_s: float) -> None:
+        await asyncio.gather(*(child.stop(grace_s) for child in children if child.kind in kinds))
+
+    log.info("finishing open replies, for up to %g s; a second signal cuts them off", settings.drain_s)
+    asked_to_stop.clear()
+    draining = asyncio.create_task(stop(["front"], settings.drain_s))
+    impatience = asyncio.create_task(asked_to_stop.wait())
+    await asyncio.wait([draining, impatience], return_when=asyncio.FIRST_COMPLETED)
+    draining.cancel()
+    for kinds in STOP_ORDER:
+        await stop(kinds, STOP_GRACE_S)
+    log.info("stopped")
+
+
+@contextlib.contextmanager
+def own_folder(folder: Path) -> Iterator[None]:
+    try:
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock = (folder / "lock").open("w")
+    except OSError as error:
+        raise BadInput(f"cannot use the folder {folder}: {error.strerror}") from None
+    with lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInput(f"{folder} is in use: Shoal is already running on it") from None
+        yield
+
+
+def _raise_file_limit() -> None:
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(
+        resource.RLIMIT_NOFILE, (MAX_OPEN_FILES if hard == resource.RLIM_INFINITY else hard, hard)
+    )

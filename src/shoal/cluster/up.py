@@ -1,0 +1,202 @@
+"""A whole cluster on loopback: coordinators, a model and workers, in one folder that it resumes from."""
+
+import asyncio
+import json
+import math
+import os
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from shoal.cluster import secrets
+from shoal.cluster.local import (
+    SHOAL,
+    LocalCoordinator,
+    ProcessGroup,
+    plan_cluster,
+    wait_for_status,
+    wait_until_ready,
+)
+from shoal.cluster.ports import check_free
+from shoal.cluster.publishing import publish
+from shoal.cluster.settings import load_settings
+from shoal.errors import BadInput
+from shoal.model.format import MANIFEST_NAME, Model
+from shoal.model.toy import make_toy
+from shoal.worker.identity import load_identity
+
+DEFAULT_PORT = 8600
+DEFAULT_WORKERS = 8
+COPIES = 3
+TOY_HIDDEN = 256  # Up to this width, a second thread costs more than it gains.
+MAX_THREADS = 8
+DRAIN_S = 2.0
+WATCH_S = 0.2
+
+
+@dataclass(frozen=True)
+class Wishes:
+    """None stands for the last run's choice, or else the default."""
+
+    port: int | None = None
+    coordinators: int | None = None
+    workers: int | None = None
+    model: str | None = None
+    settings: dict[str, Any] = field(default_factory=dict)
+
+
+class Choices(msgspec.Struct):
+    coordinators: int
+    workers: int
+    model_dir: str
+
+
+class LoopbackCluster:
+    def __init__(self, folder: Path, wishes: Wishes, say: Callable[[str], None]) -> None:
+        self._folder, self._wishes, self._say = folder, wishes, say
+        self.index_file, self._choices_file = folder / "cluster.json", folder / "choices.json"
+        self._resumed = self._choices_file.exists()
+        self._choices = self._choose()
+        self._model = Model.open(self._choices.model_dir)
+        self.coordinators = self._plan_coordinators()
+        self._worker_dirs = [folder / "workers" / str(index) for index in range(self._choices.workers)]
+        self.workers = [self._plan_worker(worker_dir) for worker_dir in self._worker_dirs]
+
+    async def start(self) -> None:
+        """Returns when the workers have their slices, every front answers, and cluster.json is written."""
+        self._say(f"Starting {len(self.coordinators)} coordinator(s), with logs in {self._folder}/c*/log")
+        for coordinator in self.coordinators:
+            coordinator.start() if self._resumed else coordinator.bootstrap()
+        status = await wait_until_ready(self.coordinators)
+        self._choices_file.write_bytes(msgspec.json.encode(self._choices))
+        # What was published into the cluster since the last run stays, unless a model is asked for.
+        if self._wishes.model or status["wanted"] in (None, self._model.version):
+            self._say(f"Publishing {self._model.manifest.name}")
+            first = self.coordinators[0]
+            await publish(Path(self._choices.model_dir), first.url, secrets.admin_key(first.settings))
+        self._say(f"Starting {len(self.workers)} worker(s)")
+        for worker in self.workers:
+            worker.start()
+        urls = [coordinator.url for coordinator in self.coordinators]
+        await wait_for_status(
+            urls, self._has_settled, [*self.coordinators, *self.workers], ready=bool(self.workers)
+        )
+        self._write_index()
+
+    async def watch(self) -> None:
+        """Report the parts that stop, and leave them stopped."""
+        running = [*self.coordinators, *self.workers]
+        while True:
+            for group in [group for group in running if not group.running]:
+                running.remove(group)
+                self._say(f"Process group {group.pgid} has stopped; its log is {group.log}")
+            await asyncio.sleep(WATCH_S)
+
+    async def stop(self) -> None:
+        """Workers go first, so that their credit is settled."""
+        self.index_file.unlink(missing_ok=True)
+        try:
+            for groups in (self.workers, self.coordinators):
+                await asyncio.gather(*(group.stop() for group in groups))
+        finally:
+            for group in (*self.workers, *self.coordinators):
+                group.kill()
+
+    def _has_settled(self, status: dict[str, Any]) -> bool:
+        if not self.workers:
+            return status["serving"] is not None
+        covered = status["serving"] is not None and status["uncovered_slices"] == 0
+        return bool(covered and status["devices"] >= len(self.workers) and status["settled"])
+
+    def _choose(self) -> Choices:
+        wishes, last = self._wishes, Choices(self._wishes.coordinators or 1, DEFAULT_WORKERS, "")
+        if self._resumed:
+            last = msgspec.json.decode(self._choices_file.read_bytes(), type=Choices)
+        if wishes.coordinators not in (None, last.coordinators):
+            raise BadInput(f"{self._folder} holds a cluster of {last.coordinators}: use another --dir")
+        model_dir = self._find_model(wishes.model) if wishes.model else last.model_dir
+        if not model_dir:
+            model_dir = make_toy(self._folder / "model").files.parent
+        return Choices(
+            last.coordinators, last.workers if wishes.workers is None else wishes.workers, str(model_dir)
+        )
+
+    def _find_model(self, source: str) -> Path:
+        if (Path(source) / MANIFEST_NAME).exists():
+            return Path(source).absolute()
+        out = self._folder / "models" / source.strip("/.").replace("/", "--")
+        if not (out / MANIFEST_NAME).exists():
+            from shoal.model.importing import import_model  # Slow to load.
+
+            self._say(f"Importing {source}")
+            import_model(source, out)
+        return out
+
+    def _plan_coordinators(self) -> list[LocalCoordinator]:
+        count = self._choices.coordinators
+        common = {"drain_s": DRAIN_S, "engine_threads": self._threads(count)} | self._wishes.settings
+        overrides = [dict(common) for _ in range(count)]
+        if self._wishes.port != 0:
+            overrides[0]["port"] = self._wishes.port or DEFAULT_PORT
+        if self._resumed:
+            for index, values in enumerate(overrides):
+                last = load_settings(self._folder / f"c{index}" / "shoal.toml")
+                if index or self._wishes.port is None:
+                    values["port"] = last.port
+                if count > 1:  # The store's members know each other by port.
+                    values["first_port"] = last.first_port
+        plan = plan_cluster(self._folder, overrides)
+        for settings in plan:
+            check_free(settings.listen, [settings.port, *settings.ports])
+        secret_file = plan[0].secret_file
+        secret = secrets.read_private(secret_file) if secret_file.exists() else secrets.new_secret()
+        coordinators = [LocalCoordinator(settings, secret) for settings in plan]
+        secrets.write_private(self._folder / "admin.key", secrets.admin_key(plan[0]))
+        return coordinators
+
+    def _plan_worker(self, worker_dir: Path) -> ProcessGroup:
+        worker_dir.mkdir(parents=True, exist_ok=True)
+        budget = worker_budget_bytes(self._model, len(self._worker_dirs))
+        options = {"--budget": budget, "--dir": worker_dir, "--cores": self._threads(len(self._worker_dirs))}
+        urls = [coordinator.url for coordinator in self.coordinators]
+        words = [str(word) for option in options.items() for word in option]
+        return ProcessGroup(
+            [*SHOAL, "worker", *urls, *words, "--name", f"local-{worker_dir.name}"], worker_dir / "log"
+        )
+
+    def _threads(self, processes: int) -> int:
+        """Engines and workers take turns, so each kind may use half of the machine."""
+        if self._model.manifest.architecture.hidden <= TOY_HIDDEN:
+            return 1
+        return max(1, min(MAX_THREADS, (os.cpu_count() or 1) // 2 // processes))
+
+    def _write_index(self) -> None:
+        index = {
+            "model_dir": self._choices.model_dir,
+            "coordinators": [
+                {"url": each.url, "pgid": each.pgid, "dir": str(each.settings.dir), "command": each.command}
+                for each in self.coordinators
+            ],
+            "workers": [
+                {
+                    "id": load_identity(folder).id,
+                    "pgid": each.pgid,
+                    "dir": str(folder),
+                    "command": each.command,
+                }
+                for each, folder in zip(self.workers, self._worker_dirs, strict=True)
+            ],
+        }
+        draft = self.index_file.with_suffix(".draft")
+        draft.write_text(json.dumps(index, indent=2))
+        draft.replace(self.index_file)
+
+
+def worker_budget_bytes(model: Model, workers: int) -> int:
+    """Three copies between the workers, but none holds over half of the slices, unless it is alone."""
+    sizes = [info.size_bytes for layer in model.manifest.slices for info in layer]
+    least = math.ceil(len(sizes) / workers)
+    return max(least, min(math.ceil(COPIES * len(sizes) / workers), len(sizes) // 2)) * max(sizes)
