@@ -4,19 +4,15 @@ import asyncio
 import random
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
-from time import monotonic
 
 from shoal.lab import scenario as events
+from shoal.lab.clock import Clock
 from shoal.lab.fleet.device import Device
 from shoal.lab.fleet.origin import Origin
 from shoal.lab.fleet.roster import Profile
 from shoal.lab.scenario import Scenario
 
 TimedEvent = events.Outage | events.DropSlice | events.Pause | events.Slow | events.Replay
-
-
-async def sleep_until(moment: float) -> None:
-    await asyncio.sleep(max(0.0, moment - monotonic()))
 
 
 def draw_share(numbers: list[int], share: float, rng: random.Random) -> list[int]:
@@ -30,42 +26,42 @@ class Faults:
         self._scenario, self._roster, self._origin = scenario, roster, origin
         self._devices = {device.profile.number: device for device in devices}
 
-    async def play(self, zero: float) -> None:
+    async def play(self, clock: Clock) -> None:
         """From the start of the ramp. Cancelling it heals every fault that can heal."""
-        churn_from = zero - (self._scenario.ramp_s if self._scenario.start == "warm" else 0)
+        churn_from_s = -self._scenario.ramp_s if self._scenario.start == "warm" else 0
         async with asyncio.TaskGroup() as tasks:
             for device in self._devices.values():
-                tasks.create_task(self._churn(device, churn_from))
+                tasks.create_task(self._churn(device, clock, churn_from_s))
             for number, event in enumerate(self._scenario.events):
-                tasks.create_task(self._happen(event, self._scenario.stream("device event", number), zero))
+                tasks.create_task(self._happen(event, self._scenario.stream("device event", number), clock))
 
-    async def _churn(self, device: Device, moment: float) -> None:
+    async def _churn(self, device: Device, clock: Clock, at_s: float) -> None:
         group, rng = device.profile.group, self._scenario.stream("churn", device.profile.number)
         while group.uptime_s and group.downtime_s:
-            moment += rng.expovariate(1 / group.uptime_s)
-            await sleep_until(moment)
-            moment += rng.expovariate(1 / group.downtime_s)
+            at_s += rng.expovariate(1 / group.uptime_s)
+            await clock.sleep_until(at_s)
+            at_s += rng.expovariate(1 / group.downtime_s)
             with _away(device, losing_connections=True):
-                await sleep_until(moment)
+                await clock.sleep_until(at_s)
 
-    async def _happen(self, event: events.Event, rng: random.Random, zero: float) -> None:
+    async def _happen(self, event: events.Event, rng: random.Random, clock: Clock) -> None:
         if isinstance(event, events.StopOrigin):
-            await sleep_until(zero + event.at_s)
+            await clock.sleep_until(event.at_s)
             with _stopped(self._origin):
-                await sleep_until(zero + event.at_s + event.for_s)
+                await clock.sleep_until(event.at_s + event.for_s)
         elif isinstance(event, events.DeviceEvent):
             covered = [
                 profile.number for profile in self._roster if event.covers(profile.group, profile.network)
             ]
             victims = draw_share(covered, event.share, rng)
-            await sleep_until(zero + event.at_s)
+            await clock.sleep_until(event.at_s)
             if isinstance(event, events.KeepOldWeights):
                 for device in self._own(victims):
                     device.shelf.keep_old_weights()
                 return
             with ExitStack() as faults:
                 self._strike(event, victims, rng, faults)
-                await sleep_until(zero + event.at_s + event.for_s)
+                await clock.sleep_until(event.at_s + event.for_s)
 
     def _strike(self, event: TimedEvent, victims: list[int], rng: random.Random, faults: ExitStack) -> None:
         devices = self._own(victims)

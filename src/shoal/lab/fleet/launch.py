@@ -52,6 +52,10 @@ class Fleet:
         for process in self._processes:
             process.communicate()
 
+    @property
+    def pids(self) -> list[int]:
+        return [process.pid for process in self._processes]
+
     async def joined(self) -> None:
         """Until every device has been welcomed by a dispatcher. At a cold start, until the shards are up."""
         while not all(self._folder.joined(shard).exists() for shard in range(self._plan.shards)):

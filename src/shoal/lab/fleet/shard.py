@@ -4,14 +4,14 @@ import asyncio
 import gc
 import logging
 import math
-import time
 from pathlib import Path
 from time import monotonic
 
 import aiohttp
 
+from shoal.lab.clock import Clock
 from shoal.lab.fleet.device import Device
-from shoal.lab.fleet.faults import Faults, sleep_until
+from shoal.lab.fleet.faults import Faults
 from shoal.lab.fleet.plan import FleetFolder, FleetPlan
 from shoal.lab.fleet.records import ShardRecord, write_record
 from shoal.lab.fleet.roster import deal, draw_roster
@@ -48,35 +48,33 @@ class Shard:
         async with asyncio.TaskGroup() as tasks:
             time_zero = tasks.create_task(self._await_time_zero())
             running = [tasks.create_task(self._live(time_zero)), tasks.create_task(self._world.origin.run())]
-            zero = await time_zero
-            # Collecting what lives for the whole run would stall every device of the shard.
-            gc.freeze()
-            await sleep_until(zero - self._scenario.ramp_s)
-            gc.freeze()
+            clock = await time_zero
+            await clock.sleep_until(-self._scenario.ramp_s)
+            gc.freeze()  # Scanning what lives for the whole run would stall every device of the shard.
             self._world.origin.throttled = True
-            faults = tasks.create_task(self._faults.play(zero))
-            lateness = await self._keep_time(zero)
+            faults = tasks.create_task(self._faults.play(clock))
+            lateness = await self._keep_time(clock)
             await asyncio.sleep(LINGER_S)
             faults.cancel()
             await asyncio.wait([faults])
             unsettled = await self._settle()
             accounts = {device.profile.id: device.book.account for device in self._devices}
-            record = self._world.tally.close(zero, accounts, lateness, unsettled)
+            record = self._world.tally.close(clock, accounts, lateness, unsettled)
             for task in running:
                 task.cancel()
         return record
 
-    async def _await_time_zero(self) -> float:
+    async def _await_time_zero(self) -> Clock:
         while not self._folder.time_zero.exists():
             await asyncio.sleep(POLL_S)
-        return float(self._folder.time_zero.read_text()) - time.time() + monotonic()
+        return Clock(float(self._folder.time_zero.read_text()))
 
-    async def _live(self, time_zero: asyncio.Task[float]) -> None:
+    async def _live(self, time_zero: asyncio.Task[Clock]) -> None:
         """Devices join in a random order, no faster than the coordinators can greet them."""
         scenario, joined = self._scenario, self._folder.joined(self._number)
         if scenario.start == "cold":
             joined.touch()
-            await sleep_until(await time_zero)
+            await (await time_zero).sleep_until(0)
         joining_s = scenario.device_count / (JOINS_PER_COORDINATOR_S * scenario.coordinators)
         async with asyncio.TaskGroup() as tasks:
             for device in self._devices:
@@ -86,14 +84,14 @@ class Shard:
                 await asyncio.sleep(POLL_S)
             joined.touch()
 
-    async def _keep_time(self, zero: float) -> dict[int, int]:
+    async def _keep_time(self, clock: Clock) -> dict[int, int]:
         """Lasts until the timed part is over, and returns how late its timers were."""
         tally, timers, duration_s = self._world.tally, self._world.timers, self._scenario.duration_s
-        await sleep_until(zero)
+        await clock.sleep_until(0)
         timers.lateness.clear()
         for second in range(math.ceil(duration_s)):
             tally.start_second(sum(device.check_in(monotonic()) for device in self._devices))
-            await sleep_until(zero + min(second + 1, duration_s))
+            await clock.sleep_until(min(second + 1, duration_s))
         tally.stop_timing()
         return dict(timers.lateness)
 

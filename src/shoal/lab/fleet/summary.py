@@ -149,6 +149,6 @@ def _overlapping(spans: list[Span], length: int) -> list[int]:
     """How many spans touch each second."""
     counts = [0] * length
     for start_s, end_s in spans:
-        for second in range(max(0, math.floor(start_s)), min(length, math.ceil(end_s))):
+        for second in range(max(0, math.floor(start_s)), math.ceil(min(length, end_s))):
             counts[second] += 1
     return counts

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Set
 
+from shoal.lab.clock import Clock
 from shoal.lab.fleet.records import Account, Download, Second, ShardRecord, Span, Verdicts
 
 
@@ -36,15 +37,17 @@ class Tally:
                 self._held[slice_hash].append((start, now))
 
     def close(
-        self, zero: float, accounts: dict[str, Account], lateness: dict[int, int], unsettled_devices: int
+        self, clock: Clock, accounts: dict[str, Account], lateness: dict[int, int], unsettled_devices: int
     ) -> ShardRecord:
         downloads = [
-            Download(download.start_s - zero, download.end_s - zero, download.resumed, download.cached)
+            Download(
+                clock.at_s(download.start_s), clock.at_s(download.end_s), download.resumed, download.cached
+            )
             for download in self.downloads
-            if download.end_s > zero
+            if clock.at_s(download.end_s) > 0
         ]
         held = {
-            slice_hash: [(start - zero, end - zero) for start, end in spans if end > zero]
+            slice_hash: [(clock.at_s(start), clock.at_s(end)) for start, end in spans if clock.at_s(end) > 0]
             for slice_hash, spans in self._held.items()
         }
         return ShardRecord(
