@@ -5,6 +5,7 @@ stream, sends the request elsewhere under the same id, and skips the text that i
 """
 
 import asyncio
+import contextlib
 import random
 import time
 import uuid
@@ -34,6 +35,10 @@ class RequestFailed(Exception):
         self.retry_after_s = retry_after_s
 
 
+class FellSilent(RequestFailed):
+    """Neither text nor keep-alives came for too long."""
+
+
 class SecondAnswer(Exception):
     """A retry contradicted text that had already arrived, which a cluster promises never to do."""
 
@@ -50,7 +55,9 @@ class Attempt:
 
     url: str
     started_s: float = field(default_factory=time.monotonic)
+    accepted_s: float | None = None
     ended_s: float | None = None
+    seed: int | None = None  # Known from the start, also if the cluster drew it.
     version: str | None = None
     pieces: list[str] = field(default_factory=list)
     finish_reason: str | None = None
@@ -179,13 +186,19 @@ class Client:
             async with response:
                 if response.status != 200:
                     raise await refusal(response)
+                attempt.accepted_s = time.monotonic()
+                with contextlib.suppress(KeyError, ValueError):
+                    attempt.seed = int(response.headers["X-Seed"])
                 await _read_events(response, attempt, on_text)
         except RequestFailed as error:
             attempt.error = error
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             if attempt.finish_reason is None:
-                cause = "fell silent" if isinstance(error, TimeoutError) else f"failed: {error}"
-                attempt.error = RequestFailed(f"{attempt.url} {cause}")
+                attempt.error = (
+                    FellSilent(f"{attempt.url} fell silent")
+                    if isinstance(error, TimeoutError)
+                    else RequestFailed(f"{attempt.url} failed: {error}")
+                )
         finally:
             attempt.ended_s = time.monotonic()
 

@@ -183,7 +183,7 @@ class Completions:
                 self._records.save_soon(asked.key, binding, answer)
             return answer, Usage(answer.prompt_tokens, len(answer.pieces), answer.cached_tokens)
 
-        headers = {"X-Request-Id": exchange.request_id}
+        headers = {"X-Request-Id": exchange.request_id, "X-Seed": str(binding.seed)}
         if not asked.request.stream:
             answer, usage = await run(lambda piece: None)
             whole = completion.whole("".join(answer.pieces), answer.finish_reason, answer.digest, usage)

@@ -21,7 +21,7 @@ BODY_TIMEOUT_S = 30.0
 # Keys travel in a header and never in a cookie, so another site's page gains nothing by calling.
 _EVERY_RESPONSE = {
     "Access-Control-Allow-Origin": "*",
-    "Access-Control-Expose-Headers": "Retry-After, X-Request-Id, X-Should-Retry",
+    "Access-Control-Expose-Headers": "Retry-After, X-Request-Id, X-Seed, X-Should-Retry",
     "X-Content-Type-Options": "nosniff",
 }
 _PREFLIGHT = {
