@@ -71,14 +71,11 @@ def test_a_split_proof_and_a_hedge_s_loser_are_not_used_pieces() -> None:
     assert history.book.account == Account(sent=3 * PIECES, acknowledged=3 * PIECES)
 
 
-@pytest.mark.parametrize("misdirected", [False, True])
-def test_a_refused_right_result_is_still_owed_unless_a_replay_took_its_place(misdirected: bool) -> None:
+def test_a_right_result_that_was_refused_is_still_owed() -> None:
     history = History()
     history.answer(1)
-    if misdirected:
-        history.tap.on_result_misdirected(1)
     history.tap.on_control(Fates(wrong=[1]), 1)
-    assert history.book.account.sent == (0 if misdirected else PIECES)
+    assert history.book.account == Account(sent=PIECES, acknowledged=0)
 
 
 def test_only_a_cheat_is_excused_from_settling() -> None:

@@ -120,10 +120,10 @@ class Device:
             session.wake()
         self._note_holdings()
 
-    def replay(self, frame: bytes, size_bytes: float, first_sent_on: Session) -> None:
+    def replay(self, frame: bytes, size_bytes: float) -> None:
         if self.replays:
             for session in self.sessions:
-                session.send_again(frame, size_bytes, first_sent_on)
+                session.say(frame, size_bytes)
 
     def holds(self, place: Place) -> bool:
         leased = (

@@ -70,20 +70,19 @@ class Session:
             self._timers.at(self._device.answer_due, self._emit_result, call)
         elif frame[0] == frames.CLAIM:
             size_bytes = self._charges.claim_bytes(len(frame), frames.unpack_claim(frame))
-            self._say(frame, size_bytes)
-            self._device.replay(frame, size_bytes, self)
+            self.say(frame, size_bytes)
+            self._device.replay(frame, size_bytes)
         else:
-            self._say(frame, len(frame))
+            self.say(frame, len(frame))
 
     def close(self) -> None:
         self._socket_open = False
         self._socket.close()
         self._leave()
 
-    def send_again(self, frame: bytes, size_bytes: float, first_sent_on: Session) -> None:
-        if frame[0] == frames.RESULT and first_sent_on is not self:
-            self.tap.on_result_misdirected(frames.unpack_result(frame)[0])
-        self._say(frame, size_bytes)
+    def say(self, frame: bytes, size_bytes: float) -> None:
+        """Sends any frame but a call's first result."""
+        self._timers.at(self._timeline.say(monotonic(), size_bytes), self._emit, (frame, size_bytes))
 
     def wake(self) -> None:
         """Sends what was on its way, then lets the worker read what came meanwhile."""
@@ -115,9 +114,6 @@ class Session:
             self._device.call = call
         self._worker.on_frame(frame)
 
-    def _say(self, frame: bytes, size_bytes: float) -> None:
-        self._timers.at(self._timeline.say(monotonic(), size_bytes), self._emit, (frame, size_bytes))
-
     def _emit_result(self, call: Call, now: float) -> None:
         if self._device.absences:
             self._unsent.append(call)
@@ -125,7 +121,7 @@ class Session:
             self._write(call.result, call.result_bytes)
             self.tap.on_result_sent(call, now)
             if self._device.replays:
-                self._device.replay(call.result, call.result_bytes, self)
+                self._device.replay(call.result, call.result_bytes)
             call.result = b""
 
     def _emit(self, sized_frame: tuple[bytes, float], now: float) -> None:

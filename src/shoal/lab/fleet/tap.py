@@ -97,7 +97,6 @@ class Tap:
         self.answered: dict[int, Call] = {}  # By id, until the fate comes.
         self._book, self._tally = book, tally
         self._claims: dict[int, bytes] = {}
-        self._misdirected: set[int] = set()
 
     def on_call(self, frame: bytes) -> Call:
         call_id, flags, ticket, lease_ids, work = frames.unpack_call(frame)
@@ -133,11 +132,6 @@ class Tap:
             self._claims[claim.id] = claim.ticket
             self._book.note_sent(call)
 
-    def on_result_misdirected(self, call_id: int) -> None:
-        """Another connection's result was replayed here, where its id may mean another call."""
-        self._misdirected.add(call_id)
-        self._book.has_cheated = True
-
     def close(self) -> None:
         self._book.claimable.update((call.ticket, call) for call in self.answered.values())
         self.answered.clear()
@@ -153,12 +147,7 @@ class Tap:
         verdicts.stale_refused += len(stale)
         credited = used + stale + self._take(fates.late) + self._take_claimed(fates.claims_credited)
         self._book.account.acknowledged += sum([call.pieces for call in credited if not call.corrupt])
-        for call in self._take(fates.wrong):
-            if call.id in self._misdirected and not call.corrupt:
-                self._book.account.sent -= call.pieces if call.sent else 0
-                call.corrupt = True
-            verdicts.corrupt_refused += call.corrupt
-        for call in self._take_claimed(fates.claims_refused):
+        for call in self._take(fates.wrong) + self._take_claimed(fates.claims_refused):
             verdicts.corrupt_refused += call.corrupt
         for call in self._take(fates.unchecked):
             self._book.claimable[call.ticket] = call
