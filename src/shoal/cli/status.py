@@ -1,0 +1,69 @@
+"""`shoal status`: coverage, prices, devices and versions, as the leader sees them."""
+
+import heapq
+import json
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+import click
+
+from shoal.cli.remote import ca_option, call, echo_table, json_option, url_option
+
+SHORT_VERSION = 12
+
+
+@click.command("status")
+@url_option
+@ca_option
+@json_option
+@click.option("--top", type=click.IntRange(min=0), default=10, help="How many slices and networks to list.")
+def command(url: str, ca: Path | None, as_json: bool, top: int) -> None:
+    """Show coverage, the dearest slices, devices by network, coordinators and versions."""
+    status = call("GET", f"{url}/v1/status", ca)
+    if as_json:
+        click.echo(json.dumps(status))
+        return
+    _show_coverage(status)
+    dearest = heapq.nlargest(top, status["slices"], key=lambda each: (not each["holders"], each["price"]))
+    tables: dict[tuple[str, ...], list[list[object]]] = {
+        ("dearest slices", "cell", "holders", "coming", "price", "why"): [
+            [each[key] for key in ("name", "cell", "holders", "coming", "price", "why")] for each in dearest
+        ],
+        ("network", "devices"): [list(each) for each in Counter(status["networks"]).most_common(top)],
+        ("coordinator", "state", "url"): [
+            [each["name"], _coordinator_state(status, each), each["url"]]
+            for each in status["coordinators"] + status["joining"]
+        ],
+        ("version", "state"): [
+            [each[:SHORT_VERSION], _version_state(status, each)] for each in status["versions"]
+        ],
+    }
+    for headings, rows in tables.items():
+        if rows:
+            click.echo()
+            echo_table(list(headings), rows)
+
+
+def _show_coverage(status: dict[str, Any]) -> None:
+    if not status["versions"]:
+        click.secho("No model is published yet: see `shoal model publish`.", fg="yellow")
+    elif status["uncovered_slices"]:
+        click.secho(f"Slices without a holder: {status['uncovered_slices']:,}.", fg="red")
+    else:
+        click.secho("Every slice has a holder.", fg="green")
+    click.echo(f"Devices: {status['devices']:,}. Downloads: {status['downloads']:,}.")
+
+
+def _coordinator_state(status: dict[str, Any], coordinator: dict[str, Any]) -> str:
+    if coordinator in status["joining"]:
+        return "joining"
+    if coordinator["name"] == status["leader"]:
+        return f"leader, epoch {status['epoch']}"
+    return "up" if coordinator["live"] else "away"
+
+
+def _version_state(status: dict[str, Any], version: str) -> str:
+    if version == status["serving"]:
+        return "serving"
+    return "filling" if version == status["wanted"] else "draining"
