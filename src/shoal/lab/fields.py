@@ -7,6 +7,7 @@ PROMISE_FIELDS = (
     "stale_results_used",
     "credits_lost",
     "credits_doubled",
+    "corrupt_results_used",
 )
 
 BENCH_FIELDS = (
@@ -33,6 +34,12 @@ BENCH_FIELDS = (
     "pieces_per_core_s",
     "coordinator_gbit",
     "emulator_late_p99_ms",
+    "refusal_429_p99_s",
+    "bystander_gap_p99_s",
+    "bystander_gap_max_s",
+    "victim_gap_max_s",
+    "unaccepted_s",
+    "coordinator_peak_mb",
 )
 
 # What `shoal simulate` reports besides some of the above.

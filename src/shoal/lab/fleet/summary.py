@@ -118,7 +118,7 @@ def _busiest_intake_bytes(seconds: list[Second], coordinators: Mapping[str, str]
     for second in seconds:
         for url, size_bytes in second.intake_bytes.items():
             intake[coordinators[url]] += size_bytes
-    return max(intake.values())
+    return max(intake.values(), default=0.0)
 
 
 def _late_p99_s(records: list[ShardRecord]) -> float:

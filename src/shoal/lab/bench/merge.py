@@ -1,0 +1,182 @@
+"""Makes the report from the parts' records."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+from urllib.parse import urlsplit
+
+from msgspec.structs import replace
+
+from shoal.errors import BadInput
+from shoal.lab.bench.journal import AnyEntry, Healed, Sighting, Struck, Unreachable, Usage, read_journals
+from shoal.lab.bench.records import ClientsRecord, LedgerRecord, load_records
+from shoal.lab.bench.usage import role_of
+from shoal.lab.fleet.records import read_records
+from shoal.lab.fleet.summary import Serving, summarize
+from shoal.lab.load import timing
+from shoal.lab.load.audit import combine
+from shoal.lab.load.records import Timing
+from shoal.lab.load.timing import Absence, Gaps
+from shoal.lab.scenario import CoordinatorEvent, Scenario
+
+MEMORY_STEP_S = 10
+PLAYED_KEYS = set(Scenario.__struct_fields__) - {"seed", "coordinators", "expect"}
+
+E = TypeVar("E")
+
+
+class Fault(NamedTuple):
+    do: str
+    absence: Absence
+
+
+class Merged(NamedTuple):
+    """The report, and what else the plot needs."""
+
+    scenario: Scenario
+    report: dict[str, Any]
+    timings: list[Timing]
+    faults: list[Fault]
+    series: dict[str, list[float]]  # A value for each second.
+
+
+def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
+    clients = load_records(ClientsRecord, folders)
+    scenario = _as_played(scenario, clients)
+    entries, duration_s = read_journals(folders), scenario.duration_s
+    timings = [each for record in clients for each in record.timings]
+    findings = combine([record.findings for record in clients])
+    gaps, faults = Gaps(timings), _faults(scenario, entries)
+    fleet = _fleet_fields(scenario, folders, serving_spans(_only(Sighting, entries), clients[0].slices))
+    usage = usage_fields(scenario, _only(Usage, entries), fleet["pieces_used"])
+    series = fleet.pop("series") | usage.pop("series")
+    excuses = [fault.absence for fault in faults if fault.do != "isolate_coordinator"]
+    timed_faults = [fault for fault in faults if fault.do != "copy_disk"]
+    before = [each.settled for each in _only(Sighting, entries) if each.at_s < -scenario.ramp_s]
+    report = {
+        "wrong_answers": findings.wrong_answers,
+        "second_answers": findings.second_answers,
+        **timing.deadline_fields(timings, excuses),
+        "tokens_checked": findings.tokens_checked,
+        **timing.gap_fields(gaps, duration_s),
+        **timing.request_fields(timings, duration_s),
+        **fleet,
+        **usage,
+        "faults": [f"{do} c{each.coordinator} at {each.from_s:.0f} s" for do, each in timed_faults],
+        **timing.failover_fields(timings, gaps, [fault.absence for fault in timed_faults]),
+        "settled_before_ramp": before[-1] if before else None,
+        "audit_examples": findings.examples,
+        "seed": scenario.seed,
+        "coordinators": scenario.coordinators,
+    }
+    return Merged(scenario, report, timings, timed_faults, series)
+
+
+def _only(kind: type[E], entries: list[AnyEntry]) -> list[E]:
+    return [entry for entry in entries if isinstance(entry, kind)]
+
+
+def _as_played(scenario: Scenario, clients: list[ClientsRecord]) -> Scenario:
+    """With the seed and the number of coordinators that the parts were given."""
+    if not clients:
+        raise BadInput("these folders have no record of a clients part")
+    if len({record.time_zero for record in clients}) > 1:
+        raise BadInput("these folders have records of more than one run")
+    found, played = sorted(record.part for record in clients), clients[0].scenario
+    if found != list(range(clients[0].parts)):
+        raise BadInput(f"there were {clients[0].parts} clients parts, but these folders have {found}")
+    if any(getattr(played, key) != getattr(scenario, key) for key in PLAYED_KEYS):
+        raise BadInput("these records are of another scenario")
+    return replace(played, expect=scenario.expect)
+
+
+def _faults(scenario: Scenario, entries: list[AnyEntry]) -> list[Fault]:
+    """Those that the bench played, and then those that only the clients' probes saw."""
+    healed_s = {(each.event, each.coordinator): each.at_s for each in _only(Healed, entries)}
+    faults = []
+    for struck in _only(Struck, entries):
+        event = None if struck.event is None else scenario.events[struck.event]
+        planned_s = struck.at_s + (event.for_s if isinstance(event, CoordinatorEvent) else 0)
+        until_s = healed_s.get((struck.event, struck.coordinator), planned_s)
+        faults.append(Fault(struck.do, Absence(struck.coordinator, struck.at_s, until_s)))
+    for lost in sorted(_only(Unreachable, entries), key=lambda each: each.from_s):
+        if lost.until_s >= 0:
+            _widen_or_add(faults, Absence(lost.coordinator, lost.from_s, lost.until_s))
+    return sorted(faults, key=lambda fault: fault.absence.from_s)
+
+
+def _widen_or_add(faults: list[Fault], lost: Absence) -> None:
+    for place, (do, (coordinator, from_s, until_s)) in enumerate(faults):
+        if coordinator == lost.coordinator and from_s <= lost.until_s and lost.from_s <= until_s:
+            faults[place] = Fault(do, Absence(coordinator, from_s, max(until_s, lost.until_s)))
+            return
+    faults.append(Fault("unreachable", lost))
+
+
+def serving_spans(sightings: list[Sighting], slices: dict[str, list[str]]) -> list[Serving]:
+    """Between the last sighting of one version and the first of the next, only their common slices count."""
+    version = next(iter(slices))
+    spans, seen_s = [Serving(-math.inf, frozenset(slices[version]))], -math.inf
+    for sighting in sorted(sightings, key=lambda each: each.at_s):
+        if sighting.serving in slices and sighting.serving != version:
+            version = sighting.serving
+            spans.append(Serving(seen_s, spans[-1].slices.intersection(slices[version])))
+            spans.append(Serving(sighting.at_s, frozenset(slices[version])))
+        seen_s = sighting.at_s
+    return spans
+
+
+def _fleet_fields(scenario: Scenario, folders: Sequence[Path], versions: list[Serving]) -> dict[str, Any]:
+    records, ledgers = read_records(folders), load_records(LedgerRecord, folders)
+    if (
+        len(ledgers) != len({path.parent for folder in folders for path in folder.rglob("*.fleet")})
+        or not ledgers
+    ):
+        raise BadInput("a fleet part's record is missing, or it did not get as far as reading the ledger")
+    balances = {device: pieces for ledger in ledgers for device, pieces in ledger.balances.items()}
+    urls = {url for record in records for second in record.seconds for url in second.intake_bytes}
+    coordinators = {url: ledgers[0].dispatchers[urlsplit(url).netloc] for url in urls}
+    return summarize(scenario, records, balances, versions, coordinators)
+
+
+def usage_fields(scenario: Scenario, samples: list[Usage], pieces_used: int) -> dict[str, Any]:
+    """Where a coordinator's samples are missing, it is taken to have worked as hard as the others."""
+    duration_s, seconds = scenario.duration_s, math.ceil(scenario.duration_s)
+    cpu_s: defaultdict[str, float] = defaultdict(float)
+    busiest: defaultdict[str, float] = defaultdict(float)
+    memory_mb: list[Counter[str]] = [Counter() for _ in range(seconds)]
+    cores, sampled_s, coordinators_s = [0.0] * seconds, 0.0, 0.0
+    by_process: defaultdict[str, float] = defaultdict(float)
+    for sample in samples:
+        timed_s = min(sample.until_s, duration_s) - max(sample.from_s, 0)
+        if timed_s <= 0:
+            continue
+        share, second = (
+            timed_s / (sample.until_s - sample.from_s),
+            min(seconds - 1, int(max(0, sample.from_s + 0.5))),
+        )
+        sampled_s += timed_s * len(sample.memory_bytes)
+        memory_mb[second] |= Counter({name: size // 10**6 for name, size in sample.memory_bytes.items()})
+        for label, spent_s in sample.cpu_s.items():
+            by_process[label] += spent_s * share
+            if "/" in label:
+                coordinators_s += spent_s * share
+                cores[second] += spent_s * share
+    for label, spent_s in by_process.items():
+        cpu_s[role_of(label)] += spent_s
+        busiest[role_of(label)] = max(busiest[role_of(label)], spent_s / duration_s)
+    sampled_share = min(1.0, sampled_s / duration_s / scenario.coordinators)
+    totals_mb = [float(each.total()) for each in memory_mb]
+    return {
+        "pieces_per_core_s": pieces_used * sampled_share / coordinators_s if coordinators_s else None,
+        "cpu_s": dict(cpu_s),
+        "busiest_process_cores": dict(busiest),
+        "coordinator_sampled_share": sampled_share,
+        "coordinator_peak_mb": max(totals_mb),
+        "coordinator_mb_over_time": [
+            max(totals_mb[s : s + MEMORY_STEP_S]) for s in range(0, seconds, MEMORY_STEP_S)
+        ],
+        "series": {"coordinator_cores": cores, "coordinator_mb": totals_mb},
+    }

@@ -1,0 +1,43 @@
+"""The toy model's versions. Every machine makes the same bytes from the scenario."""
+
+from pathlib import Path
+
+from shoal.lab.scenario import Publish, Scenario
+from shoal.model.format import Model
+from shoal.model.toy import make_toy, vary_toy
+
+
+def publish_events(scenario: Scenario) -> list[Publish]:
+    return sorted((event for event in scenario.events if isinstance(event, Publish)), key=lambda e: e.at_s)
+
+
+def make_versions(scenario: Scenario, folder: Path) -> list[Path]:
+    """The folders of the first version, and of one for each `publish` event."""
+    shape = scenario.model
+    folders = [folder / "version-0"]
+    model = make_toy(
+        folders[0],
+        seed=scenario.seed,
+        layers=shape.layers,
+        experts=shape.experts,
+        top_k=shape.top_k,
+        experts_per_slice=shape.experts_per_slice,
+        hidden=shape.hidden,
+        intermediate=shape.intermediate,
+        hot_experts=shape.hot_experts,
+        hot_share=shape.hot_share,
+        hot_layout=shape.hot_layout,
+    )
+    for number, event in enumerate(publish_events(scenario), 1):
+        folders.append(folder / f"version-{number}")
+        model = vary_toy(model, folders[-1], seed=event.seed, changed=event.changed)
+    return folders
+
+
+def largest_slice_bytes(folder: Path) -> int:
+    return max(info.size_bytes for layer in Model.open(folder).manifest.slices for info in layer)
+
+
+def slices_by_version(folders: list[Path]) -> dict[str, list[str]]:
+    models = map(Model.open, folders)
+    return {m.version: [info.hash for layer in m.manifest.slices for info in layer] for m in models}

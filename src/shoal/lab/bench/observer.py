@@ -1,0 +1,88 @@
+"""What the bench asks of the fronts besides chats: status, probes and the ledger."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Sequence
+from typing import Any
+
+import aiohttp
+
+from shoal.lab.bench.journal import Journal, Sighting, Unreachable
+from shoal.lab.clock import Clock
+
+log = logging.getLogger(__name__)
+
+POLL_S = 0.5
+PATIENCE_S = 2.0
+LEDGER_PATIENCE_S = 60.0
+
+Json = dict[str, Any]
+
+
+async def fetch(url: str, patience_s: float = PATIENCE_S, **query: str) -> Any:
+    """The JSON at `url`, or None if it is not to be had."""
+    with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+        timeout = aiohttp.ClientTimeout(patience_s)
+        async with aiohttp.request("GET", url, params=query, timeout=timeout, raise_for_status=True) as reply:
+            return await reply.json()
+    return None
+
+
+async def newest_status(urls: Sequence[str], patience_s: float = PATIENCE_S) -> Json | None:
+    """A deposed leader may not know it yet, so the highest epoch counts."""
+    statuses = await asyncio.gather(*(fetch(f"{url}/v1/status", patience_s) for url in urls))
+    led = (status for status in statuses if status and status.get("leader"))
+    return max(led, key=lambda status: status["epoch"], default=None)
+
+
+async def watch_status(urls: Sequence[str], clock: Clock, journal: Journal) -> None:
+    """Asks one front at a time, because the answer costs the cluster CPU time."""
+    front = 0
+    while True:
+        if status := await newest_status([urls[front]]):
+            journal.add(Sighting(round(clock.now_s(), 3), status["serving"], status["settled"]))
+        else:
+            front = (front + 1) % len(urls)
+        await asyncio.sleep(POLL_S)
+
+
+async def probe_front(index: int, url: str, clock: Clock, journal: Journal) -> None:
+    """Notes when a front was out of reach. Faults from outside leave no other record."""
+    reached_s, missed = clock.now_s(), False
+    try:
+        while True:
+            try:
+                async with aiohttp.request(
+                    "GET", f"{url}/healthz", timeout=aiohttp.ClientTimeout(PATIENCE_S)
+                ):
+                    if missed:
+                        journal.add(Unreachable(index, reached_s, clock.now_s()))
+                    reached_s, missed = clock.now_s(), False
+            except (aiohttp.ClientError, TimeoutError):
+                missed = True
+            await asyncio.sleep(POLL_S)
+    finally:
+        if missed:
+            journal.add(Unreachable(index, reached_s, clock.now_s()))
+
+
+async def read_ledger(urls: Sequence[str]) -> dict[str, int]:
+    """Every balance. What a cluster will not show, long after its faults have healed, counts as lost."""
+    balances: dict[str, int] = {}
+    after: str | None = ""
+    front = 0
+    try:
+        async with asyncio.timeout(LEDGER_PATIENCE_S) as limit:
+            while after is not None:
+                page = await fetch(f"{urls[front]}/v1/credits", LEDGER_PATIENCE_S / 4, after=after)
+                if page is None:
+                    front = (front + 1) % len(urls)
+                    await asyncio.sleep(POLL_S)
+                else:
+                    balances |= page["credits"]
+                    after = page["next"]
+                    limit.reschedule(asyncio.get_running_loop().time() + LEDGER_PATIENCE_S)
+    except TimeoutError:
+        log.warning("no front showed the ledger for %g s", LEDGER_PATIENCE_S)
+    return balances

@@ -1,0 +1,113 @@
+"""A whole run on this machine's loopback."""
+
+import asyncio
+import logging
+import math
+import time
+from pathlib import Path
+
+from shoal.cluster.local import plan_cluster, wait_for_status, wait_until_ready
+from shoal.cluster.secrets import new_secret
+from shoal.cluster.settings import Settings
+from shoal.errors import BadInput
+from shoal.lab.bench import parts
+from shoal.lab.bench.journal import Journal
+from shoal.lab.bench.models import make_versions
+from shoal.lab.bench.observer import Json, watch_status
+from shoal.lab.bench.parts import Clients, Options, Run, meanwhile
+from shoal.lab.bench.pool import open_pool, usable_cores
+from shoal.lab.bench.stage import Stage
+from shoal.lab.bench.switchboard import proxied_hosts
+from shoal.lab.bench.usage import Meter
+from shoal.lab.clock import Clock
+from shoal.lab.fleet.launch import Fleet, count_shards
+from shoal.lab.fleet.plan import FleetPlan
+from shoal.lab.scenario import IsolateCoordinator, Scenario
+
+log = logging.getLogger(__name__)
+
+# They add up to more than the machine, because no process is busy all the time.
+COORDINATORS_SHARE, FLEET_SHARE = 3 / 4, 3 / 8
+SESSIONS_PER_CORE, DEVICES_PER_CORE = 10, 500  # A small scenario gets no more cores than this.
+START_PATIENCE_S = 240.0
+JOINS_PER_S = 50  # The slowest pace at which a warm-up still counts as under way.
+SETTLED_FOR_S = 1.0
+LEAD_S = 2.0  # For the processes to learn when the ramp begins.
+
+
+async def run_here(scenario: Scenario, options: Options, out: Path, folder: Path) -> None:
+    """Leaves its records in `out`, and models and the coordinators' data in `folder`."""
+    proxied = any(isinstance(event, IsolateCoordinator) for event in scenario.events)
+    plan = _plan(scenario, options, folder, proxied)
+    shards = options.fleet_processes or count_shards(scenario, max(1, int(usable_cores() * FLEET_SHARE)))
+    processes = options.client_processes or parts.count_client_processes(scenario)
+    log.info(
+        "coordinators: %d, with %d dispatchers and %d engines; fleet processes: %d; client processes: %d",
+        len(plan),
+        *(sum(settings.count(kind) for settings in plan) for kind in ("dispatcher", "engine")),
+        shards,
+        processes,
+    )
+    stage = Stage(scenario, plan, range(len(plan)), new_secret(), out)
+    with open_pool(processes) as pool:
+        async with stage.running(bootstrap=True, proxied=proxied):
+            run = Run(scenario, plan, await pool.run(make_versions, scenario, folder), out)
+            clients = Clients(run, pool, processes)
+            async with Fleet(
+                FleetPlan(scenario, run.urls, run.toy_slice_bytes, shards), out / "fleet"
+            ) as fleet:
+                await _warm_up(run, stage, fleet)
+                clock = Clock(time.time() + LEAD_S + scenario.ramp_s)
+                await _play(run, clock, stage, fleet, clients)
+    await clients.audit(clock)
+
+
+def _plan(scenario: Scenario, options: Options, folder: Path, proxied: bool) -> list[Settings]:
+    sessions = sum(kind.sessions for kind in scenario.chats)
+    needed = math.ceil(sessions / SESSIONS_PER_CORE + scenario.device_count / DEVICES_PER_CORE)
+    cores = options.cores or min(needed, int(usable_cores() * COORDINATORS_SHARE))
+    common = parts.common_settings(scenario, folder)
+    common |= {"cores": max(2, cores // scenario.coordinators), "trusted_proxies": ["127.0.0.0/8"]}
+    hosts = (proxied_hosts(index) if proxied else {} for index in range(scenario.coordinators))
+    return plan_cluster(folder, [common | own | options.settings for own in hosts])
+
+
+async def _warm_up(run: Run, stage: Stage, fleet: Fleet) -> None:
+    scenario, coordinators = run.scenario, list(stage.coordinators.values())
+    started_s, step = time.monotonic(), "start"
+    latest: Json = {}
+
+    def has_settled(status: Json) -> bool:
+        latest.update({key: status[key] for key in ("devices", "settled", "uncovered_slices", "serving")})
+        serves = status["serving"] or status["uncovered_slices"]
+        return bool(status["devices"] >= scenario.device_count and status["settled"] and serves)
+
+    try:
+        async with asyncio.timeout(START_PATIENCE_S + scenario.device_count / JOINS_PER_S):
+            await wait_until_ready(coordinators)
+            step = "take the model"
+            await parts.publish_version(run, 0)
+            step = "welcome every device"
+            await fleet.joined()
+            step = "settle"
+            for pause_s in (SETTLED_FOR_S, 0) if scenario.start == "warm" else ():
+                await wait_for_status(run.urls, has_settled, coordinators)
+                await asyncio.sleep(pause_s)
+    except TimeoutError:
+        raise BadInput(f"the cluster did not {step} in time {latest or ''}; see {run.out}") from None
+    log.info("ready after %.0f s, at %s", time.monotonic() - started_s, " ".join(run.urls))
+
+
+async def _play(run: Run, clock: Clock, stage: Stage, fleet: Fleet, clients: Clients) -> None:
+    journal = Journal(run.out)
+    log.info("playing a ramp of %g s, then %g s", run.scenario.ramp_s, run.scenario.duration_s)
+    fleet.begin(clock.time_zero)
+    chores = (
+        Meter(run.plan).run(clock, journal),
+        watch_status(run.urls, clock, journal),
+        parts.play_publishing(run, clock),
+    )
+    async with meanwhile(*chores), asyncio.TaskGroup() as tasks:
+        tasks.create_task(stage.play(clock, run.origin_gbit, parts.coordinator_events(run.scenario)))
+        tasks.create_task(clients.play(clock))
+        tasks.create_task(parts.settle_fleet(run, fleet))

@@ -1,0 +1,163 @@
+"""The steps of a run. One machine takes them all; on several, each part takes its own."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import AsyncIterator, Coroutine, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from shoal.cluster.publishing import publish
+from shoal.cluster.settings import Settings
+from shoal.errors import BadInput
+from shoal.lab.bench.models import largest_slice_bytes, publish_events, slices_by_version
+from shoal.lab.bench.observer import POLL_S, read_ledger
+from shoal.lab.bench.pool import Pool, open_pool, usable_cores
+from shoal.lab.bench.records import ClientsRecord, LedgerRecord, save_record
+from shoal.lab.clock import Clock
+from shoal.lab.fleet.launch import Fleet
+from shoal.lab.fleet.records import read_records
+from shoal.lab.fleet.roster import draw_roster, prefix_table
+from shoal.lab.fleet.scale import Scale
+from shoal.lab.load.audit import audit, combine
+from shoal.lab.load.records import Conversation, Timing
+from shoal.lab.load.sessions import LoadPlan, play_shard
+from shoal.lab.scenario import CoordinatorEvent, Scenario
+from shoal.model.format import Model
+
+log = logging.getLogger(__name__)
+
+UNTHROTTLED_GBIT = 1e6
+SESSIONS_PER_PROCESS = 500
+AUDIT_BATCH = 4  # Conversations to a task.
+
+
+@dataclass(frozen=True)
+class Options:
+    """What the command line changes. None is for the bench to choose."""
+
+    settings: dict[str, Any]
+    cores: int | None = None
+    fleet_processes: int | None = None
+    client_processes: int | None = None
+
+
+@dataclass(frozen=True)
+class Run:
+    scenario: Scenario
+    plan: Sequence[Settings]  # Every coordinator's.
+    versions: list[Path]
+    out: Path
+
+    @property
+    def urls(self) -> list[str]:
+        return [settings.url for settings in self.plan]
+
+    @property
+    def toy_slice_bytes(self) -> int:
+        return largest_slice_bytes(self.versions[0])
+
+    @property
+    def origin_gbit(self) -> float:
+        return Scale(self.scenario, self.toy_slice_bytes).origin_gbit
+
+
+def common_settings(scenario: Scenario, folder: Path) -> dict[str, Any]:
+    """Writes the prefix table into `folder`."""
+    table = folder / "prefixes.txt"
+    table.write_text(prefix_table(scenario))
+    lease = {"lease_s": scenario.lease_s} if scenario.lease_s else {}
+    return {"prefix_table": str(table), "origin_gbit": UNTHROTTLED_GBIT, **lease}
+
+
+def coordinator_events(scenario: Scenario) -> dict[int, CoordinatorEvent]:
+    return {number: e for number, e in enumerate(scenario.events) if isinstance(e, CoordinatorEvent)}
+
+
+def count_client_processes(scenario: Scenario, parts: int = 1) -> int:
+    return math.ceil(max(1, sum(kind.sessions for kind in scenario.chats)) / parts / SESSIONS_PER_PROCESS)
+
+
+@contextlib.asynccontextmanager
+async def meanwhile(*chores: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
+    """Runs the chores until the block ends. One that fails ends the block."""
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(chore) for chore in chores]
+        yield
+        for task in tasks:
+            task.cancel()
+
+
+async def publish_version(run: Run, number: int) -> None:
+    """Tries front after front, since a fault may strike in the middle."""
+    while True:
+        for url in run.urls:
+            try:
+                await publish(run.versions[number], url, None)
+                return
+            except (BadInput, aiohttp.ClientError, TimeoutError) as error:
+                log.info("cannot publish at %s yet: %s", url, error)
+            await asyncio.sleep(4 * POLL_S)
+
+
+async def play_publishing(run: Run, clock: Clock) -> None:
+    for number, event in enumerate(publish_events(run.scenario), 1):
+        await clock.sleep_until(event.at_s)
+        log.info("%.0f s: publish", clock.now_s())
+        await publish_version(run, number)
+
+
+async def settle_fleet(run: Run, fleet: Fleet) -> None:
+    """Waits for the devices' last claims, and then reads what the ledger holds for them."""
+    await fleet.finished()
+    own = {device for record in read_records([run.out]) for device in record.accounts}
+    # Other parts' devices may still be claiming. Credit for a device that nobody runs stays in.
+    others = {profile.id for profile in draw_roster(run.scenario)} - own
+    balances = {
+        device: pieces for device, pieces in (await read_ledger(run.urls)).items() if device not in others
+    }
+    dispatchers = {
+        f"{settings.public_host}:{settings.public_port('dispatcher', index)}": settings.name
+        for settings in run.plan
+        for index in range(settings.count("dispatcher"))
+    }
+    save_record(LedgerRecord(balances, dispatchers), run.out)
+
+
+class Clients:
+    """One part of the chats, dealt over `processes` of the pool."""
+
+    def __init__(self, run: Run, pool: Pool, processes: int, part: int = 0, parts: int = 1) -> None:
+        self._run, self._pool, self._part, self._parts = run, pool, part, parts
+        self._shards = range(part, parts * processes, parts)
+        self._timings: list[Timing] = []
+        self._conversations: list[Conversation] = []
+
+    async def play(self, clock: Clock) -> None:
+        run = self._run
+        context = Model.open(run.versions[0]).manifest.architecture.context
+        plans = (
+            LoadPlan(run.scenario, run.urls, context, clock.time_zero, shard, self._shards.stop)
+            for shard in self._shards
+        )
+        for timings, conversations in await asyncio.gather(*(self._pool.run(play_shard, p) for p in plans)):
+            self._timings += timings
+            self._conversations += conversations
+
+    async def audit(self, clock: Clock) -> None:
+        run = self._run
+        log.info("comparing %d conversations with the reference", len(self._conversations))
+        # The longest go first, so that no core is left with one at the end.
+        todo = sorted(self._conversations, key=lambda each: -len(str(each.turns)))
+        batches = [todo[first : first + AUDIT_BATCH] for first in range(0, len(todo), AUDIT_BATCH)]
+        with open_pool(max(1, min(usable_cores(), len(batches) // AUDIT_BATCH))) as pool:
+            findings = combine(await asyncio.gather(*(pool.run(audit, run.versions, b) for b in batches)))
+        slices = slices_by_version(run.versions)
+        record = ClientsRecord(
+            run.scenario, clock.time_zero, self._part, self._parts, self._timings, findings, slices
+        )
+        save_record(record, run.out)

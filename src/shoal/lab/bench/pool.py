@@ -1,0 +1,48 @@
+"""Worker processes that end with their owner, however that ends."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing.connection import Connection
+from typing import Any, TypeVar
+
+from shoal.cluster.supervisor import ENVIRONMENT
+
+T = TypeVar("T")
+
+
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+class Pool:
+    """Starts a process for each call that finds none idle, up to `processes`."""
+
+    def __init__(self, executor: ProcessPoolExecutor) -> None:
+        self._executor = executor
+
+    def run(self, function: Callable[..., T], *arguments: Any) -> "asyncio.Future[T]":
+        return asyncio.wrap_future(self._executor.submit(function, *arguments))
+
+
+@contextlib.contextmanager
+def open_pool(processes: int) -> Iterator[Pool]:
+    os.environ.update(ENVIRONMENT)  # One thread a process, here as on the coordinators.
+    context = multiprocessing.get_context("spawn")
+    lifeline, owners_end = context.Pipe(duplex=False)
+    with ProcessPoolExecutor(processes, context, _follow, (lifeline,)) as executor, owners_end:
+        yield Pool(executor)
+
+
+def _follow(lifeline: Connection) -> None:
+    def end_with_owner() -> None:
+        lifeline.poll(None)
+        os._exit(0)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=end_with_owner, daemon=True).start()

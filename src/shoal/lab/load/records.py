@@ -1,0 +1,89 @@
+"""What the clients saw. Times are seconds from the end of the ramp."""
+
+from array import array
+from typing import Literal
+
+import msgspec
+
+Outcome = Literal[
+    "finished",
+    "error",  # An explicit one, before the stream or as its last event.
+    "unreached",  # The connection failed before the request was accepted.
+    "cut",  # The stream broke without a word.
+    "silent",  # The front's keep-alives stopped, so the client left.
+    "overdue",  # The deadline passed without an answer or an error.
+    "hung_up",  # The client cancelled, or the run ended.
+]
+
+
+class Try(msgspec.Struct, array_like=True):
+    """One HTTP request."""
+
+    front: int
+    sent_s: float
+    accepted_s: float | None
+    ended_s: float
+    outcome: Outcome
+    status: int | None = None
+
+
+class Timing(msgspec.Struct, array_like=True):
+    """When one request's tokens arrived. It outlives the audit, so it holds no text."""
+
+    new_prompt_tokens: int
+    deadline_s: float
+    tries: list[Try] = []
+    duplicates: list[Try] = []  # Sent on purpose beside those, and not timed.
+    token_times: bytes = b""  # 32-bit floats: when each token first arrived.
+    ended_s: float = 0.0
+    finished: bool = False
+
+    @property
+    def token_times_s(self) -> "array[float]":
+        return array("f", self.token_times)
+
+
+class Stream(msgspec.Struct, frozen=True):
+    """What one try delivered. A finished one has a digest."""
+
+    version: str
+    seed: int | None
+    text: str
+    finish_reason: str | None = None
+    digest: str | None = None
+
+
+class Turn(msgspec.Struct):
+    request_id: str
+    prompt: str
+    max_tokens: int
+    seed: int | None
+    streams: list[Stream] = []
+    answer: str = ""  # As later turns send it back.
+
+
+class Conversation(msgspec.Struct):
+    system: str
+    temperature: float
+    turns: list[Turn] = []
+
+    def body(self, number: int) -> dict[str, object]:
+        """The request of the turn with this number."""
+        messages = [{"role": "system", "content": self.system}] if self.system else []
+        for earlier in self.turns[:number]:
+            messages.append({"role": "user", "content": earlier.prompt})
+            messages.append({"role": "assistant", "content": earlier.answer})
+        turn = self.turns[number]
+        return {
+            "messages": [*messages, {"role": "user", "content": turn.prompt}],
+            "temperature": self.temperature,
+            "max_tokens": turn.max_tokens,
+            "seed": turn.seed,
+        }
+
+
+class Findings(msgspec.Struct):
+    tokens_checked: int = 0
+    wrong_answers: int = 0
+    second_answers: int = 0
+    examples: list[str] = []
