@@ -45,6 +45,8 @@ async def read_body(request: web.Request) -> bytes:
     too_large = ApiError(413, "too_large", f"The body is larger than {MAX_BODY_BYTES} bytes.")
     if (request.content_length or 0) > MAX_BODY_BYTES:
         raise too_large
+    if request.headers.get("Content-Encoding", "identity") != "identity":
+        raise BadInput("a compressed body is not supported")
     try:
         async with asyncio.timeout(BODY_TIMEOUT_S):
             return await request.read()
@@ -53,7 +55,7 @@ async def read_body(request: web.Request) -> bytes:
     except TimeoutError:
         raise ApiError(408, "slow_body", f"The body took over {BODY_TIMEOUT_S:g} s to arrive.") from None
     except (web.RequestPayloadError, HttpProcessingError):
-        raise BadInput("the body does not match its Content-Encoding or Transfer-Encoding") from None
+        raise BadInput("the body does not match its Transfer-Encoding") from None
 
 
 def as_api_error(failure: Exception) -> ApiError:

@@ -55,6 +55,7 @@ class Front:
         self._runner = web.AppRunner(
             app,
             access_log=None,
+            auto_decompress=False,
             handler_cancellation=True,  # So a client that hangs up stops its chat at once.
             keepalive_timeout=IDLE_CONNECTION_S,
             shutdown_timeout=LAST_WRITES_S,

@@ -1,0 +1,241 @@
+"""Real fronts on a real store, with engines that do only what a test tells them."""
+
+import asyncio
+import contextlib
+import hashlib
+import json
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import aiohttp
+
+from shoal.cluster import secrets
+from shoal.cluster.local import plan_coordinator
+from shoal.front.server import Front
+from shoal.model.format import Model
+from shoal.model.sampling import FIRST_DIGEST
+from shoal.model.text import Text
+from shoal.model.toy import toy_words
+from shoal.store.base import StoreAway
+from shoal.store.sqlite import SqliteStore
+from shoal.wire.chat_messages import Failed, Load, Start, Started, Stop, ToEngine, Token, Watch
+from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
+from shoal.wire.peers import Link, Security, serve
+
+SECURITY = Security(b"t" * 32)
+PATIENCE_S = 30
+
+
+def chat(text: str = "hello", **more: Any) -> dict[str, Any]:
+    return {"model": "toy", "messages": [{"role": "user", "content": text}], "max_tokens": 6, **more}
+
+
+async def until(holds: Callable[[], object]) -> None:
+    async with asyncio.timeout(PATIENCE_S):
+        while not holds():
+            await asyncio.sleep(0.005)
+
+
+async def events(response: aiohttp.ClientResponse) -> AsyncIterator[dict[str, Any]]:
+    async for line in response.content:
+        if line.startswith(b"data: {"):
+            yield json.loads(line[6:])
+
+
+def text_of(chunks: list[dict[str, Any]]) -> str:
+    return "".join(c["delta"].get("content", "") for each in chunks for c in each.get("choices", []))
+
+
+@dataclass
+class Stream:
+    """Like a real engine's, its tokens are a pure function of the version, the prompt and the seed."""
+
+    engine: "ScriptedEngine"
+    link: Link
+    start: Start
+    stopped: bool = False
+
+    def __post_init__(self) -> None:
+        self.sent, self.digest = len(self.start.reply), self.start.digest
+
+    def send(self, count: int | None = None) -> None:
+        start = self.start
+        for _ in range(start.max_tokens - self.sent if count is None else count):
+            inputs = (start.version, start.prompt, start.seed, self.sent, self.digest)
+            self.digest = hashlib.sha256(repr(inputs).encode()).digest()[: len(FIRST_DIGEST)]
+            self.link.send(Token(start.stream, self.engine.words[self.digest[0]], self.digest))
+            self.sent += 1
+
+
+@dataclass
+class ScriptedEngine:
+    coordinator: str
+    words: list[int]
+    started: asyncio.Queue[Stream]
+    automatic: bool = True
+    refuses: bool = False
+    room: int = 1000
+    streams: list[Stream] = field(default_factory=list)
+    links: set[Link] = field(default_factory=set)
+
+    async def listen(self) -> Process:
+        self.server = await serve("127.0.0.1", 0, SECURITY, ToEngine, self._receive, self.links.discard)
+        self.name = f"{self.coordinator}/engine-0"
+        return Process(self.name, self.coordinator, "127.0.0.1", self.server.sockets[0].getsockname()[1])
+
+    def report(self) -> None:
+        for link in self.links:
+            link.send(Load(0, self.room, []))
+
+    def die(self) -> None:
+        self.server.close()
+        for link in list(self.links):
+            link.close()
+
+    def _receive(self, link: Link, message: ToEngine) -> None:
+        if isinstance(message, Watch):
+            self.links.add(link)
+            self.report()
+        elif isinstance(message, Stop):
+            for stream in self.streams:
+                stream.stopped |= stream.link is link and stream.start.stream == message.stream
+        elif self.refuses:
+            link.send(Failed(message.stream, "full"))
+        else:
+            link.send(Started(message.stream, len(message.prompt) // 2))
+            self.streams.append(Stream(self, link, message))
+            self.started.put_nowait(self.streams[-1])
+            if self.automatic:
+                self.streams[-1].send()
+
+
+class FlakyStore:
+    """While `away`, calls fail. With `loses_replies`, that many writes happen and then seem to fail."""
+
+    def __init__(self, path: Path) -> None:
+        self.real = SqliteStore(path)
+        self.away = False
+        self.loses_replies = 0
+        self.calls: list[str] = []
+
+    def __getattr__(self, name: str) -> Callable[..., Any]:
+        async def call(*arguments: Any, **named: Any) -> Any:
+            if self.away:
+                raise StoreAway("switched off")
+            self.calls.append(name)
+            result = await getattr(self.real, name)(*arguments, **named)
+            if name == "put_if_absent" and self.loses_replies:
+                self.loses_replies -= 1
+                raise StoreAway("the reply was lost")
+            return result
+
+        return call
+
+    async def close(self) -> None:
+        """Fronts share it, so the rig closes it."""
+
+
+class Rig:
+    """Three coordinators' engines, and fronts for the first two."""
+
+    def __init__(self, folder: Path, models: list[Model]) -> None:
+        self.folder, self.models = folder, models
+        self.store = FlakyStore(folder / "store.db")
+        self.started: asyncio.Queue[Stream] = asyncio.Queue()
+        words = Text(models[0]).encode("".join(f" {word}" for word in toy_words()[:256]))
+        self.engines = [ScriptedEngine(f"c{index}", words, self.started) for index in range(3)]
+        self.roles: list[SimpleNamespace] = []
+        self.tasks: list[asyncio.Task[None]] = []
+        self.urls: list[str] = []
+        self.status: dict[str, Any] = {"uncovered_slices": 0}
+        self._followers: list[Callable[[ClusterMap], None]] = []
+
+    async def start(self, **settings: Any) -> None:
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        self._processes = [await engine.listen() for engine in self.engines]
+        for name in ("c0", "c1"):
+            self.roles.append(self._role(name, settings))
+            self.urls.append(self.roles[-1].settings.url)
+            self.tasks.append(asyncio.create_task(Front(self.roles[-1]).run()))
+        await until(lambda: len(self._followers) == 2)
+        self.serve(self.models[0])
+        await self.until_metric("engines_reached", 3)
+
+    async def close(self) -> None:
+        await self.session.close()
+        for task in self.tasks:
+            task.cancel()
+        for task in self.tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+        for engine in self.engines:
+            engine.die()
+        await self.store.real.close()
+
+    def serve(self, serving: Model, *draining: Model) -> None:
+        versions = self.status["versions"] = [model.version for model in (serving, *draining)]
+        fronts = [Coordinator(role.settings.name, role.settings.url, "") for role in self.roles]
+        cluster_map = ClusterMap(1, 1, "c0", fronts, self._processes, [], [], versions, serving.version)
+        for role, follow in zip(self.roles, self._followers, strict=True):
+            role.map = cluster_map
+            follow(cluster_map)
+
+    def script(self, **changes: Any) -> None:
+        for engine in self.engines:
+            vars(engine).update(changes)
+            engine.report()
+
+    async def until_metric(self, name: str, value: float) -> None:
+        await until(lambda: all(role.read_metrics()[name] == value for role in self.roles))
+
+    async def next_stream(self) -> Stream:
+        return await asyncio.wait_for(self.started.get(), PATIENCE_S)
+
+    async def post(
+        self, body: Any, id: str | None = None, front: int = 0, **headers: str
+    ) -> aiohttp.ClientResponse:
+        headers = {name.replace("_", "-"): value for name, value in headers.items()}
+        headers |= {"Idempotency-Key": id} if id else {}
+        route = "completions" if isinstance(body, dict) and "prompt" in body else "chat/completions"
+        data = body if isinstance(body, bytes) else json.dumps(body).encode()
+        return await self.session.post(f"{self.urls[front]}/v1/{route}", data=data, headers=headers)
+
+    async def ask(self, *arguments: Any, **named: Any) -> tuple[int, dict[str, Any]]:
+        async with await self.post(*arguments, **named) as response:
+            return response.status, await response.json()
+
+    async def until_answers_kept(self, count: int) -> None:
+        async with asyncio.timeout(PATIENCE_S):
+            while len(await self.store.real.scan("answer/")) != count:
+                await asyncio.sleep(0.01)
+
+    def _role(self, name: str, overrides: dict[str, Any]) -> SimpleNamespace:
+        settings = plan_coordinator(self.folder, name, overrides)
+        settings.secret_file.parent.mkdir()
+        secrets.write_private(settings.secret_file, "s" * 64)
+
+        async def status() -> dict[str, Any]:
+            return self.status
+
+        async def metrics() -> dict[str, dict[str, float]]:
+            return {f"{name}/front-0": role.read_metrics()}
+
+        role = SimpleNamespace(
+            settings=settings,
+            security=SECURITY,
+            public_port=settings.port,
+            public_tls=None,
+            map=None,
+            uncovered=[],
+            library=SimpleNamespace(model={model.version: model for model in self.models}.__getitem__),
+            secret=lambda purpose: secrets.derive(settings.secret_file, purpose),
+            open_store=lambda: self.store,
+            follow_map=self._followers.append,
+            report_metrics=lambda read: setattr(role, "read_metrics", read),
+            status=status,
+            metrics=metrics,
+        )
+        return role

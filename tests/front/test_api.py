@@ -1,0 +1,127 @@
+"""The HTTP surface: the official client, limits, CORS, reports and pages."""
+
+import gzip
+import io
+import os
+import random
+import re
+import warnings
+from collections import Counter
+
+import openai
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from shoal.front.pages import WEB
+from shoal.ledger.writer import CreditWriter
+from shoal.model.request import MAX_BODY_BYTES
+from tests.front.fuzzing import send_any_request
+from tests.front.scripted import Rig, chat
+
+
+async def get(rig: Rig, path: str):
+    async with rig.session.get(rig.urls[0] + path) as response:
+        is_json = response.content_type == "application/json"
+        return response.status, await (response.json() if is_json else response.text())
+
+
+async def test_any_request_gets_a_valid_answer_or_a_clear_refusal(rig: Rig):
+    count = int(os.environ.get("SHOAL_FUZZ_REQUESTS", 1500))
+    statuses = Counter([await send_any_request(rig, random.Random(seed)) for seed in range(count)])
+    assert statuses[200] > count / 10 and statuses[400] > count / 10 and statuses[409]
+    await rig.until_metric("open_requests", 0)
+
+
+async def test_the_official_client_reads_models_completions_and_errors(rig: Rig):
+    async with openai.AsyncOpenAI(
+        base_url=f"{rig.urls[0]}/v1", api_key="unused", _strict_response_validation=True
+    ) as client:
+        (model,) = (await client.models.list()).data
+        assert await client.models.retrieve(model.id) == model
+        with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+            whole = await client.completions.create(model=model.id, prompt="hello", max_tokens=3)
+        assert whole.usage.completion_tokens == 3
+        stream = await client.chat.completions.create(
+            **chat(stream=True), extra_headers={"Idempotency-Key": "a"}
+        )
+        assert [chunk async for chunk in stream][-1].choices[0].finish_reason == "length"
+        with pytest.raises(openai.ConflictError):
+            await client.chat.completions.create(**chat("other"), extra_headers={"Idempotency-Key": "a"})
+        with pytest.raises(openai.BadRequestError) as refusal:
+            await client.chat.completions.create(**chat(frequency_penalty=1))
+        assert refusal.value.param == "frequency_penalty"
+        rig.script(automatic=False)
+        late = {"X-Deadline-Seconds": "2"}
+        with pytest.raises(openai.APIError, match="deadline"):
+            [_ async for _ in await client.chat.completions.create(**chat(stream=True), extra_headers=late)]
+
+
+async def test_a_body_over_the_limit_is_refused_however_it_is_sent(rig: Rig):
+    async def in_chunks():
+        for _ in range(3):
+            yield b" " * (MAX_BODY_BYTES // 2)
+
+    url, large = f"{rig.urls[0]}/v1/chat/completions", b" " * (MAX_BODY_BYTES + 1)
+    async with rig.session.post(url, data=in_chunks()) as response:
+        assert response.status == 413
+    async with rig.session.post(url, data=io.BytesIO(large)) as response:
+        assert response.status == 413
+    _, body = await rig.ask(gzip.compress(large * 20), Content_Encoding="gzip")
+    assert "compressed" in body["error"]["message"]
+    assert (await rig.ask(chat("word " * 100_000)))[1]["error"]["param"] == "messages"
+
+
+async def test_another_site_may_call_and_read_errors(rig: Rig):
+    async with rig.session.options(f"{rig.urls[0]}/v1/chat/completions") as preflight:
+        assert "Authorization" in preflight.headers["Access-Control-Allow-Headers"]
+    for body in (chat(), chat(stream=True), b"{"):
+        async with await rig.post(body) as response:
+            assert response.headers["Access-Control-Allow-Origin"] == "*"
+
+
+async def test_credits_are_paged(rig: Rig):
+    writer = CreditWriter(rig.store)
+    earned = {f"{index:024x}": index for index in range(1, 6)}
+    for device, pieces in earned.items():
+        writer.credit(device, *writer.issue(device, pieces), pieces)
+    await writer.commit()
+    _, first = await get(rig, "/v1/credits?limit=3")
+    _, rest = await get(rig, f"/v1/credits?limit=3&after={first['next']}")
+    assert (first["credits"] | rest["credits"], len(first["credits"]), rest["next"]) == (earned, 3, None)
+    assert (await get(rig, f"/v1/credits/{4:024x}"))[1]["credits"] == {f"{4:024x}": 4}
+    assert (await get(rig, "/v1/volunteers"))[1]["devices"][0]["total"] == 5
+    for bad in ("/v1/credits?limit=0", "/v1/credits?limit=x", "/v1/credits/nobody"):
+        assert (await get(rig, bad))[0] == 400
+    rig.store.away = True
+    assert (await get(rig, "/v1/credits"))[0] == 503
+
+
+async def test_metrics_count_requests_tokens_and_gaps(rig: Rig):
+    await rig.ask(chat())
+    await rig.ask(b"{")
+    families = text_string_to_metric_families((await get(rig, "/metrics"))[1])
+    values = {(each.name, *each.labels.values()): each.value for f in families for each in f.samples}
+    assert values["shoal_requests_total", "completed"] == values["shoal_requests_total", "bad_input"] == 1
+    assert values["shoal_streamed_tokens_total", "c0/front-0"] == 6
+    assert (
+        values["shoal_token_gap_seconds_count",] == sum((await get(rig, "/v1/traffic"))[1]["gap_counts"]) == 5
+    )
+    assert values["shoal_cluster_uncovered_slices",] == 0
+
+
+async def test_a_front_without_engines_is_alive_but_not_ready(rig: Rig):
+    assert (await get(rig, "/readyz"))[0] == 200
+    for engine in rig.engines:
+        engine.die()
+    await rig.until_metric("engines_reached", 0)
+    assert [(await get(rig, path))[0] for path in ("/healthz", "/readyz")] == [200, 503]
+    assert (await rig.ask(chat()))[0] == 503
+
+
+async def test_the_page_needs_only_files_that_are_served_and_nothing_else_is(rig: Rig):
+    _, page = await get(rig, "/")
+    needed = re.findall(r'(?:src|href)="([^"#]+\.\w+)"', page)
+    assert needed and all((WEB / path.removeprefix("/web/")).is_file() for path in needed)
+    assert {(await get(rig, path))[0] for path in needed} == {200}
+    status, body = await get(rig, "/web/..%2Fserver.py")
+    assert (status, body["error"]["code"]) == (404, "not_found")

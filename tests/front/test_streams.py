@@ -1,0 +1,233 @@
+"""Admission, the choice of an engine, and streams that outlive engines and fronts."""
+
+import asyncio
+import socket
+
+import pytest
+
+from shoal.client import Client, RequestFailed, SecondAnswer
+from shoal.front import completions
+from shoal.front import events as event_stream
+from shoal.front.choice import EngineLoad, choose, mirror_of, rank
+from tests.front.scripted import Rig, chat, events, text_of, until
+
+
+def loads(count: int, per_coordinator: int = 2) -> list[EngineLoad]:
+    engines = [EngineLoad(f"e{i}", f"c{i // per_coordinator}") for i in range(count)]
+    for engine in engines:
+        engine.report(chats=10, room=100)
+    return engines
+
+
+def test_losing_an_engine_moves_only_its_own_conversations():
+    engines, openings = loads(6), [bytes([i]) for i in range(200)]
+    before = [choose(rank(engines, opening)) for opening in openings]
+    engines[0].up = False
+    after = [choose(rank(engines, opening)) for opening in openings]
+    assert set(before) == set(engines)
+    assert all((old is new) == old.up for old, new in zip(before, after, strict=True))
+
+
+def test_full_and_crowded_engines_are_passed_over():
+    ranked = rank(loads(6), b"x")
+    ranked[0].report(chats=10, room=0)
+    ranked[1].report(chats=60, room=100)
+    assert choose(ranked) is ranked[2]
+
+
+def test_room_counts_what_the_engine_has_not_reported_yet():
+    (engine,) = loads(1)
+    engine.reserve()
+    engine.report(chats=10, room=1)
+    assert choose([engine]) is None
+    engine.release()
+    assert choose([engine]) is engine
+
+
+def test_a_mirror_is_on_another_coordinator_or_nowhere():
+    engines = loads(4)
+    assert [mirror_of(engine, engines) for engine in engines] == ["e2", "e2", "e0", "e0"]
+    assert mirror_of(engines[0], engines[:2]) is None
+
+
+async def test_turns_of_a_conversation_stay_together_but_a_shared_system_prompt_does_not(rig: Rig):
+    used = set()
+    for user in range(16):
+        messages = [{"role": "system", "content": "be kind"}, {"role": "user", "content": f"I am {user}"}]
+        await rig.ask(chat(messages=messages))
+        more = [{"role": "assistant", "content": "hi"}, {"role": "user", "content": "and?"}]
+        await rig.ask(chat(messages=messages + more), front=1)
+        first, second = await rig.next_stream(), await rig.next_stream()
+        assert first.engine is second.engine
+        used.add(first.engine.name)
+    assert len(used) == 3
+
+
+async def test_overload_is_refused_before_binding_but_a_retry_is_let_in(rig: Rig):
+    rig.script(automatic=False, room=1)
+    await asyncio.sleep(0.1)
+    responses = await asyncio.gather(*(rig.post(chat(stream=True), f"id-{i}") for i in range(10)))
+    statuses = [response.status for response in responses]
+    assert sorted(statuses) == [200] * 3 + [429] * 7
+    assert "Retry-After" in responses[statuses.index(429)].headers
+    assert len(await rig.store.real.scan("request/")) == 3
+    async with await rig.post(chat(stream=True), f"id-{statuses.index(200)}") as retry:
+        assert retry.status == 200
+
+
+async def test_each_token_is_an_event_of_its_own_and_is_not_held_back(rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True, stream_options={"include_usage": True})) as response:
+        stream, chunks = await rig.next_stream(), events(response)
+        assert (await anext(chunks))["system_fingerprint"] == rig.models[0].version
+        for _ in range(6):
+            stream.send(1)
+            assert len(text_of([await anext(chunks)]).split()) == 1
+        assert (await anext(chunks))["shoal"]["logits_digest"] == stream.digest.hex()
+        usage = (await anext(chunks))["usage"]
+        assert (await response.text()).strip() == "data: [DONE]"
+    assert usage["completion_tokens"] == 6
+    assert usage["prompt_tokens_details"]["cached_tokens"] == usage["prompt_tokens"] // 2
+
+
+async def test_a_stop_string_ends_the_reply_with_the_digest_of_its_last_token(rig: Rig):
+    _, whole = await rig.ask(chat(seed=1))
+    words = whole["choices"][0]["message"]["content"].split()
+    _, three = await rig.ask(chat(seed=1, max_tokens=3))
+    _, stopped = await rig.ask(chat(seed=1, stop=f"{words[1]} {words[2]}"))
+    assert stopped["choices"][0]["message"]["content"].split() == words[:1]
+    assert stopped["choices"][0]["finish_reason"] == "stop"
+    assert stopped["shoal"]["logits_digest"] == three["shoal"]["logits_digest"]
+
+
+async def test_a_stream_moves_to_the_mirror_and_then_to_any_engine(rig: Rig):
+    _, expected = await rig.ask(chat(seed=1))
+    await rig.next_stream()
+    rig.script(automatic=False)
+    async with await rig.post(chat(seed=1, stream=True)) as response:
+        chunks, stream = events(response), await rig.next_stream()
+        seen = [await anext(chunks)]
+        for _ in range(2):
+            stream.send(2)
+            seen += [await anext(chunks), await anext(chunks)]
+            stream.engine.die()
+            previous, stream = stream, await rig.next_stream()
+            assert stream.engine.name == previous.start.mirror
+            assert (len(stream.start.reply), stream.start.digest) == (previous.sent, previous.digest)
+        stream.send()
+        seen += [chunk async for chunk in chunks]
+    assert text_of(seen) == expected["choices"][0]["message"]["content"]
+    assert seen[-1]["shoal"]["logits_digest"] == expected["shoal"]["logits_digest"]
+
+
+async def test_an_accepted_request_that_every_engine_refuses_waits_for_one(rig: Rig):
+    rig.script(refuses=True)
+    answer = asyncio.create_task(rig.ask(chat()))
+    await until(lambda: rig.roles[0].read_metrics()["moved_streams_total"] >= 3)
+    rig.engines[2].refuses = False
+    assert (await answer)[0] == 200
+
+
+@pytest.mark.parametrize("stream", [True, False])
+async def test_a_client_that_hangs_up_stops_its_chat(rig: Rig, stream):
+    rig.script(automatic=False)
+
+    async def read():
+        async with await rig.post(chat(stream=stream)) as response:
+            await response.read()
+
+    reading = asyncio.create_task(read())
+    running = await rig.next_stream()
+    reading.cancel()
+    await until(lambda: running.stopped)
+    await rig.until_metric("open_requests", 0)
+
+
+async def test_a_reader_that_never_reads_is_dropped_and_holds_up_nobody(rig: Rig, monkeypatch):
+    monkeypatch.setattr(event_stream, "MAX_UNREAD_BYTES", 1000)
+    rig.script(automatic=False)
+    body = b'{"prompt": "a", "stream": true, "max_tokens": 30000}'
+    with socket.socket() as deaf:
+        deaf.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+        deaf.connect(("127.0.0.1", rig.roles[0].public_port))
+        deaf.sendall(b"POST /v1/completions HTTP/1.0\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+        stream = await rig.next_stream()
+        stream.send(29_999)
+        rig.script(automatic=True)
+        assert (await rig.ask(chat()))[0] == 200
+        await until(lambda: stream.stopped)
+
+
+async def test_a_front_that_is_cut_off_sends_a_stalled_client_elsewhere(rig: Rig, monkeypatch):
+    monkeypatch.setattr(completions, "CUT_OFF_STALL_S", 0.1)
+    rig.script(automatic=False)
+    rig.engines[1].die()
+    rig.engines[2].die()
+    await rig.until_metric("engines_reached", 1)
+    async with await rig.post(chat(stream=True)) as response:
+        (await rig.next_stream()).send(1)
+        error = [chunk async for chunk in events(response)][-1]["error"]
+    assert error["status"] == 503 and "cut off" in error["message"]
+
+
+async def test_a_stopping_front_refuses_new_requests_and_finishes_running_ones(rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True)) as response:
+        stream = await rig.next_stream()
+        rig.tasks[0].cancel()
+        async with rig.session.get(f"{rig.urls[0]}/readyz") as probe:
+            assert probe.status == 503
+        assert (await rig.ask(chat()))[0] == 503
+        stream.send()
+        assert "shoal" in [chunk async for chunk in events(response)][-1]
+    await until(rig.tasks[0].done)
+    await rig.until_answers_kept(1)
+
+
+@pytest.mark.parametrize("settings", [{"drain_s": 0}])
+async def test_our_client_finishes_a_reply_elsewhere_when_its_front_stops(rig: Rig):
+    rig.script(automatic=False)
+    pieces, attempts = [], []
+    reply = asyncio.create_task(
+        Client(rig.session, rig.urls).complete(chat(), pieces.append, on_attempt=attempts.append)
+    )
+    (await rig.next_stream()).send(3)
+    await until(lambda: len(pieces) == 3)
+    rig.script(automatic=True)
+    rig.tasks[0].cancel()
+    done = await reply
+    assert [attempt.url for attempt in attempts] == rig.urls
+    assert attempts[0].error.status == 503
+    assert pieces == done.pieces and len(pieces) == 6
+
+
+async def test_our_client_leaves_a_frozen_front_and_raises_at_the_deadline(rig: Rig):
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        url = f"http://127.0.0.1:{frozen.getsockname()[1]}"
+        done = await Client(rig.session, [url, rig.urls[0]], patience_s=1).complete(chat())
+        assert (done.url, done.finish_reason) == (rig.urls[0], "length")
+        with pytest.raises(RequestFailed, match="deadline") as failure:
+            await Client(rig.session, [url]).complete(chat(), deadline_s=0.3)
+    assert failure.value.status == 504
+
+
+async def test_our_client_does_not_retry_bad_input(rig: Rig):
+    attempts = []
+    with pytest.raises(RequestFailed, match="temperature"):
+        await Client(rig.session, rig.urls).complete(chat(temperature=9), on_attempt=attempts.append)
+    assert len(attempts) == 1
+
+
+@pytest.mark.parametrize("settings", [{"drain_s": 0}])
+async def test_our_client_notices_a_second_answer_when_the_binding_is_lost(rig: Rig):
+    rig.script(automatic=False)
+    pieces = []
+    reply = asyncio.create_task(Client(rig.session, rig.urls).complete(chat(), pieces.append))
+    (await rig.next_stream()).send(5)
+    await until(lambda: len(pieces) == 5)
+    ((key, _),) = await rig.store.real.scan("request/")
+    await rig.store.real.delete(key)
+    rig.script(automatic=True)
+    rig.tasks[0].cancel()
+    with pytest.raises(SecondAnswer):
+        await reply
