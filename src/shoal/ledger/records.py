@@ -12,6 +12,7 @@ from shoal.ledger import intervals
 from shoal.ledger.intervals import Edges
 from shoal.store.base import Record
 
+PREFIX = "credit/"
 CLOCK = "credit/clock"
 HEAD = "credit/head"
 BATCHES = "credit/batches/"

@@ -1,16 +1,249 @@
-"""A member of the replica set: the start gate and its mongod."""
+"""A member of the replica set: it takes the steps that the gate decides, and looks after its mongod."""
 
-from shoal.store.mongo import MongoStore
-from shoal.store.settings import Address, MemberSettings, TlsFiles
+import asyncio
+import logging
+import secrets
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from pymongo.errors import PyMongoError
+
+from shoal.store import gate
+from shoal.store.gate import Disk, Phase, Report, Reports, Step
+from shoal.store.gate_http import Gates, serve_gate
+from shoal.store.mongo import MongoStore, brief
+from shoal.store.mongod import BLAMELESS_EXITS, Mongod
+from shoal.store.replica_set import RECOVERING, OwnMember, Probe, ReplicaSet
+from shoal.store.settings import DATABASE, REPLICA_SET, USER, Address, MemberSettings, TlsFiles
 
 __all__ = ["Address", "MemberSettings", "TlsFiles", "connect", "run_member"]
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.2
+CALM_TICK_S = 1.0
+START_PATIENCE_S = 900.0  # Recovery after a crash replays the log.
+CRASHES_UNTIL_UNREADABLE = 2
+CRASH_MEMORY_S = 300.0
+FORCE_S = 120.0
+REPEAT_NOTE_S = 30.0
+
+T = TypeVar("T")
 
 
 def connect(settings: MemberSettings) -> MongoStore:
     """A client of the replica set, for members and other coordinators alike."""
-    raise NotImplementedError
+    hosts = ",".join(address.mongod for address in settings.members.values())
+    return MongoStore(
+        f"mongodb://{hosts}/{DATABASE}?replicaSet={REPLICA_SET}&authMechanism=SCRAM-SHA-256",
+        username=USER,
+        password=settings.password("clients"),
+        **settings.tls_options(),
+    )
 
 
 async def run_member(settings: MemberSettings) -> None:
     """Run the gate and its mongod until cancelled."""
-    raise NotImplementedError
+    await Member(settings).run()
+
+
+class MongodFailed(Exception):
+    """It exited, or never answered."""
+
+
+class Member:
+    def __init__(self, settings: MemberSettings) -> None:
+        settings.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._settings, self._name = settings, settings.name
+        self._mongod = Mongod(settings)
+        # A first start that is interrupted leaves several empty disks, which may then go on.
+        self._founding_mark = settings.dir / "founding"
+        self._report = Report(secrets.token_hex(8), founding=self._founding_mark.exists())
+        self._report.founding |= settings.bootstrap and not self._mongod.has_data
+        self._open = False
+        self._outdated = False  # The others' log no longer reaches back to this member's.
+        self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
+        self._forced_at = 0.0
+        self._noted = ("", 0.0)
+        self._probe: Probe | None = None
+        self._gates = Gates(settings)
+        self._connect()
+
+    async def run(self) -> None:
+        try:
+            await self._mongod.end_orphan()
+            async with serve_gate(self._settings, lambda: self._report, self._force):
+                while True:
+                    await asyncio.sleep(await self._tick())
+        finally:
+            await self._mongod.stop()
+            await asyncio.gather(self._gates.aclose(), self._own.aclose(), self._set.aclose())
+
+    async def _tick(self) -> float:
+        """Take one step, and return how long to pause."""
+        self._report.forced &= time.monotonic() - self._forced_at < FORCE_S
+        reports = await self._gates.reports(self._settings.members.keys() - {self._name})
+        reports[self._name] = self._report
+        try:
+            step = gate.next_step(self._name, reports, self._settings.members)
+            await self._take(step, reports)
+        except PyMongoError as error:
+            self._note(f"the store member waits: {brief(error)}")
+            return TICK_S
+        except (MongodFailed, OSError) as error:
+            await self._recover(error)
+            return CALM_TICK_S
+        if step is not Step.WAIT:
+            return 0
+        return CALM_TICK_S if self._open and self._name in self._report.voters else TICK_S
+
+    async def _take(self, step: Step, reports: Reports) -> None:
+        match step:
+            case Step.JOIN:
+                await self._join()
+            case Step.INSPECT:
+                self._report.disk = await self._inspect()
+            case Step.PROPOSE:
+                self._report.plan = gate.make_plan(reports, self._settings.members)
+                self._report.phase = Phase.PROPOSING
+            case Step.LEAD:
+                await self._lead()
+            case Step.FOLLOW:
+                await self._start_behind_others()
+            case Step.STOP:
+                await self._stop()
+            case Step.WAIT if self._report.phase is Phase.RUNNING:
+                await self._tend(reports)
+            case Step.WAIT:
+                await self._wait(reports)
+
+    async def _join(self) -> None:
+        await self._set.probe()
+        await self._set.set_own_vote(False)
+        log.info("the others commit without this member, so it joins them without a vote")
+        await self._start_behind_others()
+
+    async def _inspect(self) -> Disk:
+        """On a port that the replica set does not know, mongod recovers its log but cannot vote."""
+        if not self._mongod.has_data:
+            return Disk()
+        if self._unreadable or not self._mongod.has_room:
+            return Disk(unreadable=True)
+        port = self._mongod.spare_port()
+        own = OwnMember(self._settings, port)
+        try:
+            await self._mongod.start(port)
+            disk = await self._once_started(own.read_disk)
+        finally:
+            await own.aclose()
+        await self._mongod.stop()
+        return disk
+
+    async def _lead(self) -> None:
+        plan, disk = self._report.plan, self._report.disk
+        assert plan and disk
+        log.info("this member has the highest log, and starts the store with the voters %s", plan.voters)
+        if disk.position is None:
+            self._founding_mark.touch()
+            self._mongod.set_data_aside()
+        await self._start_mongod()
+        await self._once_started(lambda: self._own.impose(plan))
+        self._report.phase, self._report.voters, self._outdated = Phase.RUNNING, plan.voters, False
+
+    async def _start_behind_others(self) -> None:
+        """Others hold every acknowledged write, so data that is of no use may go."""
+        if self._mongod.has_room and (self._unreadable or self._outdated):
+            self._mongod.set_data_aside()
+            self._crashed_at.clear()
+            self._outdated = False
+        await self._start_mongod()
+        self._report.phase = Phase.RUNNING
+
+    async def _start_mongod(self) -> None:
+        if not self._mongod.has_room:
+            raise MongodFailed(f"the disk of {self._settings.dir} is full")
+        await self._mongod.start(self._settings.address.mongod_port)
+
+    async def _stop(self) -> None:
+        await self._mongod.stop()
+        old = self._report
+        self._report = Report(secrets.token_hex(8), founding=old.founding, forced=old.forced)
+        self._probe = None
+        # After a forced start, a client that remembers a later term would shun the new primary.
+        await asyncio.gather(self._own.aclose(), self._set.aclose())
+        self._connect()
+
+    async def _wait(self, reports: Reports) -> None:
+        if obstacle := gate.obstacle(reports, self._settings.members):
+            silent = "".join(f" ({name}: {why})" for name, why in sorted(self._gates.failures.items()))
+            self._note(f"the store cannot start: {obstacle}{silent}", logging.WARNING)
+        disk = self._report.disk
+        if disk and disk.unreadable and not self._unreadable and self._mongod.has_room:
+            await self._stop()  # There is room again, or the crashes were long ago, so look again.
+
+    async def _tend(self, reports: Reports) -> None:
+        self._check_alive()
+        self._mongod.trim_log()
+        self._report.forced &= not gate.may_commit(reports)
+        self._report.voters = await self._own.voters()
+        status = await self._own.status()
+        applied = status["optimes"]["appliedOpTime"]["ts"]
+        if status["myState"] == RECOVERING and applied.time and await self._set.log_begins_after(applied):
+            log.warning("the others' log has moved on too far for this member to catch up")
+            self._outdated = True
+            await self._stop()
+        elif self._name not in self._report.voters:
+            await self._regain_vote()
+        elif not self._open and gate.may_commit(reports) and await self._set.open_to_clients():
+            self._founding_mark.unlink(missing_ok=True)
+            self._open, self._report.founding = True, False
+
+    async def _regain_vote(self) -> None:
+        self._probe = self._probe or await self._set.probe()
+        if await self._own.holds(self._probe):
+            await self._set.set_own_vote(True)
+            self._probe = None
+            log.info("this member has caught up, and votes again")
+
+    async def _recover(self, error: Exception) -> None:
+        self._note(f"the store member starts over: {error}", logging.ERROR)
+        code = self._mongod.exit_code
+        if code is not None and code not in BLAMELESS_EXITS and self._mongod.has_room:
+            self._crashed_at.append(time.monotonic())
+        await self._stop()
+
+    async def _once_started(self, command: Callable[[], Awaitable[T]]) -> T:
+        deadline = time.monotonic() + START_PATIENCE_S
+        while time.monotonic() < deadline:
+            self._check_alive()
+            try:
+                return await command()
+            except PyMongoError as error:
+                self._note(f"mongod is starting: {brief(error)}")
+                await asyncio.sleep(TICK_S)
+        raise MongodFailed(f"mongod did not start; see {self._mongod.log_file}")
+
+    @property
+    def _unreadable(self) -> bool:
+        return (
+            sum(time.monotonic() - at < CRASH_MEMORY_S for at in self._crashed_at) >= CRASHES_UNTIL_UNREADABLE
+        )
+
+    def _check_alive(self) -> None:
+        if (code := self._mongod.exit_code) is not None:
+            raise MongodFailed(f"mongod exited with status {code}; see {self._mongod.log_file}")
+
+    def _connect(self) -> None:
+        self._own = OwnMember(self._settings, self._settings.address.mongod_port)
+        self._set = ReplicaSet(self._settings)
+
+    def _force(self) -> None:
+        log.warning("an operator forces the store to start with the members that answer")
+        self._report.forced, self._forced_at = True, time.monotonic()
+
+    def _note(self, message: str, level: int = logging.INFO) -> None:
+        if message != self._noted[0] or time.monotonic() - self._noted[1] > REPEAT_NOTE_S:
+            log.log(level, "%s", message)
+            self._noted = (message, time.monotonic())

@@ -1,6 +1,7 @@
 """The replicated store: a MongoDB replica set, used one document at a time."""
 
 import asyncio
+import re
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
@@ -122,6 +123,12 @@ class MongoStore:
             await self._client.close()
 
 
+def brief(error: Exception) -> str:
+    """PyMongo's messages go on to list their timeouts, the whole topology or the whole reply."""
+    cause = re.split(r", Timeout:| \(configured timeouts|, full error:", str(error))[0]
+    return cause[:300] or type(error).__name__
+
+
 def _record(document: Document) -> Record:
     return Record(document["value"], int(document["revision"]))
 
@@ -136,6 +143,5 @@ async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
                 return await attempt()
         except (PyMongoError, Overtaken) as error:
             if time.monotonic() - began + ATTEMPT_S > PATIENCE_S:
-                cause = str(error).partition(", Timeout:")[0][:300]
-                raise StoreAway(f"the store is away: {type(error).__name__}: {cause}") from error
+                raise StoreAway(f"the store is away: {brief(error)}") from error
         await asyncio.sleep(RETRY_PAUSE_S)

@@ -3,7 +3,9 @@
 import hmac
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+REPLICA_SET = DATABASE = USER = "shoal"
 
 
 class Address(NamedTuple):
@@ -12,6 +14,17 @@ class Address(NamedTuple):
     host: str
     mongod_port: int
     gate_port: int
+
+    @property
+    def mongod(self) -> str:
+        return self._with_port(self.mongod_port)
+
+    @property
+    def gate(self) -> str:
+        return self._with_port(self.gate_port)
+
+    def _with_port(self, port: int) -> str:
+        return f"[{self.host}]:{port}" if ":" in self.host else f"{self.host.lower()}:{port}"
 
 
 class TlsFiles(NamedTuple):
@@ -33,6 +46,23 @@ class MemberSettings:
     # Set it for one start, never in a file that would outlive a lost disk.
     bootstrap: bool = False
     cache_gb: float | None = None  # By default it follows the machine's memory.
+    oplog_mb: int = 2048
+
+    @property
+    def address(self) -> Address:
+        return self.members[self.name]
+
+    def local(self, port: int) -> Address:
+        """Where this machine reaches a mongod of its own."""
+        host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(self.listen, self.listen)
+        return self.address._replace(host=host, mongod_port=port)
+
+    def tls_options(self) -> dict[str, Any]:
+        """As PyMongo takes them."""
+        if self.tls is None:
+            return {}
+        authority, certificate_and_key = map(str, self.tls)
+        return {"tls": True, "tlsCAFile": authority, "tlsCertificateKeyFile": certificate_and_key}
 
     def password(self, purpose: str) -> str:
         return hmac.new(self.secret, purpose.encode(), "sha256").hexdigest()

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import os
 import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -63,7 +64,7 @@ class SqliteStore:
 
     async def _run(self, work: Callable[[sqlite3.Connection], T]) -> T:
         def run() -> T:
-            self._connection = self._connection or _open(self._path)
+            self._connection = self._connection or open_database(self._path)
             return work(self._connection)
 
         try:
@@ -78,15 +79,18 @@ def _read(db: sqlite3.Connection, key: str) -> Record | None:
     return Record(*rows[0]) if rows else None
 
 
-def _open(path: Path) -> sqlite3.Connection:
+def open_database(path: Path) -> sqlite3.Connection:
     path.parent.mkdir(parents=True, exist_ok=True)
-    with path.with_suffix(".lock").open("w") as lock:
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
         # The change to WAL ignores the busy timeout, so processes that start together take turns.
-        fcntl.flock(lock, fcntl.LOCK_EX)
+        fcntl.flock(folder, fcntl.LOCK_EX)
         if not path.exists():
             path.touch(mode=0o600)
         db = sqlite3.connect(path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
         db.execute("PRAGMA journal_mode = WAL")
         db.execute("PRAGMA synchronous = FULL")
         db.execute("CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB, revision INTEGER)")
+    finally:
+        os.close(folder)
     return db

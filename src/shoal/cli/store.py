@@ -1,0 +1,152 @@
+"""`shoal store`: look at the store, repair it, back it up and restore it."""
+
+import asyncio
+import contextlib
+import logging
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from pathlib import Path
+
+import click
+
+from shoal.cluster.settings import Settings, load_settings
+from shoal.cluster.stores import member_settings, open_store
+from shoal.errors import BadInput
+from shoal.ledger import records
+from shoal.store import backup, repairs
+from shoal.store.base import Store, StoreAway
+from shoal.store.member import MemberSettings, run_member
+
+FORCE_PATIENCE_S = 120
+VOIDS = """This can void two promises, for whatever was written {since}:
+  Ends, once:     a request id may be forgotten, and its retry get a different answer.
+  Credited once:  acknowledged credit may be lost.
+Published versions and API keys also go back to that time, so a revoked key may work again."""
+
+config_option = click.option(
+    "--config",
+    required=True,
+    type=click.Path(dir_okay=False, path_type=Path),
+    callback=lambda context, option, path: load_settings(path),
+    help="This coordinator's settings.",
+)
+yes_option = click.option("--yes", is_flag=True, help="Go on without asking.")
+
+
+@click.group("store")
+def command() -> None:
+    """Repair, back up or restore the store."""
+
+
+@command.command()
+@config_option
+@click.option("--wait", "wait_s", type=click.IntRange(0), default=0, help="Seconds to wait until all vote.")
+def status(config: Settings, wait_s: int) -> None:
+    """Show each member. The exit status is 0 if all vote, so that one of three may stop."""
+    found = _survey_until(_members(config), lambda survey: survey.whole, wait_s)
+    raise SystemExit(0 if found.whole else 1)
+
+
+@command.command("replace")
+@config_option
+def replace_member(config: Settings) -> None:
+    """Change the members to those in `store_members`, one at a time. No promise is at risk.
+
+    A new machine at the old address needs no command: start it, and it copies the data.
+    """
+    dropped, added = asyncio.run(repairs.replace_members(_members(config)))
+    for host in dropped:
+        click.echo(f"Dropped {host}.")
+    for host in added:
+        click.echo(f"Added {host}. Start it: it votes once it has caught up.")
+    if dropped or added:
+        click.echo("Then give every coordinator the same `store_members`, and restart them one at a time.")
+    else:
+        click.echo("The members are those in `store_members` already.")
+
+
+@command.command("force-start")
+@config_option
+@yes_option
+def force_start(config: Settings, yes: bool) -> None:
+    """Start the store from the members that answer. Acknowledged writes may be lost."""
+    settings = _members(config)
+    if settings.name not in settings.members:
+        raise BadInput(f"run this on a store member: {', '.join(settings.members)}")
+    if _survey_until(settings, lambda survey: True, 0).serving:
+        raise BadInput("the store is serving, so there is nothing to force")
+    click.echo(VOIDS.format(since="after the best remaining disk's last entry"))
+    click.echo("Make sure that the silent members are off. Delete their `store` folders before they return.")
+    if not yes:
+        click.confirm("Force the start?", abort=True)
+    asyncio.run(repairs.force_start(settings))
+    if not _survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S).serving:
+        raise click.ClickException("the store did not start; the coordinator's log says why")
+    click.echo("Now restart the coordinators, so that they forget what the store has forgotten.")
+
+
+@command.command("backup")
+@click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
+@config_option
+def back_up(file: Path, config: Settings) -> None:
+    """Copy the store to FILE, while the cluster runs."""
+    count = _with_store(config, lambda store: backup.back_up(store, file, records.PREFIX, records.HEAD))
+    click.echo(f"Wrote {count} records to {file}.")
+
+
+@command.command()
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@config_option
+@yes_option
+def restore(file: Path, config: Settings, yes: bool) -> None:
+    """Fill an empty store from the backup FILE. A replicated one runs under `shoal store serve`."""
+    click.echo(VOIDS.format(since="after the backup began"))
+    if not yes:
+        click.confirm("Restore?", abort=True)
+    click.echo(f"Restored {_with_store(config, lambda store: backup.restore(store, file))} records.")
+
+
+@command.command()
+@config_option
+@click.option("--bootstrap", is_flag=True, help="Make a new store, if every member is empty.")
+def serve(config: Settings, bootstrap: bool) -> None:
+    """Run this coordinator's store member and nothing else, until Ctrl-C."""
+    if not config.count("store"):
+        raise BadInput(f"{config.name} is not in `store_members`")
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(run_member(replace(member_settings(config), bootstrap=bootstrap)))
+
+
+def _members(config: Settings) -> MemberSettings:
+    if not config.store_members:
+        raise BadInput("these settings have no `store_members`: the store is SQLite, or your own replica set")
+    return member_settings(config)
+
+
+def _survey_until(
+    settings: MemberSettings, done: Callable[[repairs.Survey], bool], patience_s: float
+) -> repairs.Survey:
+    deadline = time.monotonic() + patience_s
+    while not done(found := asyncio.run(repairs.survey(settings))) and time.monotonic() < deadline:
+        time.sleep(0.5)
+    for name, state in sorted(found.members.items()):
+        click.echo(f"{name}: {state}")
+    click.echo("The store is serving." if found.serving else f"The store is not serving: {found.obstacle}")
+    return found
+
+
+def _with_store(config: Settings, work: Callable[[Store], Awaitable[int]]) -> int:
+    async def run() -> int:
+        store = open_store(config)
+        try:
+            return await work(store)
+        except StoreAway as error:
+            raise click.ClickException(str(error)) from None
+        finally:
+            await store.close()
+
+    return asyncio.run(run())

@@ -1,0 +1,90 @@
+"""How gates hear from each other, and from the operator: two routes behind the cluster's secret."""
+
+import asyncio
+import contextlib
+import hmac
+import ssl
+from collections.abc import AsyncIterator, Callable, Iterable
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from shoal.errors import BadInput
+from shoal.store.gate import Report, Reports
+from shoal.store.settings import MemberSettings
+
+ANSWER_S = 1.0
+
+
+@contextlib.asynccontextmanager
+async def serve_gate(
+    settings: MemberSettings, report: Callable[[], Report], force: Callable[[], None]
+) -> AsyncIterator[None]:
+    credentials = _credentials(settings).encode()
+
+    async def answer(request: web.Request) -> web.Response:
+        given = request.headers.get("Authorization", "").encode(errors="replace")
+        if not hmac.compare_digest(given, credentials):
+            raise web.HTTPUnauthorized
+        if request.method == "POST":
+            force()
+        return web.json_response(body=msgspec.json.encode(report()))
+
+    app = web.Application()
+    app.add_routes([web.get("/report", answer), web.post("/force-start", answer)])
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        tls = _tls(settings, ssl.Purpose.CLIENT_AUTH)
+        await web.TCPSite(runner, settings.listen, settings.address.gate_port, ssl_context=tls).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+class Gates:
+    def __init__(self, settings: MemberSettings) -> None:
+        self._settings = settings
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=_tls(settings, ssl.Purpose.SERVER_AUTH) or False),
+            headers={"Authorization": _credentials(settings)},
+            timeout=aiohttp.ClientTimeout(total=ANSWER_S),
+            raise_for_status=True,
+        )
+        self.failures: dict[str, str] = {}  # Why each silent member last gave no report.
+
+    async def aclose(self) -> None:
+        await self._session.close()
+
+    async def reports(self, names: Iterable[str]) -> Reports:
+        names = list(names)
+        answers = await asyncio.gather(*(self._ask("GET", name, "report") for name in names))
+        return {name: report for name, report in zip(names, answers, strict=True) if report}
+
+    async def force_start(self, name: str) -> None:
+        if await self._ask("POST", name, "force-start") is None:
+            raise BadInput(f"the store member {name} must be running: {self.failures[name]}")
+
+    async def _ask(self, method: str, name: str, route: str) -> Report | None:
+        url = f"{'https' if self._settings.tls else 'http'}://{self._settings.members[name].gate}/{route}"
+        try:
+            async with self._session.request(method, url) as response:
+                report = msgspec.json.decode(await response.read(), type=Report)
+        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+            self.failures[name] = str(error) or "no answer"
+            return None
+        self.failures.pop(name, None)
+        return report
+
+
+def _credentials(settings: MemberSettings) -> str:
+    return f"Bearer {settings.password('gate')}"
+
+
+def _tls(settings: MemberSettings, purpose: ssl.Purpose) -> ssl.SSLContext | None:
+    if settings.tls is None:
+        return None
+    context = ssl.create_default_context(purpose, cafile=settings.tls.authority)
+    context.load_cert_chain(settings.tls.certificate_and_key)
+    return context

@@ -1,0 +1,139 @@
+"""One mongod process and its data folder."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import shutil
+import signal
+import socket
+
+import psutil
+
+from shoal.errors import BadInput
+from shoal.store.settings import REPLICA_SET, MemberSettings
+
+log = logging.getLogger(__name__)
+
+MIN_FREE_BYTES = 512 << 20
+MAX_LOG_BYTES = 64 << 20
+STOP_PATIENCE_S = 10.0
+# Exits that say nothing about the data: asked to stop, killed, bad options, port in use.
+BLAMELESS_EXITS = {0, -signal.SIGTERM, -signal.SIGINT, -signal.SIGKILL, 1, 2, 48}
+PARAMETERS = {
+    # Without these two, a secondary keeps reading from a frozen primary for ten seconds.
+    "oplogNetworkTimeoutBufferSeconds": 1,
+    "oplogFetcherSteadyStateMaxFetcherRestarts": 0,
+    "initialSyncSourceReadPreference": "primaryPreferred",
+    "shutdownTimeoutMillisForSignaledShutdown": 1000,
+    # Old versions of the batches that are rewritten every second would fill the cache.
+    "minSnapshotHistoryWindowInSeconds": 5,
+    "diagnosticDataCollectionEnabled": "false",
+}
+
+
+def find_mongod() -> str:
+    program = shutil.which("mongod")
+    if program is None:
+        raise BadInput(
+            "several coordinators need MongoDB 8's `mongod` on PATH. Install it with "
+            "`micromamba install -c conda-forge mongodb=8.0`, or from mongodb.com"
+        )
+    return program
+
+
+class Mongod:
+    """The process stays in the caller's process group, so it is killed and paused along with it."""
+
+    def __init__(self, settings: MemberSettings) -> None:
+        self._settings, self._program = settings, find_mongod()
+        self._data, self._key_file = settings.dir / "data", settings.dir / "key"
+        self.log_file = settings.dir / "mongod.log"
+        self._process: asyncio.subprocess.Process | None = None
+
+    @property
+    def exit_code(self) -> int | None:
+        return self._process.returncode if self._process else None
+
+    @property
+    def has_data(self) -> bool:
+        return self._data.is_dir() and any(self._data.iterdir())
+
+    @property
+    def has_room(self) -> bool:
+        return shutil.disk_usage(self._settings.dir).free >= MIN_FREE_BYTES
+
+    async def end_orphan(self) -> None:
+        """If the gate alone was killed, its mongod still runs, and votes."""
+        with contextlib.suppress(OSError, ValueError, psutil.Error):
+            orphan = psutil.Process(int((self._data / "mongod.lock").read_text()))
+            if f"--dbpath={self._data.resolve()}" in orphan.cmdline():
+                orphan.kill()
+                while orphan.status() != psutil.STATUS_ZOMBIE or orphan.num_threads() > 1:
+                    await asyncio.sleep(0.05)
+
+    async def start(self, port: int) -> None:
+        self._data.mkdir(mode=0o700, exist_ok=True)
+        self._key_file.touch()
+        self._key_file.chmod(0o600)
+        self._key_file.write_text(self._settings.password("members"))
+        with self.log_file.open("ab") as output:
+            self._process = await asyncio.create_subprocess_exec(
+                self._program, *self._options(port), stdout=output, stderr=output
+            )
+
+    async def stop(self) -> None:
+        if self._process and self._process.returncode is None:
+            self._process.terminate()
+            try:
+                await asyncio.wait_for(self._process.wait(), STOP_PATIENCE_S)
+            except TimeoutError:
+                self._process.kill()
+                await self._process.wait()
+        self._process = None
+
+    def set_data_aside(self) -> None:
+        """Only the last such folder is kept."""
+        if self.has_data:
+            aside = self._data.with_name("set-aside")
+            log.warning("moving this member's data to %s, to copy it afresh from the others", aside)
+            shutil.rmtree(aside, ignore_errors=True)
+            self._data.rename(aside)
+
+    def trim_log(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            if self.log_file.stat().st_size > MAX_LOG_BYTES:
+                os.truncate(self.log_file, 0)
+
+    def spare_port(self) -> int:
+        family = socket.AF_INET6 if ":" in self._settings.listen else socket.AF_INET
+        with socket.create_server((self._settings.listen, 0), family=family) as server:
+            return int(server.getsockname()[1])
+
+    def _options(self, port: int) -> list[str]:
+        settings = self._settings
+        memory_gb = psutil.virtual_memory().total / 2**30
+        options = [
+            f"--dbpath={self._data.resolve()}",
+            f"--bind_ip={settings.listen}",
+            f"--port={port}",
+            f"--replSet={REPLICA_SET}",
+            f"--keyFile={self._key_file}",
+            f"--oplogSize={settings.oplog_mb}",
+            f"--wiredTigerCacheSizeGB={settings.cache_gb or min(4.0, max(0.25, memory_gb / 32)):.2f}",
+            "--nounixsocket",
+            "--noscripting",
+            "--networkMessageCompressors=disabled",
+            "--quiet",
+            "--slowms=2000",
+            *(f"--setParameter={name}={value}" for name, value in PARAMETERS.items()),
+        ]
+        if ":" in settings.listen:
+            options.append("--ipv6")
+        if settings.tls:
+            options += [
+                "--tlsMode=requireTLS",
+                f"--tlsCAFile={settings.tls.authority}",
+                f"--tlsCertificateKeyFile={settings.tls.certificate_and_key}",
+            ]
+        return options

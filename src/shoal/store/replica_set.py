@@ -1,0 +1,192 @@
+"""The gate's commands to MongoDB. Each is one attempt, and raises PyMongoError if it fails."""
+
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import pymongo
+from bson import ObjectId, Timestamp
+from pymongo.errors import OperationFailure
+
+from shoal.errors import BadInput
+from shoal.store.gate import Disk, Plan
+from shoal.store.mongo import Document
+from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberSettings
+
+COMMAND_S = 3.0
+PRIMARY, SECONDARY, RECOVERING = 1, 2, 3
+TIMING = {
+    "electionTimeoutMillis": 2000,
+    "heartbeatIntervalMillis": 500,
+    "heartbeatTimeoutSecs": 2,
+    "catchUpTimeoutMillis": 500,
+    "chainingAllowed": False,
+}
+
+Client = pymongo.AsyncMongoClient[Document]
+
+
+class Probe(NamedTuple):
+    """A write that a majority has committed."""
+
+    document: Document
+    time: Timestamp
+
+
+class Admin:
+    """Logs in as a member does, which works before there are users and while no data is readable."""
+
+    def __init__(self, settings: MemberSettings, hosts: Iterable[str], **options: Any) -> None:
+        self._settings = settings
+        self._client: Client = pymongo.AsyncMongoClient(
+            list(hosts),
+            username="__system",
+            password=settings.password("members"),
+            authSource="local",
+            timeoutMS=COMMAND_S * 1000,
+            connectTimeoutMS=2000,
+            retryWrites=False,
+            retryReads=False,
+            **settings.tls_options(),
+            **options,
+        )
+        self._probes = self._client[DATABASE]["probes"]
+        self._oplog = self._client.local["oplog.rs"]
+
+    async def aclose(self) -> None:
+        with pymongo.timeout(0.2):
+            await self._client.close()
+
+    async def status(self) -> Document:
+        return await self._client.admin.command("replSetGetStatus")
+
+    async def config(self) -> Document | None:
+        return await self._client.local["system.replset"].find_one()
+
+    async def voters(self) -> list[str]:
+        names = {address.mongod: name for name, address in self._settings.members.items()}
+        hosts = _voting_hosts(await self.config() or {"members": []})
+        return [names.get(host, host) for host in hosts]
+
+
+class OwnMember(Admin):
+    """This machine's mongod, whatever its state."""
+
+    def __init__(self, settings: MemberSettings, port: int) -> None:
+        # The certificate names the host that others dial, which need not be the one that is bound.
+        names: Document = {"tlsAllowInvalidHostnames": True} if settings.tls else {}
+        super().__init__(settings, [settings.local(port).mongod], directConnection=True, **names)
+
+    async def read_disk(self) -> Disk:
+        config = await self.config()
+        if config is None:
+            return Disk()
+        if await self._client.local["replset.minvalid"].find_one({"doingInitialSync": True}):
+            return Disk(config_version=config["version"])
+        last = await self._oplog.find_one(projection=["t", "ts"], sort=[("$natural", -1)])
+        position = (int(last.get("t", -1)), last["ts"].time, last["ts"].inc) if last else None
+        return Disk(position, config["version"])
+
+    async def impose(self, plan: Plan) -> None:
+        """Make the plan's voters the only ones. Forcing is safe here, as every other member is stopped."""
+        config, members = await self.config(), self._settings.members
+        if config is None:
+            alone = _with_members({"_id": REPLICA_SET, "members": []}, {self._settings.address.mongod: True})
+            await self._client.admin.command("replSetInitiate", alone)
+            config = await self.config()
+            assert config is not None
+        votes = {address.mongod: name in plan.voters for name, address in members.items()}
+        config = _with_members(config, votes) | {"version": max(plan.config_version, config["version"] + 1)}
+        await self._client.admin.command("replSetReconfig", config, force=True)
+
+    async def holds(self, probe: Probe) -> bool:
+        status = await self.status()
+        if status["myState"] != SECONDARY or status["optimes"]["durableOpTime"]["ts"] < probe.time:
+            return False
+        return await self._probes.find_one(probe.document) is not None
+
+
+class ReplicaSet(Admin):
+    """Whichever member is primary."""
+
+    def __init__(self, settings: MemberSettings) -> None:
+        hosts = [address.mongod for address in settings.members.values()]
+        super().__init__(settings, hosts, replicaSet=REPLICA_SET, w="majority", journal=True)
+
+    async def probe(self) -> Probe:
+        document = {"_id": self._settings.name, "token": ObjectId()}
+        async with self._client.start_session() as session:
+            await self._probes.replace_one({"_id": document["_id"]}, document, upsert=True, session=session)
+            assert session.operation_time is not None
+            return Probe(document, session.operation_time)
+
+    async def set_own_vote(self, vote: bool) -> None:
+        config, host = await self._committed_config(), self._settings.address.mongod
+        votes = _votes(config)
+        if host not in votes:
+            raise OperationFailure(f"{host} is not in the replica set; run `shoal store replace`")
+        if votes[host] != vote:
+            await self._reconfigure(config, votes | {host: vote})
+
+    async def follow_settings(self) -> tuple[list[str], list[str]]:
+        """Drop the hosts that the settings lack, and add theirs without a vote. Returns both lists."""
+        config = await self._committed_config()
+        old = _votes(config)
+        new = {address.mongod: old.get(address.mongod, False) for address in self._settings.members.values()}
+        if new != old:
+            if sum(new.values()) < 2:
+                raise BadInput("two voting members must stay: replace one member at a time")
+            await self._reconfigure(config, new)
+        return sorted(old.keys() - new.keys()), sorted(new.keys() - old.keys())
+
+    async def log_begins_after(self, time: Timestamp) -> bool:
+        first = await self._oplog.find_one(projection=["ts"], sort=[("$natural", 1)])
+        return first is not None and bool(first["ts"] > time)
+
+    async def is_whole(self) -> bool:
+        """Whether every member is up to date and votes, so that any one of them may stop."""
+        states = [member["state"] for member in (await self.status())["members"]]
+        votes = _votes(await self._committed_config())
+        return all(state in (PRIMARY, SECONDARY) for state in states) and all(votes.values())
+
+    async def open_to_clients(self) -> bool:
+        """A new store gets its one user only once it is whole. Returns whether the user exists."""
+        database = self._client[DATABASE]
+        if (await database.command("usersInfo", USER))["users"]:
+            return True
+        if await self.is_whole():
+            password = self._settings.password("clients")
+            await database.command("createUser", USER, pwd=password, roles=["readWrite"])
+        return False
+
+    async def _committed_config(self) -> Document:
+        answer = await self._client.admin.command("replSetGetConfig", commitmentStatus=True)
+        if not answer["commitmentStatus"]:
+            raise OperationFailure("the last change of members has not reached a majority yet")
+        return dict(answer["config"])
+
+    async def _reconfigure(self, config: Document, votes: dict[str, bool]) -> None:
+        if sum(votes.values()) < 2:
+            raise OperationFailure("a write must reach two disks, so two members must keep their votes")
+        changed = _with_members(config, votes) | {"version": config["version"] + 1}
+        await self._client.admin.command("replSetReconfig", changed)
+
+
+def _votes(config: Document) -> dict[str, bool]:
+    return {member["host"]: bool(member["votes"]) for member in config["members"]}
+
+
+def _voting_hosts(config: Document) -> list[str]:
+    return [host for host, vote in _votes(config).items() if vote]
+
+
+def _with_members(config: Document, votes: dict[str, bool]) -> Document:
+    """A host keeps its id, as MongoDB demands."""
+    ids = {member["host"]: member["_id"] for member in config["members"]}
+    for host in votes:
+        ids.setdefault(host, max(ids.values(), default=-1) + 1)
+    members = [
+        {"_id": ids[host], "host": host, "votes": int(vote), "priority": int(vote)}
+        for host, vote in votes.items()
+    ]
+    kept = {key: value for key, value in config.items() if key != "term"}
+    return kept | {"members": members, "settings": config.get("settings", {}) | TIMING}

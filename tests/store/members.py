@@ -1,0 +1,142 @@
+"""A real replica set on loopback, each member in its own process group."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from shoal.cluster.ports import reserve_ports
+from shoal.store.base import Store, StoreAway
+from shoal.store.gate import Phase, Report
+from shoal.store.gate_http import Gates
+from shoal.store.member import Address, MemberSettings, connect
+from shoal.store.repairs import survey
+
+PATIENCE_S = 180
+
+
+async def until(condition: Callable[[], Awaitable[Any]]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(StoreAway):
+            if await condition():
+                return
+        await asyncio.sleep(0.1)
+    raise AssertionError("the replica set did not get there; the members' logs are in the test's folder")
+
+
+class Members:
+    def __init__(self, folder: Path, names: str = "abc", **options: Any) -> None:
+        self.folder, self.names, self._options = folder, names, options
+        port = reserve_ports(2 * len(names))
+        self.addresses = {
+            name: Address("127.0.0.1", port + 2 * index, port + 2 * index + 1)
+            for index, name in enumerate(names)
+        }
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def settings(self, name: str = "a") -> MemberSettings:
+        secret = b"the tests' secret"
+        plain = MemberSettings(name, self.folder / name, "127.0.0.1", self.addresses, secret, cache_gb=0.25)
+        return replace(plain, **self._options)
+
+    def start(self, names: str, bootstrap: bool = False) -> None:
+        for name in names:
+            settings = msgspec.json.encode(replace(self.settings(name), bootstrap=bootstrap), enc_hook=str)
+            command = [sys.executable, str(Path(__file__).with_name("member_process.py")), settings.decode()]
+            with (self.folder / f"{name}.log").open("ab") as log:
+                self.processes[name] = subprocess.Popen(command, stderr=log, process_group=0)
+
+    def signal(self, names: str, number: int) -> None:
+        for name in names:
+            os.killpg(self.processes[name].pid, number)
+
+    def kill(self, names: str) -> None:
+        self.signal(names, signal.SIGKILL)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    async def stop(self, name: str) -> None:
+        self.processes[name].terminate()
+        await asyncio.to_thread(self.processes[name].wait)
+        del self.processes[name]
+
+    def save_disk(self, name: str) -> None:
+        self.signal(name, signal.SIGSTOP)
+        time.sleep(0.2)  # Writes that are under way must end, or the copy is torn.
+        shutil.copytree(self.folder / name, self.folder / f"{name}-old")
+        self.signal(name, signal.SIGCONT)
+
+    def spoil_disk(self, name: str, how: str) -> None:
+        disk = self.folder / name
+        if how == "corrupt":
+            for file in (disk / "data").glob("*.wt"):
+                file.write_bytes(b"\xa5" * file.stat().st_size)
+            return
+        shutil.rmtree(disk)
+        if how == "old":
+            (self.folder / f"{name}-old").rename(disk)
+
+    @contextlib.asynccontextmanager
+    async def store(self) -> AsyncIterator[Store]:
+        store = connect(self.settings())
+        try:
+            yield store
+        finally:
+            await store.close()
+
+    async def whole(self) -> None:
+        """Wait until every member votes, and clients are served."""
+
+        async def is_whole() -> bool:
+            return (await survey(self.settings())).whole
+
+        await until(is_whole)
+        await self.serving()
+
+    async def serving(self) -> None:
+        async with self.store() as store:
+            await until(lambda: store.put_if_absent("serving", b""))
+
+    async def waiting(self, names: str) -> None:
+        """Wait until these members have read their disks, and stay stopped."""
+
+        async def all_wait() -> bool:
+            reports = await self.reports(names)
+            return len(reports) == len(names) and all(
+                report.phase is Phase.STOPPED and report.disk for report in reports.values()
+            )
+
+        await until(all_wait)
+
+    async def reports(self, names: str) -> dict[str, Report]:
+        async with contextlib.aclosing(Gates(self.settings())) as gates:
+            return await gates.reports(names)
+
+    async def primary(self) -> str:
+        return next(
+            name for name, state in (await survey(self.settings())).members.items() if state == "primary"
+        )
+
+
+@contextlib.asynccontextmanager
+async def founded(folder: Path, names: str = "abc", **options: Any) -> AsyncIterator[Members]:
+    members = Members(folder, names, **options)
+    try:
+        members.start(names, bootstrap=True)
+        await members.whole()
+        yield members
+    finally:
+        members.kill("".join(members.processes))
+    for data in folder.glob("*/*/journal"):  # Hundreds of megabytes each.
+        shutil.rmtree(data, ignore_errors=True)
