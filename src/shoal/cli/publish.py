@@ -6,16 +6,15 @@ from pathlib import Path
 import click
 from tqdm import tqdm
 
+from shoal.cli.remote import ca_option, url_option
 from shoal.cluster.publishing import publish
 
 
 @click.command("publish")
 @click.argument("folder", metavar="DIR", type=click.Path(path_type=Path))
-@click.option("--url", envvar="SHOAL_URL", default="http://127.0.0.1:8600", help="Any coordinator.")
+@url_option
+@ca_option
 @click.option("--admin-key", envvar="SHOAL_ADMIN_KEY", show_envvar=True, help="Needed off loopback.")
-@click.option(
-    "--ca", envvar="SHOAL_CA", show_envvar=True, type=click.Path(path_type=Path), help="The cluster's CA."
-)
 @click.option("--no-wait", is_flag=True, help="Return once the coordinators have it, before it serves.")
 def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_wait: bool) -> None:
     """Roll the model in DIR out. If this is stopped, run it again: it resumes.

@@ -1,4 +1,4 @@
-"""Keeps a coordinator's library in step with the cluster: fetches from peers, makes keys, repairs, removes."""
+"""Keeps the library in step with the cluster: fetches from peers, makes keys, repairs and removes."""
 
 import asyncio
 import contextlib

@@ -109,19 +109,22 @@ def plan_cluster(folder: Path, overrides: Sequence[dict[str, Any]]) -> list[Sett
     Ports that are not given are found free here. With `port` and `first_port` given, the plan depends
     on the arguments alone, so separate hosts can each make it and start their own entry.
     """
-    plan = [plan_coordinator(folder, f"c{index}", values) for index, values in enumerate(overrides)]
+    taken = [values["port"] for values in overrides if "port" in values]
+    plan = [plan_coordinator(folder, f"c{index}", values, taken) for index, values in enumerate(overrides)]
     if len(plan) == 1 or plan[0].store_uri:
         return plan
     members = {each.name: Address(each.peer_host, each.first_port) for each in plan[:STORE_MEMBERS]}
     return [replace(settings, store_members=members) for settings in plan]
 
 
-def plan_coordinator(folder: Path, name: str, overrides: dict[str, Any]) -> Settings:
+def plan_coordinator(
+    folder: Path, name: str, overrides: dict[str, Any], taken: Sequence[int] = ()
+) -> Settings:
     values = {"name": name, "dir": "data", "secret_file": "secret", "cores": 2} | overrides
     home = folder.absolute() / str(values["name"])
     if "port" not in values or "first_port" not in values:
         draft = parse_settings(values | {"port": 1, "first_port": 2}, home)
-        port = reserve_ports(1 + len(draft.ports), draft.listen)
+        port = reserve_ports(1 + len(draft.ports), draft.listen, taken)
         values = {"port": port, "first_port": port + 1} | values
     return parse_settings(values, home)
 

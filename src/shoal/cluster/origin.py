@@ -28,7 +28,7 @@ CORS = {
 
 
 class Publishing:
-    """`PUT <version>` offers a manifest, `PUT <version>/<file>` sends a file, `PUT <version>/wanted` commits."""
+    """Three PUTs: `<version>` offers a manifest, `<version>/<file>` a file, `<version>/wanted` commits."""
 
     def __init__(self, role: Role, depot: Depot, keeper: Keeper) -> None:
         self._depot, self._keeper, self._store = depot, keeper, role.open_store()

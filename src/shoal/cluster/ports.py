@@ -2,7 +2,7 @@
 
 import random
 import socket
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from shoal.errors import BadInput
 
@@ -15,9 +15,10 @@ PAGE_PORTS = 16
 _reservations: list[socket.socket] = []
 
 
-def reserve_ports(count: int, host: str = "127.0.0.1") -> int:
+def reserve_ports(count: int, host: str = "127.0.0.1", taken: Collection[int] = ()) -> int:
     """The first of `count` free TCP ports in a row, reserved for as long as this process lives."""
-    starts = list(range(SEARCHED_PORTS.start, SEARCHED_PORTS.stop - count, PAGE_PORTS))
+    pages = range(SEARCHED_PORTS.start, SEARCHED_PORTS.stop - count, PAGE_PORTS)
+    starts = [start for start in pages if not any(start <= port < start + count for port in taken)]
     random.shuffle(starts)
     for start in starts:
         markers = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(0, count, PAGE_PORTS)]

@@ -127,7 +127,7 @@ class _Publisher:
         return status
 
     async def _send_while_live(self, before: _Status) -> None:
-        """Checking a large model takes minutes, so it is the leader, not a timeout, that tells who is gone."""
+        """Checking a large model takes minutes, so the leader, not a timeout, tells who is gone."""
         sending = asyncio.create_task(self._send_version(before))
         try:
             while not (await asyncio.wait([sending], timeout=WATCH_S))[0]:

@@ -3,7 +3,7 @@
 import ipaddress
 import os
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -21,7 +21,7 @@ Positive = Annotated[float, Meta(gt=0, le=1e9)]
 
 # Offsets from `first_port`. Each dispatcher's port for devices follows the origin's, so that the
 # public ports are one range. The dispatchers' and the engines' peer ports come last.
-MONGOD, GATE, STEWARD, ORIGIN_PEERS, ORIGIN = 0, 1, 3, 4, 5
+MONGOD, GATE, STEWARD, ORIGIN_PEERS, ORIGIN = range(5)
 STORE_MEMBERS = 3
 
 
@@ -75,9 +75,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
     def __post_init__(self) -> None:
-        ipaddress.ip_address(self.listen)
-        for network in self.trusted_proxies:
-            ipaddress.ip_network(network)
+        _check_each("listen", [self.listen], ipaddress.ip_address)
+        _check_each("trusted_proxies", self.trusted_proxies, ipaddress.ip_network)
         if self.uses_tls and not (self.ca_file and self.cert_file):
             raise ValueError(
                 "TLS needs `ca_file` and `cert_file`, which `shoal init` makes; "
@@ -160,13 +159,21 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return self.first_port + {"origin": ORIGIN, "dispatcher": ORIGIN + 1}[kind] + index
 
 
+def _check_each(key: str, values: Iterable[str], parse: Callable[[str], object]) -> None:
+    for value in values:
+        try:
+            parse(value)
+        except ValueError as error:
+            raise ValueError(f"`{key}`: {error}") from None
+
+
 def make_url(scheme: str, tls: bool, host: str, port: int) -> str:
     return f"{scheme}{'s' if tls else ''}://{f'[{host}]' if ':' in host else host}:{port}"
 
 
 def parse_settings(values: dict[str, Any], folder: Path) -> Settings:
     def read_path(kind: type, value: Any) -> Path:
-        return folder / value
+        return folder / Path(value)
 
     try:
         return msgspec.convert(values, Settings, dec_hook=read_path)

@@ -40,7 +40,7 @@ class StewardLink:
         if self._dialer.link is None:
             return None
         question = Ask(next(self._ids), what)
-        answer = self._asked[question.id] = asyncio.get_running_loop().create_future()
+        answer = self._asked[question.id] = asyncio.Future[bytes | None]()
         self.send(question)
         try:
             return await asyncio.wait_for(answer, ANSWER_TIMEOUT_S)

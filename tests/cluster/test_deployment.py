@@ -1,0 +1,87 @@
+"""The deployment guide's steps, with three loopback addresses for its three machines."""
+
+import os
+import subprocess
+
+import aiohttp
+import pytest
+
+from shoal.cluster.local import SHOAL, ProcessGroup
+from shoal.cluster.ports import reserve_ports
+from shoal.cluster.settings import load_settings
+from shoal.model.toy import make_toy
+from shoal.wire.tls import client_context
+from tests.clusters import PATIENCE_S, chat, chat_body, reference_reply, status_when
+
+HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
+
+
+def shoal(*arguments, check=True, **environment):
+    command = [*SHOAL, *map(str, arguments)]
+    done = subprocess.run(
+        command, capture_output=True, text=True, timeout=PATIENCE_S, env=os.environ | environment
+    )
+    assert (done.returncode == 0) == check, done.stderr
+    return done.stdout.strip() if check else done.stderr
+
+
+@pytest.fixture
+def start(tmp_path):
+    groups = []
+
+    def start(name, *arguments):
+        groups.append(ProcessGroup([*SHOAL, *map(str, arguments)], tmp_path / f"{name}.log"))
+        groups[-1].start()
+        return groups[-1]
+
+    yield start
+    for group in groups:
+        group.kill()
+
+
+def test_secrets_are_private_and_a_later_coordinator_joins_the_same_store(tmp_path):
+    shoal("init", tmp_path, "a.example", "10.0.0.2,b.example", "c.example")
+    shoal("init", tmp_path, "d.example")
+    for path in tmp_path.rglob("*"):
+        assert path.name == "ca.pem" or not path.stat().st_mode & 0o077, path
+    assert not list(tmp_path.glob("*/ca.key"))
+    second, fourth = (load_settings(tmp_path / name / "shoal.toml") for name in ("c1", "c3"))
+    assert (second.url, second.peer_host, second.needs_keys) == ("https://b.example:8600", "10.0.0.2", True)
+    assert (fourth.store_members, fourth.count("store")) == (second.store_members, 0)
+    assert fourth.secret_file.read_text() == second.secret_file.read_text()
+
+
+@pytest.mark.cluster
+async def test_three_machines_serve_over_tls_and_only_to_keys(tmp_path, start):
+    site, port = tmp_path / "site", reserve_ports(16)
+    settings = ["cores=2", 'dir="data"', f"port={port}", f"first_port={port + 1}"]
+    shoal("init", site, *HOSTS, *(f"--set={setting}" for setting in settings))
+    coordinators = [
+        start(name, "coordinator", "--config", site / name / "shoal.toml", "--bootstrap")
+        for name in ("c0", "c1", "c2")
+    ]
+    url, ca = f"https://{HOSTS[0]}:{port}", site / "ca.pem"
+    status = await status_when(
+        url, lambda status: len(status["coordinators"]) == 3, watched=coordinators, ca=ca
+    )
+
+    model = make_toy(tmp_path / "toy")
+    publishing = "model", "publish", tmp_path / "toy"
+    trusting = {"SHOAL_URL": url, "SHOAL_CA": str(ca)}
+    admin = trusting | {"SHOAL_ADMIN_KEY": (site / "admin.key").read_text()}
+    assert "--ca" in shoal(*publishing, check=False, SHOAL_URL=url)
+    assert "admin key" in shoal(*publishing, check=False, **trusting)
+    assert model.version in shoal(*publishing, **admin)
+
+    worker = start("worker", "worker", url, "--budget", "1GB", "--dir", tmp_path / "worker", "--ca", ca)
+    key = {"Authorization": f"Bearer {shoal('keys', 'create', 'ada', **admin)}"}
+    await status_when(url, lambda status: not status["uncovered_slices"], watched=[worker], ca=ca, ready=True)
+    assert await chat(url, chat_body(1), key, ca) == reference_reply(tmp_path / "toy", chat_body(1))
+
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=client_context(ca))) as session:
+        assert (await session.post(f"{url}/v1/chat/completions", json=chat_body(1))).status == 401
+        peer_port = load_settings(site / "c0" / "shoal.toml").peer_port("origin")
+        assert (await session.get(f"https://{HOSTS[0]}:{peer_port}/{model.version}")).status == 401
+        with pytest.raises(aiohttp.ClientError):
+            await session.get(f"http://{HOSTS[0]}:{port}/healthz")
+    assert all(each["origin_url"].startswith("https://") for each in status["coordinators"])

@@ -1,0 +1,128 @@
+"""Membership and rollout, in virtual time."""
+
+from pathlib import Path
+
+from shoal.cluster.planner import FIRST_STATE, Planner
+from shoal.cluster.settings import Address, Settings
+from shoal.cluster.state import Member
+from shoal.wire.cluster_map import Coordinator, Process
+
+NAMES = ("a", "b", "c")
+ROUND_S = 0.5
+
+
+class World:
+    def __init__(self):
+        self.state, self.wanted, self.epoch = FIRST_STATE, "v1", 0
+        self.ready = {name: ["v1"] for name in NAMES}
+        self.beating, self.carried, self.running = set(NAMES), set(), []
+        self.beats = {}
+        self.elect()
+
+    def elect(self):
+        self.epoch += 1
+        members = {name: Address(name) for name in NAMES}
+        settings = Settings(name="a", dir=Path(), secret_file=Path(), store_members=members)
+        self.planner = Planner(settings, self.epoch, self.state, lambda _: 6, self.carried.__contains__)
+
+    def run(self, seconds):
+        for _ in range(round(seconds / ROUND_S)):
+            for name in self.beating:
+                dispatcher = Process(f"{name}/d", name, name, 1)
+                member = Member(
+                    Coordinator(name, "url", ""),
+                    Address(name),
+                    "",
+                    [],
+                    [dispatcher],
+                    1,
+                    self.ready[name],
+                    self.running,
+                )
+                self.beats[name] = self.beats.get(name, (0,))[0] + 1, member
+            self.state = self.planner.step(self.state, self.beats, self.wanted, ROUND_S)
+        return self.state.map
+
+    def primaries(self):
+        return sorted(cell.dispatchers[0][0] for cell in self.state.map.cells)
+
+
+def settled():
+    world = World()
+    world.run(30)
+    return world
+
+
+def test_founders_that_start_a_little_apart_get_an_even_layout_at_once():
+    world = World()
+    world.beating = {"a"}
+    assert world.run(2).cells == []
+    world.beating = set(NAMES)
+    world.run(1)
+    assert world.primaries() == list("aabbcc")
+
+
+def test_a_quiet_cluster_writes_nothing_and_a_new_leader_moves_nothing():
+    world = settled()
+    before = world.state.map
+    assert world.run(60) == before
+    world.elect()
+    after = world.run(60)
+    assert (after.epoch, after.serial, after.cells) == (2, before.serial + 1, before.cells)
+
+
+def test_a_coordinator_leaves_only_after_staying_away_and_gets_its_share_back():
+    world = settled()
+    before = world.state.map
+    world.beating.remove("c")
+    assert world.run(29) == before
+    world.run(30)
+    assert (world.state.members, world.primaries()) == (["a", "b"], list("aaabbb"))
+    world.beating.add("c")
+    world.run(60)
+    assert world.primaries() == list("aabbcc")
+
+
+def test_an_old_record_admits_nobody_under_a_new_leader():
+    world = settled()
+    world.beating.remove("c")
+    world.run(31)
+    world.elect()
+    world.run(5)
+    assert world.state.members == ["a", "b"]
+
+
+def test_a_newcomer_joins_once_it_has_the_model():
+    world = settled()
+    world.ready["d"] = []
+    world.beating.add("d")
+    world.run(60)
+    assert "d" in world.state.addresses and "d" not in world.state.members
+    world.ready["d"] = ["v1"]
+    world.run(1)
+    assert "d" in world.state.members
+
+
+def test_a_version_is_copied_then_carried_then_served_and_the_old_one_drains():
+    world = settled()
+    world.wanted, world.running = "v2", ["v1"]
+    world.ready |= {"a": ["v1", "v2"], "b": ["v1", "v2"]}
+    assert world.run(20).versions == ["v1"]
+
+    world.beating.remove("c")  # A dead coordinator does not hold it up.
+    assert (world.run(5).versions, world.state.map.serving) == (["v1", "v2"], "v1")
+    world.elect()
+    world.carried.add("v2")
+    assert (world.run(60).versions, world.state.map.serving) == (["v1", "v2"], "v2")
+
+    world.running = []
+    assert world.run(10).versions == ["v2"]
+
+
+def test_a_version_that_is_replaced_while_filling_never_serves():
+    world = settled()
+    world.wanted, world.ready = "v2", {name: ["v1", "v2"] for name in NAMES}
+    assert world.run(5).versions == ["v1", "v2"]
+    world.wanted = "v1"
+    world.carried.add("v2")
+    assert (world.run(10).versions, world.state.map.serving) == (["v1"], "v1")

@@ -1,0 +1,116 @@
+import asyncio
+import itertools
+import shutil
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from shoal.cluster.depot import Depot, Interrupted, hash_file
+from shoal.cluster.library import Library
+from shoal.cluster.publishing import publish
+from shoal.errors import BadInput
+from shoal.model.format import Model
+from shoal.model.toy import make_toy, vary_toy
+from tests.clusters import PATIENCE_S, chat, chat_body, eventually, reference_reply, status_when
+
+
+async def chunks(*pieces):
+    for piece in pieces:
+        if isinstance(piece, Exception):
+            raise piece
+        yield piece
+
+
+async def test_a_broken_transfer_resumes_and_a_wrong_one_leaves_nothing(tmp_path):
+    (tmp_path / "whole").write_bytes(b"abcdef")
+    name, depot = hash_file(tmp_path / "whole"), Depot(Library(tmp_path / "library"))
+    with pytest.raises(BadInput, match="hash"):
+        await depot.receive(name, 0, 6, chunks(b"abcdeX"))
+    with pytest.raises(BadInput, match="longer"):
+        await depot.receive(name, 0, 6, chunks(b"abcdefg"))
+    with pytest.raises(ConnectionError):
+        await depot.receive(name, 0, 6, chunks(b"abc", ConnectionError()))
+    assert (depot.received_bytes(name), await depot.verify(name)) == (3, False)
+    with pytest.raises(Interrupted):
+        await depot.receive(name, 2, 6, chunks(b"cdef"))
+    await depot.receive(name, 3, 6, chunks(b"def"))
+    assert await depot.verify(name)
+
+
+def test_a_model_that_does_not_fit_is_refused_before_it_is_sent(tmp_path):
+    with pytest.raises(BadInput, match="not enough disk"):
+        Depot(Library(tmp_path)).check_room({"0" * 64: shutil.disk_usage(tmp_path).total})
+
+
+def test_damaged_keys_count_as_missing(tmp_path):
+    library = Library(tmp_path)
+    library.save_keys("slice", b"keys")
+    assert library.keys("slice") == b"keys"
+    (library.keys_dir / "slice").write_bytes((library.keys_dir / "slice").read_bytes()[:-1])
+    assert library.keys("slice") is None
+
+
+@pytest.mark.cluster
+async def test_rollout_and_rollback_under_load_fail_no_chat(up, tmp_path):
+    cluster = up()
+    old = Model.open(cluster.model_dir)
+    new = vary_toy(old, tmp_path / "new", seed=1, changed=0.5)
+    folders = {old.version: cluster.model_dir, new.version: tmp_path / "new"}
+    files = Path(cluster.coordinators[0]["dir"]) / "library" / "files"
+    seeds, replies = itertools.count(), {}
+
+    async def keep_chatting():
+        for seed in seeds:
+            replies[seed] = await chat(cluster.url, chat_body(seed))
+            await asyncio.sleep(0.2)
+
+    async with asyncio.timeout(2 * PATIENCE_S), asyncio.TaskGroup() as tasks:
+        chatters = [tasks.create_task(keep_chatting()) for _ in range(2)]
+        for model in (new, old):
+            await publish(folders[model.version], cluster.url, until_serving=True)
+            await status_when(cluster.url, lambda status: len(status["versions"]) == 1)
+            kept = {model.version, *model.manifest.files()}
+            await eventually(lambda kept=kept: {path.name for path in files.iterdir()} == kept)
+        for chatter in chatters:
+            chatter.cancel()
+
+    assert [version for version, _ in itertools.groupby(replies[seed].version for seed in sorted(replies))][
+        -2:
+    ] == [
+        new.version,
+        old.version,
+    ]
+    for seed, reply in replies.items():
+        assert reply == reference_reply(folders[reply.version], chat_body(seed))
+
+
+@pytest.mark.cluster
+async def test_the_origin_resumes_refuses_damage_and_shows_only_slices(up, tmp_path):
+    cluster = up("--workers", 0)
+    [coordinator] = (await status_when(cluster.url))["coordinators"]
+    model = make_toy(tmp_path / "new", seed=5)
+    first = model.path(model.manifest.slices[0][0].hash)
+    whole = first.read_bytes()
+
+    first.write_bytes(whole[:-1] + bytes([whole[-1] ^ 1]))
+    with pytest.raises(BadInput, match=f"{first.name} does not have that hash"):
+        await publish(tmp_path / "new", cluster.url)
+    assert (await status_when(cluster.url))["wanted"] != model.version
+
+    first.write_bytes(whole)
+    progress = []
+    await publish(tmp_path / "new", cluster.url, on_progress=lambda *step: progress.append(step))
+    sent = [done for stage, done, _ in progress if stage == "sending"]
+    assert len(sent) == sum(map(len, model.manifest.slices))  # The other files came the first time.
+
+    async with aiohttp.ClientSession() as session:
+        origin = coordinator["origin_url"]
+        async with session.get(f"{origin}/{first.name}", headers={"Range": "bytes=10-19"}) as part:
+            assert (part.status, await part.read()) == (206, whole[10:20])
+            assert part.headers["Access-Control-Allow-Origin"] == "*"
+        for path in (model.manifest.ends.hash, model.version, f"keys/{first.name}", "0" * 64):
+            assert (await session.get(f"{origin}/{path}")).status == 404
+        from_a_page = {"Origin": "https://page.example"}
+        commit = f"{coordinator['publish_url']}/{model.version}/wanted"
+        assert (await session.put(commit, headers=from_a_page)).status == 403

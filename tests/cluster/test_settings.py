@@ -1,0 +1,96 @@
+import re
+import socket
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from shoal.cli.main import main
+from shoal.cluster.local import LocalCoordinator, plan_cluster
+from shoal.cluster.secrets import new_secret
+from shoal.cluster.settings import Settings, load_settings
+from shoal.errors import BadInput
+
+LEAST = 'name = "a"\ndir = "data"\nsecret_file = "secret"\n'
+
+
+def load(tmp_path, text):
+    (tmp_path / "shoal.toml").write_text(text)
+    return load_settings(tmp_path / "shoal.toml")
+
+
+@pytest.mark.parametrize(
+    ("line", "named"),
+    [
+        ("leese_s = 3", "leese_s"),
+        ("lease_s = -1", "lease_s"),
+        ("lease_s = nan", "lease_s"),
+        ("port = 70000", "port"),
+        ("port = 8611", "first_port"),
+        ('roles = ["cook"]', "cook"),
+        ('listen = "here"', "listen"),
+        ('listen = "0.0.0.0"', "shoal init"),
+        ('trusted_proxies = ["10.0.0.0/40"]', "trusted_proxies"),
+        ("prefix_table = 3", "prefix_table"),
+        ('public_cert_file = "a.pem"', "public_key_file"),
+        ('store_members = {a = {hots = "x"}}', "hots"),
+        ("= broken", "line 4"),
+    ],
+)
+def test_a_bad_setting_is_refused_by_name(tmp_path, line, named):
+    with pytest.raises(BadInput, match=re.escape(named)):
+        load(tmp_path, LEAST + line)
+
+
+def test_off_loopback_tls_and_keys_are_on_until_each_is_turned_off(tmp_path):
+    private = load(tmp_path, LEAST)
+    assert (private.uses_tls, private.needs_keys) == (False, False)
+    public = load(tmp_path, LEAST + 'listen = "0.0.0.0"\nca_file = "ca"\ncert_file = "cert"')
+    assert (public.uses_tls, public.needs_keys, public.ca_file) == (True, True, tmp_path / "ca")
+    plain = load(tmp_path, LEAST + 'listen = "0.0.0.0"\ntls = false')
+    assert (plain.uses_tls, plain.needs_keys) == (False, True)
+
+
+def test_every_process_has_ports_of_its_own(tmp_path):
+    settings = load(tmp_path, LEAST + "cores = 16")
+    ports = [
+        port_of(kind, index)
+        for port_of, kinds in (
+            (settings.peer_port, ("steward", "origin", "dispatcher", "engine")),
+            (settings.public_port, ("origin", "dispatcher")),
+        )
+        for kind in kinds
+        for index in range(settings.count(kind))
+    ]
+    assert sorted(ports) == list(settings.ports)[2:]  # After the store's two.
+
+
+def test_the_guide_explains_every_setting():
+    guide = (Path(__file__).parents[2] / "docs" / "deployment.md").read_text()
+    assert [name for name in Settings.__struct_fields__ if f"`{name}`" not in guide] == []
+
+
+def refusal(*arguments):
+    result = CliRunner().invoke(main, [str(argument) for argument in arguments])
+    assert result.exit_code == 2
+    return result.output
+
+
+def test_a_coordinator_says_why_it_cannot_start(tmp_path, monkeypatch):
+    first, second = (LocalCoordinator(each, new_secret()) for each in plan_cluster(tmp_path, [{}, {}]))
+    with socket.create_server(("127.0.0.1", first.settings.port)):
+        assert f"port {first.settings.port}" in refusal("coordinator", "--config", first.config)
+    second.settings.secret_file.chmod(0o644)
+    assert "chmod 600" in refusal("coordinator", "--config", second.config)
+    assert "No such file" in refusal("coordinator", "--config", tmp_path / "none.toml")
+    monkeypatch.setenv("PATH", "")
+    assert "mongod" in refusal("coordinator", "--config", first.config)
+
+
+def test_init_refuses_what_would_not_work(tmp_path):
+    assert "neither a host name" in refusal("init", tmp_path, "https://a.example")
+    assert "a.example" in refusal("init", tmp_path, "a.example", "a.example")
+    assert "leese_s" in refusal("init", tmp_path, "a.example", "--set", "leese_s=3")
+    assert list(tmp_path.iterdir()) == []
+    assert CliRunner().invoke(main, ["init", str(tmp_path), "a.example"]).exit_code == 0
+    assert "embedded store" in refusal("init", tmp_path, "b.example")

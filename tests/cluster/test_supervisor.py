@@ -1,0 +1,56 @@
+import json
+import os
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+
+from shoal.cluster.local import LocalCoordinator, plan_cluster
+from shoal.cluster.secrets import new_secret
+from tests.clusters import eventually, members_of
+
+pytestmark = pytest.mark.cluster
+KINDS = ("front", "engine", "dispatcher", "steward", "origin")
+
+
+def events(coordinator, kind):
+    path = coordinator.settings.dir / "events"
+    lines = [line.split() for line in path.read_text().splitlines()] if path.exists() else []
+    return [int(pid) for event, pid, threads in lines if event == kind and threads == "1"]
+
+
+@pytest.fixture
+async def coordinator(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    [settings] = plan_cluster(tmp_path, [{"modules": dict.fromkeys(KINDS, "tests.cluster.idle_role")}])
+    coordinator = LocalCoordinator(settings, new_secret())
+    coordinator.start()
+    try:
+        await eventually(lambda: len(events(coordinator, "started")) == len(KINDS))
+        yield coordinator
+    finally:
+        for process in members_of(coordinator.pgid):
+            process.kill()
+        coordinator.kill()
+
+
+async def test_a_crashed_role_starts_again_and_the_log_says_so(coordinator):
+    os.kill(events(coordinator, "started")[0], signal.SIGKILL)
+    await eventually(lambda: len(events(coordinator, "started")) == len(KINDS) + 1)
+    lines = [json.loads(line) for line in coordinator.log.read_text().splitlines()]
+    assert sum("exited with status -9" in line["message"] for line in lines) == 1
+
+
+async def test_nothing_outlives_a_killed_supervisor(coordinator):
+    assert len(members_of(coordinator.pgid)) == 1 + 2 * len(KINDS)
+    os.kill(coordinator.pgid, signal.SIGKILL)
+    await eventually(lambda: not members_of(coordinator.pgid))
+
+
+async def test_the_front_stops_first_even_when_the_whole_group_is_interrupted(coordinator):
+    front = max(psutil.Process(coordinator.pgid).children(), key=lambda child: child.pid)
+    coordinator.signal(signal.SIGINT)
+    await eventually(lambda: not coordinator.running)
+    stopped = events(coordinator, "stopped")
+    assert (stopped[0], len(stopped)) == (front.pid, len(KINDS))

@@ -1,0 +1,50 @@
+import asyncio
+import subprocess
+
+import aiohttp
+import pytest
+
+from shoal.cluster.local import SHOAL
+from shoal.cluster.ports import reserve_ports
+from shoal.cluster.up import worker_budget_bytes
+from shoal.model.toy import make_toy
+from tests.clusters import PATIENCE_S, chat, chat_body, members_of, status_when
+
+
+async def credits(url):
+    async with aiohttp.ClientSession() as session, session.get(f"{url}/v1/credits") as response:
+        return (await response.json())["credits"]
+
+
+@pytest.mark.cluster
+async def test_it_serves_stops_whole_and_resumes(up):
+    port = reserve_ports(1)
+    first = up("--port", port)
+    assert first.url == f"http://127.0.0.1:{port}"
+    status = await status_when(first.url)
+    assert (status["devices"], {each["holders"] for each in status["slices"]}) == (8, {3})
+    unseeded = chat_body(seed=None)
+    answer = await chat(first.url, unseeded, {"Idempotency-Key": "kept"})
+    assert await chat(first.url, chat_body(1)) == first.expected(chat_body(1))
+    async with asyncio.timeout(PATIENCE_S):
+        while not (earned := await credits(first.url)):
+            await asyncio.sleep(0.1)
+
+    rival = subprocess.run([*SHOAL, "up", "--dir", first.folder], capture_output=True, text=True)
+    assert (rival.returncode, "already running" in rival.stderr) == (2, True)
+    first.stop()
+    assert not any(members_of(part["pgid"]) for part in first.coordinators + first.workers)
+    downloaded = {path: path.stat().st_ino for path in first.folder.glob("workers/*/slices/*")}
+
+    second = up("--port", port)
+    assert [worker["id"] for worker in second.workers] == [worker["id"] for worker in first.workers]
+    assert {path: path.stat().st_ino for path in first.folder.glob("workers/*/slices/*")} == downloaded
+    kept = await credits(second.url)
+    assert all(kept[device] >= pieces for device, pieces in earned.items())
+    assert await chat(second.url, unseeded, {"Idempotency-Key": "kept"}) == answer
+
+
+@pytest.mark.parametrize(("workers", "slices"), [(1, 16), (2, 8), (4, 8), (8, 6), (48, 1), (100, 1)])
+def test_no_worker_of_several_can_hold_over_half_of_the_model(tmp_path, workers, slices):
+    model = make_toy(tmp_path)
+    assert worker_budget_bytes(model, workers) // model.manifest.slices[-1][-1].size_bytes == slices

@@ -1,0 +1,151 @@
+"""A harness around `shoal up`, for every test that needs a real cluster."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+import time
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
+
+import aiohttp
+import psutil
+import tomli_w
+
+from shoal.cluster.local import SHOAL, ProcessGroup, wait_for_status
+from shoal.model.format import Model
+from shoal.model.reference import Reference
+from shoal.model.request import parse_request, resolve
+from shoal.wire.tls import client_context
+
+PATIENCE_S = 120  # Only ends a test that would hang. Nothing is timed against it.
+
+
+class Reply(NamedTuple):
+    version: str
+    text: str
+    digest: str
+
+
+def chat_body(seed, max_tokens=8, prompt="the deep blue sea"):
+    return {"messages": [{"role": "user", "content": prompt}], "seed": seed, "max_tokens": max_tokens}
+
+
+def reference_reply(model_dir, body):
+    model, reference = _load_reference(Path(model_dir))
+    request = parse_request(json.dumps(body).encode(), "chat")
+    answer = reference.generate(resolve(request, reference.text, model))
+    return Reply(model.version, answer.text, answer.digest.hex())
+
+
+@cache
+def _load_reference(model_dir):
+    model = Model.open(model_dir)
+    return model, Reference(model)
+
+
+async def chat(url, body, headers=None, ca=None, on_chunk=lambda: None):
+    """One streamed attempt, which must succeed."""
+    text = ""
+    async with (
+        asyncio.timeout(PATIENCE_S),
+        aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=client_context(ca))) as session,
+        session.post(f"{url}/v1/chat/completions", json=body | {"stream": True}, headers=headers) as response,
+    ):
+        assert response.status == 200, await response.text()
+        async for line in response.content:
+            if line.startswith(b"data: {"):
+                chunk = json.loads(line.removeprefix(b"data: "))
+                assert "error" not in chunk, chunk
+                text += chunk["choices"][0]["delta"].get("content") or ""
+                on_chunk()
+    return Reply(chunk["system_fingerprint"], text, chunk["shoal"]["logits_digest"])
+
+
+async def status_when(url, holds=lambda status: True, **options):
+    async with asyncio.timeout(PATIENCE_S):
+        return await wait_for_status([url], holds, **options)
+
+
+async def eventually(holds):
+    async with asyncio.timeout(PATIENCE_S):
+        while not (outcome := holds()):
+            await asyncio.sleep(0.05)
+    return outcome
+
+
+def members_of(pgid):
+    """The live processes of a process group."""
+    members = []
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+            if os.getpgid(process.pid) == pgid and process.status() != psutil.STATUS_ZOMBIE:
+                members.append(process)
+    return members
+
+
+class Cluster:
+    """`coordinators` and `workers` are the entries of cluster.json."""
+
+    def __init__(self, folder, *options, **settings):
+        self.folder = folder
+        options = [str(option) for option in options]
+        if "--port" not in options:
+            options += ["--port", "0"]
+        if settings:
+            options += ["--set", tomli_w.dumps(settings)]
+        folder.mkdir(parents=True, exist_ok=True)
+        self.up = ProcessGroup([*SHOAL, "up", "--dir", str(folder), *options], folder / "up.log")
+        self._restarted = []
+
+    def __enter__(self):
+        try:
+            return self.start()
+        except BaseException:
+            self.stop()
+            raise
+
+    def __exit__(self, *_):
+        self.stop()
+
+    def start(self):
+        self.up.start()
+        index_file, deadline = self.folder / "cluster.json", time.monotonic() + PATIENCE_S
+        while not index_file.exists():
+            self.up.check_running()
+            assert time.monotonic() < deadline, f"the cluster did not come up; its logs are in {self.folder}"
+            time.sleep(0.05)
+        index = json.loads(index_file.read_text())
+        self.model_dir = Path(index["model_dir"])
+        self.coordinators, self.workers = index["coordinators"], index["workers"]
+        self.urls = [coordinator["url"] for coordinator in self.coordinators]
+        self.url = self.urls[0]
+        return self
+
+    def stop(self):
+        for group in self._restarted:
+            group.kill()
+        self.up.signal(signal.SIGTERM)
+        deadline = time.monotonic() + PATIENCE_S
+        while self.up.running and time.monotonic() < deadline:
+            time.sleep(0.05)
+        self.up.kill()
+
+    def signal(self, part, number):
+        os.killpg(part["pgid"], number)
+
+    async def kill(self, part):
+        self.signal(part, signal.SIGKILL)
+        await eventually(lambda: not members_of(part["pgid"]))
+
+    def restart(self, part):
+        """Runs its command again, as a user's script would."""
+        group = ProcessGroup(part["command"], self.folder / "restarted.log")
+        group.start()
+        self._restarted.append(group)
+        part["pgid"] = group.pgid
+
+    def expected(self, body):
+        return reference_reply(self.model_dir, body)
