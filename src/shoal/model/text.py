@@ -84,7 +84,8 @@ class Text:
     def encode(self, text: str) -> list[int]:
         """Plain text: what looks like a special token is spelled out."""
         self._check_length(text)
-        ids: list[int] = self._tokenizer.encode(text, add_special_tokens=False).ids
+        # Unlike `encode`, this lets other threads run meanwhile.
+        ids: list[int] = self._tokenizer.encode_batch_fast([text], add_special_tokens=False)[0].ids
         return ids
 
     def encode_chat(self, messages: Sequence[Message]) -> list[int]:
