@@ -13,6 +13,7 @@ from shoal.model.packing import packed_bytes
 from shoal.model.request import RequestError, Resolved
 from shoal.model.sampling import FIRST_DIGEST, chain, sample_numpy
 from shoal.model.text import FinishReason, Text
+from shoal.model.trunk_check import check_known_answer
 from shoal.model.trunk_numpy import NumpyTrunk
 from shoal.model.weights import Weights
 from shoal.model.work import HEADER, SUMS, row_bytes
@@ -34,6 +35,8 @@ class Reference:
     """
 
     def __init__(self, model: Model) -> None:
+        expert.self_test()
+        check_known_answer(NumpyTrunk, sample_numpy)
         self.text = Text(model)
         self._floors = model.manifest.floors
         self._weights = Weights.load(model)

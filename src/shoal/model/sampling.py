@@ -7,6 +7,7 @@ import numpy as np
 
 from shoal.model.arithmetic import TABLE_STEPS, Floats
 from shoal.model.softmax import EXP, softmax_levels
+from shoal.model.trunk_native import BEST_BUILD, Sampler, native_sampler
 
 FIRST_DIGEST = bytes(32)
 MIN_TEMPERATURE = 1e-6  # Below it, the best token is taken.
@@ -42,4 +43,4 @@ def _scramble(counter: int) -> int:
     return bits ^ bits >> 31
 
 
-sample = sample_numpy
+sample: Sampler = native_sampler(BEST_BUILD) if BEST_BUILD else sample_numpy

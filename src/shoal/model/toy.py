@@ -1,27 +1,25 @@
 """Toy models: any shape, with random weights that follow from a seed, the same on every machine."""
 
-import hashlib
 import math
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
 from shoal.model.format import Architecture, FileInfo, FolderWriter, Manifest, Model, SliceInfo
+from shoal.model.noise import NOISE_RMS, float_noise, noise, random_linear, shuffled
 from shoal.model.slices import encode_slice
 from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
-from shoal.model.weights import Ends, Layer, Linear, Weights, encode_weights, rope_table
+from shoal.model.weights import Ends, Layer, Weights, encode_weights, rope_table
 
 __all__ = ["make_toy", "toy_words", "vary_toy"]
 
 MAX_EXPERT_BYTES = 16 * 2**30
 
 _HEAD_DIM = 16
-_NOISE_RMS = 73.9  # Of a uniform int8.
 _SWIGLU_RMS = 0.6  # Of silu(g) * u, for standard normal g and u.
 _ROUTER_GAIN = 0.5  # Low, so that every chosen expert has a gate that matters.
 _HEAD_GAIN = 1.5
@@ -56,13 +54,15 @@ def make_toy(
     hot_layout: Literal["scattered", "adjacent"] = "scattered",
     context: int = 8192,
 ) -> Model:
-    """The router sends `hot_share` of its picks to `hot_experts` of each layer, or as many as they can take."""
+    """Each router sends `hot_share` of its picks to `hot_experts` of the layer, or all they can take."""
     shape = _architecture(layers, experts, top_k, hidden, intermediate, context)
     skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
     if experts_per_slice < 1:
         raise BadInput(f"experts_per_slice must be at least 1, not {experts_per_slice}")
     writer, sigmoid = FolderWriter(out), sigmoid_table()
-    ranges = [(first, min(experts_per_slice, experts - first)) for first in range(0, experts, experts_per_slice)]
+    ranges = [
+        (first, min(experts_per_slice, experts - first)) for first in range(0, experts, experts_per_slice)
+    ]
     floor = _floor(shape)
     toy_layers = [_layer(f"{seed} layer {layer}", shape, floor) for layer in range(layers)]
     return writer.finish(
@@ -95,9 +95,9 @@ def vary_toy(base: Model, out: Path | str, *, seed: int, changed: float = 1.0) -
     writer, sigmoid = FolderWriter(out), sigmoid_table()
     flat = [info for layer in old.slices for info in layer]
     count = max(round(changed * len(flat)), changed > 0)
-    renewed = {flat[index] for index in _shuffled(f"{label} changed", len(flat))[:count]}
-    for info in (old.ends, old.tokenizer, *(info for info in flat if info not in renewed)):
-        writer.add(base.path(info.hash).read_bytes())
+    renewed = {flat[index] for index in shuffled(f"{label} changed", len(flat))[:count]}
+    for kept in (old.ends.hash, old.tokenizer.hash, *(info.hash for info in flat if info not in renewed)):
+        writer.add(base.path(kept).read_bytes())
     replacements = {
         info: _add_slice(writer, label, shape, sigmoid, info.layer, info.first_expert, info.experts)
         for info in renewed
@@ -141,27 +141,6 @@ def _architecture(
     return shape
 
 
-def _random_words(label: str, count: int) -> NDArray[np.uint64]:
-    """NumPy promises a stable stream only for a generator's raw output."""
-    seed = int.from_bytes(hashlib.sha256(label.encode()).digest())
-    return np.random.PCG64(seed).random_raw(count)
-
-
-def _noise(label: str, *shape: int) -> NDArray[np.int8]:
-    return _random_words(label, math.prod(shape) // 8).view(np.int8).reshape(shape)
-
-
-def _shuffled(label: str, count: int) -> NDArray[np.intp]:
-    return _random_words(label, count).argsort(kind="stable")
-
-
-def _linear(label: str, outputs: int, inputs: int, gain: float) -> Linear:
-    """Each output's RMS is `gain` times the input's."""
-    rows = _noise(label, outputs, inputs)
-    lengths = np.sqrt((rows.astype(np.int64) ** 2).sum(axis=1) * hadamard_block(inputs))
-    return Linear.from_rows(rows, (gain / lengths).astype(np.float32))
-
-
 def _floor(shape: Architecture) -> int:
     """As calibration would find it: two below the exponent that the most heavily gated expert needs."""
     usual_peak = 4 * _SWIGLU_RMS * math.sqrt(hadamard_block(shape.intermediate)) / shape.top_k
@@ -172,13 +151,13 @@ def _add_slice(
     writer: FolderWriter, label: str, shape: Architecture, sigmoid: Floats, layer: int, first: int, count: int
 ) -> SliceInfo:
     label, hidden, width = f"{label} slice {layer} {first}", shape.hidden, shape.intermediate
-    scale = 1 / (_NOISE_RMS * math.sqrt(hidden * hadamard_block(hidden)))
+    scale = 1 / (NOISE_RMS * math.sqrt(hidden * hadamard_block(hidden)))
     data = encode_slice(
         layer,
         first,
-        gate_up=_noise(f"{label} gate_up", count, 2 * width, hidden),
+        gate_up=noise(f"{label} gate_up", count, 2 * width, hidden),
         gate_up_scales=np.full((count, 2 * width), scale, np.float32),
-        down=_noise(f"{label} down", count, hidden, width),
+        down=noise(f"{label} down", count, hidden, width),
         down_scales=np.ones(count, np.float32),
         sigmoid=sigmoid,
     )
@@ -190,15 +169,15 @@ def _layer(label: str, shape: Architecture, floor: int) -> Layer:
     # state would drift to the same direction, and so to the same experts.
     gain = 1 / math.sqrt(shape.layers)
     blocks = hadamard_block(shape.intermediate) * hadamard_block(shape.hidden)
-    experts_rms = _SWIGLU_RMS * _NOISE_RMS * math.sqrt(shape.intermediate * blocks / shape.top_k)
+    experts_rms = _SWIGLU_RMS * NOISE_RMS * math.sqrt(shape.intermediate * blocks / shape.top_k)
     return Layer(
         attention_norm=np.ones(shape.hidden, np.float32),
-        qkv=_linear(f"{label} qkv", (shape.heads + 2 * shape.kv_heads) * _HEAD_DIM, shape.hidden, 1.25),
+        qkv=random_linear(f"{label} qkv", (shape.heads + 2 * shape.kv_heads) * _HEAD_DIM, shape.hidden, 1.25),
         query_norm=np.ones(_HEAD_DIM, np.float32),
         key_norm=np.ones(_HEAD_DIM, np.float32),
-        output=_linear(f"{label} output", shape.hidden, shape.heads * _HEAD_DIM, gain),
+        output=random_linear(f"{label} output", shape.hidden, shape.heads * _HEAD_DIM, gain),
         experts_norm=np.ones(shape.hidden, np.float32),
-        router=_linear(f"{label} router", shape.experts, shape.hidden, _ROUTER_GAIN),
+        router=random_linear(f"{label} router", shape.experts, shape.hidden, _ROUTER_GAIN),
         experts_scale=np.full(shape.hidden, math.ldexp(gain / experts_rms, floor), np.float32),
     )
 
@@ -211,7 +190,7 @@ def _add_layers(
     lead = _lead_for_share(shape, hot_count, skew.hot_share)
     files = []
     for index, layer in enumerate(layers):
-        order = _shuffled(f"{label} hot {index}", shape.experts)
+        order = shuffled(f"{label} hot {index}", shape.experts)
         first = order[0] % (shape.experts - hot_count + 1)
         bias = np.zeros(shape.experts, np.float32)
         bias[order[:hot_count] if skew.hot_layout == "scattered" else slice(first, first + hot_count)] = lead
@@ -224,7 +203,7 @@ def _lead_for_share(shape: Architecture, hot_count: int, share: float) -> float:
     if not 0 < hot_count < shape.experts:
         return 0.0
     terms = 16  # A sum of so many uniform draws is nearly normal.
-    scores = _noise("skew", terms, _SKEW_SAMPLES, shape.experts).sum(axis=0, dtype=np.int32)
+    scores = noise("skew", terms, _SKEW_SAMPLES, shape.experts).sum(axis=0, dtype=np.int32)
     hot, cold = -np.sort(-scores[:, :hot_count]), -np.sort(-scores[:, hot_count:])
     # The hot expert of rank r is picked once it passes the cold one of rank top_k - 1 - r.
     sure = max(shape.top_k - cold.shape[1], 0)
@@ -233,14 +212,14 @@ def _lead_for_share(shape: Architecture, hot_count: int, share: float) -> float:
         return 0.0
     needed = np.sort(cold[:, shape.top_k - 1 - ranks] - hot[:, ranks], axis=None)
     index = min(max(round((share * shape.top_k - sure) * _SKEW_SAMPLES), 0), len(needed) - 1)
-    return float(needed[index]) * _ROUTER_GAIN / (_NOISE_RMS * math.sqrt(terms))
+    return float(needed[index]) * _ROUTER_GAIN / (NOISE_RMS * math.sqrt(terms))
 
 
 def _ends(label: str, shape: Architecture) -> Ends:
-    head = _linear(f"{label} head", shape.vocab, shape.hidden, _HEAD_GAIN)
+    head = random_linear(f"{label} head", shape.vocab, shape.hidden, _HEAD_GAIN)
     head.bias[len(toy_words()) :] = _NEVER
     return Ends(
-        embedding=_noise(f"{label} embedding", shape.vocab, shape.hidden) / np.float32(_NOISE_RMS),
+        embedding=float_noise(f"{label} embedding", shape.vocab, shape.hidden),
         rope=rope_table(shape.context, _HEAD_DIM, 10_000.0),
         norm=np.ones(shape.hidden, np.float32),
         head=head,

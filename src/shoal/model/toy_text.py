@@ -12,7 +12,7 @@ _ROLES = ["<|system|>", "<|user|>", "<|assistant|>"]
 
 # Nothing closes a turn, so a turn's prompt and reply are a prefix of the next turn's prompt.
 CHAT = Chat(
-    template="{% for message in messages %}<|{{ message.role }}|>{{ message.content }}{% endfor %}<|assistant|>",
+    template="{% for turn in messages %}<|{{ turn.role }}|>{{ turn.content }}{% endfor %}<|assistant|>",
     date="2026-01-01",
 )
 

@@ -1,24 +1,39 @@
 """The forward pass, less the experts: all that a coordinator computes."""
 
+import functools
 from collections.abc import Sequence
 
 from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
 from shoal.model.kv_cache import KVCache, kv_bytes_per_token
+from shoal.model.sampling import sample
+from shoal.model.trunk_check import check_known_answer
+from shoal.model.trunk_native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk_numpy import Hidden, NumpyTrunk, Step
 from shoal.model.weights import Weights
 
-__all__ = ["Hidden", "KVCache", "Step", "Trunk"]
+__all__ = ["Hidden", "KVCache", "Step", "Trunk", "self_test"]
+
+
+@functools.cache
+def self_test() -> None:
+    """Raises WrongArithmetic unless the kernels in use give the known answer. Runs once in a process."""
+    check_known_answer(_fastest_kernels, sample)
+
+
+def _fastest_kernels(weights: Weights, threads: int = 1) -> NativeTrunk | NumpyTrunk:
+    return NativeTrunk(weights, BEST_BUILD, threads) if BEST_BUILD else NumpyTrunk(weights)
 
 
 class Trunk:
     """A row's bits depend on its own sequence alone, never on how rows are grouped into steps and calls."""
 
     def __init__(self, model: Model, threads: int = 1) -> None:
+        self_test()
         weights = Weights.load(model)
         self._shape = weights.architecture
         self._embedding = weights.ends.embedding
-        self._kernels = NumpyTrunk(weights)
+        self._kernels = _fastest_kernels(weights, threads)
         self.kv_bytes_per_token = kv_bytes_per_token(self._shape)
 
     def new_cache(self, capacity: int) -> KVCache:

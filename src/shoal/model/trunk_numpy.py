@@ -4,12 +4,14 @@ Products of integers go through BLAS, in a float type wide enough to hold every 
 """
 
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats, ex, hadamard_block, pow2, quant, rot
+from shoal.model.format import Architecture
 from shoal.model.kv_cache import KVCache
 from shoal.model.softmax import softmax_weights
 from shoal.model.weights import Layer, Linear, Weights
@@ -77,8 +79,7 @@ class NumpyTrunk:
         cache.write(layer, position, quantized, scales[..., 0])
 
         queries = qkv[:, : shape.heads].reshape(rows, shape.kv_heads, -1, shape.head_dim)
-        # Rotating both queries and keys multiplied their products by the block's size.
-        factor = np.float32(shape.attention_scale / hadamard_block(shape.head_dim))
+        factor = attention_factor(shape)
         attended = attend(queries.transpose(1, 2, 0, 3), factor, *cache.read(layer, position + rows))
         return self._project(rot(attended.transpose(2, 0, 1, 3).reshape(rows, -1)), weights.output)
 
@@ -132,6 +133,11 @@ def add_experts(hidden: Hidden, mixed: bytes, weights: Layer) -> Hidden:
     return clipped
 
 
+def attention_factor(shape: Architecture) -> np.float32:
+    """Rotating both queries and keys multiplies their products by the block's size, which this undoes."""
+    return np.float32(shape.attention_scale / hadamard_block(shape.head_dim))
+
+
 def rope(x: Floats, table: Floats) -> Floats:
     half = x.shape[-1] // 2
     first, second, cos, sin = x[..., :half], x[..., half:], table[..., :half], table[..., half:]
@@ -143,7 +149,7 @@ def attend(
 ) -> Floats:
     """Causal attention of the last positions. queries and result: [kv_heads, group, rows, head_dim]."""
     rows, head_dim = queries.shape[-2:]
-    exact = np.float32 if head_dim <= _FLOAT32_HEAD_DIM else np.float64
+    exact: type[np.floating[Any]] = np.float32 if head_dim <= _FLOAT32_HEAD_DIM else np.float64
     whole_queries, query_scales = quant(queries, QUERY_BITS)
     wide_keys, wide_values = keys[:, None].astype(exact), values[:, None].astype(np.float64)
     result = np.empty(queries.shape, np.float32)

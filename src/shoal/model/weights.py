@@ -68,14 +68,19 @@ class Weights(NamedTuple):
         return cls(shape, layers, _read_ends(_map(model, model.manifest.ends), shape))
 
 
-def encode_weights(part: Layer | Ends) -> bytes:
+def named_tensors(part: Layer | Ends) -> dict[str, NDArray[Any]]:
+    """In the order of the fields."""
     tensors: dict[str, NDArray[Any]] = {}
     for name, value in part._asdict().items():
         if isinstance(value, Linear):
             tensors |= {f"{name}.{field}": tensor for field, tensor in value._asdict().items()}
         else:
             tensors[name] = np.ascontiguousarray(value)
-    return safetensors.numpy.save(tensors)
+    return tensors
+
+
+def encode_weights(part: Layer | Ends) -> bytes:
+    return safetensors.numpy.save(named_tensors(part))
 
 
 def rope_table(context: int, head_dim: int, theta: float) -> Floats:

@@ -1,0 +1,74 @@
+"""Times the trunk's calls as an engine makes them: one row at a time, of many chats, so caches are cold.
+
+python benchmarks/trunk.py [MODEL_DIR] [--chats N] [--rows N] [--threads N]
+"""
+
+import random
+import tempfile
+import time
+from pathlib import Path
+
+import click
+import numpy as np
+
+from shoal.model.format import Model
+from shoal.model.sampling import FIRST_DIGEST, chain, sample
+from shoal.model.toy import make_toy
+from shoal.model.trunk import Trunk
+from shoal.model.trunk_native import BEST_BUILD
+
+SECONDS = 2.0
+
+
+def microseconds_per_item(run, items) -> float:
+    """The median of passes over the items."""
+    passes, deadline = [], time.perf_counter() + SECONDS
+    while time.perf_counter() < deadline:
+        start = time.perf_counter()
+        for item in items:
+            run(item)
+        passes.append((time.perf_counter() - start) / len(items))
+    return float(np.median(passes)) * 1e6
+
+
+def measure(model: Model, chats: int, rows: int, threads: int) -> None:
+    shape, trunk, rng = model.manifest.architecture, Trunk(model, threads), random.Random(0)
+    mixed, template = bytes(4 * shape.hidden), trunk.new_cache(400)
+    prompt = trunk.embed([rng.randrange(256) for _ in range(400)])
+    for layer in range(shape.layers):
+        trunk.advance([(template, prompt, 0, layer, mixed * 400 if layer else None)])
+    states = []
+    for _ in range(chats):
+        cache, position = trunk.new_cache(400), rng.randrange(50, 400)
+        cache.copy_from(template, position)
+        states.append((cache, trunk.embed([rng.randrange(256)]), position))
+    calls = [
+        [(*state, layer, mixed) for state in states[first : first + rows]]
+        for first in range(0, chats, rows)
+        for layer in range(1, shape.layers)
+    ]
+    rng.shuffle(calls)
+
+    def next_token(hidden) -> None:
+        (logits,) = trunk.logits([(hidden, mixed)])
+        sample(logits, 1, 100, 0.7, 1.0)
+        chain(FIRST_DIGEST, logits)
+
+    print(f"{model.manifest.name}, {BEST_BUILD or 'NumPy'}, {chats} chats, contexts of 50 to 400")
+    print(f"advance, {rows} rows of one layer: {microseconds_per_item(trunk.advance, calls):.1f} us")
+    print(f"logits, sample and chain: {microseconds_per_item(next_token, [s[1] for s in states]):.1f} us")
+
+
+@click.command()
+@click.argument("model_dir", required=False, type=click.Path(path_type=Path))
+@click.option("--chats", default=1000)
+@click.option("--rows", default=1)
+@click.option("--threads", default=1)
+def main(model_dir: Path | None, chats: int, rows: int, threads: int) -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        model = Model.open(model_dir) if model_dir else make_toy(folder, layers=60, experts=256, top_k=8)
+        measure(model, chats, rows, threads)
+
+
+if __name__ == "__main__":
+    main()

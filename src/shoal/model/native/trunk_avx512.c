@@ -1,0 +1,30 @@
+/* The kernels for AVX-512 with VNNI. */
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#include "trunk.h"
+
+#define TARGET __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
+#define TILE_LANES 16
+
+typedef __m512i Lanes;
+typedef __m512i Pairs;
+
+TARGET SHOAL_INLINE Pairs load_pairs(const int8_t *weights) {
+    return _mm512_cvtepi8_epi16(_mm256_loadu_si256((const __m256i *)weights));
+}
+
+TARGET SHOAL_INLINE Lanes multiply_add(Lanes sums, Pairs weights, const int16_t *pair) {
+    return _mm512_dpwssd_epi32(sums, weights, _mm512_broadcastd_epi32(_mm_loadu_si32(pair)));
+}
+
+#include "trunk_pass.h"
+#include "trunk_sample.h"
+
+static bool is_supported(void) {
+    return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
+           __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512vnni");
+}
+
+const Kernels trunk_avx512 = {"avx512", is_supported, advance, logits, sample};
+#endif
