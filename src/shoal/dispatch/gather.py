@@ -1,0 +1,134 @@
+"""Judges results: each is checked, fenced and credited, and the usable ones become an engine's sums."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from shoal.dispatch.credit import Credit
+from shoal.dispatch.device import Device
+from shoal.dispatch.jobs import Call, Item, Job, Row
+from shoal.dispatch.pool import Holding
+from shoal.model.proof import P, mix
+from shoal.model.work import BOTH, PROOFS, SUMS
+from shoal.wire.row_messages import Mixed, Verdict
+
+PROOFS_TIMEOUT_S = 20.0
+
+Vectors = list[tuple[bytes, int]]  # Each row's packed sum, and its fingerprint.
+
+
+class Gatherer:
+    def __init__(
+        self,
+        credit: Credit,
+        on_proven: Callable[[Holding, float], None],
+        on_wrong: Callable[[Device, float], None],
+    ) -> None:
+        self.pieces: Counter[str] = Counter()  # By fate.
+        self._credit, self._on_proven, self._on_wrong = credit, on_proven, on_wrong
+        self._awaiting_proofs: dict[Call, None] = {}
+
+    def take(self, call: Call, sums: bytes, proofs: bytes, now: float) -> bool:
+        """Returns whether that is the end of the call's picks. If not, another holder must do them."""
+        holding, wants, items = call.holding, call.wants, call.items
+        checker = holding.layer.checker
+        terms = checker.terms(holding.keys, call.work, proofs) if wants & PROOFS else []
+        vectors = checker.read_sums(sums, len(items)) if wants & SUMS else []
+        if terms is None or vectors is None or (wants == BOTH and not _sums_match(items, vectors, terms)):
+            self._refuse(call, now)
+            return False
+        if not holding.device.leases.honours(holding.lease_ids, now):
+            self._settle(call, vectors, "stale", now)
+            return False
+        if not call.attempt:
+            self._accept(call, "late")
+            self._on_proven(holding, now)
+            return True
+        if wants == PROOFS:
+            self._accept(call, "used" if self._take_proofs(items, terms, now) else "late")
+            return True
+        taken = self._take_sums(call, vectors)
+        self._settle(call, vectors, "used" if taken else "late", now)
+        return taken == len(items)
+
+    def give_up_old_sums(self, now: float) -> None:
+        """A sum whose proofs never came can still be claimed by its device, with its own."""
+        for call in [call for call in self._awaiting_proofs if call.sent_at < now - PROOFS_TIMEOUT_S]:
+            row = call.items[0][0]
+            if not row.job.wanted:
+                del self._awaiting_proofs[call]
+                row.unchecked = tuple(entry for entry in row.unchecked if entry[0] is not call)
+                self._credit.tell(call.holding.device, "unchecked", call.id)
+
+    def _take_sums(self, call: Call, vectors: Vectors) -> int:
+        taken = 0
+        for (row, picks), (vector, _) in zip(call.items, vectors, strict=True):
+            if row.add_sum(picks, vector):
+                taken += 1
+                if not row.unsummed:
+                    row.job.missing -= 1
+                    if not row.job.missing:
+                        self._answer(row.job, call)
+        return taken
+
+    def _answer(self, job: Job, last: Call) -> None:
+        # A sum alone is always for a whole job of one row, so only the last call can be unchecked.
+        checked = last.wants == BOTH
+        mixed = mix([[vector for _, vector in row.parts] for row in job.rows], last.holding.layer.hidden)
+        job.client.send(Mixed(job.id, checked, mixed))
+        job.rows = []
+        if checked:
+            job.close()
+
+    def _take_proofs(self, items: list[Item], terms: list[int], now: float) -> bool:
+        used = False
+        for (row, pick), term in zip(items, terms, strict=True):
+            if row.unproved & pick:
+                used = True
+                row.unproved ^= pick
+                row.term_sum += term
+                if not row.unproved:
+                    self._judge_sums(row, now)
+        return used
+
+    def _settle(self, call: Call, vectors: Vectors, fate: str, now: float) -> None:
+        if call.wants != SUMS:
+            self._accept(call, fate)
+            return
+        row = call.items[0][0]
+        row.unchecked += ((call, vectors[0][1], fate),)
+        self._awaiting_proofs[call] = None
+        if not row.unproved:
+            self._judge_sums(row, now)
+
+    def _judge_sums(self, row: Row, now: float) -> None:
+        """Each proof was checked alone, so a sum that disagrees with them is its own device's fault."""
+        unchecked, row.unchecked = row.unchecked, ()
+        for call, fingerprint, fate in unchecked:
+            del self._awaiting_proofs[call]
+            right = fingerprint == row.term_sum % P
+            if fate == "used" and row.job.wanted:
+                row.job.close()
+                row.job.client.send_lazily(Verdict(row.job.id, right))
+            if right:
+                self._accept(call, fate)
+            else:
+                self._refuse(call, now)
+
+    def _accept(self, call: Call, fate: str) -> None:
+        self.pieces[fate] += call.pieces
+        self._credit.accept(call, fate)
+
+    def _refuse(self, call: Call, now: float) -> None:
+        self.pieces["wrong"] += call.pieces
+        self._credit.refuse(call)
+        self._on_wrong(call.holding.device, now)
+
+
+def _sums_match(items: list[Item], vectors: Vectors, terms: list[int]) -> bool:
+    start = 0
+    for (_, picks), (_, fingerprint) in zip(items, vectors, strict=True):
+        end = start + picks.bit_count()
+        if sum(terms[start:end]) % P != fingerprint:
+            return False
+        start = end
+    return True

@@ -1,0 +1,103 @@
+"""How fast a device is, learned from its answers, and when its queue will be empty.
+
+A call takes `rtt_s + row_s * (rows summed) + piece_s * (pieces proved)`, and all but the round
+trip keeps the device busy. A Kalman filter tracks the three, so calls of any shape teach them all.
+"""
+
+PRIOR_S = 0.004
+SHORTEST_S = 1e-6
+NOISE_FLOOR_S = 0.0002
+OUTLIER_SIGMAS = 4.0
+SPREAD_WEIGHT = 0.05
+# The variance that each estimate gains, relative to its square: for each sample, and each second.
+WANDER, WANDER_PER_S = 1e-4, 4e-4
+MOST_DOUBT = 0.25
+# The share of an answer's lateness that is expected of the calls queued behind it.
+CARRY = 0.5
+
+
+class Pace:
+    __slots__ = (
+        "_covariance",
+        "_learned_at",
+        "_outliers",
+        "drift_s",
+        "free_at",
+        "piece_s",
+        "row_s",
+        "rtt_s",
+        "spread",
+    )
+
+    def __init__(self, rtt_s: float, now: float) -> None:
+        self.rtt_s, self.row_s, self.piece_s = rtt_s, PRIOR_S, PRIOR_S
+        self.spread = 0.1  # The mean error of a prediction, as a share of it.
+        self.free_at = now  # When the last answer that is owed should arrive.
+        self.drift_s = 0.0  # All corrections to `free_at`, so that a call can tell those since it left.
+        self._learned_at, self._outliers = now, 0
+        self._doubt(PRIOR_S * 5)
+
+    def book(self, rows: int, pieces: int, now: float) -> bool:
+        """Moves `free_at` to this call's expected answer. Returns whether it waits behind others."""
+        start = now + self.rtt_s
+        queued = self.free_at > start
+        self.free_at = (self.free_at if queued else start) + rows * self.row_s + pieces * self.piece_s
+        return queued
+
+    def learn(
+        self, rows: int, pieces: int, queued: bool, expected_s: float, late_s: float, now: float
+    ) -> None:
+        """A call was expected to take `expected_s`, and came `late_s` after that."""
+        trip = 0.0 if queued else 1.0
+        tt, tr, tp, rr, rp, pp = self._wandered(now)
+        t, r, p = (
+            tt * trip + tr * rows + tp * pieces,
+            tr * trip + rr * rows + rp * pieces,
+            tp * trip + rp * rows + pp * pieces,
+        )
+        shorter_s = max(expected_s + late_s if late_s < 0 else expected_s, NOISE_FLOOR_S)
+        noise_s = 1.25 * self.spread * shorter_s + NOISE_FLOOR_S
+        variance = t * trip + r * rows + p * pieces + noise_s * noise_s
+        if late_s * late_s > OUTLIER_SIGMAS**2 * variance:
+            self._on_outlier(max(expected_s + late_s, SHORTEST_S) / expected_s)
+            return
+        self._outliers = 0
+        self.spread += SPREAD_WEIGHT * (min(abs(late_s) / shorter_s, 0.5) - self.spread)
+        self.drift_s += CARRY * late_s
+        self.free_at += CARRY * late_s
+        gt, gr, gp = t / variance, r / variance, p / variance
+        self.rtt_s = max(self.rtt_s + gt * late_s, SHORTEST_S)
+        self.row_s = max(self.row_s + gr * late_s, SHORTEST_S)
+        self.piece_s = max(self.piece_s + gp * late_s, SHORTEST_S)
+        self._covariance = tt - gt * t, tr - gt * r, tp - gt * p, rr - gr * r, rp - gr * p, pp - gp * p
+
+    def _on_outlier(self, ratio: float) -> None:
+        """One very late answer is chance. A very early one, or a third late one in a row, is news."""
+        self._outliers += 1
+        if ratio < 1 or self._outliers >= 3:
+            ratio = min(ratio, 4.0)
+            self.rtt_s, self.row_s, self.piece_s = (
+                self.rtt_s * ratio,
+                self.row_s * ratio,
+                self.piece_s * ratio,
+            )
+            self._outliers = 0
+            self._doubt(self.row_s + self.piece_s)
+
+    def _doubt(self, service_s: float) -> None:
+        self._covariance = (0.3 * self.rtt_s) ** 2, 0.0, 0.0, service_s**2, 0.0, service_s**2
+
+    def _wandered(self, now: float) -> tuple[float, float, float, float, float, float]:
+        tt, tr, tp, rr, rp, pp = self._covariance
+        growth = WANDER + WANDER_PER_S * (now - self._learned_at)
+        self._learned_at = now
+        trip = (self.rtt_s + NOISE_FLOOR_S) ** 2
+        service = (0.5 * (self.row_s + self.piece_s) + 0.01 * self.rtt_s) ** 2
+        # What the calls never reveal must not grow without bound.
+        if tt < MOST_DOUBT * trip:
+            tt += growth * trip
+        if rr < MOST_DOUBT * service:
+            rr += growth * service
+        if pp < MOST_DOUBT * service:
+            pp += growth * service
+        return tt, tr, tp, rr, rp, pp

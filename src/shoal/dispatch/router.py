@@ -1,0 +1,146 @@
+"""Sends jobs out as calls, and sees to it that every pick is answered, by one holder or another."""
+
+from shoal.dispatch.credit import Credit
+from shoal.dispatch.device import Device
+from shoal.dispatch.gather import Gatherer
+from shoal.dispatch.hedging import Hedging
+from shoal.dispatch.jobs import Call, Client, Item, Job, Row
+from shoal.dispatch.planner import Order, Planner
+from shoal.dispatch.pool import Holding
+from shoal.model.work import HEADER, PROOFS, SUMS
+from shoal.wire import frames
+from shoal.wire.row_messages import Rows, Stuck
+
+CALL_TIMEOUT_S = 60.0
+MAX_FORGOTTEN_CALLS = 4096
+STUCK_S = 0.5
+ATTEMPTS_FOR_CREDIT = 3  # For proofs that no engine waits for.
+
+PoolKey = tuple[int, str]  # A cell and a version.
+
+
+class Router:
+    def __init__(self, credit: Credit, gatherer: Gatherer) -> None:
+        self.planners: dict[PoolKey, Planner] = {}
+        self.hedging = Hedging()
+        self.backlogged: set[Planner] = set()
+        self._credit, self._gatherer = credit, gatherer
+
+    def submit(self, client: Client, request: Rows, now: float) -> None:
+        job = Job(client, request)
+        planner = self.planners.get(job.pool_key)
+        if planner is None:
+            client.send(Stuck(job.id, "", dropped=True))
+            return
+        layer, data = planner.pool.layer, request.rows
+        for start in range(0, len(data), layer.row_bytes):
+            row = Row(job, data[start : start + layer.row_bytes], layer)
+            job.rows.append(row)
+            planner.pool.asked += row.experts
+        job.missing = len(job.rows)
+        client.jobs[job.id] = job
+        if planner.place(job, now):
+            self.backlogged.add(planner)
+
+    def send(self, holding: Holding, wants: int, items: list[Item], attempt: int, now: float) -> None:
+        layer, device, pace = holding.layer, holding.device, holding.pace
+        body = b"".join([row.encode(picks, layer) for row, picks in items])
+        pieces = layer.count_pieces(len(items), len(body))
+        work = HEADER.pack(len(items), pieces, layer.floor, wants) + body
+        call = Call(holding, wants, items, pieces, work, attempt)
+        call.id = device.last_call = (device.last_call + 1) & 0xFFFFFFFF
+        call.run, call.first = self._credit.issue(device.id, pieces)
+        call.queued = pace.book(len(items) if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
+        call.sent_at = device.called_at = now
+        call.expected_at, call.drift_s = pace.free_at, pace.drift_s
+        device.calls[call.id] = call
+        ticket = holding.tickets.issue(call.run, call.first, pieces, work)
+        flags = frames.HEDGE if attempt > 1 else 0
+        device.connection.send(frames.pack_call(call.id, flags, ticket, holding.packed_ids, work))
+        if attempt:
+            self.hedging.watch(call)
+
+    def on_result(self, device: Device, call_id: int, sums: bytes, proofs: bytes, now: float) -> bool:
+        """Returns False if the device owed no such result."""
+        call = device.calls.pop(call_id, None)
+        if call is None:
+            if call_id in device.forgotten:
+                device.forgotten.remove(call_id)
+                self._credit.tell(device, "unchecked", call_id)
+            return False
+        pace = device.pace
+        expected_at = call.expected_at + (pace.drift_s - call.drift_s if call.queued else 0.0)
+        rows, pieces = len(call.items) if call.wants & SUMS else 0, call.pieces if call.wants & PROOFS else 0
+        pace.learn(rows, pieces, call.queued, call.expected_at - call.sent_at, now - expected_at, now)
+        if not device.calls:
+            pace.free_at = now
+        device.answered_at, device.strikes, device.benched_at = now, 0, None
+        if self._gatherer.take(call, sums, proofs, now):
+            call.passed_on = True
+        else:
+            self._pass_on(call, now)
+        return True
+
+    def on_decline(self, device: Device, call_id: int, now: float) -> None:
+        if call := device.calls.pop(call_id, None):
+            device.strike(now)
+            self._pass_on(call, now)
+
+    def pass_on_unleased(self, device: Device, now: float) -> None:
+        """Calls whose leases have ended can't be used. If they are answered, they are still credited."""
+        for call in list(device.calls.values()):
+            if not device.leases.honours(call.holding.lease_ids, now):
+                self._pass_on(call, now)
+
+    def give_up_old_calls(self, device: Device, now: float) -> None:
+        while device.calls and (call := next(iter(device.calls.values()))).sent_at < now - CALL_TIMEOUT_S:
+            del device.calls[call.id]
+            if len(device.forgotten) < MAX_FORGOTTEN_CALLS:
+                device.forgotten.add(call.id)
+            self._pass_on(call, now)
+
+    def hedge(self, due_by: float, now: float) -> None:
+        for call in self.hedging.overdue(due_by):
+            device = call.holding.device
+            if device.answered_at < call.expected_at:
+                device.strike(now)
+            self._pass_on(call, now)
+
+    def serve_backlogs(self, now: float) -> None:
+        self.backlogged = {planner for planner in self.backlogged if planner.serve(now)}
+
+    def unpark(self, now: float) -> None:
+        """Tries the picks that found no holder again."""
+        for planner in self.planners.values():
+            parked, planner.parked = planner.parked, []
+            for order in parked:
+                self._place_again(planner, order, False, now)
+
+    def review(self, now: float) -> None:
+        self.hedging.review()
+        self._gatherer.give_up_old_sums(now)
+        for planner in self.planners.values():
+            planner.review(now)
+        self.unpark(now)
+        for planner in self.planners.values():
+            for row, slice_at in planner.stuck(now - STUCK_S):
+                if row.job.wanted and not row.job.stuck:
+                    row.job.stuck = True
+                    row.job.client.send(Stuck(row.job.id, planner.pool.layer.slices[slice_at].name))
+
+    def _pass_on(self, call: Call, now: float) -> None:
+        if not call.passed_on:
+            call.passed_on = True
+            if planner := self.planners.get(call.items[0][0].job.pool_key):
+                for_credit = call.attempt < ATTEMPTS_FOR_CREDIT
+                self._place_again(planner, Order(call.wants, call.items, call, now), for_credit, now)
+
+    def _place_again(self, planner: Planner, order: Order, for_credit: bool, now: float) -> None:
+        if order.wants == PROOFS:
+            items = [(row, pick) for row, pick in order.items if row.unproved & pick]
+            items = items if for_credit else [item for item in items if item[0].job.wanted]
+        else:
+            items = [(row, picks & row.unsummed) for row, picks in order.items if picks & row.unsummed]
+        if items:
+            planner.place_again(order._replace(items=items), now)
+            self.backlogged.add(planner)

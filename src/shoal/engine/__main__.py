@@ -1,0 +1,4 @@
+from shoal.cluster.role import run_role
+from shoal.engine.service import main
+
+run_role("engine", main)

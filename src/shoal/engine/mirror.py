@@ -1,0 +1,75 @@
+"""Copies each chat's checked tokens and KV to an engine elsewhere, which takes over if this one dies."""
+
+from collections.abc import Callable
+
+from shoal.engine.prefixes import Prefixes
+from shoal.engine.sequence import Sequence
+from shoal.model.trunk import Trunk
+from shoal.wire.peers import Link, Message
+
+MOST_BYTES_A_COPY = 4 << 20
+MOST_UNSENT_BYTES = 16 << 20
+
+
+class Copy(Message):
+    key: bytes
+    account: str
+    version: str
+    prompt: list[int]  # Only in the first copy on a link.
+    replied: int  # How many reply tokens were sent before these.
+    reply: list[int]
+    digests: list[bytes]
+    kv_start: int
+    kv: bytes
+
+
+def inherit(sequence: Sequence, source: Sequence | None) -> None:
+    """The KV that came from a mirrored prefix is at that mirror already."""
+    if source:
+        link, kv_tokens, _ = source.mirrored
+        sequence.mirrored = link, min(kv_tokens, sequence.checked), -1
+
+
+def send_copy(sequence: Sequence, link: Link) -> None:
+    last_link, kv_start, replied = sequence.mirrored
+    if last_link is not link:
+        kv_start, replied = 0, -1
+    kv_end = min(sequence.checked, kv_start + MOST_BYTES_A_COPY // sequence.trunk.kv_bytes_per_token + 1)
+    if link.unsent_bytes > MOST_UNSENT_BYTES or (kv_end == kv_start and replied == len(sequence.digests)):
+        return
+    prompt = sequence.tokens[: sequence.prompt_tokens] if replied < 0 else []
+    replied = max(replied, 0)
+    reply, digests = sequence.tokens[sequence.prompt_tokens + replied :], sequence.digests[replied:]
+    kv = sequence.cache.export(kv_start, kv_end)
+    link.send(
+        Copy(sequence.key, sequence.account, sequence.version, prompt, replied, reply, digests, kv_start, kv)
+    )
+    sequence.mirrored = link, kv_end, len(sequence.digests)
+
+
+def take_copy(copy: Copy, prefixes: Prefixes, trunk_of: Callable[[str], Trunk | None], now: float) -> None:
+    """A copy that does not follow on from what is here is of no use, and a takeover computes the rest."""
+    sequence, trunk = prefixes.by_key.get(copy.key), trunk_of(copy.version)
+    if trunk is None or (sequence.running if sequence else not copy.prompt):
+        return
+    if sequence is None:
+        sequence = Sequence(copy.key, copy.account, copy.version, copy.prompt, trunk)
+        try:
+            prefixes.open(sequence, 0)
+        except MemoryError:
+            return
+    prefixes.pin(sequence)
+    try:
+        known = len(sequence.digests) - copy.replied
+        if known >= 0:
+            for token, digest in zip(copy.reply[known:], copy.digests[known:], strict=True):
+                sequence.extend(token, digest)
+        kv_end = copy.kv_start + len(copy.kv) // trunk.kv_bytes_per_token
+        if copy.kv_start <= sequence.checked < kv_end <= len(sequence.tokens):
+            prefixes.ensure(sequence, kv_end)
+            sequence.cache.load(copy.kv_start, copy.kv)
+            sequence.checked = kv_end
+    except MemoryError:
+        pass
+    finally:
+        prefixes.release(sequence, now)

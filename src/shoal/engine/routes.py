@@ -1,0 +1,70 @@
+"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away or far weaker."""
+
+import random
+from collections.abc import Callable
+
+from shoal.wire.cluster_map import Cell
+from shoal.wire.peers import Message
+from shoal.wire.row_messages import CellHealth
+
+# A primary that has just started has few of its devices, and takes over once it has most.
+ENOUGH_STRENGTH = 0.85
+
+
+class Peer:
+    """A dispatcher, for as long as its link lasts."""
+
+    def __init__(self, send: Callable[[Message], None]) -> None:
+        self.send = send
+        self.cells: dict[int, CellHealth] = {}
+
+    def strength(self, cell: int) -> int:
+        return self.cells[cell].strength if cell in self.cells else 0
+
+
+Route = tuple[Peer, int]  # And a cell.
+
+
+class Routes:
+    def __init__(self) -> None:
+        self.peers: dict[str, Peer] = {}
+        self.cells: list[Cell] = []
+        self._best: dict[int, list[Route]] = {}
+
+    def changed(self) -> None:
+        self._best.clear()
+
+    def update(self, peer: Peer, cells: list[CellHealth]) -> None:
+        before, peer.cells = peer.cells, {health.cell: health for health in cells}
+        for cell in before.keys() | peer.cells.keys():
+            was = before[cell].strength if cell in before else 0
+            if was != peer.strength(cell) and cell < len(self.cells):
+                self._best.pop(self.cells[cell].layer, None)
+
+    def best(self, layer: int) -> Route | None:
+        routes = self._best.get(layer)
+        if routes is None:
+            routes = self._best[layer] = self._choose(layer)
+        if len(routes) == 1:
+            return routes[0]
+        return random.choice(routes) if routes else None
+
+    def every(self, layer: int) -> list[Route]:
+        return [route for cell in self._cells_of(layer) for route in self._routes_to(cell)]
+
+    def _choose(self, layer: int) -> list[Route]:
+        """One route for each of the layer's cells that is covered."""
+        chosen = []
+        for cell in self._cells_of(layer):
+            routes = self._routes_to(cell)
+            if most := max((peer.strength(cell) for peer, _ in routes), default=0):
+                chosen.append(
+                    next(route for route in routes if route[0].strength(cell) >= ENOUGH_STRENGTH * most)
+                )
+        return chosen or self.every(layer)[:1]
+
+    def _cells_of(self, layer: int) -> list[int]:
+        return [cell for cell, place in enumerate(self.cells) if place.layer == layer]
+
+    def _routes_to(self, cell: int) -> list[Route]:
+        return [(self.peers[name], cell) for name in self.cells[cell].dispatchers if name in self.peers]

@@ -1,0 +1,166 @@
+"""Moves chats through the layers. Rows that are ready go as one batch, and no chat waits for another.
+
+Nothing leaves here, as a token or as a cached prefix, until every result under it is checked.
+"""
+
+from collections.abc import Callable
+
+from shoal.engine.chat import Chat, Pass
+from shoal.engine.experts import Experts
+from shoal.engine.prefixes import Prefixes
+from shoal.engine.routes import Routes
+from shoal.model.sampling import chain, sample
+from shoal.model.trunk import Trunk
+from shoal.wire.chat_messages import Failed, Token, Waiting
+from shoal.wire.row_messages import Priority
+
+PASS_TOKENS = 16
+PASSES_A_LAYER = 8  # The most that one chat has at the first layer's experts.
+REPLY_TOKENS = 4  # A pass this short that yields a token is as urgent as a reply.
+SHORT_PROMPT_TOKENS = 128
+MOST_AHEAD = 16
+
+
+class Scheduler:
+    def __init__(self, routes: Routes, prefixes: Prefixes, on_end: Callable[[Chat, float], None]) -> None:
+        self.experts = Experts(routes, self)
+        self.ready: list[Pass] = []
+        self.released_tokens = self.rollbacks = 0
+        self._prefixes, self._on_end = prefixes, on_end
+
+    def feed(self, chat: Chat) -> None:
+        """Starts passes for the tokens that have none."""
+        sequence = chat.sequence
+        starting = sum(run.attended <= 1 and run.finished_at is None for run in chat.passes)
+        while chat.fed < chat.length and starting < PASSES_A_LAYER and len(chat.ahead) < MOST_AHEAD:
+            start, end = chat.fed, min(chat.fed + PASS_TOKENS, chat.length)
+            run = Pass(
+                chat, start, sequence.trunk.embed(chat.tokens(start, end)), _priority(chat, start, end)
+            )
+            if chat.passes and chat.passes[-1].finished_at is None:
+                run.previous, chat.passes[-1].following = chat.passes[-1], run
+            chat.passes.append(run)
+            chat.fed, starting = end, starting + 1
+            self.ready.append(run)
+
+    def step(self, now: float) -> None:
+        """Takes every ready pass through the attention of its next layer, or to its next token."""
+        while self.ready:
+            ready, self.ready = self.ready, []
+            attending: dict[Trunk, list[Pass]] = {}
+            sampling: dict[Trunk, list[Pass]] = {}
+            for run in ready:
+                if run.live:
+                    done = run.attended == run.chat.manifest.architecture.layers
+                    (sampling if done else attending).setdefault(run.chat.sequence.trunk, []).append(run)
+            for trunk, runs in attending.items():
+                self._attend(trunk, runs, now)
+            for trunk, runs in sampling.items():
+                self._sample(trunk, runs, now)
+
+    def stop(self, chat: Chat) -> None:
+        self._abandon_from(chat, 0)
+
+    def on_mixed(self, run: Pass, mixed: bytes) -> None:
+        run.mixed = mixed
+        if run.previous is None or run.previous.attended > run.attended:
+            self.ready.append(run)
+
+    def on_checked(self, run: Pass, now: float) -> None:
+        if run.finished_at is not None:
+            self.release(run.chat, now)
+
+    def on_wrong(self, run: Pass) -> None:
+        self.rollbacks += 1
+        self._abandon_from(run.chat, run.start)
+        self.feed(run.chat)
+
+    def on_stuck(self, run: Pass, slice_name: str) -> None:
+        for send, stream in run.chat.listeners:
+            send(Waiting(stream, slice_name))
+
+    def release(self, chat: Chat, now: float) -> None:
+        """Hands out the tokens that are checked, in order."""
+        sequence, passes = chat.sequence, chat.passes
+        while passes and passes[0].finished_at is not None and not passes[0].jobs:
+            run = passes.popleft()
+            sequence.checked = run.end
+            if run.samples:
+                if not sequence.digests:
+                    self._prefixes.index(sequence)
+                sequence.extend(*chat.ahead.pop(0))
+                self.released_tokens += 1
+                tell(chat)
+        if not chat.sampled_all:
+            self.feed(chat)
+        elif not chat.ahead:
+            self._on_end(chat, now)
+
+    def _attend(self, trunk: Trunk, runs: list[Pass], now: float) -> None:
+        steps = [(run.chat.sequence.cache, run.hidden, run.start, run.attended, run.mixed) for run in runs]
+        for run, rows in zip(runs, trunk.advance(steps), strict=True):
+            layer, count, following = run.attended, run.end - run.start, run.following
+            run.attended, run.mixed = layer + 1, None
+            if following and following.attended == layer and following.mixed is not None:
+                self.ready.append(following)
+            if run.attended < run.chat.manifest.architecture.layers:
+                self.experts.ask(run, layer, rows, run.priority, count == 1, now)
+                if layer == 1 and run.chat.fed < run.chat.length:
+                    self.feed(run.chat)
+                continue
+            if following:
+                run.following = following.previous = None
+            # The last layer's experts feed nothing but the logits, which only the newest token needs.
+            if run.samples:
+                self.experts.ask(run, layer, rows[-(len(rows) // count) :], Priority.REPLY, True, now)
+            else:
+                run.finished_at = now
+                self.release(run.chat, now)
+
+    def _sample(self, trunk: Trunk, runs: list[Pass], now: float) -> None:
+        all_logits = trunk.logits([(run.hidden, run.mixed or b"") for run in runs])
+        for run, logits in zip(runs, all_logits, strict=True):
+            chat, request = run.chat, run.chat.request
+            token = sample(logits, request.seed, run.end, request.temperature, request.top_p)
+            chat.ahead.append((token, chain(chat.digest, logits)))
+            run.finished_at = now
+            try:
+                self._prefixes.ensure(chat.sequence, chat.length)
+            except MemoryError:
+                for send, stream in chat.listeners:
+                    send(Failed(stream, "full"))
+                self._on_end(chat, now)
+            else:
+                self.release(chat, now)
+
+    def _abandon_from(self, chat: Chat, position: int) -> None:
+        while chat.passes and chat.passes[-1].start >= position:
+            run = chat.passes.pop()
+            run.live = False
+            self.experts.cancel(run)
+            if run.previous:
+                run.previous.following = None
+            if run.samples and run.finished_at is not None:
+                chat.ahead.pop()
+            chat.fed = run.start
+
+
+def tell(chat: Chat) -> None:
+    """Sends each listener the released tokens that it lacks."""
+    sequence = chat.sequence
+    for (send, stream), has in chat.listeners.items():
+        for at in range(has, len(sequence.digests)):
+            send(Token(stream, sequence.tokens[sequence.prompt_tokens + at], sequence.digests[at]))
+        chat.listeners[send, stream] = max(has, len(sequence.digests))
+
+
+def _priority(chat: Chat, start: int, end: int) -> Priority:
+    if (
+        end == chat.length
+        and end - start <= REPLY_TOKENS
+        and not any(run.finished_at is None for run in chat.passes)
+    ):
+        return Priority.REPLY
+    return (
+        Priority.PROMPT if start < chat.sequence.cached_tokens + SHORT_PROMPT_TOKENS else Priority.BACKGROUND
+    )

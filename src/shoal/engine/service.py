@@ -1,0 +1,163 @@
+"""The engine's process: links and timers around the `Engine`."""
+
+import asyncio
+from collections.abc import Callable
+
+from shoal.cluster.role import Role
+from shoal.engine import mirror
+from shoal.engine.chat import Chat
+from shoal.engine.engine import Engine
+from shoal.engine.routes import Peer
+from shoal.model.trunk import Trunk
+from shoal.wire import peers
+from shoal.wire.chat_messages import Start, Stop, ToEngine
+from shoal.wire.cluster_map import ClusterMap, Process
+from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Verdict
+
+REVIEW_EVERY_S = 0.2
+MIRROR_PATIENCE_S = 3.0
+
+
+class Service:
+    def __init__(self, role: Role) -> None:
+        self.engine = Engine(int(role.settings.kv_cache_gb * 1e9), self.copy)
+        self._role, self._experts = role, self.engine.scheduler.experts
+        self._loop = asyncio.get_running_loop()
+        self._dispatchers: dict[Process, peers.Dialer] = {}
+        self._mirrors: dict[Process, peers.Dialer] = {}
+        self._mirrors_by_name: dict[str | None, peers.Dialer] = {}
+        self._watchers: set[peers.Link] = set()
+        self._step_due = False
+
+    def on_map(self, cluster: ClusterMap) -> None:
+        engine, settings = self.engine, self._role.settings
+        for version in set(cluster.versions) - engine.models.keys():
+            model = self._role.library.model(version)
+            engine.models[version] = model.manifest, Trunk(model, settings.engine_threads)
+        engine.retire(set(cluster.versions), self._loop.time())
+        engine.routes.cells = cluster.cells
+        engine.routes.changed()
+        serving = {name for cell in cluster.cells for name in cell.dispatchers}
+        dispatchers = {process for process in cluster.dispatchers if process.name in serving}
+        _keep_dialled(self._dispatchers, dispatchers, self._dial_dispatcher)
+        others = {process for process in cluster.engines if process.name != self._role.name}
+        _keep_dialled(self._mirrors, others, self._dial_mirror)
+        self._mirrors_by_name = {process.name: dialer for process, dialer in self._mirrors.items()}
+
+    def on_message(self, link: peers.Link, message: ToEngine | mirror.Copy) -> None:
+        now = self._loop.time()
+        if isinstance(message, mirror.Copy):
+            mirror.take_copy(message, self.engine.prefixes, self._trunk_of, now)
+        elif isinstance(message, Start):
+            self.engine.start(message, (link.send, message.stream), now)
+            self._step_soon()
+        elif isinstance(message, Stop):
+            self.engine.stop((link.send, message.stream), now)
+        else:
+            self._watchers.add(link)
+            link.send(self.engine.load())
+
+    def on_close(self, link: peers.Link) -> None:
+        self._watchers.discard(link)
+        for listener in [listener for listener in self.engine.listening if listener[0] == link.send]:
+            self.engine.stop(listener, self._loop.time(), at_once=False)
+
+    def copy(self, chat: Chat) -> None:
+        dialer = self._mirrors_by_name.get(chat.request.mirror)
+        if dialer and dialer.link:
+            mirror.send_copy(chat.sequence, dialer.link)
+
+    async def review_forever(self) -> None:
+        while True:
+            await asyncio.sleep(REVIEW_EVERY_S)
+            self.engine.review(self._loop.time())
+            load = self.engine.load()
+            for link in self._watchers:
+                link.send(load)
+            for chat in self.engine.chats.values():
+                self.copy(chat)
+
+    def metrics(self) -> dict[str, float]:
+        engine = self.engine
+        return {
+            "chats": len(engine.chats),
+            "kv_bytes": engine.prefixes.used_bytes,
+            "tokens_total": engine.scheduler.released_tokens,
+            "rollbacks_total": engine.scheduler.rollbacks,
+            "layer_delay_seconds": engine.admission.delay_s,
+            "prompt_wait_seconds": engine.admission.prompt_wait_s,
+        }
+
+    def _trunk_of(self, version: str) -> Trunk | None:
+        return self.engine.models[version][1] if version in self.engine.models else None
+
+    def _dial_mirror(self, process: Process) -> peers.Dialer:
+        return peers.Dialer(
+            process.host,
+            process.port,
+            self._role.security,
+            None,
+            lambda *_: None,
+            patience_s=MIRROR_PATIENCE_S,
+        )
+
+    def _dial_dispatcher(self, process: Process) -> peers.Dialer:
+        routes, experts = self.engine.routes, self._experts
+        peer: Peer
+
+        def on_open(link: peers.Link) -> None:
+            nonlocal peer
+            peer = routes.peers[process.name] = Peer(link.send)
+            routes.changed()
+            link.send(Attach())
+
+        def on_message(link: peers.Link, message: FromDispatcher) -> None:
+            if isinstance(message, Mixed):
+                experts.on_mixed(peer, message, self._loop.time())
+            elif isinstance(message, Verdict):
+                experts.on_verdict(peer, message, self._loop.time())
+            elif isinstance(message, Health):
+                routes.update(peer, message.cells)
+            else:
+                experts.on_stuck(peer, message)
+            if not self._step_due:
+                self._step_soon()
+
+        def on_close(link: peers.Link) -> None:
+            if routes.peers.get(process.name) is peer:
+                del routes.peers[process.name]
+            routes.changed()
+            experts.on_lost(peer)
+
+        return peers.Dialer(
+            process.host, process.port, self._role.security, FromDispatcher, on_message, on_open, on_close
+        )
+
+    def _step_soon(self) -> None:
+        if self.engine.scheduler.ready and not self._step_due:
+            self._step_due = True
+            self._loop.call_soon(self._step)
+
+    def _step(self) -> None:
+        self._step_due = False
+        self.engine.scheduler.step(self._loop.time())
+
+
+def _keep_dialled(
+    dialers: dict[Process, peers.Dialer], wanted: set[Process], dial: Callable[[Process], peers.Dialer]
+) -> None:
+    for process in dialers.keys() - wanted:
+        dialers.pop(process).close()
+    for process in wanted - dialers.keys():
+        dialers[process] = dial(process)
+
+
+async def main(role: Role, service_type: type[Service] = Service) -> None:
+    service = service_type(role)
+    role.follow_map(service.on_map)
+    role.report_metrics(service.metrics)
+    accepts = ToEngine | mirror.Copy
+    await peers.serve(
+        role.settings.listen, role.peer_port, role.security, accepts, service.on_message, service.on_close
+    )
+    await service.review_forever()

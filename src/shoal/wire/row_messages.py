@@ -1,0 +1,68 @@
+"""Between an engine and a dispatcher. The engine dials. Job ids are the engine's own."""
+
+from enum import IntEnum
+
+import msgspec
+
+from shoal.wire.peers import Message
+
+
+class Priority(IntEnum):
+    REPLY = 0  # Someone waits for this token now.
+    PROMPT = 1
+    BACKGROUND = 2  # The rest of a long prompt.
+
+
+class Attach(Message):
+    """An engine's first message. It gets a `Health` at once, and a few times a second from then on."""
+
+
+class Rows(Message, gc=False):
+    """Routed rows of one layer, as `shoal.model.work` lays them out."""
+
+    job: int
+    version: str
+    cell: int
+    priority: Priority
+    may_run_ahead: bool  # The engine takes a result before its check, and can roll it back.
+    rows: bytes
+
+
+class Drop(Message, gc=False):
+    job: int
+
+
+class Mixed(Message, gc=False):
+    """The sum of each row's experts. If it is not yet checked, a `Verdict` follows."""
+
+    job: int
+    checked: bool
+    mixed: bytes
+
+
+class Verdict(Message, gc=False):
+    job: int
+    right: bool
+
+
+class Stuck(Message):
+    """The job waits for a slice that has no holder here. Another dispatcher may have one."""
+
+    job: int
+    slice_name: str
+    dropped: bool = False  # This dispatcher does not serve that cell and version, and keeps no job.
+
+
+class CellHealth(msgspec.Struct, array_like=True):
+    cell: int
+    strength: int  # Leases that can take calls; 0 unless they cover a version's layer.
+    reply_s: float  # What a reply's row would take if nothing queued.
+    prompt_wait_s: float  # How long the oldest short prompt has waited for a free holder.
+
+
+class Health(Message):
+    cells: list[CellHealth]
+
+
+ToDispatcher = Attach | Rows | Drop
+FromDispatcher = Mixed | Verdict | Stuck | Health
