@@ -31,6 +31,7 @@ class Leader:
         self._planner: Planner | None = None
         self._state = FIRST_STATE
         self._followed = FIRST_STATE.map
+        self._market_rebuilt = False
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -45,7 +46,10 @@ class Leader:
                     log.debug("the store is away: %s", error)
                 await asyncio.sleep(round_s(self._state))
 
-    def uncovered(self) -> list[str]:
+    def uncovered(self) -> list[str] | None:
+        """None until the market has heard from the dispatchers: before that, all would look uncovered."""
+        if not self._market_rebuilt:
+            return None
         serving = self._followed.serving
         return [info.name for info in self._market.uncovered(serving)] if serving else []
 
@@ -104,6 +108,7 @@ class Leader:
 
     def _inform_market(self, origin_gbit: float) -> None:
         self._market.origin_bytes_per_s = origin_gbit * 1e9 / 8
+        self._market_rebuilt = self._market_rebuilt or self._market.status()["rebuilt"]
         cluster_map = self._state.map
         if cluster_map == self._followed:
             return
@@ -121,7 +126,7 @@ class Leader:
         return manifest.architecture.layers if manifest else None
 
     def _carries(self, version: str) -> bool:
-        return version in self._followed.versions and self._market.carries(version)
+        return self._market_rebuilt and version in self._followed.versions and self._market.carries(version)
 
 
 def _log_changes(before: State, after: State) -> None:

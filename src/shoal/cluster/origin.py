@@ -1,5 +1,6 @@
 """The origin: slices for the public, every file for peers, and the door for publishing."""
 
+import asyncio
 import contextlib
 import hmac
 from collections.abc import Callable
@@ -15,6 +16,8 @@ from shoal.cluster.secrets import admin_key
 from shoal.cluster.state import WANTED_KEY, Follow, overwrite
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Manifest
+from shoal.model.text import Text
+from shoal.model.weights import Weights
 from shoal.store.base import StoreAway
 
 FILE, VERSION = "{file:[0-9a-f]{64}}", "{version:[0-9a-f]{64}}"
@@ -64,6 +67,9 @@ class Publishing:
         for name in self._manifest(request).files():
             if not await self._depot.verify(name):
                 raise Interrupted(f"the file {name} has not arrived")
+        # A model that engines or fronts cannot load must never get as far as them.
+        for load in (Weights.load, Text):
+            await asyncio.to_thread(load, self._depot.library.model(version))
         await self._keeper.install(version)
         if not await overwrite(self._store, WANTED_KEY, version.encode()):
             raise Interrupted("another version was published at the same moment")

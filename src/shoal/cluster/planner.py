@@ -39,7 +39,9 @@ class Planner:
         """Returns `state` itself when nothing changes."""
         before, roster = state.map, self.roster
         roster.observe(beats, before.serving, elapsed_s)
-        members = [roster.members[name] for name in roster.mapped]
+        # When none is fit, as while all check their disks after a power cut, the layout waits for them.
+        names = roster.mapped or [name for name in state.members if name in roster.members]
+        members = [roster.members[name] for name in names]
         versions, serving = self._rollout.step(
             before.versions,
             before.serving,
@@ -62,7 +64,7 @@ class Planner:
             serving=serving,
         )
         addresses = {name: member.address for name, member in roster.members.items()}
-        planned = State(after, roster.mapped, addresses, wanted)
+        planned = State(after, names, addresses, wanted)
         return state if planned == state else replace(planned, map=replace(after, serial=before.serial + 1))
 
     def _place(

@@ -62,7 +62,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     store_members: dict[Name, Address] = {}
     store_uri: str | None = None
-    store_cache_gb: Annotated[float, Meta(ge=0.25, le=1e4)] = 1.0
+    store_cache_gb: Annotated[float, Meta(ge=0.25, le=1e4)] | None = None
 
     lease_s: Annotated[float, Meta(ge=0.5, le=3600)] = 30.0
     away_s: Annotated[float, Meta(ge=3, le=86400)] = 30.0

@@ -84,8 +84,8 @@ class Steward:
             self._hub.dial_peers(self._state)
             if self._state:
                 self._hub.announce(self._state, self._role.library.ready_versions())
-            if self._leader and self._election.epoch == self._leader.epoch:
-                self._hub.announce_uncovered(self._leader.uncovered())
+            if (leader := self._sure_leader()) and (uncovered := leader.uncovered()) is not None:
+                self._hub.announce_uncovered(uncovered)
             await asyncio.sleep(TICK_S)
 
     async def _lead_when_elected(self) -> None:
@@ -110,8 +110,12 @@ class Steward:
             self._leader = None
             term.cancel()
 
+    def _sure_leader(self) -> Leader | None:
+        return self._leader if self._leader and self._election.epoch == self._leader.epoch else None
+
     def _status(self) -> dict[str, Any] | None:
-        return self._leader.status() if self._leader and self._election.epoch == self._leader.epoch else None
+        leader = self._sure_leader()
+        return leader.status() if leader else None
 
     def _metrics(self) -> dict[str, float]:
         state = self._state

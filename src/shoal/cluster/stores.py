@@ -1,10 +1,7 @@
 """The store that a coordinator's settings describe."""
 
-import shutil
-
 from shoal.cluster.secrets import derive
 from shoal.cluster.settings import GATE, MONGOD, Settings
-from shoal.errors import BadInput
 from shoal.store.base import Store
 from shoal.store.settings import Address, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
@@ -37,11 +34,3 @@ def member_settings(settings: Settings) -> MemberSettings:
         bootstrap=settings.bootstrap_file.exists(),
         cache_gb=settings.store_cache_gb,
     )
-
-
-def check_store(settings: Settings) -> None:
-    if settings.count("store") and shutil.which("mongod") is None:
-        raise BadInput(
-            "several coordinators need MongoDB 8, and `mongod` is not on PATH. Install it, for example "
-            "with `micromamba create -p ~/mongo -c conda-forge mongodb=8.0`, and add ~/mongo/bin to PATH"
-        )

@@ -17,8 +17,8 @@ from shoal.cluster.library import Library
 from shoal.cluster.logs import start_logging
 from shoal.cluster.ports import check_free
 from shoal.cluster.settings import Kind, Settings, load_settings
-from shoal.cluster.stores import check_store
 from shoal.errors import BadInput
+from shoal.store.mongod import find_mongod
 
 log = logging.getLogger(__name__)
 
@@ -100,7 +100,8 @@ def supervise(config: Path, bootstrap: bool) -> None:
     settings = load_settings(config)
     secrets.peer_security(settings)
     secrets.public_tls(settings)
-    check_store(settings)
+    if settings.count("store"):
+        find_mongod()
     with own_folder(settings.dir):
         check_free(settings.listen, [settings.port] * settings.count("front") + list(settings.ports))
         start_logging(f"{settings.name}/supervisor", settings.log_level)

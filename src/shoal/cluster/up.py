@@ -26,6 +26,7 @@ from shoal.cluster.settings import load_settings
 from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model
 from shoal.model.toy import make_toy
+from shoal.store.mongod import find_mongod
 from shoal.worker.identity import load_identity
 
 DEFAULT_PORT = 8600
@@ -137,6 +138,8 @@ class LoopbackCluster:
 
     def _plan_coordinators(self) -> list[LocalCoordinator]:
         count = self._choices.coordinators
+        if count > 1 and "store_uri" not in self._wishes.settings:
+            find_mongod()
         common = {"drain_s": DRAIN_S, "engine_threads": self._threads(count)} | self._wishes.settings
         overrides = [dict(common) for _ in range(count)]
         if self._wishes.port != 0:
