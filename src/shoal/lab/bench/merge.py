@@ -1,7 +1,6 @@
 """Makes the report from the parts' records."""
 
 import math
-from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -12,7 +11,7 @@ from msgspec.structs import replace
 from shoal.errors import BadInput
 from shoal.lab.bench.journal import AnyEntry, Healed, Sighting, Struck, Unreachable, Usage, read_journals
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, load_records
-from shoal.lab.bench.usage import role_of
+from shoal.lab.bench.usage import usage_fields
 from shoal.lab.fleet.records import read_records
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.load import timing
@@ -21,7 +20,6 @@ from shoal.lab.load.records import Timing
 from shoal.lab.load.timing import Absence, Gaps
 from shoal.lab.scenario import CoordinatorEvent, Scenario
 
-MEMORY_STEP_S = 10
 PLAYED_KEYS = set(Scenario.__struct_fields__) - {"seed", "coordinators", "expect"}
 
 E = TypeVar("E")
@@ -139,44 +137,3 @@ def _fleet_fields(scenario: Scenario, folders: Sequence[Path], versions: list[Se
     urls = {url for record in records for second in record.seconds for url in second.intake_bytes}
     coordinators = {url: ledgers[0].dispatchers[urlsplit(url).netloc] for url in urls}
     return summarize(scenario, records, balances, versions, coordinators)
-
-
-def usage_fields(scenario: Scenario, samples: list[Usage], pieces_used: int) -> dict[str, Any]:
-    """Where a coordinator's samples are missing, it is taken to have worked as hard as the others."""
-    duration_s, seconds = scenario.duration_s, math.ceil(scenario.duration_s)
-    cpu_s: defaultdict[str, float] = defaultdict(float)
-    busiest: defaultdict[str, float] = defaultdict(float)
-    memory_mb: list[Counter[str]] = [Counter() for _ in range(seconds)]
-    cores, sampled_s, coordinators_s = [0.0] * seconds, 0.0, 0.0
-    by_process: defaultdict[str, float] = defaultdict(float)
-    for sample in samples:
-        timed_s = min(sample.until_s, duration_s) - max(sample.from_s, 0)
-        if timed_s <= 0:
-            continue
-        share, second = (
-            timed_s / (sample.until_s - sample.from_s),
-            min(seconds - 1, int(max(0, sample.from_s + 0.5))),
-        )
-        sampled_s += timed_s * len(sample.memory_bytes)
-        memory_mb[second] |= Counter({name: size // 10**6 for name, size in sample.memory_bytes.items()})
-        for label, spent_s in sample.cpu_s.items():
-            by_process[label] += spent_s * share
-            if "/" in label:
-                coordinators_s += spent_s * share
-                cores[second] += spent_s * share
-    for label, spent_s in by_process.items():
-        cpu_s[role_of(label)] += spent_s
-        busiest[role_of(label)] = max(busiest[role_of(label)], spent_s / duration_s)
-    sampled_share = min(1.0, sampled_s / duration_s / scenario.coordinators)
-    totals_mb = [float(each.total()) for each in memory_mb]
-    return {
-        "pieces_per_core_s": pieces_used * sampled_share / coordinators_s if coordinators_s else None,
-        "cpu_s": dict(cpu_s),
-        "busiest_process_cores": dict(busiest),
-        "coordinator_sampled_share": sampled_share,
-        "coordinator_peak_mb": max(totals_mb),
-        "coordinator_mb_over_time": [
-            max(totals_mb[s : s + MEMORY_STEP_S]) for s in range(0, seconds, MEMORY_STEP_S)
-        ],
-        "series": {"coordinator_cores": cores, "coordinator_mb": totals_mb},
-    }

@@ -1,11 +1,12 @@
-"""Samples the CPU time and memory of this process and all that it started, once a second."""
+"""The CPU time and memory of this process and all that it started: samples, and the report's figures."""
 
 import asyncio
 import contextlib
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -13,6 +14,9 @@ from shoal.cluster.settings import Settings
 from shoal.cluster.supervisor import MODULES
 from shoal.lab.bench.journal import Journal, Usage
 from shoal.lab.clock import Clock
+from shoal.lab.scenario import Scenario
+
+MEMORY_STEP_S = 10
 
 
 class Meter:
@@ -59,10 +63,40 @@ class Meter:
             case [*_, "--multiprocessing-fork"]:
                 return f"clients-{process.pid}"
         parent = process.parent()
-        if parent and "/" in (label := self._label(parent) if parent != psutil.Process() else ""):
+        if parent and parent != psutil.Process() and "/" in (label := self._label(parent)):
             return f"{label.partition('/')[0]}/{process.name()}-0"  # Such as mongod.
         return "bench"
 
 
-def role_of(label: str) -> str:
-    return label.rpartition("/")[2].partition("-")[0]
+def usage_fields(scenario: Scenario, samples: Sequence[Usage], pieces_used: int) -> dict[str, Any]:
+    """Where a coordinator's samples are missing, it is taken to have worked as hard as the others."""
+    duration_s, seconds = scenario.duration_s, math.ceil(scenario.duration_s)
+    by_process: defaultdict[str, float] = defaultdict(float)
+    memory_bytes: list[dict[str, int]] = [{} for _ in range(seconds)]
+    cores, sampled_s = [0.0] * seconds, 0.0
+    for sample in samples:
+        from_s, until_s = max(sample.from_s, 0), min(sample.until_s, duration_s)
+        if from_s >= until_s:
+            continue
+        second = int((from_s + until_s) / 2)
+        sampled_s += (until_s - from_s) * len(sample.memory_bytes)
+        memory_bytes[second] |= sample.memory_bytes
+        for label, spent_s in sample.cpu_s.items():
+            timed_s = spent_s * (until_s - from_s) / (sample.until_s - sample.from_s)
+            by_process[label] += timed_s
+            cores[second] += timed_s if "/" in label else 0
+    by_role: defaultdict[str, list[float]] = defaultdict(list)
+    for label, spent_s in sorted(by_process.items()):
+        by_role[label.rpartition("/")[2].partition("-")[0]].append(spent_s)
+    sampled_share = min(1.0, sampled_s / duration_s / scenario.coordinators)
+    total_mb = [round(sum(each.values()) / 1e6) for each in memory_bytes]
+    steps = range(0, seconds, MEMORY_STEP_S)
+    return {
+        "pieces_per_core_s": pieces_used * sampled_share / sum(cores) if any(cores) else None,
+        "cpu_s": {role: round(sum(spent_s), 2) for role, spent_s in by_role.items()},
+        "busiest_process_cores": {role: round(max(each) / duration_s, 2) for role, each in by_role.items()},
+        "coordinator_sampled_share": sampled_share,
+        "coordinator_peak_mb": max(total_mb),
+        "coordinator_mb_over_time": [max(total_mb[step : step + MEMORY_STEP_S]) for step in steps],
+        "series": {"coordinator_cores": cores, "coordinator_mb": total_mb},
+    }
