@@ -69,7 +69,7 @@ SHOAL_INLINE size_t shoal_hadamard_block(size_t n) {
 #define SHOAL_DEFINE_BUTTERFLIES(name, type)                                                                 \
     SHOAL_INLINE void name(type *v, size_t block) {                                                          \
         type next[SHOAL_MAX_BLOCK];                                                                          \
-        for (size_t pass = 1; pass < block; pass *= 2) {                                                     \
+        _Pragma("GCC unroll 6") for (int pass = 0; pass < __builtin_ctzll(block); pass++) {                  \
             for (size_t i = 0; i < block / 2; i++) {                                                         \
                 next[i] = v[2 * i] + v[2 * i + 1];                                                           \
                 next[block / 2 + i] = v[2 * i] - v[2 * i + 1];                                               \

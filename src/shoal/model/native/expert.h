@@ -4,7 +4,7 @@
  * memcpy and memset, so it also builds for WebAssembly. A call goes:
  *
  *     shoal_read_header, shoal_plan (in shoal_scratch_bytes of memory),
- *     a path's shoal_run for each phase in turn, then shoal_gather. */
+ *     a path's `run` for each phase in turn, then shoal_gather. */
 #ifndef SHOAL_EXPERT_H
 #define SHOAL_EXPERT_H
 
@@ -20,6 +20,7 @@
 #define SHOAL_WIDTH_STEP 16
 #define SHOAL_MAX_WIDTH 32768
 #define SHOAL_TILE_LINES 4
+#define SHOAL_PACKED_HEADER 2
 
 /* A slice, or its keys: then gate_up and down are one line of uint64_t for each expert. */
 typedef struct {
@@ -72,15 +73,16 @@ typedef enum {
 
 typedef enum { SHOAL_INPUTS, SHOAL_GATE_UP, SHOAL_ACTIVATE, SHOAL_DOWN, SHOAL_PACK_SUMS, SHOAL_PHASES } ShoalPhase;
 
-/* Does one of a phase's `parts`. The parts of a phase may run at the same time. */
-typedef void ShoalRun(const ShoalCall *call, ShoalPhase phase, size_t part, size_t parts);
-
 /* A vector is packed where it lies. Its slot begins with this many spare values, so that the writer
  * never catches up with the reader. */
 #define SHOAL_SLOT_LEAD 8
 
 SHOAL_INLINE int64_t *shoal_slot(int64_t *slots, size_t index, size_t length) {
     return slots + index * (SHOAL_SLOT_LEAD + length);
+}
+
+SHOAL_INLINE size_t shoal_packed_bytes(size_t length, unsigned bits) {
+    return SHOAL_PACKED_HEADER + length / 8 * bits;
 }
 
 /* The holders must outlive the call, and so must the work. */
@@ -98,9 +100,33 @@ ShoalStatus shoal_plan(ShoalCall *call, void *scratch, size_t parts);
 /* Returns the size of the packed vectors in `count` slots, and copies them to `out` unless it is NULL. */
 size_t shoal_gather(int64_t *slots, size_t count, size_t length, uint8_t *out);
 
-ShoalRun shoal_run_portable, shoal_run_avx2, shoal_run_avx512;
+/* Room for one vector in each of its forms. */
+typedef struct {
+    int64_t *vector; /* 2 * intermediate */
+    float *floats;   /* 2 * intermediate */
+    int8_t *values;  /* intermediate */
+} ShoalCheckScratch;
 
-#define SHOAL_AVX2 __attribute__((target("avx2,bmi2")))
-#define SHOAL_AVX512 __attribute__((target("avx2,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
+/* The kernels for one set of instructions. Residues are below P = 2^61 - 1. */
+typedef struct {
+    const char *name;
+    /* Does one of a phase's `parts`. The parts of a phase may run at the same time. */
+    void (*run)(const ShoalCall *call, ShoalPhase phase, size_t part, size_t parts);
+    /* Whether the proofs are right. If so, `terms` has each piece's r2 . output. The call's holders are keys. */
+    bool (*terms)(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
+                  ShoalCheckScratch scratch, uint64_t *terms);
+    /* Unpacks the first sum in `data` and sets r2 . sum. Returns its size, or 0 if it is malformed. */
+    size_t (*read_sum)(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size, int64_t *vector,
+                       uint64_t *residue);
+    /* Unpacks a sum into `vector` and adds it to `total`, unless it is malformed. */
+    bool (*add_sum)(const uint8_t *data, size_t size, size_t hidden, int64_t *vector, uint64_t *total);
+    /* mixed = f32(H . total). It spoils `total`. */
+    void (*mix)(uint64_t *total, size_t hidden, float *mixed);
+    /* key = r . weights. `halves` has room for 2 * width. */
+    void (*project)(const uint64_t *r, const int8_t *weights, size_t lines, size_t width, int64_t *halves,
+                    uint64_t *key);
+} ShoalPath;
+
+extern const ShoalPath shoal_path_portable, shoal_path_avx2, shoal_path_avx512;
 
 #endif

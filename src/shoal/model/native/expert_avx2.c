@@ -2,8 +2,9 @@
 #ifdef __x86_64__
 #include "expert_x86.h"
 
-#define TARGET SHOAL_AVX2
-#define RUN shoal_run_avx2
+#define PATH shoal_path_avx2
+#define PATH_NAME "avx2"
+#define TARGET AVX2
 #define TILE_OPERANDS 2
 
 TARGET SHOAL_INLINE __m256i widen(const int8_t *values) {
@@ -30,5 +31,5 @@ TARGET SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, cons
     }
 }
 
-#include "expert_phases.h"
+#include "expert_path.h"
 #endif

@@ -1,6 +1,5 @@
 /* Reads a call's work, trusting none of it, and lays the call out in memory. */
 #include "expert.h"
-#include "expert_packing.h"
 
 #define HEADER_BYTES 8
 #define PICK_BYTES 6

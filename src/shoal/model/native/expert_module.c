@@ -1,25 +1,18 @@
 /* shoal.model._expert_kernels: Python's way in. _expert_kernels.pyi has the signatures. */
 #include <Python.h>
 
-#include "expert_proof.h"
 #include "expert_threads.h"
 
 #define WEIGHTS_PER_THREAD 2000000 /* about 50 us of work: less is not worth a thread, or letting go of the GIL */
 #define PARTS_PER_THREAD 2
 #define FASTCALL(name) static PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Py_ssize_t count)
 
-typedef struct {
-    const char *name;
-    ShoalRun *run;
-    const ShoalChecks *checks;
-} Path;
-
 /* Each needs all the instructions of those before it. */
-static const Path PATHS[] = {
-    {"portable", shoal_run_portable, &shoal_checks_portable},
+static const ShoalPath *const PATHS[] = {
+    &shoal_path_portable,
 #ifdef __x86_64__
-    {"avx2", shoal_run_avx2, &shoal_checks_avx2},
-    {"avx512", shoal_run_avx512, &shoal_checks_avx512},
+    &shoal_path_avx2,
+    &shoal_path_avx512,
 #endif
 };
 
@@ -33,7 +26,7 @@ static const char *const COMPLAINTS[] = {
 };
 
 static const char SLICE[] = "slice", KEYS[] = "keys";
-static const Path *path;
+static const ShoalPath *path;
 static PyObject *bad_input, *native_name;
 
 static size_t usable_paths(void) {
@@ -163,9 +156,8 @@ static PyObject *run_call(ShoalCall *call, long most_threads) {
     void *scratch = allocate(shoal_scratch_bytes(call, parts));
     PyObject *result = NULL;
     if (scratch && is_ok(shoal_plan(call, scratch, parts))) {
-        ShoalRun *run = path->run;
         PyThreadState *state = shares ? PyEval_SaveThread() : NULL;
-        shoal_run_phases(run, call, parts, threads);
+        shoal_run_phases(path, call, parts, threads);
         if (state) PyEval_RestoreThread(state);
         PyObject *sums = gather(call->sums, call->wants & SHOAL_WANTS_SUMS ? call->rows : 0, call->hidden);
         result = pair(sums, gather(call->proofs, call->piece_count, 2 * call->intermediate));
@@ -203,7 +195,7 @@ static PyObject *check_call(ShoalCall *call, const uint64_t *r1, size_t length, 
     uint64_t *terms = (uint64_t *)(scratch.values + length);
     PyObject *result = NULL;
     if (is_ok(shoal_read_pieces(call, (ShoalPiece *)(terms + pieces)))) {
-        const bool right = path->checks->terms(call, r1, proofs->buf, (size_t)proofs->len, scratch, terms);
+        const bool right = path->terms(call, r1, proofs->buf, (size_t)proofs->len, scratch, terms);
         result = right ? list_of(terms, pieces) : Py_NewRef(Py_None);
     }
     PyMem_Free(vector);
@@ -230,7 +222,7 @@ static PyObject *split_sums(const uint64_t *r2, size_t hidden, const Py_buffer *
     Py_ssize_t row = 0;
     for (; list && row < rows; row++) {
         uint64_t residue;
-        const size_t used = path->checks->read_sum(r2, hidden, next, left, vector, &residue);
+        const size_t used = path->read_sum(r2, hidden, next, left, vector, &residue);
         if (!used) break;
         PyObject *item = pair(PyBytes_FromStringAndSize((const char *)next, (Py_ssize_t)used),
                               PyLong_FromUnsignedLongLong(residue));
@@ -265,11 +257,11 @@ static bool mix_row(PyObject *row, size_t hidden, int64_t *scratch, float *mixed
         char *sum;
         Py_ssize_t size;
         if (PyBytes_AsStringAndSize(PyList_GET_ITEM(row, i), &sum, &size)) return false;
-        if (!path->checks->add_sum((const uint8_t *)sum, (size_t)size, hidden, scratch, total)) {
+        if (!path->add_sum((const uint8_t *)sum, (size_t)size, hidden, scratch, total)) {
             return refuse("a sum to be mixed is malformed");
         }
     }
-    path->checks->mix(total, hidden, mixed);
+    path->mix(total, hidden, mixed);
     return true;
 }
 
@@ -295,9 +287,8 @@ static PyObject *project_matrix(const uint64_t *r, size_t lines, const Py_buffer
     int64_t *halves = allocate(2 * width * sizeof *halves);
     PyObject *key = halves ? PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(width * sizeof(uint64_t))) : NULL;
     if (key) {
-        const ShoalChecks *checks = path->checks;
         PyThreadState *state = weights->len > WEIGHTS_PER_THREAD / 8 ? PyEval_SaveThread() : NULL;
-        checks->project(r, weights->buf, lines, width, halves, (uint64_t *)PyBytes_AS_STRING(key));
+        path->project(r, weights->buf, lines, width, halves, (uint64_t *)PyBytes_AS_STRING(key));
         if (state) PyEval_RestoreThread(state);
     }
     PyMem_Free(halves);
@@ -317,7 +308,7 @@ FASTCALL(project) {
 static PyObject *paths(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     PyObject *names = PyList_New((Py_ssize_t)usable_paths());
     for (size_t i = 0; names && i < usable_paths(); i++) {
-        PyObject *name = PyUnicode_FromString(PATHS[i].name);
+        PyObject *name = PyUnicode_FromString(PATHS[i]->name);
         PyList_SET_ITEM(names, i, name);
         if (!name) Py_CLEAR(names);
     }
@@ -326,8 +317,8 @@ static PyObject *paths(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
 
 static PyObject *use_path(PyObject *Py_UNUSED(module), PyObject *name) {
     for (size_t i = 0; PyUnicode_Check(name) && i < usable_paths(); i++) {
-        if (PyUnicode_CompareWithASCIIString(name, PATHS[i].name) == 0) {
-            path = &PATHS[i];
+        if (PyUnicode_CompareWithASCIIString(name, PATHS[i]->name) == 0) {
+            path = PATHS[i];
             Py_RETURN_NONE;
         }
     }
@@ -357,6 +348,6 @@ PyMODINIT_FUNC PyInit__expert_kernels(void) {
     Py_DECREF(errors);
     if (!bad_input || !(native_name = PyUnicode_InternFromString("native"))) return NULL;
     if (!shoal_threads_init()) return PyErr_NoMemory();
-    path = &PATHS[usable_paths() - 1];
+    path = PATHS[usable_paths() - 1];
     return PyModule_Create(&MODULE);
 }

@@ -1,10 +1,4 @@
-/* The phases of a call. Each path includes this file, and so compiles it for its own instructions.
- * It first defines TARGET, RUN, TILE_OPERANDS, and
- *
- *     multiply_tile(weights, width, operands, count, line, ahead)
- *
- * which adds SHOAL_TILE_LINES lines' products, shifted, to `count` operands' products from `line` on. As it
- * goes, it may prefetch a tile's worth of bytes from `ahead`. */
+/* The phases of a call, compiled for each path: see expert_path.h. */
 #include "expert_activation.h"
 #include "expert_packing.h"
 
@@ -29,35 +23,42 @@ SHOAL_INLINE int32_t total_of(const int8_t *values, size_t length) {
     return total;
 }
 
-TARGET static void multiply(const int8_t *matrix, size_t width, Span lines, const ShoalOperand *operands,
-                            size_t count) {
-    const size_t tile_bytes = SHOAL_TILE_LINES * width;
-    for (size_t line = lines.start; line < lines.end; line += SHOAL_TILE_LINES) {
-        const int8_t *weights = matrix + line * width;
-        const uintptr_t ahead = (uintptr_t)weights + (tile_bytes > PREFETCH_BYTES ? tile_bytes : PREFETCH_BYTES);
+/* `weights` begins at lines.start. Prefetching runs on into `next_weights`, which will be read after them. */
+TARGET static void multiply(const int8_t *weights, const int8_t *next_weights, size_t width, Span lines,
+                            const ShoalOperand *operands, size_t count) {
+    const size_t tile_bytes = SHOAL_TILE_LINES * width, size = (lines.end - lines.start) * width;
+    const size_t lead = tile_bytes > PREFETCH_BYTES ? tile_bytes : size < PREFETCH_BYTES ? size : PREFETCH_BYTES;
+    for (size_t line = lines.start, at = 0; line < lines.end; line += SHOAL_TILE_LINES, at += tile_bytes) {
+        const int8_t *ahead = at + lead < size ? weights + at + lead : next_weights + (at + lead - size);
         size_t i = 0;
         for (; i + TILE_OPERANDS <= count; i += TILE_OPERANDS) {
-            multiply_tile(weights, width, operands + i, TILE_OPERANDS, line, ahead);
+            multiply_tile(weights + at, width, operands + i, TILE_OPERANDS, line, (uintptr_t)ahead);
         }
         if (TILE_OPERANDS > 2 && i + 2 <= count) {
-            multiply_tile(weights, width, operands + i, 2, line, ahead);
+            multiply_tile(weights + at, width, operands + i, 2, line, (uintptr_t)ahead);
             i += 2;
         }
-        if (i < count) multiply_tile(weights, width, operands + i, 1, line, ahead);
+        if (i < count) multiply_tile(weights + at, width, operands + i, 1, line, (uintptr_t)ahead);
     }
+}
+
+SHOAL_INLINE const int8_t *matrix_at(const ShoalCall *call, bool down, size_t place) {
+    const ShoalPiece *piece = &call->pieces[piece_at(call, place)];
+    const int8_t *matrices = down ? piece->holder->down : piece->holder->gate_up;
+    return matrices + piece->offset * (down ? 1 : 2) * call->hidden * call->intermediate;
 }
 
 /* Adds some lines of every piece's product. The pieces of one expert share a pass over its weights. */
 TARGET static void multiply_all(const ShoalCall *call, ShoalPhase phase, Span lines) {
     const bool down = phase == SHOAL_DOWN;
-    const size_t matrix_bytes = (down ? 1 : 2) * call->hidden * call->intermediate;
+    const size_t width = down ? call->intermediate : call->hidden, skipped = lines.start * width;
+    const ShoalOperand *operands = down ? call->activations : call->inputs;
     for (size_t start = 0, end = 0; start < call->piece_count; start = end) {
         const uint32_t expert = call->order[start] >> 16;
         while (end < call->piece_count && end - start < MAX_BATCH && call->order[end] >> 16 == expert) end++;
-        const ShoalPiece *piece = &call->pieces[piece_at(call, start)];
-        const int8_t *matrices = down ? piece->holder->down : piece->holder->gate_up;
-        multiply(matrices + piece->offset * matrix_bytes, down ? call->intermediate : call->hidden, lines,
-                 (down ? call->activations : call->inputs) + start, end - start);
+        const int8_t *weights = matrix_at(call, down, start) + skipped;
+        const int8_t *next = end < call->piece_count ? matrix_at(call, down, end) + skipped : weights;
+        multiply(weights, next, width, lines, operands + start, end - start);
     }
 }
 
@@ -88,7 +89,7 @@ TARGET static void prepare_inputs(const ShoalCall *call) {
 }
 
 TARGET static void pack_slot(int64_t *slot, size_t length) {
-    shoal_pack(slot + SHOAL_SLOT_LEAD, length, (uint8_t *)slot);
+    pack(slot + SHOAL_SLOT_LEAD, length, (uint8_t *)slot);
 }
 
 TARGET static void activate(const ShoalCall *call, Span places, float *floats) {
@@ -110,7 +111,7 @@ TARGET static void activate(const ShoalCall *call, Span places, float *floats) {
     }
 }
 
-TARGET void RUN(const ShoalCall *call, ShoalPhase phase, size_t part, size_t parts) {
+TARGET static void run(const ShoalCall *call, ShoalPhase phase, size_t part, size_t parts) {
     const size_t hidden = call->hidden, accumulators = 2 * call->intermediate;
     if (phase == SHOAL_INPUTS) {
         if (part == 0) prepare_inputs(call);

@@ -1,8 +1,9 @@
 /* The path for any processor. Compilers vectorise its loop for SSE2, NEON and WebAssembly SIMD. */
 #include "expert.h"
 
+#define PATH shoal_path_portable
+#define PATH_NAME "portable"
 #define TARGET
-#define RUN shoal_run_portable
 #define TILE_OPERANDS 1
 
 SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, const ShoalOperand *operand, size_t count,
@@ -18,4 +19,4 @@ SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, const Shoal
     }
 }
 
-#include "expert_phases.h"
+#include "expert_path.h"

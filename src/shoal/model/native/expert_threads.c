@@ -14,7 +14,7 @@ static struct {
     PyThread_type_lock in_use; /* guards all the rest */
     Helper helpers[SHOAL_MAX_THREADS];
     size_t helper_count;
-    ShoalRun *run;
+    const ShoalPath *path;
     const ShoalCall *call;
     ShoalPhase phase;
     size_t parts;
@@ -25,7 +25,7 @@ bool shoal_threads_init(void) { return (pool.in_use = PyThread_allocate_lock()) 
 
 static void take_parts(void) {
     for (size_t part; (part = atomic_fetch_add(&pool.next_part, 1)) < pool.parts;) {
-        pool.run(pool.call, pool.phase, part, pool.parts);
+        pool.path->run(pool.call, pool.phase, part, pool.parts);
     }
 }
 
@@ -77,12 +77,12 @@ static size_t useful_threads(const ShoalCall *call, ShoalPhase phase) {
     }
 }
 
-void shoal_run_phases(ShoalRun *run, const ShoalCall *call, size_t parts, size_t threads) {
+void shoal_run_phases(const ShoalPath *path, const ShoalCall *call, size_t parts, size_t threads) {
     if (threads < 2 || !PyThread_acquire_lock(pool.in_use, NOWAIT_LOCK)) {
-        for (ShoalPhase phase = 0; phase < SHOAL_PHASES; phase++) run(call, phase, 0, 1);
+        for (ShoalPhase phase = 0; phase < SHOAL_PHASES; phase++) path->run(call, phase, 0, 1);
         return;
     }
-    pool.run = run;
+    pool.path = path;
     pool.call = call;
     pool.parts = parts;
     for (ShoalPhase phase = 0; phase < SHOAL_PHASES; phase++) {

@@ -9,6 +9,6 @@
 bool shoal_threads_init(void);
 
 /* Runs all of a call's phases, in `parts` parts each, on up to `threads` threads. Needs no GIL. */
-void shoal_run_phases(ShoalRun *run, const ShoalCall *call, size_t parts, size_t threads);
+void shoal_run_phases(const ShoalPath *path, const ShoalCall *call, size_t parts, size_t threads);
 
 #endif

@@ -1,5 +1,4 @@
-#include "expert_proof.h"
-
+/* proof_numpy.py in C, compiled for each path: see expert_path.h. */
 #include "expert_activation.h"
 #include "expert_packing.h"
 
@@ -37,11 +36,9 @@ SHOAL_INLINE uint64_t join_halves(int64_t low, int64_t high) { return reduce(low
 
 SHOAL_INLINE uint64_t dot_bytes(const uint64_t *residues, const int8_t *values, size_t length) {
     int64_t low = 0, high = 0;
-    for (size_t start = 0; start < length; start += SHOAL_WIDTH_STEP) {
-        for (size_t i = start; i < start + SHOAL_WIDTH_STEP; i++) {
-            low += low_half(residues[i]) * values[i];
-            high += high_half(residues[i]) * values[i];
-        }
+    for (size_t i = 0; i < length; i++) {
+        low += low_half(residues[i]) * values[i];
+        high += high_half(residues[i]) * values[i];
     }
     return join_halves(low, high);
 }
@@ -63,14 +60,14 @@ SHOAL_INLINE void prefetch_keys(const ShoalCall *call, const ShoalPiece *piece) 
     prefetch(key_of(piece->holder->down, piece, intermediate), intermediate * sizeof(uint64_t));
 }
 
-SHOAL_INLINE bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
+TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
                         ShoalCheckScratch scratch, uint64_t *out) {
     const size_t hidden = call->hidden, intermediate = call->intermediate;
     if (call->piece_count) prefetch_keys(call, call->pieces);
     for (size_t i = 0; i < call->piece_count; i++) {
         const ShoalPiece *piece = &call->pieces[i];
         if (i + 1 < call->piece_count) prefetch_keys(call, piece + 1);
-        const size_t used = shoal_unpack(proofs, size, 2 * intermediate, SHOAL_PROOF_BITS, scratch.vector);
+        const size_t used = unpack(proofs, size, 2 * intermediate, SHOAL_PROOF_BITS, scratch.vector);
         if (!used) return false;
         proofs += used;
         size -= used;
@@ -83,22 +80,22 @@ SHOAL_INLINE bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_t
     return size == 0;
 }
 
-SHOAL_INLINE size_t read_sum(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size, int64_t *vector,
+TARGET static size_t read_sum(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size, int64_t *vector,
                              uint64_t *residue) {
-    const size_t used = shoal_unpack(data, size, hidden, SHOAL_SUM_BITS, vector);
+    const size_t used = unpack(data, size, hidden, SHOAL_SUM_BITS, vector);
     if (used) *residue = dot_wide(r2, vector, hidden);
     return used;
 }
 
 /* Totals are unsigned, so that even those of unchecked lies wrap around as NumPy's do. */
-SHOAL_INLINE bool add_sum(const uint8_t *data, size_t size, size_t hidden, int64_t *restrict vector,
+TARGET static bool add_sum(const uint8_t *data, size_t size, size_t hidden, int64_t *restrict vector,
                           uint64_t *restrict total) {
-    if (!size || shoal_unpack(data, size, hidden, SHOAL_SUM_BITS, vector) != size) return false;
+    if (!size || unpack(data, size, hidden, SHOAL_SUM_BITS, vector) != size) return false;
     for (size_t i = 0; i < hidden; i++) total[i] += (uint64_t)vector[i];
     return true;
 }
 
-SHOAL_INLINE void mix(uint64_t *total, size_t hidden, float *mixed) {
+TARGET static void mix(uint64_t *total, size_t hidden, float *mixed) {
     const size_t block = shoal_hadamard_block(hidden);
     for (size_t start = 0; start < hidden; start += block) {
         if (block == SHOAL_MAX_BLOCK) { /* a constant block unrolls */
@@ -110,7 +107,7 @@ SHOAL_INLINE void mix(uint64_t *total, size_t hidden, float *mixed) {
     for (size_t i = 0; i < hidden; i++) mixed[i] = (float)(int64_t)total[i];
 }
 
-SHOAL_INLINE void project(const uint64_t *restrict r, const int8_t *restrict weights, size_t lines, size_t width,
+TARGET static void project(const uint64_t *restrict r, const int8_t *restrict weights, size_t lines, size_t width,
                           int64_t *restrict halves, uint64_t *restrict key) {
     __builtin_memset(halves, 0, 2 * width * sizeof *halves);
     for (size_t start = 0; start < lines; start += SHOAL_TILE_LINES) {
@@ -123,33 +120,3 @@ SHOAL_INLINE void project(const uint64_t *restrict r, const int8_t *restrict wei
     }
     for (size_t column = 0; column < width; column++) key[column] = join_halves(halves[column], halves[width + column]);
 }
-
-/* Compiles all of the above for one set of instructions. */
-#define DEFINE_CHECKS(path, TARGET)                                                                          \
-    TARGET static bool terms_##path(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs,        \
-                                    size_t size, ShoalCheckScratch scratch, uint64_t *out) {                 \
-        return terms(call, r1, proofs, size, scratch, out);                                                  \
-    }                                                                                                        \
-    TARGET static size_t read_sum_##path(const uint64_t *r2, size_t hidden, const uint8_t *data,             \
-                                         size_t size, int64_t *vector, uint64_t *residue) {                  \
-        return read_sum(r2, hidden, data, size, vector, residue);                                            \
-    }                                                                                                        \
-    TARGET static bool add_sum_##path(const uint8_t *data, size_t size, size_t hidden, int64_t *vector,      \
-                                      uint64_t *total) {                                                     \
-        return add_sum(data, size, hidden, vector, total);                                                   \
-    }                                                                                                        \
-    TARGET static void mix_##path(uint64_t *total, size_t hidden, float *mixed) {                            \
-        mix(total, hidden, mixed);                                                                           \
-    }                                                                                                        \
-    TARGET static void project_##path(const uint64_t *r, const int8_t *weights, size_t lines, size_t width,  \
-                                      int64_t *halves, uint64_t *key) {                                      \
-        project(r, weights, lines, width, halves, key);                                                      \
-    }                                                                                                        \
-    const ShoalChecks shoal_checks_##path = {terms_##path, read_sum_##path, add_sum_##path, mix_##path,      \
-                                             project_##path};
-
-DEFINE_CHECKS(portable, )
-#ifdef __x86_64__
-DEFINE_CHECKS(avx2, SHOAL_AVX2)
-DEFINE_CHECKS(avx512, SHOAL_AVX512)
-#endif

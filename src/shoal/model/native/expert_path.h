@@ -1,0 +1,13 @@
+/* Compiles the kernels for one set of instructions. A path's file includes this last, having defined:
+ *
+ *     PATH, PATH_NAME   the ShoalPath to define, and its name
+ *     TARGET            the attribute that allows the instructions
+ *     TILE_OPERANDS     the most operands that multiply_tile takes
+ *     READ_VALUES       optionally, a faster read_values
+ *     multiply_tile(weights, width, operands, count, line, ahead)
+ *         adds the products of SHOAL_TILE_LINES lines, shifted, to those of `count` operands from `line` on,
+ *         and may prefetch a tile's worth of bytes from `ahead` */
+#include "expert_checks.h"
+#include "expert_phases.h"
+
+const ShoalPath PATH = {PATH_NAME, run, terms, read_sum, add_sum, mix, project};
