@@ -43,6 +43,18 @@ BENCH_FIELDS = (
 )
 
 # What `shoal simulate` reports besides some of the above.
-SIMULATE_FIELDS: tuple[str, ...] = ()
+SIMULATE_FIELDS = (
+    "uncovered_over_bound",
+    "covered_over_bound",
+    "overload_over_bound",
+    "downloads_per_wiped",
+    "downloads_last_quarter",
+    "incomplete_s",
+    "falsely_covered_s",
+    "overloaded_until_s",
+    "least_carried_share",
+    "rolled_out_at_s",
+    "stranger_origin_share",
+)
 
 LIMITABLE_FIELDS = frozenset(BENCH_FIELDS + SIMULATE_FIELDS)

@@ -33,7 +33,7 @@ class Book:
         self.load: Prices = np.zeros(size)
         self.coming = 0
         self.unsupplied = size
-        self._few = np.ones(size, dtype=bool)
+        self.few = np.ones(size, dtype=bool)
         self._one_network = np.zeros(size, dtype=bool)
         self._weight = [rules.same_network**depth for depth in range(MAX_DEPTH)] + [0.0]
         self._independence = np.cumsum([0.0, *self._weight]).tolist()
@@ -78,7 +78,7 @@ class Book:
 
     def scarce(self, network: Network) -> NDArray[np.bool_]:
         """By slot: whether it is worth a device's holding slices of two layers."""
-        scarce: NDArray[np.bool_] = self._few | (self._one_network & (network.holders == 0))
+        scarce: NDArray[np.bool_] = self.few | (self._one_network & (network.holders == 0))
         return scarce
 
     def scarce_without(self, device: Device, slot: Slot) -> bool:
@@ -146,7 +146,7 @@ class Book:
         index = slot.index
         self.risk[index] = self._rules.risk_weight * 10.0**-independence if holders else FIRST_COPY
         self.load[index] = self._load_price(slot.demand, capacity)
-        self._few[index] = holders < ENOUGH_HOLDERS
+        self.few[index] = holders < ENOUGH_HOLDERS
         self._one_network[index] = networks == 1
 
     def _load_price(self, demand: float, capacity: float) -> float:

@@ -69,8 +69,12 @@ class Downloads:
             device.network.newcomers_loading += download.newcomer
             self.started += 1
         loaded_bytes = min(device.loaded_bytes, holding.slot.info.size_bytes)
-        if device.loading == holding.slot.info.hash and loaded_bytes > download.loaded_bytes:
-            self._advance(download, loaded_bytes, now)
+        if device.loading != holding.slot.info.hash:
+            return
+        if download.sampled_at is None:
+            download.sampled_at, download.sampled_bytes = now, loaded_bytes
+        if loaded_bytes > download.loaded_bytes:
+            self._advance(download, loaded_bytes, now, now - download.sampled_at)
             device.stalled = False
 
     def judge(self, now: float) -> list[Device]:
@@ -106,15 +110,13 @@ class Downloads:
                     late.append(device)
         return late
 
-    def _advance(self, download: Download, loaded_bytes: int, now: float) -> None:
+    def _advance(self, download: Download, loaded_bytes: int, now: float, sample_s: float) -> None:
         download.loaded_bytes = loaded_bytes
         download.advanced_at = self._advanced_at = now
-        if download.sampled_at is not None:
-            if now - download.sampled_at < SAMPLE_S:
-                return
-            rate = (loaded_bytes - download.sampled_bytes) / (now - download.sampled_at)
+        if sample_s >= SAMPLE_S:
+            rate = (loaded_bytes - download.sampled_bytes) / sample_s
             self._set_rate(download, (rate + (download.bytes_per_s or rate)) / 2)
-        download.sampled_at, download.sampled_bytes = now, loaded_bytes
+            download.sampled_at, download.sampled_bytes = now, loaded_bytes
 
     def _set_rate(self, download: Download, rate: float | None) -> None:
         self._measured += (rate is not None) - (download.bytes_per_s is not None)

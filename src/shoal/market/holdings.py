@@ -100,10 +100,10 @@ class Holdings:
             if now < device.excused_until:
                 counted = device.trusted or holding.standing is not Standing.NONE
                 return Standing.COMING if counted else Standing.NONE
-            self._strike(device)
+            self.strike(device)
             return Standing.AWAY if holding.cached and device.trusted else Standing.NONE
         if now >= holding.prove_by if holding.cached else device.stalled:
-            self._strike(device)
+            self.strike(device)
             return Standing.NONE
         if holding.cached:
             self.wake(device, holding.prove_by)
@@ -113,7 +113,7 @@ class Holdings:
             return Standing.NONE
         return Standing.COMING
 
-    def _strike(self, device: Device) -> None:
+    def strike(self, device: Device) -> None:
         if not device.trusted and not device.struck:
             device.struck = True
             self.struck.append(device)

@@ -118,7 +118,7 @@ class Market:
     def _decide(self, now: float) -> None:
         # While a network returns, slices look scarcer than they are about to be.
         thawed = now >= self.roster.frozen_until
-        self.volunteers.place(now, may_span=thawed)
+        self.volunteers.place(now, thawed)
         if thawed and not self.volunteers.busy:
             self.moves.review(self.roster.devices.values(), now)
 

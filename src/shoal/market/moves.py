@@ -86,10 +86,10 @@ class Moves:
 
     def _shed(self, device: Device, now: float) -> None:
         """Give up slices away from home that are no longer scarce."""
-        if len(device.holdings) < 2:
+        holdings, abroad = self._holdings, _abroad(device)
+        if not abroad or len(device.holdings) < 2 or placement.stands_in(holdings, device):
             return
-        holdings = self._holdings
-        for holding in _abroad(device):
+        for holding in abroad:
             if not holdings.book.scarce_without(device, holding.slot):
                 holdings.remove(device, holding)
                 self._volunteers.offer(device)

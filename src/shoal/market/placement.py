@@ -83,10 +83,23 @@ def ranked(slots: list[Slot], device: Device, prices: Prices) -> list[Slot]:
 
 def scarce_slots(holdings: Holdings, device: Device, prices: Prices) -> list[Slot]:
     """Those that are worth a second layer, dearest first, and no more than the device could hold."""
-    catalogue = holdings.catalogue
-    (indices,) = (holdings.book.scarce(device.network) & (prices >= 0)).nonzero()
+    catalogue, book = holdings.catalogue, holdings.book
+    on_offer = prices >= 0
+    (indices,) = (
+        on_offer if stands_in(holdings, device) else on_offer & book.scarce(device.network)
+    ).nonzero()
     best = indices[(-prices[indices]).argsort(kind="stable")]
     return [catalogue.slots[index] for index in best[: device.budget_bytes // catalogue.smallest_bytes]]
+
+
+def stands_in(holdings: Holdings, device: Device) -> bool:
+    """Whether it holds every slot that is short of holders. Then any other slice that it takes may free
+    a device that can help."""
+    few = holdings.book.few
+    count = np.count_nonzero(few)
+    return 0 < count <= len(device.holdings) and count == sum(
+        few[h.slot.index] for h in device.holdings.values()
+    )
 
 
 def carry_over(holdings: Holdings, device: Device, now: float) -> None:

@@ -59,6 +59,8 @@ class Roster:
         if now >= device.barred_until:
             device.barred_until = 0.0
         if device.barred_until:
+            if device.holdings:
+                self._holdings.strike(device)
             self._trust(device, False)
             self._holdings.release(device, now)
             self._holdings.wake(device, device.barred_until)

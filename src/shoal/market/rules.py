@@ -6,10 +6,10 @@ from dataclasses import dataclass
 @dataclass(frozen=True)
 class Rules:
     # price = risk_weight x (risk now - risk with this device) + load_weight x utilisation^2
-    risk_weight: float = 1000.0
+    risk_weight: float = 250.0
     load_weight: float = 4.0
     same_network: float = 1 / 3  # Each further holder on one network counts this much of the one before.
-    demand_window_s: float = 30.0
+    demand_window_s: float = 10.0
     demand_floor: float = 1.0  # Times the mean demand, so that cold slices are ready to become hot.
     layer_holder_share: float = 0.1  # How much of a whole-layer holder's capacity a slice's price sees.
 

@@ -29,6 +29,7 @@ class Volunteers:
         self._held_back: dict[Network, deque[Device]] = {}
         self._waiting: Counter[Network] = Counter()
         self._count = 0
+        self._thawed = True
         self._order = itertools.count()
 
     def __len__(self) -> int:
@@ -52,8 +53,10 @@ class Volunteers:
             and all(h.cached and h.standing is not Standing.NONE for h in device.holdings.values())
         )
 
-    def place(self, now: float, may_span: bool) -> None:
+    def place(self, now: float, thawed: bool) -> None:
+        """Unless `thawed`, prices are not believed: only a first copy is urgent, and none spans layers."""
         holdings = self._holdings
+        self._thawed = thawed
         self._requeue(now)
         slots = refusals = 0
         # The lane that the best offer could use. While it is shut, nobody needs to be asked.
@@ -73,7 +76,7 @@ class Volunteers:
                 self._drop(device)
             elif not device.trusted and self._allowance(device.network) <= 0:
                 self._held_back.setdefault(device.network, deque()).append(device)
-            elif (granted := self._fill(device, now, may_span and not self._homeless)) is None:
+            elif (granted := self._fill(device, now, thawed and not self._homeless)) is None:
                 self._refused.append((now + RETRY_S, device))
                 refusals += 1
             else:
@@ -122,7 +125,9 @@ class Volunteers:
     def _admits(self, device: Device, slot: Slot, prices: Prices) -> bool:
         holdings = self._holdings
         price = prices.item(slot.index)
-        if device.shelf and device.holdings:  # Half a layer is of little use to the token path.
+        if not self._thawed and not is_first_copy(price):
+            price = 0.0
+        elif device.shelf and device.holdings:  # Half a layer is of little use to the token path.
             price = max(price, holdings.rules.urgent_price)
         return holdings.downloads.admits(price, slot.info.size_bytes)
 

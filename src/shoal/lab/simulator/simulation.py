@@ -1,0 +1,235 @@
+"""The main loop: the fleet reports, the market clears, and the truth is measured."""
+
+import random
+from collections.abc import Callable
+from functools import partial
+
+from shoal.cluster.rollout import Rollout
+from shoal.lab import scenario as events
+from shoal.lab.scenario import Scenario
+from shoal.lab.simulator import bounds, faults
+from shoal.lab.simulator.devices import is_stranger
+from shoal.lab.simulator.figures import Figures
+from shoal.lab.simulator.fleet import NOTICE_S, Fleet
+from shoal.lab.simulator.versions import Version, make_version, tokens_per_s
+from shoal.market.catalogue import Offering
+from shoal.market.market import Market
+from shoal.market.service import ROUND_S
+
+STEP_S = 0.5
+LOAD_EVERY_STEPS = 4
+JOIN_WAVES = 100
+MAX_SETTLE_S = 300.0
+UNTHROTTLED_BYTES_PER_S = 1e18
+DRAIN_S = 60.0  # Until the last chat on a replaced version ends.
+FAILOVER_S = 4.0
+DISPATCHER = "dispatcher"
+
+
+class Simulation:
+    def __init__(self, scenario: Scenario, market_factory: Callable[[], Market] = Market) -> None:
+        self.fleet = Fleet(scenario)
+        self.figures = Figures()
+        self._scenario, self._market_factory = scenario, market_factory
+        self._rng = scenario.stream("events")
+        self._rollout = Rollout()
+        self._versions: dict[str, Version] = {}
+        self._serving = self._wanted = self._draining = self._add_version(scenario.stream("model"))
+        self._listed = [self._serving.name]
+        self._switched_at = -DRAIN_S
+        self._zero = float("inf")
+        self._uncovered_since: float | None = None
+        self._deaf_until = 0.0
+        self._rebuilding = True
+        self._elect()
+
+    def run(self) -> dict[str, float]:
+        scenario, fleet = self._scenario, self.fleet
+        if scenario.start == "warm":
+            self.warm_up()
+            self._zero = fleet.now + scenario.ramp_s
+            for _ in range(round(scenario.ramp_s / STEP_S)):
+                self.step()
+        else:
+            self._start_cold()
+        for device in fleet.devices:
+            faults.churn(fleet, device, self._rng)
+        for event in scenario.events:
+            fleet.after(event.at_s, partial(self._play, event))
+        self._run_timed()
+        return self.figures.report()
+
+    def warm_up(self) -> None:
+        """The fleet joins in random order, and settles with downloads that take no time."""
+        fleet = self.fleet
+        fleet.origin.throttled = False
+        self.market.origin_bytes_per_s = UNTHROTTLED_BYTES_PER_S
+        for device in fleet.devices:
+            fleet.after(self._rng.randrange(JOIN_WAVES) * STEP_S, partial(fleet.connect, device))
+        joined_at = fleet.now + JOIN_WAVES * STEP_S
+        while fleet.now <= joined_at or not (self.market.settled or fleet.now > joined_at + MAX_SETTLE_S):
+            self.step()
+        fleet.origin.throttled = True
+        self.market.origin_bytes_per_s = fleet.origin.bytes_per_s
+
+    def step(self) -> None:
+        fleet = self.fleet
+        fleet.advance(STEP_S)
+        if fleet.now < self._deaf_until:
+            return
+        self.market.report(DISPATCHER, fleet.report(self._demand(), self._rebuilding), fleet.now)
+        self._rebuilding = False
+        for _ in range(round(STEP_S / ROUND_S)):
+            for grant in self.market.clear(fleet.now).get(DISPATCHER, ()):
+                fleet.grant(grant)
+            if not self.market.busy and not self.market.moves.busy:
+                break
+        self._roll_out()
+
+    def _start_cold(self) -> None:
+        fleet, figures = self.fleet, self.figures
+        self._zero = fleet.now
+        for device in fleet.devices:
+            fleet.after(self._rng.uniform(0, faults.RETURN_S), partial(fleet.connect, device))
+        figures.covered_bound_s = self._download_s(len(self._serving.picks))
+
+    def _run_timed(self) -> None:
+        fleet, figures = self.fleet, self.figures
+        steps = round(self._scenario.duration_s / STEP_S)
+        fleet.downloads = 0
+        fleet.origin.sent_bytes[:] = 0
+        for step in range(steps):
+            before = fleet.downloads
+            self.step()
+            self._measure_coverage()
+            if step % LOAD_EVERY_STEPS == 0:
+                self._measure_load()
+            figures.peak_downloads = max(figures.peak_downloads, int(fleet.origin.running.sum()))
+            figures.downloads_last_quarter += (fleet.downloads - before) * (step >= 0.75 * steps)
+        figures.downloads = fleet.downloads
+        strangers = [device.number for device in fleet.devices if is_stranger(device.group)]
+        could_send_bytes = fleet.origin.bytes_per_s * self._scenario.duration_s
+        figures.stranger_origin_share = float(fleet.origin.sent_bytes[strangers].sum()) / could_send_bytes
+
+    @property
+    def _time_s(self) -> float:
+        return self.fleet.now - self._zero
+
+    def _measure_coverage(self) -> None:
+        fleet, figures = self.fleet, self.figures
+        uncovered = self._uncovered(self._serving)
+        if not uncovered:
+            self._uncovered_since = None
+            return
+        figures.uncovered_slice_s += uncovered * STEP_S
+        figures.covered_at_s = self._time_s + STEP_S
+        if all(self._uncovered(self._versions[name]) for name in self._listed):
+            figures.incomplete_s += STEP_S
+        self._uncovered_since = self._uncovered_since or fleet.now
+        noticed = fleet.now > max(self._uncovered_since + 2 * NOTICE_S, self._deaf_until)
+        if noticed and not self.market.uncovered(self._serving.name):
+            figures.falsely_covered_s += STEP_S
+
+    def _measure_load(self) -> None:
+        figures, version = self.figures, self._serving
+        rate = tokens_per_s(self._scenario, self._time_s)
+        if rate and (unserved := bounds.unserved(self.fleet, version, rate)):
+            figures.overloaded_until_s = self._time_s + LOAD_EVERY_STEPS * STEP_S
+            carried = 1 - unserved / (rate * sum(version.picks.values()))
+            figures.least_carried_share = min(figures.least_carried_share, carried)
+
+    def _uncovered(self, version: Version) -> int:
+        return len(version.picks) - sum(map(bool, map(self.fleet.holders.get, version.picks)))
+
+    def _demand(self) -> list[tuple[int, str, float]]:
+        if self._zero == float("inf"):
+            return []
+        tokens = tokens_per_s(self._scenario, self._time_s) * STEP_S
+        draining = max(0.0, 1 - (self.fleet.now - self._switched_at) / DRAIN_S)
+        return [
+            (info.layer, info.hash, share * tokens * version.picks[info.hash])
+            for version, share in ((self._serving, 1 - draining), (self._draining, draining))
+            if share and tokens
+            for info in version.slices
+        ]
+
+    def _play(self, event: events.Event) -> None:
+        fleet = self.fleet
+        if isinstance(event, events.Outage | events.DropSlice | events.Pause):
+            self._silence(event)
+        elif isinstance(event, events.KeepOldWeights):
+            for device in faults.victims(fleet, event, self._serving, self._rng):
+                device.right_weights = set(self._serving.picks)
+        elif isinstance(event, events.Publish):
+            self._publish(event)
+        elif isinstance(event, events.StopOrigin):
+            faults.stop_origin(fleet, event.for_s)
+        elif isinstance(event, events.CoordinatorEvent):
+            self._deaf_until = fleet.now + (FAILOVER_S if self._scenario.coordinators > 1 else event.for_s)
+            self.market.lose(DISPATCHER, fleet.now)
+            self._rebuilding = True
+            if event.which in ("leader", 0):
+                self._elect()
+
+    def _silence(self, event: events.Outage | events.DropSlice | events.Pause) -> None:
+        fleet, figures = self.fleet, self.figures
+        lost = faults.victims(fleet, event, self._serving, self._rng)
+        wiped = 0 if isinstance(event, events.Pause) else round(event.wiped * len(lost))
+        faults.silence(fleet, lost, event.for_s, wiped, self._rng)
+        figures.wiped_devices += wiped
+        if homeless := bounds.without_room(fleet, self._serving, lost):
+            erased = min(homeless, bounds.without_copy(fleet, self._serving, lost[:wiped]))
+            reload_s = self._download_s(erased)
+            figures.uncovered_bound_slice_s += homeless * event.for_s + erased * reload_s
+            figures.event_at_s, figures.covered_bound_s = event.at_s, event.at_s + event.for_s + reload_s
+
+    def _publish(self, event: events.Publish) -> None:
+        fleet, figures = self.fleet, self.figures
+        self._wanted = version = self._add_version(
+            self._scenario.stream("model", event.seed), self._wanted, event.changed
+        )
+        figures.event_at_s, figures.rolled_out_at_s = event.at_s, self._scenario.duration_s
+        figures.rollout_bound_s = event.at_s + self._download_s(self._uncovered(version))
+        # Each slice that is downloaded adds at most one of the fastest devices.
+        unserved = bounds.unserved(fleet, version, tokens_per_s(self._scenario, event.at_s))
+        if unserved and not self._uncovered(version):
+            fastest = max(device.pieces_per_s for device in fleet.devices)
+            figures.overload_bound_s = event.at_s + self._download_s(unserved / fastest)
+
+    def _roll_out(self) -> None:
+        now = self.fleet.now
+        listed, serving = self._rollout.step(
+            self._listed,
+            self._serving.name,
+            self._wanted.name,
+            copied=lambda version: True,
+            carries=self.market.carries,
+            busy=[self._draining.name] if now < self._switched_at + DRAIN_S else [],
+            elapsed_s=STEP_S,
+        )
+        if (listed, serving) == (self._listed, self._serving.name):
+            return
+        if serving != self._serving.name:
+            self._draining, self._serving, self._switched_at = self._serving, self._wanted, now
+            self.figures.rolled_out_at_s = self._time_s
+        self._listed = listed
+        self._follow()
+
+    def _elect(self) -> None:
+        self.market = self._market_factory()
+        self.market.origin_bytes_per_s = self.fleet.origin.bytes_per_s
+        self._follow()
+
+    def _follow(self) -> None:
+        versions = {name: self._versions[name].layers for name in self._listed}
+        cell_layers = list(range(self._scenario.model.layers))
+        self.market.follow(Offering(cell_layers, versions, self._serving.name), self.fleet.now)
+
+    def _add_version(self, rng: random.Random, base: Version | None = None, changed: float = 1.0) -> Version:
+        version = make_version(self._scenario.model, f"v{len(self._versions)}", rng, base, changed)
+        self._versions[version.name] = version
+        self.fleet.sizes |= {info.hash: info.size_bytes for info in version.slices}
+        return version
+
+    def _download_s(self, slices: float) -> float:
+        return bounds.download_s(self.fleet, self._scenario.download_speedup, slices)
