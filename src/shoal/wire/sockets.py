@@ -26,6 +26,7 @@ class Socket(picows.WSListener):
     """A `Connection`. picows delivers frames, so fragmented messages are put together here."""
 
     def __init__(self, attach: Callable[["Socket"], Listener]) -> None:
+        self.upgraded = False
         self._attach = attach
         self._fragments: list[bytes] = []
         self._fragment_bytes = self._socket_pings = 0
@@ -46,7 +47,7 @@ class Socket(picows.WSListener):
         return str(peer[0]) if peer else "0.0.0.0"
 
     def on_ws_connected(self, transport: WSTransport) -> None:
-        self._transport = transport
+        self._transport, self.upgraded = transport, True
         # Writing "pauses" only past the limit, which `pause_writing` treats as the end.
         transport.underlying_transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
         self._listener = self._attach(self)
@@ -111,6 +112,8 @@ async def dial(
             )
     except picows.WSError as error:
         raise ConnectionError(str(error)) from error
+    if not connection.upgraded:  # picows raises nothing if the connection is lost in the handshake.
+        raise ConnectionResetError(f"{url} closed the connection during the handshake")
     return connection
 
 
