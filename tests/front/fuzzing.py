@@ -58,7 +58,7 @@ def any_body(rng: random.Random, is_chat: bool) -> bytes:
     if is_chat:
         body["messages"] = [message() for _ in range(rng.randint(1, 2))]
     else:
-        body["prompt"] = rng.choice(["hello", [5, 6], rng.choice(STRINGS), any_value(rng)])
+        body["prompt"] = rng.choice(["hello", [5, rng.choice(NUMBERS)], rng.choice(STRINGS), any_value(rng)])
     body |= {rng.choice(PARAMETERS): any_value(rng) for _ in range(rng.choice([0, 0, 1, 1, 3]))}
     data = bytearray(json.dumps(body).encode())
     if rng.random() < 0.2:

@@ -1,6 +1,8 @@
 """The HTTP surface: the official client, limits, CORS, reports and pages."""
 
+import asyncio
 import gzip
+import html
 import io
 import os
 import random
@@ -125,3 +127,21 @@ async def test_the_page_needs_only_files_that_are_served_and_nothing_else_is(rig
     assert {(await get(rig, path))[0] for path in needed} == {200}
     status, body = await get(rig, "/web/..%2Fserver.py")
     assert (status, body["error"]["code"]) == (404, "not_found")
+
+
+async def test_the_dashboard_shows_strangers_names_as_text(rig: Rig, tmp_path):
+    name, device = "<img src=x onerror=alert(1)>", "d" * 24
+    writer = CreditWriter(rig.store)
+    writer.describe(device, name, name)
+    writer.credit(device, *writer.issue(device, 1234), 1234)
+    await writer.commit()
+    rig.status |= {"uncovered_slices": 2, "devices": 40_000, "downloads": 0, "networks": {"AS1": 40_000}}
+    rig.status |= {"serving": rig.models[0].version, "slices": [], "coordinators": [], "joining": []}
+    browser = await asyncio.create_subprocess_exec(
+        *("chromium", "--headless", "--no-sandbox", "--disable-background-networking"),
+        *(f"--user-data-dir={tmp_path / 'profile'}", "--virtual-time-budget=1500", "--dump-dom", rig.urls[0]),
+        stdout=asyncio.subprocess.PIPE,
+    )
+    page = (await browser.communicate())[0].decode()
+    assert f'<bdi class="">{html.escape(name)}</bdi>' in page and name not in page
+    assert all(shown in page for shown in ("1,234", "40,000", "Slices without a holder: 2"))

@@ -26,7 +26,7 @@ MIN_WAIT_S = 5.0  # With a shorter deadline, a request can't hope for an uncover
 OPENING_LENGTH = 1024  # Of a plain prompt, in characters or tokens.
 SEED_BITS = 53  # JavaScript holds no larger integer.
 
-_pack = msgspec.msgpack.encode
+_pack = msgspec.json.encode  # Unlike MessagePack, it takes any integer that a client may send.
 
 
 class Asked(NamedTuple):
@@ -81,9 +81,7 @@ class Admission:
         r = asked.request
         messages = [(message["role"], message["content"]) for message in r.messages]
         content = [asked.key, messages, r.prompt, r.temperature, r.top_p, r.max_tokens, r.stop, r.seed]
-        return hashlib.blake2b(
-            msgspec.json.encode(content), key=self._content_secret, digest_size=16
-        ).digest()
+        return hashlib.blake2b(_pack(content), key=self._content_secret, digest_size=16).digest()
 
     async def _bind(self, asked: Asked, content: bytes, opening: bytes) -> tuple[Binding, Binding, Prompt]:
         version = self._role.map.serving if self._role.map else None

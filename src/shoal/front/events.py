@@ -50,9 +50,10 @@ class EventStream:
         self._quiet_ticks += 1
         if self._transport.get_write_buffer_size() > MAX_UNREAD_BYTES:
             self._transport.abort()
-        elif self._quiet_ticks >= KEEP_ALIVE_TICKS:
+        elif self._quiet_ticks > KEEP_ALIVE_TICKS:  # The first tick may come just after a write.
             comment = f"waiting for a device to hold {waiting_for}" if waiting_for else "keep-alive"
             self.write(f": {comment}\n\n".encode())
+            self._quiet_ticks = 1
 
     async def close(self) -> None:
         try:

@@ -1,0 +1,42 @@
+"""An engine for `benchmarks.front` that computes nothing, and gives each stream a token every 1.25 s."""
+
+import asyncio
+import itertools
+import random
+
+from shoal.cluster.role import Role, run_role
+from shoal.model.text import Text
+from shoal.wire.chat_messages import Load, Start, Started, Stop, ToEngine, Token
+from shoal.wire.peers import Link, serve
+
+GAP_S = 1.25
+TURNS = 1250  # One a millisecond, so that few tokens share a frame.
+
+
+async def main(role: Role) -> None:
+    turns: list[dict[tuple[Link, int], Token]] = [{} for _ in range(TURNS)]
+    turn_of: dict[tuple[Link, int], int] = {}
+    words: list[int] = []
+
+    def receive(link: Link, message: ToEngine) -> None:
+        if isinstance(message, Start):
+            words[:] = words or Text(role.library.model(message.version)).encode(" the")
+            turn = turn_of[link, message.stream] = random.randrange(TURNS)
+            turns[turn][link, message.stream] = Token(message.stream, words[0], message.digest)
+            link.send(Started(message.stream, 0))
+        elif isinstance(message, Stop):
+            del turns[turn_of.pop((link, message.stream))][link, message.stream]
+        else:
+            link.send(Load(0, 1_000_000, []))
+
+    await serve(role.settings.listen, role.peer_port, role.security, ToEngine, receive)
+    loop = asyncio.get_running_loop()
+    began_s = loop.time()
+    for step in itertools.count():
+        await asyncio.sleep(began_s + step * GAP_S / TURNS - loop.time())
+        for (link, _), token in turns[step % TURNS].items():
+            link.send(token)
+
+
+if __name__ == "__main__":
+    run_role("engine", main)
