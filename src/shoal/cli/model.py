@@ -1,5 +1,6 @@
 """`shoal model`"""
 
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -7,6 +8,7 @@ import click
 
 from shoal.cli import publish
 from shoal.model.format import Model
+from shoal.model.importing import import_model
 from shoal.model.toy import make_toy
 
 _FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -33,6 +35,20 @@ def command() -> None:
 def toy(out: Path, **options: Any) -> None:
     """Make a model with random weights in the folder OUT."""
     _describe(make_toy(out, **options))
+
+
+@command.command("import")
+@click.argument("source")
+@click.argument("out", type=_FOLDER)
+@click.option("--slice-mb", type=float, help="The largest slice.  [default: 16 experts, up to 800 MB]")
+@click.option("--name", help="As clients see it.  [default: from SOURCE]")
+@click.option("--date", type=click.DateTime(["%Y-%m-%d"]), help="For the chat template.  [default: today]")
+def import_(source: str, out: Path, slice_mb: float | None, name: str | None, date: datetime | None) -> None:
+    """Convert a Granite MoE or Qwen3-MoE checkpoint into the folder OUT.
+
+    SOURCE is a folder, or a name on Hugging Face.
+    """
+    _describe(import_model(source, out, slice_mb=slice_mb, name=name, date=date.date() if date else None))
 
 
 command.add_command(publish.command, "publish")

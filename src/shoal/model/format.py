@@ -168,9 +168,12 @@ class FolderWriter:
         except OSError as error:
             raise BadInput(f"can't make a model folder at {folder}: {error.strerror}") from None
 
+    def path(self, file_hash: str) -> Path:
+        return self._files / file_hash
+
     def add(self, data: bytes) -> FileInfo:
         info = FileInfo(hashlib.sha256(data).hexdigest(), len(data))
-        _replace(self._files / info.hash, data)
+        _replace(self.path(info.hash), data)
         return info
 
     def add_slice(self, data: bytes, layer: int, first_expert: int, experts: int) -> SliceInfo:

@@ -5,6 +5,7 @@ import datetime
 import json
 import re
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, Literal, NoReturn, TypedDict
 
 import jinja2
@@ -69,8 +70,8 @@ class Reply:
 class Text:
     def __init__(self, model: Model) -> None:
         self._manifest = model.manifest
-        self._template = _compile_template(model.manifest.chat)
-        self._tokenizer = _load_tokenizer(model)
+        self._template = compile_template(model.manifest.chat)
+        self._tokenizer = load_tokenizer(model.path(model.manifest.tokenizer.hash))
         added = self._tokenizer.get_added_tokens_decoder()
         self._special = {token.content: index for index, token in added.items() if token.special}
         any_special = "|".join(map(re.escape, sorted(self._special, key=len, reverse=True))) or "(?!)"
@@ -123,9 +124,9 @@ class Text:
             raise BadInput(f"the model's context is {context} tokens, and the prompt has more")
 
 
-def _load_tokenizer(model: Model) -> Tokenizer:
+def load_tokenizer(path: Path) -> Tokenizer:
     try:
-        tokenizer = Tokenizer.from_file(str(model.path(model.manifest.tokenizer.hash)))
+        tokenizer = Tokenizer.from_file(str(path))
     except Exception as error:  # The library raises nothing narrower.
         raise BadInput(f"the model's tokenizer is unusable: {error}") from None
     tokenizer.encode_special_tokens = True
@@ -134,7 +135,7 @@ def _load_tokenizer(model: Model) -> Tokenizer:
     return tokenizer
 
 
-def _compile_template(chat: Chat) -> jinja2.Template:
+def compile_template(chat: Chat) -> jinja2.Template:
     """With the settings and helpers that Hugging Face's templates expect."""
 
     def raise_exception(message: str) -> NoReturn:

@@ -1,6 +1,7 @@
 """The trunk's weights, and the files that hold them."""
 
 import mmap
+from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -8,7 +9,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import Floats
-from shoal.model.format import Architecture, FileInfo, Model
+from shoal.model.format import Architecture, Model
 from shoal.model.slices import Tensors, take, view_tensors
 
 PANEL = 16
@@ -64,8 +65,8 @@ class Weights(NamedTuple):
     def load(cls, model: Model) -> Self:
         """The files are mapped, so that all processes share one copy."""
         shape = model.manifest.architecture
-        layers = [_read_layer(_map(model, info), shape) for info in model.manifest.layers]
-        return cls(shape, layers, _read_ends(_map(model, model.manifest.ends), shape))
+        layers = [_load_layer(model.path(info.hash), shape) for info in model.manifest.layers]
+        return cls(shape, layers, load_ends(model.path(model.manifest.ends.hash), shape))
 
 
 def named_tensors(part: Layer | Ends) -> dict[str, NDArray[Any]]:
@@ -88,8 +89,8 @@ def rope_table(context: int, head_dim: int, theta: float) -> Floats:
     return np.hstack([np.cos(angles), np.sin(angles)]).astype(np.float32)
 
 
-def _map(model: Model, info: FileInfo) -> Tensors:
-    with model.path(info.hash).open("rb") as file:
+def _map(path: Path) -> Tensors:
+    with path.open("rb") as file:
         return view_tensors(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
@@ -101,7 +102,8 @@ def _read_linear(tensors: Tensors, name: str, outputs: int, inputs: int) -> Line
     )
 
 
-def _read_layer(tensors: Tensors, shape: Architecture) -> Layer:
+def _load_layer(path: Path, shape: Architecture) -> Layer:
+    tensors = _map(path)
     return Layer(
         attention_norm=take(tensors, "attention_norm", np.float32, shape.hidden),
         qkv=_read_linear(tensors, "qkv", (shape.heads + 2 * shape.kv_heads) * shape.head_dim, shape.hidden),
@@ -114,7 +116,8 @@ def _read_layer(tensors: Tensors, shape: Architecture) -> Layer:
     )
 
 
-def _read_ends(tensors: Tensors, shape: Architecture) -> Ends:
+def load_ends(path: Path, shape: Architecture) -> Ends:
+    tensors = _map(path)
     return Ends(
         embedding=take(tensors, "embedding", np.float32, shape.vocab, shape.hidden),
         rope=take(tensors, "rope", np.float32, shape.context, shape.head_dim),
