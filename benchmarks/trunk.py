@@ -1,6 +1,6 @@
 """Times the trunk's calls as an engine makes them: one row at a time, of many chats, so caches are cold.
 
-python benchmarks/trunk.py [MODEL_DIR] [--chats N] [--rows N] [--threads N]
+python -m benchmarks.trunk [MODEL_DIR] [--chats N] [--rows N] [--threads N]
 """
 
 import random
