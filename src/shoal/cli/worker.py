@@ -74,7 +74,7 @@ def command(
     """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it."""
     logging.basicConfig(level=logging.WARNING, format="%(message)s")
     identity = load_identity(folder)
-    compute = choose_backend(device, cores or max(1, (os.cpu_count() or 1) // 2))
+    compute = choose_backend(device, cores or max(1, (os.cpu_count() or 1) // 2), budget)
 
     async def lend() -> None:
         connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)

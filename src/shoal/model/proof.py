@@ -7,13 +7,14 @@ A wrong result passes with chance 1 / P, at a cost linear in the widths instead 
 
 import hashlib
 from itertools import islice
+from typing import TYPE_CHECKING
 
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
-from shoal.model import expert_native, proof_numpy
+from shoal.model import expert_native
 from shoal.model.expert_numpy import common_shape
 from shoal.model.proof_numpy import P, Residues, SliceKeys
 from shoal.model.slices import Slice, take, view_tensors
@@ -21,7 +22,10 @@ from shoal.model.work import SUMS, read_work
 
 __all__ = ["Checker", "P", "SliceKeys", "key_shape", "mix"]
 
-_backend = expert_native.kernels if expert_native.BUILT else proof_numpy
+if TYPE_CHECKING or not expert_native.BUILT:  # both have the same signatures
+    from shoal.model import proof_numpy as _backend
+else:
+    _backend = expert_native.kernels
 
 
 class Checker:

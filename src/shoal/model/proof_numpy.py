@@ -18,7 +18,7 @@ Residues = NDArray[np.uint64]
 
 
 class SliceKeys(ExpertRange):
-    """All that it takes to check a slice's results, at about a 600th of its size in a large model."""
+    """All that it takes to check a slice's results, at about a 500th of its size in a large model."""
 
     def __init__(self, tensors: Tensors) -> None:
         super().__init__(tensors)

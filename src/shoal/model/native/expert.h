@@ -52,7 +52,8 @@ typedef struct {
     size_t rows, piece_count;
     int floor, wants;
     ShoalPiece *pieces;
-    /* The rest is set by shoal_plan. `order` holds expert << 16 | piece, sorted, and the operands follow it. */
+    /* The rest is set by shoal_plan. `order` holds expert << 16 | piece, sorted, and the operands follow it.
+     */
     uint32_t *order;
     ShoalOperand *inputs, *activations;
     int32_t *input_totals;
@@ -71,7 +72,14 @@ typedef enum {
     SHOAL_NOT_HELD,
 } ShoalStatus;
 
-typedef enum { SHOAL_INPUTS, SHOAL_GATE_UP, SHOAL_ACTIVATE, SHOAL_DOWN, SHOAL_PACK_SUMS, SHOAL_PHASES } ShoalPhase;
+typedef enum {
+    SHOAL_INPUTS,
+    SHOAL_GATE_UP,
+    SHOAL_ACTIVATE,
+    SHOAL_DOWN,
+    SHOAL_PACK_SUMS,
+    SHOAL_PHASES
+} ShoalPhase;
 
 /* A vector is packed where it lies. Its slot begins with this many spare values, so that the writer
  * never catches up with the reader. */
@@ -112,7 +120,8 @@ typedef struct {
     const char *name;
     /* Does one of a phase's `parts`. The parts of a phase may run at the same time. */
     void (*run)(const ShoalCall *call, ShoalPhase phase, size_t part, size_t parts);
-    /* Whether the proofs are right. If so, `terms` has each piece's r2 . output. The call's holders are keys. */
+    /* Whether the proofs are right. If so, `terms` has each piece's r2 . output. The call's holders are keys.
+     */
     bool (*terms)(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
                   ShoalCheckScratch scratch, uint64_t *terms);
     /* Unpacks the first sum in `data` and sets r2 . sum. Returns its size, or 0 if it is malformed. */

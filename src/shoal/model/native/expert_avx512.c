@@ -30,8 +30,10 @@ TARGET SHOAL_INLINE void multiply_columns(Dots dots, const int8_t *weights, size
 
 /* The sums of the lanes of four vectors. */
 TARGET SHOAL_INLINE __m128i add_lanes(const __m512i *v) {
-    const __m512i low = _mm512_add_epi32(_mm512_unpacklo_epi32(v[0], v[1]), _mm512_unpackhi_epi32(v[0], v[1]));
-    const __m512i high = _mm512_add_epi32(_mm512_unpacklo_epi32(v[2], v[3]), _mm512_unpackhi_epi32(v[2], v[3]));
+    const __m512i low =
+        _mm512_add_epi32(_mm512_unpacklo_epi32(v[0], v[1]), _mm512_unpackhi_epi32(v[0], v[1]));
+    const __m512i high =
+        _mm512_add_epi32(_mm512_unpacklo_epi32(v[2], v[3]), _mm512_unpackhi_epi32(v[2], v[3]));
     const __m512i all = _mm512_add_epi32(_mm512_unpacklo_epi64(low, high), _mm512_unpackhi_epi64(low, high));
     return add_halves(_mm256_add_epi32(_mm512_castsi512_si256(all), _mm512_extracti64x4_epi64(all, 1)));
 }
@@ -53,18 +55,22 @@ TARGET SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, cons
         for (size_t i = SHOAL_TILE_LINES * column; i < SHOAL_TILE_LINES * width; i += 64) {
             __builtin_prefetch((const void *)(ahead + i));
         }
-        multiply_columns(dots, weights, width, operands, count, column, (UINT64_C(1) << (width - column)) - 1);
+        multiply_columns(dots, weights, width, operands, count, column,
+                         (UINT64_C(1) << (width - column)) - 1);
     }
     for (size_t j = 0; j < count; j++) {
-        add_dots(&operands[j], line, _mm_sub_epi32(add_lanes(dots[j]), _mm_set1_epi32(128 * operands[j].total)));
+        add_dots(&operands[j], line,
+                 _mm_sub_epi32(add_lanes(dots[j]), _mm_set1_epi32(128 * operands[j].total)));
     }
 }
 
 /* Eight values take `bits` bytes, and each lies in two neighbouring words of them. */
 TARGET SHOAL_INLINE void read_eights(const uint8_t *data, size_t length, unsigned bits, unsigned shift,
                                      int64_t *vector) {
-    const __m512i starts = _mm512_mul_epu32(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(bits));
-    const __m512i low_word = _mm512_srli_epi64(starts, 6), high_word = _mm512_add_epi64(low_word, _mm512_set1_epi64(1));
+    const __m512i starts =
+        _mm512_mul_epu32(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(bits));
+    const __m512i low_word = _mm512_srli_epi64(starts, 6),
+                  high_word = _mm512_add_epi64(low_word, _mm512_set1_epi64(1));
     const __m512i low_skip = _mm512_and_si512(starts, _mm512_set1_epi64(63));
     const __m512i high_place = _mm512_sub_epi64(_mm512_set1_epi64(64), low_skip);
     const __m512i spare = _mm512_set1_epi64(64 - bits), shifts = _mm512_set1_epi64(shift);

@@ -10,7 +10,8 @@ typedef __int128 Wide;
 /* value mod P, for |value| < 2^125. It rests on 2^61 = 1 mod P. */
 SHOAL_INLINE uint64_t reduce(Wide value) {
     const unsigned __int128 positive = (unsigned __int128)(value + ((Wide)P << 65));
-    const uint64_t folded = ((uint64_t)positive & P) + ((uint64_t)(positive >> 61) & P) + (uint64_t)(positive >> 122);
+    const uint64_t folded =
+        ((uint64_t)positive & P) + ((uint64_t)(positive >> 61) & P) + (uint64_t)(positive >> 122);
     const uint64_t near = (folded & P) + (folded >> 61);
     return near >= P ? near - P : near;
 }
@@ -32,7 +33,9 @@ SHOAL_INLINE uint64_t dot_wide(const uint64_t *residues, const int64_t *vector, 
 /* With bytes, each half of a residue can be summed in 64 bits, which vectorises. */
 SHOAL_INLINE int64_t low_half(uint64_t residue) { return (int32_t)(residue & INT32_MAX); }
 SHOAL_INLINE int64_t high_half(uint64_t residue) { return (int32_t)(residue >> 31); }
-SHOAL_INLINE uint64_t join_halves(int64_t low, int64_t high) { return reduce(low + (Wide)high * (INT64_C(1) << 31)); }
+SHOAL_INLINE uint64_t join_halves(int64_t low, int64_t high) {
+    return reduce(low + (Wide)high * (INT64_C(1) << 31));
+}
 
 SHOAL_INLINE uint64_t dot_bytes(const uint64_t *residues, const int8_t *values, size_t length) {
     int64_t low = 0, high = 0;
@@ -51,17 +54,19 @@ SHOAL_INLINE void prefetch(const void *data, size_t size) {
     for (size_t i = 0; i < size && i < 512; i += 64) __builtin_prefetch((const char *)data + i);
 }
 
-/* A dispatcher has more keys than its cache holds, so it asks for a piece's while it checks the one before. */
+/* A dispatcher has more keys than its cache holds, so it asks for a piece's while it checks the one before.
+ */
 SHOAL_INLINE void prefetch_keys(const ShoalCall *call, const ShoalPiece *piece) {
     const size_t hidden = call->hidden, intermediate = call->intermediate;
     prefetch(key_of(piece->holder->gate_up, piece, hidden), hidden * sizeof(uint64_t));
-    prefetch(piece->holder->gate_up_scales + piece->offset * 2 * intermediate, 2 * intermediate * sizeof(float));
+    prefetch(piece->holder->gate_up_scales + piece->offset * 2 * intermediate,
+             2 * intermediate * sizeof(float));
     prefetch(piece->holder->down_scales + piece->offset, sizeof(float));
     prefetch(key_of(piece->holder->down, piece, intermediate), intermediate * sizeof(uint64_t));
 }
 
 TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
-                        ShoalCheckScratch scratch, uint64_t *out) {
+                         ShoalCheckScratch scratch, uint64_t *out) {
     const size_t hidden = call->hidden, intermediate = call->intermediate;
     if (call->piece_count) prefetch_keys(call, call->pieces);
     for (size_t i = 0; i < call->piece_count; i++) {
@@ -71,7 +76,8 @@ TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_
         if (!used) return false;
         proofs += used;
         size -= used;
-        const uint64_t expected = dot_bytes(key_of(piece->holder->gate_up, piece, hidden), piece->values, hidden);
+        const uint64_t expected =
+            dot_bytes(key_of(piece->holder->gate_up, piece, hidden), piece->values, hidden);
         if (dot_wide(r1, scratch.vector, 2 * intermediate) != expected) return false;
         const int shift = shoal_activate(piece, scratch.vector, call->floor, scratch.floats, scratch.values);
         const uint64_t *down_key = key_of(piece->holder->down, piece, intermediate);
@@ -80,8 +86,8 @@ TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_
     return size == 0;
 }
 
-TARGET static size_t read_sum(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size, int64_t *vector,
-                             uint64_t *residue) {
+TARGET static size_t read_sum(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size,
+                              int64_t *vector, uint64_t *residue) {
     const size_t used = unpack(data, size, hidden, SHOAL_SUM_BITS, vector);
     if (used) *residue = dot_wide(r2, vector, hidden);
     return used;
@@ -89,7 +95,7 @@ TARGET static size_t read_sum(const uint64_t *r2, size_t hidden, const uint8_t *
 
 /* Totals are unsigned, so that even those of unchecked lies wrap around as NumPy's do. */
 TARGET static bool add_sum(const uint8_t *data, size_t size, size_t hidden, int64_t *restrict vector,
-                          uint64_t *restrict total) {
+                           uint64_t *restrict total) {
     if (!size || unpack(data, size, hidden, SHOAL_SUM_BITS, vector) != size) return false;
     for (size_t i = 0; i < hidden; i++) total[i] += (uint64_t)vector[i];
     return true;
@@ -107,8 +113,8 @@ TARGET static void mix(uint64_t *total, size_t hidden, float *mixed) {
     for (size_t i = 0; i < hidden; i++) mixed[i] = (float)(int64_t)total[i];
 }
 
-TARGET static void project(const uint64_t *restrict r, const int8_t *restrict weights, size_t lines, size_t width,
-                          int64_t *restrict halves, uint64_t *restrict key) {
+TARGET static void project(const uint64_t *restrict r, const int8_t *restrict weights, size_t lines,
+                           size_t width, int64_t *restrict halves, uint64_t *restrict key) {
     __builtin_memset(halves, 0, 2 * width * sizeof *halves);
     for (size_t start = 0; start < lines; start += SHOAL_TILE_LINES) {
         for (size_t column = 0; column < width; column++) {
@@ -118,5 +124,6 @@ TARGET static void project(const uint64_t *restrict r, const int8_t *restrict we
             }
         }
     }
-    for (size_t column = 0; column < width; column++) key[column] = join_halves(halves[column], halves[width + column]);
+    for (size_t column = 0; column < width; column++)
+        key[column] = join_halves(halves[column], halves[width + column]);
 }

@@ -3,9 +3,11 @@
 
 #include "expert_threads.h"
 
-#define WEIGHTS_PER_THREAD 2000000 /* about 50 us of work: less is not worth a thread, or letting go of the GIL */
+#define WEIGHTS_PER_THREAD \
+    2000000 /* about 50 us of work: less is not worth a thread, or letting go of the GIL */
 #define PARTS_PER_THREAD 2
-#define FASTCALL(name) static PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Py_ssize_t count)
+#define FASTCALL(name) \
+    static PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Py_ssize_t count)
 
 /* Each needs all the instructions of those before it. */
 static const ShoalPath *const PATHS[] = {
@@ -33,7 +35,8 @@ static size_t usable_paths(void) {
 #ifdef __x86_64__
 #define HAS __builtin_cpu_supports
     if (!HAS("avx2") || !HAS("bmi2")) return 1;
-    return HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl") && HAS("avx512vnni") ? 3 : 2;
+    return HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl") && HAS("avx512vnni") ? 3
+                                                                                                        : 2;
 #else
     return 1;
 #endif
@@ -49,7 +52,9 @@ static bool expect_arguments(Py_ssize_t count, Py_ssize_t expected) {
     return count == expected;
 }
 
-static bool is_width(Py_ssize_t width) { return width > 0 && width <= SHOAL_MAX_WIDTH && width % SHOAL_WIDTH_STEP == 0; }
+static bool is_width(Py_ssize_t width) {
+    return width > 0 && width <= SHOAL_MAX_WIDTH && width % SHOAL_WIDTH_STEP == 0;
+}
 
 static void *allocate(size_t size) {
     void *memory = PyMem_Malloc(size);
@@ -61,7 +66,8 @@ static const uint64_t *read_residues(PyObject *object, size_t *length) {
     const char *data = PyBytes_AsString(object);
     if (!data) return NULL;
     *length = (size_t)PyBytes_GET_SIZE(object) / sizeof(uint64_t);
-    return *length && *length % SHOAL_WIDTH_STEP == 0 ? (const void *)data : refuse("the secret has a bad width");
+    return *length && *length % SHOAL_WIDTH_STEP == 0 ? (const void *)data
+                                                      : refuse("the secret has a bad width");
 }
 
 /* A holder, with the arrays that it points into. */
@@ -75,7 +81,9 @@ static void free_held(Held *held) {
     PyMem_Free(held);
 }
 
-static void drop_capsule(PyObject *capsule) { free_held(PyCapsule_GetPointer(capsule, PyCapsule_GetName(capsule))); }
+static void drop_capsule(PyObject *capsule) {
+    free_held(PyCapsule_GetPointer(capsule, PyCapsule_GetName(capsule)));
+}
 
 static PyObject *hold(PyObject *Py_UNUSED(module), PyObject *args) {
     Held *held = PyMem_Calloc(1, sizeof *held);
@@ -83,8 +91,8 @@ static PyObject *hold(PyObject *Py_UNUSED(module), PyObject *args) {
     Py_buffer *arrays = held->arrays;
     Py_ssize_t first, experts, hidden, intermediate;
     int keys;
-    if (!PyArg_ParseTuple(args, "pnnnny*y*y*y*y*", &keys, &first, &experts, &hidden, &intermediate, &arrays[0],
-                          &arrays[1], &arrays[2], &arrays[3], &arrays[4])) {
+    if (!PyArg_ParseTuple(args, "pnnnny*y*y*y*y*", &keys, &first, &experts, &hidden, &intermediate,
+                          &arrays[0], &arrays[1], &arrays[2], &arrays[3], &arrays[4])) {
         PyMem_Free(held);
         return NULL;
     }
@@ -132,7 +140,8 @@ static bool open_call(OpenCall *open, PyObject *owners, const char *kind, PyObje
         if (!(open->holders[i] = PyCapsule_GetPointer(open->capsules[i], kind))) return false;
     }
     if (PyObject_GetBuffer(work, &open->work, PyBUF_SIMPLE)) return false;
-    return is_ok(shoal_read_header(&open->call, open->holders, count, open->work.buf, (size_t)open->work.len));
+    return is_ok(
+        shoal_read_header(&open->call, open->holders, count, open->work.buf, (size_t)open->work.len));
 }
 
 static PyObject *gather(int64_t *slots, size_t count, size_t length) {
@@ -150,7 +159,8 @@ static PyObject *pair(PyObject *first, PyObject *second) {
 }
 
 static PyObject *run_call(ShoalCall *call, long most_threads) {
-    const uint64_t shares = (uint64_t)call->piece_count * 3 * call->hidden * call->intermediate / WEIGHTS_PER_THREAD;
+    const uint64_t shares =
+        (uint64_t)call->piece_count * 3 * call->hidden * call->intermediate / WEIGHTS_PER_THREAD;
     const size_t threads = Py_MIN(shares, (uint64_t)Py_MIN(Py_MAX(most_threads, 1), SHOAL_MAX_THREADS));
     const size_t parts = threads > 1 ? threads * PARTS_PER_THREAD : 1;
     void *scratch = allocate(shoal_scratch_bytes(call, parts));
@@ -191,7 +201,8 @@ static PyObject *check_call(ShoalCall *call, const uint64_t *r1, size_t length, 
     const size_t pieces = call->piece_count;
     int64_t *vector = allocate(length * (8 + 4 + 1) + pieces * (8 + sizeof(ShoalPiece)));
     if (!vector) return NULL;
-    const ShoalCheckScratch scratch = {vector, (float *)(vector + length), (int8_t *)vector + length * (8 + 4)};
+    const ShoalCheckScratch scratch = {vector, (float *)(vector + length),
+                                       (int8_t *)vector + length * (8 + 4)};
     uint64_t *terms = (uint64_t *)(scratch.values + length);
     PyObject *result = NULL;
     if (is_ok(shoal_read_pieces(call, (ShoalPiece *)(terms + pieces)))) {
@@ -208,13 +219,15 @@ FASTCALL(terms) {
     Py_buffer proofs;
     if (!r1 || PyObject_GetBuffer(args[3], &proofs, PyBUF_SIMPLE)) return NULL;
     OpenCall open;
-    PyObject *result = open_call(&open, args[1], KEYS, args[2]) ? check_call(&open.call, r1, length, &proofs) : NULL;
+    PyObject *result =
+        open_call(&open, args[1], KEYS, args[2]) ? check_call(&open.call, r1, length, &proofs) : NULL;
     close_call(&open);
     PyBuffer_Release(&proofs);
     return result;
 }
 
-static PyObject *split_sums(const uint64_t *r2, size_t hidden, const Py_buffer *sums, Py_ssize_t rows, int64_t *vector) {
+static PyObject *split_sums(const uint64_t *r2, size_t hidden, const Py_buffer *sums, Py_ssize_t rows,
+                            int64_t *vector) {
     if (rows < 0 || rows > sums->len) Py_RETURN_NONE;
     PyObject *list = PyList_New(rows);
     const uint8_t *next = sums->buf;
@@ -283,7 +296,8 @@ FASTCALL(mix) {
 
 static PyObject *project_matrix(const uint64_t *r, size_t lines, const Py_buffer *weights) {
     const size_t width = (size_t)weights->len / lines;
-    if (width * lines != (size_t)weights->len) return refuse("the weights are of another shape than the secret");
+    if (width * lines != (size_t)weights->len)
+        return refuse("the weights are of another shape than the secret");
     int64_t *halves = allocate(2 * width * sizeof *halves);
     PyObject *key = halves ? PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(width * sizeof(uint64_t))) : NULL;
     if (key) {
@@ -325,7 +339,8 @@ static PyObject *use_path(PyObject *Py_UNUSED(module), PyObject *name) {
     return PyErr_Format(bad_input, "this processor has no path %R", name);
 }
 
-#define FAST_METHOD(name) {#name, (PyCFunction)(void (*)(void))name, METH_FASTCALL, NULL}
+#define FAST_METHOD(name) \
+    { #name, (PyCFunction)(void (*)(void))name, METH_FASTCALL, NULL }
 
 static PyMethodDef METHODS[] = {
     FAST_METHOD(compute),
@@ -339,7 +354,8 @@ static PyMethodDef METHODS[] = {
     {0},
 };
 
-static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "_expert_kernels", .m_size = -1, .m_methods = METHODS};
+static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "_expert_kernels", .m_size = -1,
+                             .m_methods = METHODS};
 
 PyMODINIT_FUNC PyInit__expert_kernels(void) {
     PyObject *errors = PyImport_ImportModule("shoal.errors");

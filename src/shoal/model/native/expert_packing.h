@@ -69,9 +69,11 @@ SHOAL_INLINE int64_t read_value(const uint8_t *data, size_t position, Encoding e
     return (int64_t)((uint64_t)stored << encoding.shift);
 }
 
-SHOAL_INLINE void read_values(const uint8_t *data, size_t length, unsigned bits, unsigned shift, int64_t *vector) {
+SHOAL_INLINE void read_values(const uint8_t *data, size_t length, unsigned bits, unsigned shift,
+                              int64_t *vector) {
     const size_t size = length / 8 * bits;
-    /* Eight values take `bits` bytes. The last groups are read from a copy, so as not to read past the end. */
+    /* Eight values take `bits` bytes. The last groups are read from a copy, so as not to read past the end.
+     */
     uint8_t tail[SHOAL_SUM_BITS + 16] = {0};
     const size_t tail_groups = bits >= 8 ? 1 : (bits + 7) / bits;
     const size_t tail_bytes = tail_groups * bits < size ? tail_groups * bits : size;
@@ -79,14 +81,15 @@ SHOAL_INLINE void read_values(const uint8_t *data, size_t length, unsigned bits,
     __builtin_memcpy(tail, tail_start, tail_bytes);
     for (size_t start = 0; start < length; start += 8, data += bits) {
         if (data == tail_start) data = tail;
-        for (size_t i = 0; i < 8; i++) vector[start + i] = read_value(data, i * bits, (Encoding){bits, shift});
+        for (size_t i = 0; i < 8; i++)
+            vector[start + i] = read_value(data, i * bits, (Encoding){bits, shift});
     }
 }
 #endif
 
 /* Reads the vector that `data` begins with, and returns its size, or 0 if it is malformed. */
 TARGET SHOAL_INLINE size_t unpack(const uint8_t *data, size_t size, size_t length, unsigned max_bits,
-                                 int64_t *vector) {
+                                  int64_t *vector) {
     if (size < SHOAL_PACKED_HEADER) return 0;
     const Encoding given = {data[0], data[1]};
     const size_t packed_bytes = shoal_packed_bytes(length, given.bits);

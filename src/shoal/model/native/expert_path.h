@@ -7,7 +7,11 @@
  *     multiply_tile(weights, width, operands, count, line, ahead)
  *         adds the products of SHOAL_TILE_LINES lines, shifted, to those of `count` operands from `line` on,
  *         and may prefetch a tile's worth of bytes from `ahead` */
-#include "expert_checks.h"
 #include "expert_phases.h"
 
+#ifdef __wasm__ /* a browser only computes, and has no 128-bit integers to check with */
+const ShoalPath PATH = {.name = PATH_NAME, .run = run};
+#else
+#include "expert_checks.h"
 const ShoalPath PATH = {PATH_NAME, run, terms, read_sum, add_sum, mix, project};
+#endif

@@ -27,7 +27,9 @@ SHOAL_INLINE int32_t total_of(const int8_t *values, size_t length) {
 TARGET static void multiply(const int8_t *weights, const int8_t *next_weights, size_t width, Span lines,
                             const ShoalOperand *operands, size_t count) {
     const size_t tile_bytes = SHOAL_TILE_LINES * width, size = (lines.end - lines.start) * width;
-    const size_t lead = tile_bytes > PREFETCH_BYTES ? tile_bytes : size < PREFETCH_BYTES ? size : PREFETCH_BYTES;
+    const size_t lead = tile_bytes > PREFETCH_BYTES ? tile_bytes
+                        : size < PREFETCH_BYTES     ? size
+                                                    : PREFETCH_BYTES;
     for (size_t line = lines.start, at = 0; line < lines.end; line += SHOAL_TILE_LINES, at += tile_bytes) {
         const int8_t *ahead = at + lead < size ? weights + at + lead : next_weights + (at + lead - size);
         size_t i = 0;
@@ -130,6 +132,7 @@ TARGET static void run(const ShoalCall *call, ShoalPhase phase, size_t part, siz
         multiply_all(call, phase, lines);
     } else {
         const Span rows = share(call->rows, 1, part, parts);
-        for (size_t row = rows.start; row < rows.end; row++) pack_slot(shoal_slot(call->sums, row, hidden), hidden);
+        for (size_t row = rows.start; row < rows.end; row++)
+            pack_slot(shoal_slot(call->sums, row, hidden), hidden);
     }
 }

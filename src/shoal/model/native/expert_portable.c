@@ -6,8 +6,8 @@
 #define TARGET
 #define TILE_OPERANDS 1
 
-SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, const ShoalOperand *operand, size_t count,
-                                size_t line, uintptr_t ahead) {
+SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, const ShoalOperand *operand,
+                                size_t count, size_t line, uintptr_t ahead) {
     (void)count, (void)ahead;
     int32_t dots[SHOAL_TILE_LINES] = {0};
     for (size_t column = 0; column < width; column++) {

@@ -8,7 +8,8 @@
 /* Adds a tile's four dot products to the operand's product. */
 AVX2 SHOAL_INLINE void add_dots(const ShoalOperand *operand, size_t line, __m128i dots) {
     __m256i *product = (__m256i *)(operand->product + line);
-    const __m256i shifted = _mm256_sllv_epi64(_mm256_cvtepi32_epi64(dots), _mm256_set1_epi64x(operand->shift));
+    const __m256i shifted =
+        _mm256_sllv_epi64(_mm256_cvtepi32_epi64(dots), _mm256_set1_epi64x(operand->shift));
     _mm256_storeu_si256(product, _mm256_add_epi64(_mm256_loadu_si256(product), shifted));
 }
 

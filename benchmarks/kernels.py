@@ -1,0 +1,117 @@
+"""Times the experts' kernels as Python calls them, and fails if one is slower than its limit.
+
+    python -m benchmarks.kernels [--path avx2] [--numpy]
+
+Limits hold for the best path of a processor with AVX-512 VNNI, so they are asserted only there.
+"""
+
+import argparse
+import itertools
+import statistics
+import sys
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from shoal.model import expert_numpy
+from shoal.model.expert import compute
+from shoal.model.expert_native import kernels
+from shoal.model.proof import mix
+from shoal.model.work import encode_work
+from tests.model.expert_cases import checker_for, random_slices, random_work
+
+ROUNDS = 15
+ROUND_S = 0.03
+
+
+class Case(NamedTuple):
+    name: str
+    calls: list[Callable[[], object]]  # made in turn
+    limit_us: float | None = None
+    weight_bytes: int = 0
+
+
+def microseconds(calls: list[Callable[[], object]]) -> list[float]:
+    """The time of a call, in each of a few rounds."""
+    start = time.perf_counter()
+    for call in calls:
+        call()
+    per_round = max(1, int(ROUND_S * len(calls) / (time.perf_counter() - start)))
+    turns = itertools.cycle(calls)
+    rounds = []
+    for _ in range(ROUNDS):
+        batch = list(itertools.islice(turns, per_round))
+        start = time.perf_counter()
+        for call in batch:
+            call()
+        rounds.append((time.perf_counter() - start) / per_round * 1e6)
+    return rounds
+
+
+def token_layer(name: str, slices: tuple, limits: tuple, with_numpy: bool) -> Iterator[Case]:
+    """One row through 8 experts, and the checking of its result."""
+    rng = np.random.default_rng(0)
+    hidden, intermediate = slices[0].hidden, slices[0].intermediate
+    checker, keys = checker_for(slices)
+    works = [encode_work(random_work(rng, slices, 1, 8)) for _ in range(8)]
+    results = [compute(slices, work) for work in works]
+    weights = 8 * 3 * hidden * intermediate
+    yield Case(f"{name}: compute 8 pieces", [partial(compute, slices, w) for w in works], limits[0], weights)
+    if with_numpy:
+        yield Case(f"{name}: the same in NumPy", [partial(expert_numpy.compute, slices, works[0])])
+    terms = [partial(checker.terms, keys, w, proofs) for w, (_, proofs) in zip(works, results, strict=True)]
+    yield Case(f"{name}: terms of 8 pieces", terms, limits[1])
+    yield Case(f"{name}: read_sums", [partial(checker.read_sums, sums, 1) for sums, _ in results], limits[2])
+    yield Case(f"{name}: mix 1 sum", [partial(mix, [[sums]], hidden) for sums, _ in results], limits[3])
+    yield Case(f"{name}: mix 8 sums", [partial(mix, [[sums for sums, _ in results]], hidden)])
+
+
+def rows_case(name: str, slices: tuple, rows: int, picks: int, threads: int, limit_us: float | None) -> Case:
+    """Each call takes the next slice, so that its weights come from memory, not from the cache."""
+    rng = np.random.default_rng(0)
+    works = [random_work(rng, [one], rows, picks) for one in slices]
+    experts = statistics.mean(len({pick[0] for row in w.rows for pick in row.picks}) for w in works)
+    calls = [partial(compute, slices, encode_work(work), threads) for work in works]
+    weights = int(experts * 3 * slices[0].hidden * slices[0].intermediate)
+    return Case(f"{name}: {rows} x {picks} pieces, {threads} threads", calls, limit_us, weights)
+
+
+def cases(with_numpy: bool) -> Iterator[Case]:
+    rng = np.random.default_rng(0)
+    yield from token_layer("64/32", random_slices(rng, 64, 32, 16, 16), (5, 3, 1, 1), with_numpy)
+    granite = random_slices(rng, 1024, 512, 8, 32)
+    yield from token_layer("1024/512", granite, (None,) * 4, with_numpy)
+    for rows, threads in itertools.product((1, 32, 256), (1, 4)):
+        yield rows_case("1024/512", granite, rows, 8, threads, None)
+    full = random_slices(rng, 7168, 2048, 12, 1)
+    yield from token_layer("7168/2048", full, (None,) * 4, with_numpy)
+    for rows, threads in itertools.product((1, 4, 16), (1, 4)):
+        yield rows_case("7168/2048", full, rows, 1, threads, 4000 if rows == 1 else None)
+    checker, _ = checker_for(full[:1])
+    yield Case("7168/2048: keys of one expert", [partial(checker.make_keys, one) for one in full])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--path", choices=kernels.paths(), default=kernels.paths()[-1])
+    parser.add_argument("--numpy", action="store_true", help="also time the specification")
+    options = parser.parse_args()
+    kernels.use_path(options.path)
+    print(f"{options.path:45} {'median us':>10} {'best':>10} {'limit':>6} {'weights':>10}")
+    missed = []
+    for case in cases(options.numpy):
+        rounds = microseconds(case.calls)
+        median = statistics.median(rounds)
+        speed = f"{case.weight_bytes / median / 1e3:.1f} GB/s" if case.weight_bytes else ""
+        print(f"{case.name:45} {median:10.2f} {min(rounds):10.2f} {case.limit_us or '':>6} {speed:>10}")
+        if options.path == "avx512" and case.limit_us and median > case.limit_us:
+            missed.append(case.name)
+    if missed:
+        sys.exit(f"over the limit: {'; '.join(missed)}")
+
+
+if __name__ == "__main__":
+    main()

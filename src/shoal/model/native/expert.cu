@@ -1,0 +1,213 @@
+// The experts on a GPU, with the bits of expert_numpy.py. cuda.py compiles this file when a worker starts,
+// and launches: gate_up, activate, down, pack.
+
+typedef long long i64;
+typedef unsigned long long u64;
+
+constexpr int WARP = 32;
+constexpr unsigned ALL_LANES = 0xffffffff;
+constexpr int MAX_WIDTH = 32768;
+constexpr int WIDE_BLOCK = 1024;  // threads of activate and pack
+
+struct Piece {
+    const int4 *gate_up, *down;
+    const float *scales, *sigmoid;
+    float down_scale, scale, gate;
+    int row, index;  // `index` is the piece's place in the work
+};
+
+struct Call {
+    const int4 *inputs;   // [rows, hidden] bytes
+    const Piece *pieces;  // sorted by expert
+    const int *batches;   // where each run of pieces that share an expert starts, and then piece_count
+    i64 *proofs;          // [pieces, 2 * intermediate], in the order of the work
+    i64 *sums;            // [rows, hidden]
+    char2 *activations;   // [pieces, intermediate] bytes
+    int *shifts;          // [pieces]
+    unsigned *packed;     // in the host's memory: a slot for each proof, then one for each sum
+    int hidden, intermediate, piece_count, floor;
+};
+
+// A warp multiplies LINES lines of a matrix by the up to OPERANDS vectors of a batch.
+template <bool DOWN, int OPERANDS, int LINES>
+__device__ void multiply(const Call &call) {
+    const int lane = threadIdx.x, line = (blockIdx.y * blockDim.y + threadIdx.y) * LINES;
+    const int first = OPERANDS == 1 ? blockIdx.x : call.batches[blockIdx.x];
+    const int count = OPERANDS == 1 ? 1 : call.batches[blockIdx.x + 1] - first;
+    const int width = (DOWN ? call.intermediate : call.hidden) / sizeof(int4);
+    const Piece *pieces = call.pieces + first;
+    const int4 *weights = (DOWN ? pieces->down : pieces->gate_up) + (i64)line * width;
+    const int4 *vectors = DOWN ? (const int4 *)call.activations : call.inputs;
+    int starts[OPERANDS], dots[OPERANDS][LINES] = {};
+#pragma unroll
+    for (int j = 0; j < OPERANDS; j++) starts[j] = j < count ? (DOWN ? first + j : pieces[j].row) * width : 0;
+
+#pragma unroll(OPERANDS == 1 ? 4 : 1)
+    for (int column = lane; column < width; column += WARP) {
+        int4 w[LINES];
+#pragma unroll
+        for (int i = 0; i < LINES; i++) w[i] = __ldcs(weights + i * width + column);
+#pragma unroll
+        for (int j = 0; j < OPERANDS; j++) {
+            if (j >= count) break;
+            const int4 x = __ldg(vectors + starts[j] + column);
+#pragma unroll
+            for (int i = 0; i < LINES; i++) {
+                dots[j][i] = __dp4a(w[i].x, x.x, __dp4a(w[i].y, x.y, dots[j][i]));
+                dots[j][i] = __dp4a(w[i].z, x.z, __dp4a(w[i].w, x.w, dots[j][i]));
+            }
+        }
+    }
+#pragma unroll
+    for (int j = 0; j < OPERANDS; j++) {
+        if (j >= count) break;
+        i64 mine = 0;  // lane i writes line i
+#pragma unroll
+        for (int i = 0; i < LINES; i++) {
+            int dot = dots[j][i];
+            for (int step = 1; step < WARP; step *= 2) dot += __shfl_xor_sync(ALL_LANES, dot, step);
+            if (lane == i) mine = dot;
+        }
+        if (lane >= LINES) continue;
+        if (DOWN) {  // integer additions commute, so their order can't change a bit
+            u64 *sum = (u64 *)call.sums + pieces[j].row * call.hidden + line + lane;
+            atomicAdd(sum, (u64)mine << call.shifts[first + j]);
+        } else {
+            call.proofs[pieces[j].index * 2 * call.intermediate + line + lane] = mine;
+        }
+    }
+}
+
+extern "C" __global__ void gate_up_single(Call call) { multiply<false, 1, 2>(call); }
+extern "C" __global__ void gate_up_batched(Call call) { multiply<false, 8, 4>(call); }
+extern "C" __global__ void down_single(Call call) { multiply<true, 1, 2>(call); }
+extern "C" __global__ void down_batched(Call call) { multiply<true, 8, 4>(call); }
+
+// CuPy compiles with subnormals flushed to zero, which would change bits. This product keeps them.
+__device__ float times(float a, float b) {
+    float product;
+    asm("mul.rn.f32 %0, %1, %2;" : "=f"(product) : "f"(a), "f"(b));
+    return product;
+}
+
+__device__ float clip(float value, float limit) { return fmaxf(fminf(value, limit), -limit); }
+
+__device__ float pow2(int k) { return __int_as_float((k + 127) << 23); }
+
+// Combines a value from every thread of a wide block, and gives all of them the result.
+template <typename T, typename Combine>
+__device__ T across_block(T value, Combine combine) {
+    __shared__ T of_warp[WIDE_BLOCK / WARP];
+    for (int step = 1; step < WARP; step *= 2)
+        value = combine(value, __shfl_xor_sync(ALL_LANES, value, step));
+    __syncthreads();
+    if (threadIdx.x % WARP == 0) of_warp[threadIdx.x / WARP] = value;
+    __syncthreads();
+    value = of_warp[threadIdx.x % WARP];
+    for (int step = 1; step < WARP; step *= 2)
+        value = combine(value, __shfl_xor_sync(ALL_LANES, value, step));
+    return value;
+}
+
+struct Larger {
+    __device__ float operator()(float a, float b) const { return fmaxf(fabsf(a), fabsf(b)); }
+};
+
+struct Either {
+    __device__ u64 operator()(u64 a, u64 b) const { return a | b; }
+};
+
+__device__ int ex(const float2 *pairs, int count) {
+    float peak = pow2(-40);
+    for (int i = 0; i < count; i++) peak = Larger()(peak, Larger()(pairs[i].x, pairs[i].y));
+    return (__float_as_int(across_block(peak, Larger())) >> 23) - 126;
+}
+
+__device__ float swiglu(const Call &call, const Piece &piece, int at) {
+    if (at >= call.intermediate) return 0;
+    const i64 *accumulators = call.proofs + piece.index * 2 * call.intermediate;
+    float halves[2];
+    for (int half = 0; half < 2; half++, at += call.intermediate) {
+        const float scaled = times(times(__int2float_rn(accumulators[at]), piece.scales[at]), piece.scale);
+        halves[half] = clip(scaled, pow2(40));
+    }
+    const int step = __float2int_rn(clip(times(halves[0], 256), 4096));
+    return times(times(halves[0], piece.sigmoid[step + 4096]), halves[1]);
+}
+
+// The Hadamard transform of blocks that lie two values to a lane.
+__device__ int2 butterflies(int2 pair, int block) {
+    pair = make_int2(pair.x + pair.y, pair.x - pair.y);
+    for (int step = 1; step < block / 2; step *= 2) {
+        const int sign = threadIdx.x & step ? -1 : 1;
+        pair.x = __shfl_xor_sync(ALL_LANES, pair.x, step) + sign * pair.x;
+        pair.y = __shfl_xor_sync(ALL_LANES, pair.y, step) + sign * pair.y;
+    }
+    return pair;
+}
+
+// A block for each piece, and then one for each row, which clears the row's sum.
+extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) activate(Call call) {
+    const int row = (int)blockIdx.x - call.piece_count, n = call.intermediate;
+    if (row >= 0) {
+        for (int i = threadIdx.x; i < call.hidden; i += WIDE_BLOCK) call.sums[row * call.hidden + i] = 0;
+        return;
+    }
+    const Piece piece = call.pieces[blockIdx.x];
+    const int count = (n / 2 + WIDE_BLOCK - 1) / WIDE_BLOCK;
+    float2 pairs[MAX_WIDTH / 2 / WIDE_BLOCK];  // zeros past the end
+    for (int i = 0; i < count; i++) {
+        const int at = 2 * (i * WIDE_BLOCK + threadIdx.x);
+        pairs[i] = make_float2(swiglu(call, piece, at), swiglu(call, piece, at + 1));
+    }
+    const int k = ex(pairs, count) - 15;
+    for (int i = 0; i < count; i++) {
+        const int x = __float2int_rn(times(pairs[i].x, pow2(-k))),
+                  y = __float2int_rn(times(pairs[i].y, pow2(-k)));
+        const int2 sums = butterflies(make_int2(x, y), min(n & -n, 64));
+        pairs[i].x = times(times(times(sums.x, pow2(k)), piece.down_scale), piece.gate);
+        pairs[i].y = times(times(times(sums.y, pow2(k)), piece.down_scale), piece.gate);
+    }
+    const int shift = min(max(ex(pairs, count) - 7 - call.floor, 0), 24);
+    const float unit = pow2(-(call.floor + shift));
+    for (int i = 0, at = threadIdx.x; at < n / 2; i++, at += WIDE_BLOCK) {
+        call.activations[blockIdx.x * n / 2 + at] =
+            make_char2(__float2int_rn(clip(times(pairs[i].x, unit), 127)),
+                       __float2int_rn(clip(times(pairs[i].y, unit), 127)));
+    }
+    if (threadIdx.x == 0) call.shifts[blockIdx.x] = shift;
+}
+
+// A column of blocks for each proof, and then for each sum. A slot is 4 words, of which the last two bytes
+// are the header, and then room for 32 bits of each accumulator or 64 of each value of a sum.
+extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) pack(Call call) {
+    const int proof = min((int)blockIdx.x, call.piece_count), row = blockIdx.x - proof;
+    const bool is_sum = proof == call.piece_count;
+    const int length = is_sum ? call.hidden : 2 * call.intermediate;
+    const i64 *vector = is_sum ? call.sums + row * length : call.proofs + proof * length;
+    unsigned *words = call.packed + proof * (4 + 2 * call.intermediate) + row * (4 + 2 * call.hidden) + 4;
+
+    u64 ones = 0, magnitudes = 0;
+#pragma unroll 8
+    for (int i = threadIdx.x; i < length; i += WIDE_BLOCK) {
+        const i64 value = __ldg(vector + i);
+        ones |= value;
+        magnitudes |= value < 0 ? ~value : value;
+    }
+    ones = across_block(ones, Either());
+    magnitudes = across_block(magnitudes, Either());
+    const int shift = ones ? __ffsll(ones) - 1 : 0;
+    const int bits = ones ? 64 - __clzll(magnitudes >> shift << 1 | 1) : 0;
+
+    const int first = blockIdx.y * WIDE_BLOCK + threadIdx.x;
+    if (first == 0) words[-1] = bits << 16 | shift << 24;
+    for (int at = first; 32 * at < length * bits; at += gridDim.y * WIDE_BLOCK) {
+        unsigned word = 0;
+        for (int i = 32 * at / bits; i < length && i * bits < 32 * (at + 1); i++) {
+            const u64 field = (u64)__ldg(vector + i) >> shift & ((1ull << bits) - 1);
+            const int place = i * bits - 32 * at;
+            word |= place < 0 ? field >> -place : field << place;
+        }
+        words[at] = word;
+    }
+}

@@ -1,0 +1,25 @@
+"""Fixtures that run a test on every implementation that this processor has."""
+
+import pytest
+
+from shoal.model import expert_native, proof, proof_numpy
+from shoal.model.expert_native import kernels
+
+
+@pytest.fixture(params=kernels.paths())
+def path(request):
+    kernels.use_path(request.param)
+    yield request.param
+    kernels.use_path(kernels.paths()[-1])
+
+
+@pytest.fixture(params=["numpy", *kernels.paths()])
+def backend(request, monkeypatch):
+    """As `path`, and also as an install without a compiler."""
+    if request.param == "numpy":
+        monkeypatch.setattr(expert_native, "BUILT", False)
+        monkeypatch.setattr(proof, "_backend", proof_numpy)
+    else:
+        kernels.use_path(request.param)
+    yield request.param
+    kernels.use_path(kernels.paths()[-1])
