@@ -30,7 +30,7 @@ class Pace:
     )
 
     def __init__(self, rtt_s: float, now: float) -> None:
-        self.rtt_s, self.row_s, self.piece_s = rtt_s, PRIOR_S, PRIOR_S
+        self.rtt_s, self.row_s, self.piece_s = max(rtt_s, SHORTEST_S), PRIOR_S, PRIOR_S
         self.spread = 0.1  # The mean error of a prediction, as a share of it.
         self.free_at = now  # When the last answer that is owed should arrive.
         self.drift_s = 0.0  # All corrections to `free_at`, so that a call can tell those since it left.
@@ -58,24 +58,27 @@ class Pace:
         shorter_s = max(expected_s + late_s if late_s < 0 else expected_s, NOISE_FLOOR_S)
         noise_s = 1.25 * self.spread * shorter_s + NOISE_FLOOR_S
         variance = t * trip + r * rows + p * pieces + noise_s * noise_s
-        if late_s * late_s > OUTLIER_SIGMAS**2 * variance:
-            self._on_outlier(max(expected_s + late_s, SHORTEST_S) / expected_s)
+        limit_s = OUTLIER_SIGMAS * variance**0.5
+        if late_s > limit_s:
+            self._on_very_late(1 + late_s / expected_s)
             return
-        self._outliers = 0
+        if late_s < -limit_s and not queued:
+            self._doubt(self.row_s + self.piece_s)
+        self._outliers, late_s = 0, max(late_s, -limit_s)
         self.spread += SPREAD_WEIGHT * (min(abs(late_s) / shorter_s, 0.5) - self.spread)
         self.drift_s += CARRY * late_s
         self.free_at += CARRY * late_s
         gt, gr, gp = t / variance, r / variance, p / variance
-        self.rtt_s = max(self.rtt_s + gt * late_s, SHORTEST_S)
-        self.row_s = max(self.row_s + gr * late_s, SHORTEST_S)
-        self.piece_s = max(self.piece_s + gp * late_s, SHORTEST_S)
+        self.rtt_s = max(self.rtt_s + gt * late_s, self.rtt_s / 2, SHORTEST_S)
+        self.row_s = max(self.row_s + gr * late_s, self.row_s / 2, SHORTEST_S)
+        self.piece_s = max(self.piece_s + gp * late_s, self.piece_s / 2, SHORTEST_S)
         self._covariance = tt - gt * t, tr - gt * r, tp - gt * p, rr - gr * r, rp - gr * p, pp - gp * p
 
-    def _on_outlier(self, ratio: float) -> None:
-        """One very late answer is chance. A very early one, or a third late one in a row, is news."""
+    def _on_very_late(self, ratio: float) -> None:
+        """One very late answer is chance. A third in a row is news."""
         self._outliers += 1
-        if ratio < 1 or self._outliers >= 3:
-            ratio = min(ratio, 4.0)
+        if self._outliers >= 3:
+            ratio = min(ratio, 2.0)
             self.rtt_s, self.row_s, self.piece_s = (
                 self.rtt_s * ratio,
                 self.row_s * ratio,
