@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 from shoal.cluster.local import plan_cluster, wait_for_status
+from shoal.cluster.settings import Settings
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.hosts import Hosts, Part
@@ -24,8 +25,9 @@ from shoal.lab.scenario import IsolateCoordinator, Scenario
 log = logging.getLogger(__name__)
 
 LINGER_POLL_S = 5.0
-# After the timed part a coordinator stays until the cluster has had no devices for this long.
-QUIET_S = 30.0
+# After the timed part a coordinator stays until the cluster has had no devices for this long,
+# in which the fleet's parts read the ledger.
+QUIET_S = 60.0
 # The same if it can get no status, as when the others have gone. The fleet may need so long to settle.
 UNANSWERED_S = 120.0
 MAX_LINGER_S = 3600.0
@@ -48,46 +50,46 @@ async def run_part(
     common = parts.common_settings(scenario, folder)
     overrides = [common | hosts.settings(index) | options.settings for index in range(scenario.coordinators)]
     plan = plan_cluster(folder, overrides)
-    own = [plan[part.number]] if part.kind == "coordinator" else []
-    # A power cut may have left the files half written.
-    shutil.rmtree(folder / "models", ignore_errors=True)
     try:
-        with open_pool(1) as pool:
-            run = Run(scenario, plan, await pool.run(make_versions, scenario, folder / "models"), out)
-        async with meanwhile(Meter(own).run(clock, Journal(out))):
-            if part.kind == "coordinator":
-                await _run_coordinator(run, clock, part.number, hosts.secret)
-            elif part.kind == "fleet":
-                await _run_fleet(run, clock, part, options)
-            else:
-                await _run_clients(run, clock, part, options)
+        if part.kind == "coordinator":
+            await _run_coordinator(scenario, plan, part.number, hosts.secret, clock, out, folder)
+        else:
+            run = await _prepare(scenario, plan, out, folder)
+            async with meanwhile(Meter([]).run(clock, Journal(out))):
+                await (_run_fleet if part.kind == "fleet" else _run_clients)(run, clock, part, options)
     finally:
         _trim_logs(out)
     shutil.rmtree(folder, ignore_errors=True)
 
 
-async def _run_coordinator(run: Run, clock: Clock, index: int, secret: str) -> None:
+async def _prepare(scenario: Scenario, plan: list[Settings], out: Path, folder: Path) -> Run:
+    shutil.rmtree(folder / "models", ignore_errors=True)  # A power cut may have left them half written.
+    with open_pool(1) as pool:
+        return Run(scenario, plan, await pool.run(make_versions, scenario, folder / "models"), out)
+
+
+async def _run_coordinator(
+    scenario: Scenario, plan: list[Settings], index: int, secret: str, clock: Clock, out: Path, folder: Path
+) -> None:
     """Started again, as after a power cut, it neither founds a second store nor repeats a fault."""
     # A machine that replaces another in mid-run has an empty disk too, but comes after the start.
-    first_start = not run.plan[index].dir.exists() and clock.now_s() < -run.scenario.ramp_s
-    played = {entry.event for entry in read_journals([run.out]) if isinstance(entry, Struck)}
-    events = {
-        number: event
-        for number, event in parts.coordinator_events(run.scenario).items()
-        if number not in played and event.at_s > clock.now_s() and not isinstance(event, IsolateCoordinator)
-    }
-    stage = Stage(run.scenario, run.plan, [index], secret, run.out)
-    async with stage.running(bootstrap=first_start):
-        async with meanwhile(_fail_if_it_stops(stage, index)):
-            await clock.sleep_until(-run.scenario.ramp_s)
+    first_start = not plan[index].dir.exists() and clock.now_s() < -scenario.ramp_s
+    played = {entry.event for entry in read_journals([out]) if isinstance(entry, Struck)}
+    stage = Stage(scenario, plan, [index], secret, out)
+    async with stage.running(bootstrap=first_start), meanwhile(Meter([plan[index]]).run(clock, Journal(out))):
+        run = await _prepare(scenario, plan, out, folder)
+        while clock.now_s() < -scenario.ramp_s - 1:
+            stage.coordinators[index].check_running()
+            await asyncio.sleep(1)
+        events = {
+            number: event
+            for number, event in parts.coordinator_events(scenario).items()
+            if number not in played
+            and event.at_s > clock.now_s()
+            and not isinstance(event, IsolateCoordinator)
+        }
         await stage.play(clock, run.origin_gbit, events)
         await _linger(run, clock)
-
-
-async def _fail_if_it_stops(stage: Stage, index: int) -> None:
-    while True:
-        stage.coordinators[index].check_running()
-        await asyncio.sleep(1)
 
 
 async def _linger(run: Run, clock: Clock) -> None:

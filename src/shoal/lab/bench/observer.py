@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 from collections.abc import Sequence
 from typing import Any
 
@@ -71,11 +72,11 @@ async def read_ledger(urls: Sequence[str]) -> dict[str, int]:
     """Every balance. What a cluster will not show, long after its faults have healed, counts as lost."""
     balances: dict[str, int] = {}
     after: str | None = ""
-    front = 0
+    front = random.randrange(len(urls))  # Every fleet part reads at about the same time.
     try:
         async with asyncio.timeout(LEDGER_PATIENCE_S) as limit:
             while after is not None:
-                page = await fetch(f"{urls[front]}/v1/credits", LEDGER_PATIENCE_S / 4, after=after)
+                page = await fetch(f"{urls[front]}/v1/credits", LEDGER_PATIENCE_S / 2, after=after)
                 if page is None:
                     front = (front + 1) % len(urls)
                     await asyncio.sleep(POLL_S)

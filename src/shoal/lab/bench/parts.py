@@ -152,7 +152,7 @@ class Clients:
         run = self._run
         log.info("comparing %d conversations with the reference", len(self._conversations))
         # The longest go first, so that no core is left with one at the end.
-        todo = sorted(self._conversations, key=lambda each: -len(str(each.turns)))
+        todo = sorted(self._conversations, key=lambda each: -sum(turn.max_tokens for turn in each.turns))
         batches = [todo[first : first + AUDIT_BATCH] for first in range(0, len(todo), AUDIT_BATCH)]
         with open_pool(max(1, min(usable_cores(), len(batches) // AUDIT_BATCH))) as pool:
             findings = combine(await asyncio.gather(*(pool.run(audit, run.versions, b) for b in batches)))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import multiprocessing
 import os
+import resource
 import signal
 import threading
 from collections.abc import Callable, Iterator
@@ -33,6 +34,8 @@ class Pool:
 @contextlib.contextmanager
 def open_pool(processes: int) -> Iterator[Pool]:
     os.environ.update(ENVIRONMENT)  # One thread a process, here as on the coordinators.
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     context = multiprocessing.get_context("spawn")
     lifeline, owners_end = context.Pipe(duplex=False)
     with ProcessPoolExecutor(processes, context, _follow, (lifeline,)) as executor, owners_end:

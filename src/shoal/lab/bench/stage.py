@@ -86,7 +86,7 @@ class Stage:
         for index, coordinator in self.coordinators.items():
             if wanted & {index, "leader"} and not coordinator.old_disk.exists():
                 with self._noted(clock, None, "copy_disk", index), _frozen(coordinator):
-                    await asyncio.to_thread(shutil.copytree, coordinator.settings.dir, coordinator.old_disk)
+                    await _copy(coordinator.settings.dir, coordinator.old_disk)
 
     async def _play_event(self, clock: Clock, number: int, event: CoordinatorEvent) -> None:
         await clock.sleep_until(event.at_s - ASK_AHEAD_S)
@@ -132,11 +132,16 @@ def _frozen(coordinator: LocalCoordinator) -> Iterator[None]:
     coordinator.signal(signal.SIGCONT)
 
 
+async def _copy(source: Path, target: Path) -> None:
+    """Most of a store member's folder is zeros set aside for its journal, which cp need not write."""
+    await asyncio.to_thread(subprocess.run, ["cp", "-aT", "--sparse=always", source, target], check=True)
+
+
 async def _restart(coordinator: GuardedCoordinator, event: KillCoordinator) -> None:
     coordinator.kill()  # An overlapping event may have restarted it.
     if event.disk != "kept":
         await asyncio.to_thread(shutil.rmtree, coordinator.settings.dir, ignore_errors=True)
     if event.disk == "old":
-        await asyncio.to_thread(shutil.copytree, coordinator.old_disk, coordinator.settings.dir)
+        await _copy(coordinator.old_disk, coordinator.settings.dir)
     if not coordinator.running:
         coordinator.start()
