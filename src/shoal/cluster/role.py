@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 import os
 import signal
@@ -31,6 +32,8 @@ from shoal.wire.cluster_map import ClusterMap
 log = logging.getLogger(__name__)
 
 METRICS_PERIOD_S = 1.0
+# The token path makes few cycles, and a collection holds up every chat of the process.
+GC_THRESHOLDS = 20_000, 10, 100
 
 
 class Role:
@@ -123,6 +126,8 @@ def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
                 await work
             reporter.cancel()
 
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
     # Ctrl-C reaches the whole process group, but the supervisor chooses the order of stopping.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     try:

@@ -31,10 +31,18 @@ class Backlog:
     def add(self, items: list[Item], now: float) -> None:
         self._rows.extend((now, item) for item in items)
 
+    def add_picks(self, row: Row, now: float) -> None:
+        queues, layer = self.by_slice, self._pool.layer
+        for pick, expert in zip(layer.pick_starts, row.experts, strict=True):
+            queues[layer.slice_of[expert]].append((now, (row, pick)))
+
     def waited_s(self, now: float) -> float:
         """Of the work that has holders."""
-        served = [queue for at, queue in enumerate(self.by_slice) if queue and self._pool.has_live_holder(at)]
-        return max((now - queue[0][0] for queue in (self._rows, *served) if queue), default=0.0)
+        since = self._rows[0][0] if self._rows else now
+        for slice_at, queue in enumerate(self.by_slice):
+            if queue and queue[0][0] < since and self._pool.has_live_holder(slice_at):
+                since = queue[0][0]
+        return now - since
 
     def serve(self, now: float) -> bool:
         """Sends what free holders can take. Returns whether any work is left."""

@@ -11,6 +11,8 @@ from shoal.model.work import COUNT, PICK
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import Rows
 
+ONE_PICK = COUNT.pack(1)
+
 
 class Client:
     """An engine, for as long as its link lasts."""
@@ -49,7 +51,7 @@ class Job:
 
 
 class Row:
-    __slots__ = ("data", "experts", "job", "parts", "term_sum", "unchecked", "unproved", "unsummed")
+    __slots__ = ("data", "experts", "job", "parts", "split", "term_sum", "unchecked", "unproved", "unsummed")
 
     def __init__(self, job: Job, data: bytes, layer: Layer) -> None:
         self.job, self.data = job, data
@@ -57,6 +59,7 @@ class Row:
         self.unsummed = layer.all_picks
         self.parts: list[tuple[int, bytes]] = []  # Sums over disjoint masks.
         # These are for a row whose sum was asked for without its proofs.
+        self.split = False
         self.unchecked: tuple[Unchecked, ...] = ()
         self.unproved = self.term_sum = 0
 
@@ -64,9 +67,12 @@ class Row:
         data = self.data
         if picks == layer.all_picks:
             return data
-        starts = [layer.picks_at + PICK.size * at for at in range(layer.top_k) if picks >> at & 1]
-        chosen = b"".join([data[start : start + PICK.size] for start in starts])
-        return data[: layer.input_bytes] + COUNT.pack(len(starts)) + chosen
+        if start := layer.pick_starts.get(picks):
+            return data[: layer.input_bytes] + ONE_PICK + data[start : start + PICK.size]
+        chosen = [
+            data[start : start + PICK.size] for pick, start in layer.pick_starts.items() if picks & pick
+        ]
+        return data[: layer.input_bytes] + COUNT.pack(len(chosen)) + b"".join(chosen)
 
     def add_sum(self, picks: int, vector: bytes) -> bool:
         """Whether the sum is of use. It may replace parts that it contains, but a sum can't be split."""

@@ -17,6 +17,8 @@ PROMPT_CALL_S = 0.11
 BACKGROUND_CALL_S = 0.35
 PROOF_CALL_S, PROOF_LINGER_S = 0.15, 0.015
 STARVED_S = 2.0
+# Splitting computes two thirds of each expert twice, and stops while proofs wait this long.
+LEAST_SAVING_S, PROOF_WAIT_S = 0.003, 0.06
 # Holders with this many times the replies' load are kept free of other work.
 RESERVE_FACTOR = 2.0
 RATE_WEIGHT = 0.3
@@ -49,6 +51,8 @@ class Planner:
         self.proofs = Backlog(pool, send, PROOFS, PROOF_CALL_S, PROOF_LINGER_S)
         self._by_urgency = [self.proofs, self.prompts, self.background]
         self.parked: list[Order] = []  # No holder could take them.
+        self.splitting = False  # Whether replies get their sums ahead of their proofs.
+        self._worth_splitting = False
         self.reply_s = 0.0  # What a reply's row would take if nothing queued.
         self._grouped_s = math.inf  # What it takes when spread over holders of single slices.
         self._whole_rows = self._grouped_rows = 0
@@ -61,7 +65,7 @@ class Planner:
         if job.priority == Priority.REPLY:
             for row in job.rows:
                 self._place_reply(Order(BOTH, [(row, all_picks)], None, now), now)
-            return False
+            return self.splitting
         backlog = self.prompts if job.priority == Priority.PROMPT else self.background
         backlog.add([(row, all_picks) for row in job.rows], now)
         return backlog is self.background or backlog.serve(now)
@@ -87,6 +91,7 @@ class Planner:
     def serve(self, now: float) -> bool:
         """Returns whether work still waits."""
         waiting = [backlog.serve(now) for backlog in self._by_urgency]
+        self.splitting = self._worth_splitting and self.proofs.waited_s(now) < PROOF_WAIT_S
         return any(waiting)
 
     def stuck(self, since: float) -> Iterator[tuple[Row, int]]:
@@ -109,19 +114,32 @@ class Planner:
         for lane in (pool.whole, *pool.lanes):
             for holding in lane:
                 holding.reserved = False
-        lanes.reserve(pool.whole, RESERVE_FACTOR * self._whole_rows_per_s, 1, top_k)
+        self.splitting = self._worth_splitting = self.is_worth_splitting()
+        proved = 0 if self.splitting else top_k
+        lanes.reserve(pool.whole, RESERVE_FACTOR * self._whole_rows_per_s, 1, proved)
         for lane in pool.lanes:
             lanes.reserve(lane, RESERVE_FACTOR * self._grouped_rows_per_s * top_k / len(pool.lanes), 1, 1)
         self._grouped_s = max(_unloaded_s(lane, 1) for lane in pool.lanes) + CALL_COST_S * min(
             top_k, len(pool.lanes)
         )
-        self.reply_s = min(self._grouped_s, _unloaded_s(pool.whole, top_k))
+        self.reply_s = min(self._grouped_s, _unloaded_s(pool.whole, proved))
         self._by_urgency = [self.proofs, self.prompts, self.background]
         if self.background.waited_s(now) > STARVED_S:
             self._by_urgency.reverse()
 
+    def is_worth_splitting(self) -> bool:
+        """Proofs cost the nearest holders of the whole layer real time, and others can give them all."""
+        pool = self.pool
+        nearest = pool.whole[:3]
+        saved_s = pool.layer.top_k * sum(holding.pace.piece_s for holding in nearest) / max(len(nearest), 1)
+        return saved_s > LEAST_SAVING_S and all(
+            _unloaded_s(lane, 1) < PROOF_CALL_S * 3 for lane in pool.lanes
+        )
+
     def _place_reply(self, order: Order, now: float) -> None:
-        whole, whole_s = lanes.earliest(self.pool.whole, 1, self.pool.layer.top_k, now, order.avoid)
+        row, layer = order.items[0][0], self.pool.layer
+        alone = row.split or (self.splitting and row.job.may_run_ahead)
+        whole, whole_s = lanes.earliest(self.pool.whole, 1, 0 if alone else layer.top_k, now, order.avoid)
         if whole is None or whole_s > self._grouped_s:
             plan = self._spread(order, False, now)
             if whole is None or plan.takes_s < whole_s:
@@ -131,7 +149,10 @@ class Planner:
             # Planning a spread is dear, so it is not tried again until the whole layer takes as long.
             self._grouped_s = plan.takes_s
         self._whole_rows += 1
-        self._send(whole, BOTH, order.items, order.attempt, now)
+        if alone and not row.split:
+            row.split, row.unproved = True, layer.all_picks
+            self.proofs.add_picks(row, now)
+        self._send(whole, SUMS if alone else BOTH, order.items, order.attempt, now)
 
     def _spread(self, order: Order, spare: bool, now: float) -> Plan:
         return spread(self.pool, order.wants, order.items, order.avoid, spare, now)

@@ -2,6 +2,7 @@
 
 import struct
 from collections import Counter
+from itertools import chain
 
 from shoal.dispatch.device import Device
 from shoal.dispatch.tickets import Tickets
@@ -27,6 +28,7 @@ class Layer:
         self.picks_at = work.row_bytes(shape.hidden, 0)
         self.row_bytes = work.row_bytes(shape.hidden, shape.top_k)
         self.all_picks = (1 << shape.top_k) - 1
+        self.pick_starts = {1 << at: self.picks_at + at * work.PICK.size for at in range(shape.top_k)}
         self.read_experts = struct.Struct(f"<{self.picks_at}x" + "H4x" * shape.top_k).unpack
         # So that the widest result, and a claim of it, fits a frame.
         piece_bytes = self.row_bytes + WIDEST_VALUE_BYTES * (shape.hidden + shape.intermediate)
@@ -88,7 +90,7 @@ class Pool:
             lane.sort(key=_quickest_call_s)
 
     def has_live_holder(self, slice_at: int) -> bool:
-        return any(holding.device.benched_at is None for holding in (*self.lanes[slice_at], *self.whole))
+        return any(holding.device.benched_at is None for holding in chain(self.lanes[slice_at], self.whole))
 
     def strength(self) -> int:
         if not self.whole and not all(self.lanes):

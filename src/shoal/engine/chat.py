@@ -22,7 +22,7 @@ class Chat:
         self.ahead: list[tuple[int, bytes]] = []  # Tokens sampled and not yet released, with digests.
         self.fed = sequence.checked  # Tokens that have a pass.
         self.unheard_since: float | None = None
-        self.held = False  # A token waits for its time to be released.
+        self.delay_s: float | None = None  # From its last token's sampling to its release.
 
     @property
     def digest(self) -> bytes:
@@ -59,6 +59,7 @@ class Pass:
         "mixed",
         "previous",
         "priority",
+        "release_at",
         "samples",
         "start",
     )
@@ -71,6 +72,7 @@ class Pass:
         self.mixed: bytes | None = None  # The experts' output for the last of those, once it has come.
         self.jobs: set[int] = set()  # Those that are unanswered or unchecked.
         self.finished_at: float | None = None
+        self.release_at = 0.0
         self.live = True
         # A pass may attend at a layer only after the one before it has.
         self.previous: Pass | None = None

@@ -66,6 +66,7 @@ class Engine:
             if chat.unheard_since is not None and now - chat.unheard_since > UNHEARD_S:
                 self._end(chat, now)
         self.prefixes.expire(None, now)
+        self.scheduler.cadence.review()
         experts = self.scheduler.experts
         experts.offer_stuck()
         routes = [self.routes.best(layer) for layer in {cell.layer for cell in self.routes.cells}]

@@ -3,8 +3,10 @@
 Nothing leaves here, as a token or as a cached prefix, until every result under it is checked.
 """
 
+import heapq
 from collections.abc import Callable
 
+from shoal.engine.cadence import Cadence
 from shoal.engine.chat import Chat, Pass
 from shoal.engine.experts import Experts
 from shoal.engine.prefixes import Prefixes
@@ -25,11 +27,15 @@ class Scheduler:
     def __init__(self, routes: Routes, prefixes: Prefixes, on_end: Callable[[Chat, float], None]) -> None:
         self.experts = Experts(routes, self)
         self.ready: list[Pass] = []
+        self.cadence = Cadence()
+        self.held: list[tuple[float, int, Pass]] = []  # A heap of checked passes, by time of release.
         self.released_tokens = self.rollbacks = 0
         self._prefixes, self._on_end = prefixes, on_end
 
     def feed(self, chat: Chat) -> None:
         """Starts passes for the tokens that have none."""
+        if chat.sampled_all:
+            return
         sequence = chat.sequence
         starting = sum(run.attended <= 1 and run.finished_at is None for run in chat.passes)
         while chat.fed < chat.length and starting < PASSES_A_LAYER and len(chat.ahead) < MOST_AHEAD:
@@ -45,6 +51,9 @@ class Scheduler:
 
     def step(self, now: float) -> None:
         """Takes every ready pass through the attention of its next layer, or to its next token."""
+        while self.held and self.held[0][0] <= now:
+            if (run := heapq.heappop(self.held)[2]).live:
+                self.release(run.chat, now)
         while self.ready:
             ready, self.ready = self.ready, []
             attending: dict[Trunk, list[Pass]] = {}
@@ -68,6 +77,9 @@ class Scheduler:
 
     def on_checked(self, run: Pass, now: float) -> None:
         if run.finished_at is not None:
+            self.cadence.observe(now - run.finished_at)
+            if run.release_at > now:
+                heapq.heappush(self.held, (run.release_at, id(run), run))
             self.release(run.chat, now)
 
     def on_wrong(self, run: Pass) -> None:
@@ -83,18 +95,20 @@ class Scheduler:
         """Hands out the tokens that are checked, in order."""
         sequence, passes = chat.sequence, chat.passes
         while passes and passes[0].finished_at is not None and not passes[0].jobs:
+            if passes[0].release_at > now:
+                break
             run = passes.popleft()
-            sequence.checked = run.end
+            run.live, sequence.checked = False, run.end
             if run.samples:
                 if not sequence.digests:
                     self._prefixes.index(sequence)
                 sequence.extend(*chat.ahead.pop(0))
                 self.released_tokens += 1
                 tell(chat)
-        if not chat.sampled_all:
-            self.feed(chat)
-        elif not chat.ahead:
+        if chat.sampled_all and not chat.ahead:
             self._on_end(chat, now)
+        else:
+            self.feed(chat)
 
     def _attend(self, trunk: Trunk, runs: list[Pass], now: float) -> None:
         steps = [(run.chat.sequence.cache, run.hidden, run.start, run.attended, run.mixed) for run in runs]
@@ -123,15 +137,19 @@ class Scheduler:
             chat, request = run.chat, run.chat.request
             token = sample(logits, request.seed, run.end, request.temperature, request.top_p)
             chat.ahead.append((token, chain(chat.digest, logits)))
-            run.finished_at = now
+            chat.delay_s = self.cadence.next_delay_s(chat.delay_s)
+            run.finished_at, run.release_at = now, now + chat.delay_s
             try:
                 self._prefixes.ensure(chat.sequence, chat.length)
             except MemoryError:
                 for send, stream in chat.listeners:
                     send(Failed(stream, "full"))
                 self._on_end(chat, now)
+                continue
+            if run.jobs:
+                self.feed(chat)
             else:
-                self.release(chat, now)
+                self.on_checked(run, now)
 
     def _abandon_from(self, chat: Chat, position: int) -> None:
         while chat.passes and chat.passes[-1].start >= position:

@@ -1,7 +1,9 @@
 """The engine's process: links and timers around the `Engine`."""
 
 import asyncio
+import math
 from collections.abc import Callable
+from time import monotonic
 
 from shoal.cluster.role import Role
 from shoal.engine import mirror
@@ -16,6 +18,7 @@ from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Verdi
 
 REVIEW_EVERY_S = 0.2
 MIRROR_PATIENCE_S = 3.0
+TIMER_RESOLUTION_S = 0.001
 
 
 class Service:
@@ -28,13 +31,14 @@ class Service:
         self._mirrors_by_name: dict[str | None, peers.Dialer] = {}
         self._watchers: set[peers.Link] = set()
         self._step_due = False
+        self._alarm_at = math.inf
 
     def on_map(self, cluster: ClusterMap) -> None:
         engine, settings = self.engine, self._role.settings
         for version in set(cluster.versions) - engine.models.keys():
             model = self._role.library.model(version)
             engine.models[version] = model.manifest, Trunk(model, settings.engine_threads)
-        engine.retire(set(cluster.versions), self._loop.time())
+        engine.retire(set(cluster.versions), monotonic())
         engine.routes.cells = cluster.cells
         engine.routes.changed()
         serving = {name for cell in cluster.cells for name in cell.dispatchers}
@@ -45,7 +49,7 @@ class Service:
         self._mirrors_by_name = {process.name: dialer for process, dialer in self._mirrors.items()}
 
     def on_message(self, link: peers.Link, message: ToEngine | mirror.Copy) -> None:
-        now = self._loop.time()
+        now = monotonic()
         if isinstance(message, mirror.Copy):
             mirror.take_copy(message, self.engine.prefixes, self._trunk_of, now)
         elif isinstance(message, Start):
@@ -60,7 +64,7 @@ class Service:
     def on_close(self, link: peers.Link) -> None:
         self._watchers.discard(link)
         for listener in [listener for listener in self.engine.listening if listener[0] == link.send]:
-            self.engine.stop(listener, self._loop.time(), at_once=False)
+            self.engine.stop(listener, monotonic(), at_once=False)
 
     def copy(self, chat: Chat) -> None:
         dialer = self._mirrors_by_name.get(chat.request.mirror)
@@ -70,7 +74,7 @@ class Service:
     async def review_forever(self) -> None:
         while True:
             await asyncio.sleep(REVIEW_EVERY_S)
-            self.engine.review(self._loop.time())
+            self.engine.review(monotonic())
             load = self.engine.load()
             for link in self._watchers:
                 link.send(load)
@@ -84,6 +88,7 @@ class Service:
             "kv_bytes": engine.prefixes.used_bytes,
             "tokens_total": engine.scheduler.released_tokens,
             "rollbacks_total": engine.scheduler.rollbacks,
+            "release_delay_seconds": engine.scheduler.cadence.delay_s,
             "layer_delay_seconds": engine.admission.delay_s,
             "prompt_wait_seconds": engine.admission.prompt_wait_s,
         }
@@ -113,9 +118,9 @@ class Service:
 
         def on_message(link: peers.Link, message: FromDispatcher) -> None:
             if isinstance(message, Mixed):
-                experts.on_mixed(peer, message, self._loop.time())
+                experts.on_mixed(peer, message, monotonic())
             elif isinstance(message, Verdict):
-                experts.on_verdict(peer, message, self._loop.time())
+                experts.on_verdict(peer, message, monotonic())
             elif isinstance(message, Health):
                 routes.update(peer, message.cells)
             else:
@@ -134,13 +139,21 @@ class Service:
         )
 
     def _step_soon(self) -> None:
-        if self.engine.scheduler.ready and not self._step_due:
+        if not self._step_due:
             self._step_due = True
             self._loop.call_soon(self._step)
 
     def _step(self) -> None:
         self._step_due = False
-        self.engine.scheduler.step(self._loop.time())
+        scheduler, now = self.engine.scheduler, monotonic()
+        scheduler.step(now)
+        if scheduler.held and scheduler.held[0][0] < self._alarm_at:
+            self._alarm_at = scheduler.held[0][0]
+            self._loop.call_later(self._alarm_at - now + TIMER_RESOLUTION_S, self._on_alarm)
+
+    def _on_alarm(self) -> None:
+        self._alarm_at = math.inf
+        self._step()
 
 
 def _keep_dialled(

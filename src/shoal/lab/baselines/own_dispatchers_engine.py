@@ -1,0 +1,22 @@
+"""An engine that uses only its own coordinator's dispatchers. It goes with `own_dispatchers_steward`."""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from shoal.cluster.role import run_role
+from shoal.engine import service
+from shoal.wire.cluster_map import Cell, ClusterMap
+
+
+class OwnDispatchersService(service.Service):
+    def on_map(self, cluster: ClusterMap) -> None:
+        own = {
+            process.name for process in cluster.dispatchers if process.coordinator == self._role.settings.name
+        }
+        cells = [Cell(cell.layer, tuple(own.intersection(cell.dispatchers))) for cell in cluster.cells]
+        super().on_map(replace(cluster, cells=cells))
+
+
+if __name__ == "__main__":
+    run_role("engine", partial(service.main, service_type=OwnDispatchersService))
