@@ -7,6 +7,17 @@
 #define SHOAL_MAX_SHIFT 24
 #define SHOAL_MAX_ACTIVATION 0x1p40f
 
+/* Asks for the start of an array. The processor sees by itself that a long one goes on. */
+SHOAL_INLINE void shoal_prefetch(const void *data, size_t size) {
+    for (size_t i = 0; i <= size && i <= 512; i += 64) __builtin_prefetch((const char *)data + i);
+}
+
+SHOAL_INLINE void shoal_prefetch_scales(const ShoalPiece *piece) {
+    const size_t lines = 2 * piece->holder->intermediate;
+    shoal_prefetch(piece->holder->gate_up_scales + piece->offset * lines, lines * sizeof(float));
+    shoal_prefetch(piece->holder->down_scales + piece->offset, sizeof(float));
+}
+
 /* expert_numpy.activate, for one piece. `floats` has room for 2 * intermediate. Returns the shift. */
 SHOAL_INLINE int shoal_activate(const ShoalPiece *piece, const int64_t *restrict accumulators, int floor,
                                 float *restrict floats, int8_t *restrict values) {

@@ -4,6 +4,7 @@
 
 #define P ((UINT64_C(1) << 61) - 1)
 #define WIDE_TERMS 256 /* so many products of a residue and a sum stay below 2^124 */
+#define PIECES_AHEAD 2
 
 typedef __int128 Wide;
 
@@ -50,28 +51,21 @@ SHOAL_INLINE const uint64_t *key_of(const void *keys, const ShoalPiece *piece, s
     return (const uint64_t *)keys + piece->offset * length;
 }
 
-SHOAL_INLINE void prefetch(const void *data, size_t size) {
-    for (size_t i = 0; i < size && i < 512; i += 64) __builtin_prefetch((const char *)data + i);
-}
-
-/* A dispatcher has more keys than its cache holds, so it asks for a piece's while it checks the one before.
- */
+/* A dispatcher has more keys than its cache holds. */
 SHOAL_INLINE void prefetch_keys(const ShoalCall *call, const ShoalPiece *piece) {
     const size_t hidden = call->hidden, intermediate = call->intermediate;
-    prefetch(key_of(piece->holder->gate_up, piece, hidden), hidden * sizeof(uint64_t));
-    prefetch(piece->holder->gate_up_scales + piece->offset * 2 * intermediate,
-             2 * intermediate * sizeof(float));
-    prefetch(piece->holder->down_scales + piece->offset, sizeof(float));
-    prefetch(key_of(piece->holder->down, piece, intermediate), intermediate * sizeof(uint64_t));
+    shoal_prefetch(key_of(piece->holder->gate_up, piece, hidden), hidden * sizeof(uint64_t));
+    shoal_prefetch_scales(piece);
+    shoal_prefetch(key_of(piece->holder->down, piece, intermediate), intermediate * sizeof(uint64_t));
 }
 
 TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
                          ShoalCheckScratch scratch, uint64_t *out) {
     const size_t hidden = call->hidden, intermediate = call->intermediate;
-    if (call->piece_count) prefetch_keys(call, call->pieces);
+    for (size_t i = 0; i < call->piece_count && i < PIECES_AHEAD; i++) prefetch_keys(call, call->pieces + i);
     for (size_t i = 0; i < call->piece_count; i++) {
         const ShoalPiece *piece = &call->pieces[i];
-        if (i + 1 < call->piece_count) prefetch_keys(call, piece + 1);
+        if (i + PIECES_AHEAD < call->piece_count) prefetch_keys(call, piece + PIECES_AHEAD);
         const size_t used = unpack(proofs, size, 2 * intermediate, SHOAL_PROOF_BITS, scratch.vector);
         if (!used) return false;
         proofs += used;

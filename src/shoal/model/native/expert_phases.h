@@ -76,6 +76,7 @@ TARGET static void prepare_inputs(const ShoalCall *call) {
     const size_t hidden = call->hidden;
     for (size_t i = 0; i < call->piece_count; i++) {
         const ShoalPiece *piece = &call->pieces[i];
+        shoal_prefetch_scales(piece);
         if (i && piece->row == piece[-1].row) continue;
         __builtin_memcpy(call->input_values + piece->row * hidden, piece->values, hidden);
         call->input_totals[piece->row] = total_of(piece->values, hidden);
