@@ -15,6 +15,7 @@ from typing import Any
 import click
 import uvloop
 
+from shoal.cluster.settings import parse_assignments
 from shoal.errors import BadInput
 from shoal.lab.bench import plot, verdict
 from shoal.lab.bench.hosts import load_hosts, parse_part, parse_time
@@ -112,35 +113,32 @@ def _report(scenario: Scenario, title: str, folders: Sequence[Path], path: Path)
 
 
 def _settings(changes: Sequence[str], dispatch: str | None, placement: str | None) -> dict[str, Any]:
-    modules = {
-        role: f"shoal.lab.baselines.{name.replace('-', '_')}_{suffix}"
-        for role, name, suffix in (("dispatcher", dispatch, "dispatch"), ("steward", placement, "placement"))
+    baselines = (("dispatcher", dispatch, "dispatch"), ("steward", placement, "placement"))
+    chosen = [
+        f"modules.{role}=shoal.lab.baselines.{name.replace('-', '_')}_{suffix}"
+        for role, name, suffix in baselines
         if name
-    }
-    settings: dict[str, Any] = {}
-    for change in changes:
-        key, equals, text = change.partition("=")
-        if not equals:
-            raise BadInput(f"--set takes KEY=VALUE, not {change!r}")
-        if key.startswith("modules."):
-            modules[key.removeprefix("modules.")] = text
-        else:
-            settings[key] = _toml_value(text)
-    for module in modules.values():
+    ]
+    settings = parse_assignments(map(_quoted, [*chosen, *changes]))
+    modules = settings.get("modules")
+    for module in map(str, modules.values()) if isinstance(modules, dict) else ():
         try:
             found = importlib.util.find_spec(module)
         except (ImportError, ValueError):
             found = None
         if found is None:
             raise BadInput(f"there is no module {module}")
-    return {"modules": modules} | settings
+    return settings
 
 
-def _toml_value(text: str) -> Any:
+def _quoted(assignment: str) -> str:
+    """A value that is not TOML is a string, so that modules and paths need no quotes."""
+    key, equals, value = assignment.partition("=")
     try:
-        return tomllib.loads(f"value = {text}")["value"]
+        tomllib.loads(assignment)
     except tomllib.TOMLDecodeError:
-        return text  # A string needs no quotes.
+        return f"{key}={json.dumps(value)}" if equals else assignment
+    return assignment
 
 
 def _make_folder(path: Path) -> Path:
