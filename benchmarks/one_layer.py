@@ -148,7 +148,8 @@ def assemble(scenario, folder, planner):
         Holder(world, dispatcher, profile, {infos[at].hash: slices[infos[at].hash] for at in held})
     world.every(lambda: 0.001, lambda: world.timed(dispatcher.router.hedge, world.now))
     world.every(lambda: 0.004, lambda: world.timed(dispatcher.router.serve_backlogs))
-    world.every(lambda: 0.2, lambda: world.timed(dispatcher.review))
+    world.every(lambda: 0.2, lambda: world.timed(dispatcher.router.review))
+    world.every(lambda: 0.04, lambda: world.timed(dispatcher.visit_some, 0.04))
     return world, dispatcher, load
 
 

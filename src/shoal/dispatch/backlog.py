@@ -4,6 +4,7 @@ It waits here and not at the devices, so a reply never queues behind much of it,
 piece goes to whichever holder is free first.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterator
 
@@ -17,6 +18,8 @@ Waiting = deque[tuple[float, Item]]  # Since when.
 
 # A call may be sent this long before its device is free, so that the device never idles.
 OVERLAP_S = 0.01
+# Rows wait this share of a call for a holder of the whole layer: split, they take many more frames.
+WHOLE_WAIT = 0.4
 
 
 class Backlog:
@@ -61,12 +64,13 @@ class Backlog:
         pool = self._pool
         while self._rows and self._offer(self._rows, pool.whole, now):
             pass
-        if not all(pool.lanes) and any(holding.device.benched_at is None for holding in pool.whole):
-            return
-        for since, item in self._rows:
+        split_by = now
+        if any(holding.device.benched_at is None for holding in pool.whole):
+            split_by = now - self._call_s * WHOLE_WAIT if all(pool.lanes) else -math.inf
+        while self._rows and self._rows[0][0] <= split_by:
+            since, item = self._rows.popleft()
             for slice_at, items in by_slice([item], pool.layer).items():
                 self.by_slice[slice_at].append((since, items[0]))
-        self._rows.clear()
 
     def _offer(self, queue: Waiting, lane: list[Holding], now: float) -> bool:
         holding = lanes.idle(lane, now + OVERLAP_S)

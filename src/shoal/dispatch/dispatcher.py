@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Callable
 
+from shoal.dispatch import probes
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
@@ -25,7 +26,6 @@ HELLO_TIMEOUT_S = 15.0
 BENCHED_FOR_LONG_S = 2.0
 # A connection outlives its leases, so that a device that wakes learns what became of its calls.
 SILENT_TERMS, LEAST_SILENCE_S = 3, 60.0
-REVIEWS_A_ROUND = 5  # Each review looks after this share of the devices.
 
 
 class Dispatcher:
@@ -75,16 +75,13 @@ class Dispatcher:
         for job in list(client.jobs.values()):
             job.close()
 
-    def review(self, now: float) -> None:
-        """A few times a second."""
+    def visit_some(self, share: float, now: float) -> None:
+        """Looks after this share of the connections, in turn, so that no one visit holds up calls."""
         if not self._unvisited:
             self._unvisited = list(self.sessions)
-        share = len(self.sessions) // REVIEWS_A_ROUND + 16
-        visited, self._unvisited = self._unvisited[:share], self._unvisited[share:]
-        for session in visited:
-            if session in self.sessions:
+        for _ in range(min(math.ceil(share * len(self.sessions)), len(self._unvisited))):
+            if (session := self._unvisited.pop()) in self.sessions:
                 self._look_after(session, now)
-        self.router.review(now)
 
     def health(self, now: float) -> Health:
         strengths: Counter[int] = Counter()
@@ -118,7 +115,7 @@ class Dispatcher:
             device.strike(now)
         benched = device.benched_at is not None and now - device.benched_at > BENCHED_FOR_LONG_S
         self.reports.notice(device, not (lapsed or silent or benched))
-        if device.holdings and not silent and now - device.called_at > device.probe_pause_s:
+        if device.holdings and not silent and probes.is_due(device, now):
             self.roster.time(device, now)
 
     def _on_proven(self, holding: Holding, now: float) -> None:

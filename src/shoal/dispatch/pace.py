@@ -4,10 +4,13 @@ A call takes `rtt_s + row_s * (rows summed) + piece_s * (pieces proved)`, and al
 trip keeps the device busy. A Kalman filter tracks the three, so calls of any shape teach them all.
 """
 
+import math
+
 PRIOR_S = 0.004
 SHORTEST_S = 1e-6
 NOISE_FLOOR_S = 0.0002
 OUTLIER_SIGMAS = 4.0
+MOST_RESCALING = 4.0
 SPREAD_WEIGHT = 0.05
 # The variance that each estimate gains, relative to its square: for each sample, and each second.
 WANDER, WANDER_PER_S = 1e-4, 4e-4
@@ -20,7 +23,7 @@ class Pace:
     __slots__ = (
         "_covariance",
         "_learned_at",
-        "_outliers",
+        "_very_late_at",
         "drift_s",
         "free_at",
         "piece_s",
@@ -34,7 +37,7 @@ class Pace:
         self.spread = 0.1  # The mean error of a prediction, as a share of it.
         self.free_at = now  # When the last answer that is owed should arrive.
         self.drift_s = 0.0  # All corrections to `free_at`, so that a call can tell those since it left.
-        self._learned_at, self._outliers = now, 0
+        self._learned_at, self._very_late_at = now, math.inf
         self._doubt(PRIOR_S * 5)
 
     def book(self, rows: int, pieces: int, now: float) -> bool:
@@ -60,11 +63,14 @@ class Pace:
         variance = t * trip + r * rows + p * pieces + noise_s * noise_s
         limit_s = OUTLIER_SIGMAS * variance**0.5
         if late_s > limit_s:
-            self._on_very_late(1 + late_s / expected_s)
+            self._on_very_late(expected_s, late_s, now)
             return
+        self._very_late_at = math.inf
         if late_s < -limit_s and not queued:
-            self._doubt(self.row_s + self.piece_s)
-        self._outliers, late_s = 0, max(late_s, -limit_s)
+            # Chance only ever makes an answer later.
+            self._rescale(1 + late_s / expected_s)
+            return
+        late_s = max(late_s, -limit_s)
         self.spread += SPREAD_WEIGHT * (min(abs(late_s) / shorter_s, 0.5) - self.spread)
         self.drift_s += CARRY * late_s
         self.free_at += CARRY * late_s
@@ -74,18 +80,19 @@ class Pace:
         self.piece_s = max(self.piece_s + gp * late_s, self.piece_s / 2, SHORTEST_S)
         self._covariance = tt - gt * t, tr - gt * r, tp - gt * p, rr - gr * r, rp - gr * p, pp - gp * p
 
-    def _on_very_late(self, ratio: float) -> None:
-        """One very late answer is chance. A third in a row is news."""
-        self._outliers += 1
-        if self._outliers >= 3:
-            ratio = min(ratio, 2.0)
-            self.rtt_s, self.row_s, self.piece_s = (
-                self.rtt_s * ratio,
-                self.row_s * ratio,
-                self.piece_s * ratio,
-            )
-            self._outliers = 0
-            self._doubt(self.row_s + self.piece_s)
+    def _on_very_late(self, expected_s: float, late_s: float, now: float) -> None:
+        """One very late answer is chance, and so are all that a pause held up. The next call's is news."""
+        if now - late_s - expected_s > self._very_late_at:
+            self._rescale(1 + late_s / expected_s)
+            self._very_late_at = now
+        self._very_late_at = min(self._very_late_at, now)
+
+    def _rescale(self, ratio: float) -> None:
+        ratio = min(max(ratio, 1 / MOST_RESCALING), MOST_RESCALING)
+        self.rtt_s, self.row_s, self.piece_s = (
+            max(estimate * ratio, SHORTEST_S) for estimate in (self.rtt_s, self.row_s, self.piece_s)
+        )
+        self._doubt(self.row_s + self.piece_s)
 
     def _doubt(self, service_s: float) -> None:
         self._covariance = (0.3 * self.rtt_s) ** 2, 0.0, 0.0, service_s**2, 0.0, service_s**2

@@ -4,6 +4,7 @@ import random
 
 import numpy as np
 
+from shoal.dispatch.device import Device
 from shoal.dispatch.jobs import Client, Item, Job, Row
 from shoal.dispatch.pool import Holding
 from shoal.model import work
@@ -12,6 +13,8 @@ from shoal.wire.row_messages import Priority, Rows
 
 SCALE = 2.0**-4
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.25, 40.0
+DOUBTFUL_SLICE_S = 16.0  # The more slices a doubtful device holds, the sooner it is probed.
+DOUBTFUL_SPREAD = 0.2
 
 _NOBODY = Job(Client(lambda _: None, lambda _: None), Rows(0, "", 0, Priority.BACKGROUND, False, b""))
 
@@ -28,6 +31,16 @@ def timing_call(holding: Holding, turn: int) -> tuple[int, list[Item]]:
     if turn % 2:
         return BOTH, [_item(holding, [random.choice(slices)]) for _ in range(2)]
     return PROOFS, [_item(holding, [random.choice(slices)]) for _ in range(4)]
+
+
+def is_due(device: Device, now: float) -> bool:
+    """One that seems far slower than it was gets no calls, so only probes can show that it has recovered."""
+    idle_s = now - device.called_at
+    if idle_s > device.probe_pause_s:
+        return True
+    if idle_s * len(device.proven) < DOUBTFUL_SLICE_S or idle_s < 1:
+        return False
+    return device.pace.spread > DOUBTFUL_SPREAD or device.pace.rtt_s > 2 * min(device.round_trips_s) + 0.005
 
 
 def pause_s(turn: int) -> float:

@@ -31,6 +31,7 @@ TICK_S = 0.001
 BACKLOG_EVERY_S = 0.004
 STALL_S = 0.003
 REVIEW_EVERY_S = 0.2
+VISITS_A_REVIEW, ROUND_OF_VISITS_S = 5, 1.0
 COMMIT_EVERY_S = 1.0
 MAX_CONNECTIONS_AN_ADDRESS = 256
 SPARE_DESCRIPTORS = 500
@@ -110,9 +111,11 @@ class Service:
 
     async def review_forever(self) -> None:
         while True:
-            await asyncio.sleep(REVIEW_EVERY_S)
+            for _ in range(VISITS_A_REVIEW):
+                self._dispatcher.visit_some(REVIEW_EVERY_S / VISITS_A_REVIEW / ROUND_OF_VISITS_S, clock.now())
+                await asyncio.sleep(REVIEW_EVERY_S / VISITS_A_REVIEW)
             now = clock.now()
-            self._dispatcher.review(now)
+            self._router.review(now)
             report, health = self._dispatcher.reports.next_report(now), self._dispatcher.health(now)
             if self._market:
                 self._market.send(report)
