@@ -1,13 +1,18 @@
 """The deployment guide's steps, with three loopback addresses for its three machines."""
 
+import asyncio
 import os
+import ssl
 import subprocess
 
 import aiohttp
 import pytest
 
+from shoal.cluster.certificates import make_authority, make_certificate
+from shoal.cluster.deployment import add_coordinators
 from shoal.cluster.local import SHOAL, ProcessGroup
 from shoal.cluster.ports import reserve_ports
+from shoal.cluster.secrets import peer_security, public_tls, write_private
 from shoal.cluster.settings import load_settings
 from shoal.model.toy import make_toy
 from shoal.wire.tls import client_context
@@ -49,6 +54,32 @@ def test_secrets_are_private_and_a_later_coordinator_joins_the_same_store(tmp_pa
     assert (second.url, second.peer_host, second.needs_keys) == ("https://b.example:8600", "10.0.0.2", True)
     assert (fourth.store_members, fourth.count("store")) == (second.store_members, 0)
     assert fourth.secret_file.read_text() == second.secret_file.read_text()
+
+
+async def test_a_public_certificate_serves_the_public_and_peers_keep_the_clusters_own(tmp_path):
+    authority, authority_key = make_authority()
+    (tmp_path / "public-ca.pem").write_text(authority)
+    write_private(
+        tmp_path / "public.pem", make_certificate("public", ["127.0.0.1"], authority, authority_key)
+    )
+    public = {
+        "public_cert_file": str(tmp_path / "public.pem"),
+        "public_key_file": str(tmp_path / "public.pem"),
+    }
+    [settings] = add_coordinators(tmp_path / "site", ["127.0.0.1"], public)
+    peers = peer_security(settings)
+
+    async def shake_hands(server_tls, client_tls):
+        async with await asyncio.start_server(
+            lambda _, w: w.close(), "127.0.0.1", 0, ssl=server_tls
+        ) as server:
+            _, writer = await asyncio.open_connection(*server.sockets[0].getsockname(), ssl=client_tls)
+            writer.close()
+
+    await shake_hands(public_tls(settings), client_context(tmp_path / "public-ca.pem"))
+    await shake_hands(peers.server_tls, peers.client_tls)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        await shake_hands(public_tls(settings), peers.client_tls)
 
 
 @pytest.mark.cluster

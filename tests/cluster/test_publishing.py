@@ -22,6 +22,17 @@ async def chunks(*pieces):
         yield piece
 
 
+async def send_and_hang_up(url, data, partial):
+    async def body():
+        yield data
+        await asyncio.Event().wait()
+
+    async with aiohttp.ClientSession() as session:
+        sending = asyncio.ensure_future(session.put(url, data=body()))
+        await eventually(lambda: partial.exists() and partial.stat().st_size)
+        sending.cancel()
+
+
 async def test_a_broken_transfer_resumes_and_a_wrong_one_leaves_nothing(tmp_path):
     (tmp_path / "whole").write_bytes(b"abcdef")
     name, depot = hash_file(tmp_path / "whole"), Depot(Library(tmp_path / "library"))
@@ -99,10 +110,18 @@ async def test_the_origin_resumes_refuses_damage_and_shows_only_slices(up, tmp_p
     assert (await status_when(cluster.url))["wanted"] != model.version
 
     first.write_bytes(whole)
+    half = len(whole) // 2
+    partial = Path(cluster.coordinators[0]["dir"]) / "library" / "partial" / first.name
+    await send_and_hang_up(
+        f"{coordinator['publish_url']}/{model.version}/{first.name}", whole[:half], partial
+    )
     progress = []
     await publish(tmp_path / "new", cluster.url, on_progress=lambda *step: progress.append(step))
     sent = [done for stage, done, _ in progress if stage == "sending"]
-    assert len(sent) == sum(map(len, model.manifest.slices))  # The other files came the first time.
+    slices = [info for layer in model.manifest.slices for info in layer]
+    assert len(sent) == 1 + len(slices)  # The other files came the first time.
+    assert sent[1] - sent[0] < len(whole)
+    assert sent[-1] == sum(model.manifest.files().values())
 
     async with aiohttp.ClientSession() as session:
         origin = coordinator["origin_url"]

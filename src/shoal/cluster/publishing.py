@@ -153,6 +153,7 @@ class _Publisher:
             )
         lacking_bytes, self._source, url, offsets = min(offers)
         self._sent_bytes = sum(self._sizes.values()) - lacking_bytes
+        self._on_progress("sending", self._sent_bytes, sum(self._sizes.values()))
         for name, offset in offsets.items():
             await self._put(f"{url}/{name}?offset={offset}", self._stream(name, offset))
         await self._put(f"{url}/wanted", b"")

@@ -27,8 +27,8 @@ class Rollout:
         if wanted is not None and wanted != serving and copied(wanted):
             if serving is None or (wanted in versions and carries(wanted)):
                 serving = wanted
-            if wanted not in versions:
-                versions = [*versions, wanted]
+            # The market reads the order: versions after the serving one fill, those before it drain.
+            versions = [*(version for version in versions if version != wanted), wanted]
         self._idle_s = {
             version: self._idle_s.get(version, 0.0) + elapsed_s
             for version in versions
