@@ -20,7 +20,7 @@ class KVCache:
     """Each layer and head has one stretch of `memory`, laid out for the C kernels.
 
     Both products of attention then read panels, as a `Linear` does: for the keys the outputs are tokens,
-    and for the values the inputs are. Memory that was never written takes up no room.
+    and for the values the inputs are.
     """
 
     __slots__ = ("_keys", "_record", "_scales", "_values", "capacity", "memory", "nbytes")

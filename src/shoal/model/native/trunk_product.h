@@ -31,7 +31,9 @@ KERNEL void multiply_tile(const Product *p, size_t panel, size_t row, size_t pan
         for (size_t pair = first; pair < end; pair++) {
 #pragma GCC unroll 4
             for (size_t i = 0; i < panels; i++) {
-                const Pairs loaded = load_pairs(weights + i * p->panel_step + pair * p->pair_step);
+                const int8_t *at = weights + i * p->panel_step + pair * p->pair_step;
+                const Pairs loaded = load_pairs(at);
+                __builtin_prefetch(at + TILE_SIDE * p->panel_step, 0, 2); /* for the next tile */
 #pragma GCC unroll 4
                 for (size_t r = 0; r < rows; r++) {
                     Lanes *sums = &lanes[r * panels + i];
