@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -25,8 +26,8 @@ class Seat(msgspec.Struct):
 
 
 class Election:
-    def __init__(self, store: Store, name: str, beat_s: float = BEAT_S) -> None:
-        self._store, self._name, self._beat_s = store, name, beat_s
+    def __init__(self, store: Store, name: str, monotonic: Callable[[], float] = time.monotonic) -> None:
+        self._store, self._name, self._monotonic = store, name, monotonic
         self._candidate = secrets.token_hex(8)
         self._seat: Seat | None = None
         self._revision: int | None = None
@@ -36,7 +37,7 @@ class Election:
     @property
     def epoch(self) -> int | None:
         """Set only while surely leading. After a lapse it comes back unchanged if nobody took over."""
-        return self._seat.epoch if self._seat and time.monotonic() < self._sure_until else None
+        return self._seat.epoch if self._seat and self._monotonic() < self._sure_until else None
 
     @property
     def leader(self) -> str | None:
@@ -50,7 +51,7 @@ class Election:
                     await self._beat()
                 except StoreAway as error:
                     log.warning("the election waits: %s", error)
-                await asyncio.sleep(self._beat_s)
+                await asyncio.sleep(BEAT_S)
         finally:
             self._sure_until = 0.0
 
@@ -78,9 +79,9 @@ class Election:
     async def _hold(self, seat: Seat) -> bool:
         """Take or renew the seat. The term counts from before the write, so it ends before any takeover."""
         assert self._revision is not None
-        began = time.monotonic()
+        began = self._monotonic()
         if not await self._store.cas(KEY, self._revision, msgspec.json.encode(seat)):
             return False
         self._seat, self._revision = seat, self._revision + 1
-        self._sure_until = began + TERM_BEATS * self._beat_s
+        self._sure_until = began + TERM_BEATS * BEAT_S
         return True

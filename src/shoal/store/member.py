@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from bson import Timestamp
 from pymongo.errors import PyMongoError
 
 from shoal.store import gate
@@ -15,7 +16,7 @@ from shoal.store.gate import Disk, Phase, Report, Reports, Step
 from shoal.store.gate_http import Gates, serve_gate
 from shoal.store.mongo import MongoStore, brief
 from shoal.store.mongod import BLAMELESS_EXITS, Mongod
-from shoal.store.replica_set import RECOVERING, OwnMember, Probe, ReplicaSet
+from shoal.store.replica_set import RECOVERING, OwnMember, ReplicaSet
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, Address, MemberSettings, TlsFiles
 
 __all__ = ["Address", "MemberSettings", "TlsFiles", "connect", "run_member"]
@@ -67,7 +68,7 @@ class Member:
         self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
         self._forced_at = 0.0
         self._noted = ("", 0.0)
-        self._probe: Probe | None = None
+        self._probe: Timestamp | None = None
         self._gates = Gates(settings)
         self._connect()
 
@@ -201,10 +202,13 @@ class Member:
             self._open, self._report.founding = True, False
 
     async def _regain_vote(self) -> None:
-        self._probe = self._probe or await self._set.probe()
-        if await self._own.holds(self._probe):
+        probe = self._probe = self._probe or await self._set.probe()
+        if not await self._own.has_reached(probe):
+            return
+        self._probe = None
+        # A log that has branched off, or that began later, passes the probe without holding it.
+        if await self._own.has_entry(probe):
             await self._set.set_own_vote(True)
-            self._probe = None
             log.info("this member has caught up, and votes again")
 
     async def _recover(self, error: Exception) -> None:

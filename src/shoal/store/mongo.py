@@ -46,7 +46,7 @@ class MongoStore:
                 retryWrites=False,
                 retryReads=False,
                 connectTimeoutMS=2000,
-                heartbeatFrequencyMS=5000,
+                heartbeatFrequencyMS=2500,
                 maxPoolSize=32,
                 **options,
             )

@@ -1,10 +1,10 @@
 """The gate's commands to MongoDB. Each is one attempt, and raises PyMongoError if it fails."""
 
 from collections.abc import Iterable
-from typing import Any, NamedTuple
+from typing import Any
 
 import pymongo
-from bson import ObjectId, Timestamp
+from bson import Timestamp
 from pymongo.errors import OperationFailure
 
 from shoal.errors import BadInput
@@ -25,13 +25,6 @@ TIMING = {
 Client = pymongo.AsyncMongoClient[Document]
 
 
-class Probe(NamedTuple):
-    """A write that a majority has committed."""
-
-    document: Document
-    time: Timestamp
-
-
 class Admin:
     """Logs in as a member does, which works before there are users and while no data is readable."""
 
@@ -49,7 +42,6 @@ class Admin:
             **settings.tls_options(),
             **options,
         )
-        self._probes = self._client[DATABASE]["probes"]
         self._oplog = self._client.local["oplog.rs"]
 
     async def aclose(self) -> None:
@@ -98,11 +90,12 @@ class OwnMember(Admin):
         config = _with_members(config, votes) | {"version": max(plan.config_version, config["version"] + 1)}
         await self._client.admin.command("replSetReconfig", config, force=True)
 
-    async def holds(self, probe: Probe) -> bool:
+    async def has_reached(self, time: Timestamp) -> bool:
         status = await self.status()
-        if status["myState"] != SECONDARY or status["optimes"]["durableOpTime"]["ts"] < probe.time:
-            return False
-        return await self._probes.find_one(probe.document) is not None
+        return bool(status["myState"] == SECONDARY and status["optimes"]["durableOpTime"]["ts"] >= time)
+
+    async def has_entry(self, time: Timestamp) -> bool:
+        return await self._oplog.find_one({"ts": time}, ["ts"]) is not None
 
 
 class ReplicaSet(Admin):
@@ -112,12 +105,13 @@ class ReplicaSet(Admin):
         hosts = [address.mongod for address in settings.members.values()]
         super().__init__(settings, hosts, replicaSet=REPLICA_SET, w="majority", journal=True)
 
-    async def probe(self) -> Probe:
-        document = {"_id": self._settings.name, "token": ObjectId()}
+    async def probe(self) -> Timestamp:
+        """Have a majority commit a write, and return its place in the log."""
+        probes = self._client[DATABASE]["probes"]
         async with self._client.start_session() as session:
-            await self._probes.replace_one({"_id": document["_id"]}, document, upsert=True, session=session)
+            await probes.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True, session=session)
             assert session.operation_time is not None
-            return Probe(document, session.operation_time)
+            return session.operation_time
 
     async def set_own_vote(self, vote: bool) -> None:
         config, host = await self._committed_config(), self._settings.address.mongod
