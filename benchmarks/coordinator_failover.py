@@ -14,9 +14,9 @@ from pathlib import Path
 
 import aiohttp
 
+from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.client import Client
 from shoal.cluster.local import SHOAL, wait_for_status
-from shoal.cluster.up import LoopbackCluster, Wishes
 
 CHATS = 4
 WATCH_S = 15

@@ -4,9 +4,9 @@ import subprocess
 import aiohttp
 import pytest
 
+from shoal.cli.loopback import worker_budget_bytes
 from shoal.cluster.local import SHOAL
 from shoal.cluster.ports import reserve_ports
-from shoal.cluster.up import worker_budget_bytes
 from shoal.model.toy import make_toy
 from tests.clusters import PATIENCE_S, chat, chat_body, members_of, status_when
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import click
 
+from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cluster.settings import parse_assignments
 from shoal.cluster.supervisor import own_folder
-from shoal.cluster.up import LoopbackCluster, Wishes
 
 
 @click.command()
@@ -34,7 +34,6 @@ def command(
     """Start a whole cluster on this machine, until Ctrl-C. Run again on the same folder, it resumes."""
     wishes = Wishes(port, coordinators, workers, model, parse_assignments(assignments))
     with own_folder(folder):
-        (folder / "cluster.json").unlink(missing_ok=True)
         cluster = LoopbackCluster(folder.absolute(), wishes, click.echo)
         with contextlib.suppress(asyncio.CancelledError):
             asyncio.run(_run(cluster))

@@ -107,7 +107,7 @@ def supervise(config: Path, bootstrap: bool) -> None:
         start_logging(f"{settings.name}/supervisor", settings.log_level)
         _raise_file_limit()
         os.umask(0o077)  # The data includes the check keys and the answers.
-        if bootstrap:
+        if bootstrap and settings.count("store"):
             settings.bootstrap_file.touch()
         # The disk may have changed while nothing ran, so the origin checks each version again.
         library = Library(settings.library_dir)

@@ -58,7 +58,7 @@ class Choices(msgspec.Struct):
 class LoopbackCluster:
     def __init__(self, folder: Path, wishes: Wishes, say: Callable[[str], None]) -> None:
         self._folder, self._wishes, self._say = folder, wishes, say
-        self.index_file, self._choices_file = folder / "cluster.json", folder / "choices.json"
+        self._index_file, self._choices_file = folder / "cluster.json", folder / "choices.json"
         self._resumed = self._choices_file.exists()
         self._choices = self._choose()
         self._model = Model.open(self._choices.model_dir)
@@ -68,6 +68,7 @@ class LoopbackCluster:
 
     async def start(self) -> None:
         """Returns when the workers have their slices, every front answers, and cluster.json is written."""
+        self._index_file.unlink(missing_ok=True)
         self._say(f"Starting {len(self.coordinators)} coordinator(s), with logs in {self._folder}/c*/log")
         for coordinator in self.coordinators:
             coordinator.start() if self._resumed else coordinator.bootstrap()
@@ -98,7 +99,7 @@ class LoopbackCluster:
 
     async def stop(self) -> None:
         """Workers go first, so that their credit is settled."""
-        self.index_file.unlink(missing_ok=True)
+        self._index_file.unlink(missing_ok=True)
         try:
             for groups in (self.workers, self.coordinators):
                 await asyncio.gather(*(group.stop() for group in groups))
@@ -109,7 +110,7 @@ class LoopbackCluster:
     def _has_settled(self, status: dict[str, Any]) -> bool:
         if not self.workers:
             return status["serving"] is not None
-        covered = status["serving"] is not None and status["uncovered_slices"] == 0
+        covered = status["serving"] == status["wanted"] and status["uncovered_slices"] == 0
         return bool(covered and status["devices"] >= len(self.workers) and status["settled"])
 
     def _choose(self) -> Choices:
@@ -193,9 +194,9 @@ class LoopbackCluster:
                 for each, folder in zip(self.workers, self._worker_dirs, strict=True)
             ],
         }
-        draft = self.index_file.with_suffix(".draft")
+        draft = self._index_file.with_suffix(".draft")
         draft.write_text(json.dumps(index, indent=2))
-        draft.replace(self.index_file)
+        draft.replace(self._index_file)
 
 
 def worker_budget_bytes(model: Model, workers: int) -> int:
