@@ -1,0 +1,104 @@
+"""The CUDA backend's own code, with a CPU standing in for CuPy and the card. See also benchmarks/gpu.py."""
+
+import ctypes
+import importlib.util
+import subprocess
+import sys
+from importlib.resources import files
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from shoal.model import expert
+from shoal.model.work import BOTH, Work, encode_work
+from tests.model.expert_cases import random_slices, random_work, wild_work
+
+
+class Memory(bytearray):
+    """Begins as junk, like a card's."""
+
+    def __init__(self, size):
+        super().__init__(b"\xa5" * size)
+        self.ptr = np.frombuffer(self, np.uint8).ctypes.data
+
+
+class Pointer:
+    def __init__(self, memory, offset):
+        self._memory, self._offset, self.ptr = memory, offset, memory.ptr + offset
+
+    def __add__(self, offset):
+        return Pointer(self._memory, self._offset + offset)
+
+    def copy_from_host(self, address, size):
+        assert self._offset + size <= len(self._memory)
+        ctypes.memmove(self.ptr, address, size)
+
+    copy_from_host_async = copy_from_host
+
+
+def fake_cupy(library):
+    def get_function(name):
+        def launch(grid, block, arguments):
+            assert all(grid)
+            library.launch(library[name], arguments[0].ctypes, *(*grid, 1)[:2], *(*block, 1)[:2])
+
+        return launch
+
+    return SimpleNamespace(
+        RawModule=lambda code: SimpleNamespace(get_function=get_function),
+        cuda=SimpleNamespace(
+            Memory=Memory,
+            MemoryPointer=Pointer,
+            alloc=lambda size: Pointer(Memory(size), 0),
+            alloc_pinned_memory=Memory,
+            get_current_stream=lambda: SimpleNamespace(synchronize=lambda: None),
+        ),
+    )
+
+
+@pytest.fixture(scope="module")
+def cuda(tmp_path_factory):
+    built = tmp_path_factory.mktemp("cuda") / "expert.so"
+    flags = ["-O1", "-shared", "-fPIC", "-fno-strict-aliasing", f"-I{files('shoal.model') / 'native'}"]
+    subprocess.run(["c++", *flags, Path(__file__).with_name("cuda_on_cpu.cpp"), "-o", built], check=True)
+    spec = importlib.util.find_spec("shoal.model.cuda")
+    module = importlib.util.module_from_spec(spec)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(sys.modules, "cupy", fake_cupy(ctypes.CDLL(built)))
+        spec.loader.exec_module(module)
+    return module
+
+
+def test_the_known_answer(cuda):
+    slices, work = expert.known_call()
+    assert cuda.compute(slices, work) == expert.compute(slices, work)
+
+
+@pytest.mark.parametrize("shape", [(16, 16), (80, 96)], ids=str)
+def test_wild_calls_give_the_bits_of_the_cpu(cuda, shape):
+    rng = np.random.default_rng(shape)
+    slices = random_slices(rng, *shape, count=2, experts=1)
+    for call in [Work(0, BOTH, []), *(wild_work(rng, slices, 3) for _ in range(6))]:
+        assert cuda.compute(slices, encode_work(call)) == expert.compute(slices, encode_work(call))
+
+
+@pytest.mark.parametrize(("shape", "rows"), [((2064, 16), 1), ((16, 2112), 1), ((32, 32), 11)], ids=str)
+def test_more_than_a_block_or_a_batch_can_take(cuda, shape, rows):
+    rng = np.random.default_rng(shape)
+    slices = random_slices(rng, *shape, count=1, experts=1)
+    work = encode_work(random_work(rng, slices, rows, 1))
+    assert cuda.compute(slices, work) == expert.compute(slices, work)
+
+
+def test_a_slice_is_uploaded_once_and_dropped_with_its_owner(cuda):
+    rng = np.random.default_rng(0)
+    slices = random_slices(rng, 16, 16, count=1, experts=1)
+    work = encode_work(random_work(rng, slices, 1, 1))
+    cuda.compute(slices, work)
+    first, uploads = id(cuda._uploads[slices[0]]), len(cuda._uploads)
+    cuda.compute(slices, work)
+    assert id(cuda._uploads[slices[0]]) == first
+    del slices
+    assert len(cuda._uploads) < uploads
