@@ -78,7 +78,7 @@ class ScriptedEngine:
     automatic: bool = True
     refuses: bool = False
     room: int = 1000
-    streams: list[Stream] = field(default_factory=list)
+    streams: dict[tuple[Link, int], Stream] = field(default_factory=dict)
     links: set[Link] = field(default_factory=set)
 
     async def listen(self) -> Process:
@@ -100,16 +100,17 @@ class ScriptedEngine:
             self.links.add(link)
             self.report()
         elif isinstance(message, Stop):
-            for stream in self.streams:
-                stream.stopped |= stream.link is link and stream.start.stream == message.stream
+            if stream := self.streams.pop((link, message.stream), None):
+                stream.stopped = True
+                self.report()
         elif self.refuses:
             link.send(Failed(message.stream, "full"))
         else:
             link.send(Started(message.stream, len(message.prompt) // 2))
-            self.streams.append(Stream(self, link, message))
-            self.started.put_nowait(self.streams[-1])
+            stream = self.streams[link, message.stream] = Stream(self, link, message)
+            self.started.put_nowait(stream)
             if self.automatic:
-                self.streams[-1].send()
+                stream.send()
 
 
 class FlakyStore:

@@ -65,7 +65,7 @@ async def test_turns_of_a_conversation_stay_together_but_a_shared_system_prompt_
 
 async def test_overload_is_refused_before_binding_but_a_retry_is_let_in(rig: Rig):
     rig.script(automatic=False, room=1)
-    await asyncio.sleep(0.1)
+    await rig.until_metric("room", 3)
     responses = await asyncio.gather(*(rig.post(chat(stream=True), f"id-{i}") for i in range(10)))
     statuses = [response.status for response in responses]
     assert sorted(statuses) == [200] * 3 + [429] * 7

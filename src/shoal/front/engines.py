@@ -106,6 +106,10 @@ class Engines:
         return sum(engine.up for engine in self._engines.values())
 
     @property
+    def room(self) -> int:
+        return sum(max(engine.room, 0) for engine in self._engines.values() if engine.up)
+
+    @property
     def cut_off(self) -> bool:
         """Whether there are engines on other coordinators, and none of them can be reached."""
         remote = [engine for engine in self._engines.values() if engine.coordinator != self._coordinator]

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import traceback
 
 import msgspec
 from aiohttp import web
@@ -76,6 +77,13 @@ def as_api_error(failure: Exception) -> ApiError:
     return ApiError(500, "internal", "The front failed. Its log has the cause.")
 
 
+def _drop_locals(failure: BaseException | None) -> None:
+    """A traceback's frames form cycles, which would keep each refused body until a full collection."""
+    while failure is not None:
+        traceback.clear_frames(failure.__traceback__)
+        failure = failure.__context__
+
+
 @web.middleware
 async def openai_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     if request.method == "OPTIONS":
@@ -84,6 +92,7 @@ async def openai_errors(request: web.Request, handler: Handler) -> web.StreamRes
         return await handler(request)
     except Exception as failure:
         error = as_api_error(failure)
+        _drop_locals(failure)
         return json_response(error.body(), error.status, error.headers())
 
 

@@ -1,6 +1,7 @@
 """Tokenizes requests. A long prompt is done on another thread, so that streams keep moving."""
 
 import asyncio
+import itertools
 import math
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -9,19 +10,34 @@ from shoal.cluster.library import Library
 from shoal.front import errors
 from shoal.front.cache import Cache
 from shoal.model.format import Model
-from shoal.model.request import Request, Resolved, resolve
+from shoal.model.request import Request, RequestError, Resolved, resolve
 from shoal.model.text import Text
 
 INLINE_BYTES = 2048
 MAX_QUEUED_BYTES = 32 << 20
 THREADS = 2
 CACHED_VERSIONS = 4
+PIECE_CHARS = 8192
+HOPELESS_CONTEXTS = 2  # A count by pieces is a little off, so it judges only what is far too long.
 
 
 class Prompt(NamedTuple):
     model: Model
     text: Text
     resolved: Resolved
+
+
+def _resolve_long(request: Request, text: Text, model: Model) -> Resolved:
+    """Counts by pieces first: handing over a million tokens at once would hold up the interpreter."""
+    context = model.manifest.architecture.context
+    whole = request.prompt or "".join(message["content"] for message in request.messages)
+    if isinstance(whole, str) and len(whole) > HOPELESS_CONTEXTS * context:
+        pieces = (whole[at : at + PIECE_CHARS] for at in range(0, len(whole), PIECE_CHARS))
+        counts = itertools.accumulate(len(text.encode(piece)) for piece in pieces)
+        if any(count > HOPELESS_CONTEXTS * context for count in counts):
+            param = "messages" if request.messages else "prompt"
+            raise RequestError(f"the model's context is {context} tokens, and the prompt has more", param)
+    return resolve(request, text, model)
 
 
 class Prompts:
@@ -46,7 +62,7 @@ class Prompts:
             raise errors.overloaded()
         self._queued_bytes += size_bytes
         try:
-            work = self._threads.submit(resolve, request, text, model)
+            work = self._threads.submit(_resolve_long, request, text, model)
             return Prompt(model, text, await asyncio.wrap_future(work))
         finally:
             self._queued_bytes -= size_bytes

@@ -105,6 +105,7 @@ class Front:
         return {
             "open_requests": len(self._completions.open),
             "engines_reached": self._engines.up,
+            "room": self._engines.room,
             "streamed_tokens_total": self._traffic.tokens,
             "moved_streams_total": self._traffic.moves,
         }

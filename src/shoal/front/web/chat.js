@@ -54,13 +54,16 @@ async function attempt(id, stopped, show, note) {
   throw new Error("The connection was lost.");
 }
 
-async function streamReply(stopped, reply, footer) {
+// Returns the reply, or as much of it as came.
+async function streamReply(stopped, paragraph, footer) {
+  let reply = "";
   const id = crypto.getRandomValues(new BigUint64Array(2)).join("-");
   const note = (text, tone = "muted") => Object.assign(footer, { textContent: text, className: `note ${tone}` });
   const show = (text) => {
-    if (text.length <= reply.textContent.length) return;
+    if (text.length <= reply.length) return;
     const following = turns.scrollHeight - turns.scrollTop - turns.clientHeight < 60;
-    reply.textContent = text;
+    reply = text;
+    paragraph.textContent = text.trimStart();
     note("…");
     if (following) turns.scrollTop = turns.scrollHeight;
   };
@@ -68,10 +71,13 @@ async function streamReply(stopped, reply, footer) {
   for (let tries = 1; ; tries++) {
     try {
       const { system_fingerprint: version, shoal } = await attempt(id, stopped, show, note);
-      return note(`version ${version.slice(0, 8)} · digest ${shoal.logits_digest.slice(0, 8)}`);
+      note(`version ${version.slice(0, 8)} · digest ${shoal.logits_digest.slice(0, 8)}`);
+      return reply;
     } catch (error) {
-      if (stopped.aborted) return note("Stopped.");
-      if (error.final || tries === MAX_ATTEMPTS) return note(error.message, "bad");
+      if (stopped.aborted || error.final || tries === MAX_ATTEMPTS) {
+        note(...(stopped.aborted ? ["Stopped."] : [error.message, "bad"]));
+        return reply;
+      }
       note(`${error.message} Trying again…`, "warn");
       await sleep(RETRY_MS * (1 + Math.random()));
     }
@@ -79,15 +85,15 @@ async function streamReply(stopped, reply, footer) {
 }
 
 async function send(content) {
-  const [reply, footer] = [element("p", "", "assistant"), element("p")];
-  turns.append(element("p", content, "user"), reply, footer);
+  const [paragraph, footer] = [element("p"), element("p")];
+  turns.append(element("p", content, "user"), paragraph, footer);
   turns.scrollTop = turns.scrollHeight;
   const conversation = messages;
   conversation.push({ role: "user", content });
   stopper = new AbortController();
   byId("send").textContent = "Stop";
-  await streamReply(stopper.signal, reply, footer);
-  if (reply.textContent) conversation.push({ role: "assistant", content: reply.textContent });
+  const reply = await streamReply(stopper.signal, paragraph, footer);
+  if (reply) conversation.push({ role: "assistant", content: reply });
   else conversation.pop();
   stopper = null;
   byId("send").textContent = "Send";

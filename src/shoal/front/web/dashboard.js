@@ -55,12 +55,13 @@ function versionState(status, version) {
   return [`filling: ${count(slices.filter((slice) => slice.holders).length)} of ${count(slices.length)}`, "warn"];
 }
 
-// The upper bound of the bucket in which this share of the gaps is reached.
+// A quantile of the histogram, taking each bucket's gaps to be evenly spread.
 function gapAt(share, counts, bounds) {
   let left = share * counts.reduce((a, b) => a + b);
   if (!left) return "–";
-  const seconds = bounds[counts.findIndex((n) => (left -= n) <= 0)];
-  if (seconds === undefined) return `> ${count(bounds.at(-1))} s`;
+  const bucket = counts.findIndex((n) => (left -= n) <= 0);
+  if (bucket === bounds.length) return `> ${count(bounds.at(-1))} s`;
+  const seconds = bounds[bucket] + (left / counts[bucket]) * (bounds[bucket] - (bounds[bucket - 1] ?? 0));
   return seconds < 1 ? `${count(seconds * 1000)} ms` : `${seconds.toFixed(1)} s`;
 }
 

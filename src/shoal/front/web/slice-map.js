@@ -6,7 +6,7 @@ const AXIS_PX = 20;
 const MIN_LABEL_PX = 44;
 const RAMP = [[23, 62, 98], [26, 128, 158], [52, 196, 180], [196, 244, 214]];
 
-const formats = { holders: count, price: (price) => String(Number(price.toPrecision(2))) };
+const formats = { holders: count, price: new Intl.NumberFormat("en", { maximumSignificantDigits: 2 }).format };
 const canvas = byId("map");
 let columns = [];
 let rows = 0;

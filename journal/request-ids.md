@@ -1,0 +1,54 @@
+# Request ids
+
+## The problem
+
+A retry under the same id must never give a second, different answer: on any coordinator, during the first
+attempt or long after it, across a publish and a restart of everything. Replies take minutes, so retries in
+mid-reply are the normal case. At full load about 5,000 chats stream 4,000 tokens a second, through a store
+whose writes wait for a majority's disks.
+
+## What is stored
+
+| option | store writes for a 200-token reply | verdict |
+| --- | --- | --- |
+| Log each token before it is sent | 200, on the token path | A store failover would stall every chat. |
+| One owner for each id, under a lease | 2, and renewals | A retry waits for a dead owner's lease, and a paused owner needs fencing. |
+| Store only the finished answer | 1 | Two attempts with different seeds or versions could both stream before either ends. |
+| **Bind the inputs first** | 2, neither on the token path | Chosen. |
+
+These are counts, not measurements: only the last was built. Exact arithmetic makes the answer a pure function of
+version, content and seed, so one put-if-absent of those three is the whole guard. Attempts need no lock, and two
+may run at once. The stored answer only saves work, so it is written in the background, and may be lost.
+
+## What the id is bound to
+
+The first plan was a hash of the token ids and the resolved parameters. That depends on the version: after a
+publish, a retry would be tokenized by another template, or get another default `max_tokens`, and see a false 409.
+Tokenizing under the bound version mends that only until the version retires. After that, a front could not tell
+a true retry, which is owed the stored answer, from other content, which must not get it.
+
+So the hash is of the parsed request, before tokenizing. Version and content fix the token ids, so nothing is lost.
+For the same reason answers are stored as text, not as tokens. The hash is keyed by the cluster's secret, because
+short prompts are easy to guess. The record's key is not: with a changed secret, an old id gives 409, where a keyed
+name would give a second answer.
+
+## Looking an id up
+
+Reading the id first costs every request two round trips to the store, though nearly all are new. The front instead
+treats each as new, and the put-if-absent returns any earlier binding. It reads only when it is about to refuse,
+since overload, an uncovered slice or a shorter context in a new version must not refuse a request that was
+accepted before. The price: under overload, each refusal of a request with its own id costs one read, and a retry
+across a publish is tokenized twice.
+
+## What was guessed wrong
+
+- A thread was expected to keep tokenizing off the streams. `Tokenizer.encode` holds the interpreter's lock: a 1 MB
+  prompt stalled the other thread for 604 ms. With `encode_batch_fast` it was 43 ms, yet on a busy machine such
+  prompts still added 525 ms to the p99 gap of 5,000 streams. Counting by pieces, and refusing as soon as the prompt
+  is far too long, brought that under 60 ms.
+- The first 1,500 seeded requests passed. A longer run found a 500: a token id beyond 64 bits broke the hash that
+  picks an engine. After the fix, 200,000 passed.
+- Keep-alives after two quiet one-second ticks also fired inside a quarter of ordinary 1.25 s gaps. They now wait
+  for a third.
+- Keep-alives can do harm. A front that is cut off from the other coordinators is alive, so it would hold its
+  clients until their deadlines. It now ends a stalled chat with 503, and the client goes elsewhere.
