@@ -95,9 +95,14 @@ class Book:
             return float("inf")
         value = self._load_price(slot.demand, slot.live_capacity - holding.capacity)
         if len(slot.live) < RISKLESS_HOLDERS or slot.networks < ENOUGH_HOLDERS * 2:
-            others = Counter([holder.network for holder in slot.live if holder is not device])
-            independence = sum([self._independence[min(count, MAX_DEPTH)] for count in others.values()])
-            relief = self._relief.item(min(others[device.network], MAX_DEPTH))
+            if len(slot.live) == slot.present:
+                depth = device.network.holders.item(slot.index) - 1
+                independence = slot.independence - self._weight[min(depth, MAX_DEPTH)]
+            else:
+                others = Counter([holder.network for holder in slot.live if holder is not device])
+                depth = others[device.network]
+                independence = sum([self._independence[min(n, MAX_DEPTH)] for n in others.values()])
+            relief = self._relief.item(min(depth, MAX_DEPTH))
             value += self._rules.risk_weight * 10.0**-independence * relief
         return value
 

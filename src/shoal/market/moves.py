@@ -1,8 +1,7 @@
 """Moves holders to where they are worth clearly more. A move never takes a slice's last live holder."""
 
+import math
 from collections.abc import Iterable
-
-import numpy as np
 
 from shoal.market import placement
 from shoal.market.book import is_first_copy
@@ -14,7 +13,7 @@ from shoal.market.volunteers import Volunteers
 
 REVIEWS_PER_ROUND = 500
 MAX_MOVES_PER_ROUND = 100
-REST_S = 5.0
+REST_S, CALM_REST_S = 1.0, 3.0
 DISTANCE_DRIFT = 3
 
 
@@ -25,10 +24,11 @@ class Moves:
         self.count = 0
         self._holdings, self._volunteers = holdings, volunteers
         self._unreviewed: list[Device] = []
-        self._rest_until = 0.0
+        self._idle_since = -math.inf
+        self._count_at_start = 0
         self._edits_at_start = self._calm_edits = -1
         self._unsupplied = 0
-        self._refused = False
+        self._unfinished = False
 
     @property
     def calm(self) -> bool:
@@ -40,22 +40,21 @@ class Moves:
         return bool(self._unreviewed)
 
     def review(self, devices: Iterable[Device], now: float) -> None:
-        book = self._holdings.book
+        holdings, book = self._holdings, self._holdings.book
         if not self._unreviewed:
-            if self.calm and now < self._rest_until and book.unsupplied <= self._unsupplied:
+            rest_s = CALM_REST_S if self.calm else REST_S
+            if now < self._idle_since + rest_s and book.unsupplied <= self._unsupplied:
                 return
             self._unreviewed = list(devices)
-            self._edits_at_start, self._unsupplied, self._refused = (
-                self._holdings.edits,
-                book.unsupplied,
-                False,
-            )
+            self._edits_at_start, self._count_at_start = holdings.edits, self.count
+            self._unsupplied, self._unfinished = book.unsupplied, bool(book.coming)
         batch = self._unreviewed[-REVIEWS_PER_ROUND:]
         del self._unreviewed[-REVIEWS_PER_ROUND:]
         self._review([device for device in batch if _steady(device)], now)
-        if not self._unreviewed and not self._refused and not book.coming:
-            self._calm_edits = self._edits_at_start
-        self._rest_until = now + REST_S
+        if not self._unreviewed:
+            self._idle_since = now if self.count == self._count_at_start else -math.inf
+            if not self._unfinished:
+                self._calm_edits = self._edits_at_start
 
     def _review(self, batch: list[Device], now: float) -> None:
         holdings, rules = self._holdings, self._holdings.rules
@@ -63,7 +62,8 @@ class Moves:
         dearest: dict[Network, float] = {}
         candidates: list[tuple[bool, float, int, Device]] = []
         for device in batch:
-            self._shed(device, now)
+            if len(device.holdings) > 1:
+                self._shed(device, now)
             if device.shelf and self.count < limit and self._respread(device, now):
                 continue
             if device.network not in dearest:
@@ -87,7 +87,7 @@ class Moves:
     def _shed(self, device: Device, now: float) -> None:
         """Give up slices away from home that are no longer scarce."""
         holdings, abroad = self._holdings, _abroad(device)
-        if not abroad or len(device.holdings) < 2 or placement.stands_in(holdings, device):
+        if not abroad or placement.stands_in(holdings, device):
             return
         for holding in abroad:
             if not holdings.book.scarce_without(device, holding.slot):
@@ -122,7 +122,7 @@ class Moves:
         prices = placement.offers(holdings, device, device.budget_bytes)
         cell, _ = placement.best_home(holdings, device, prices)
         slots = placement.ranked(holdings.catalogue.by_cell[cell], device, prices)[: len(device.holdings)]
-        price = float(np.sum([prices[slot.index] for slot in slots])) / len(device.holdings)
+        price = sum(prices.item(slot.index) for slot in slots) / len(device.holdings)
         gains = price >= rules.urgent_price and price > rules.move_gain * staying
         if cell != device.cell and gains and self._admits(device, slots[0], price):
             self._move(device, list(device.holdings.values()), slots[0], now)
@@ -154,7 +154,7 @@ class Moves:
     def _admits(self, device: Device, slot: Slot, price: float) -> bool:
         cached = slot.info.hash in device.cached
         admitted = cached or self._holdings.downloads.admits(price, slot.info.size_bytes)
-        self._refused |= not admitted
+        self._unfinished |= not admitted
         return admitted
 
     def _move(self, device: Device, dropped: list[Holding], slot: Slot, now: float) -> None:

@@ -10,7 +10,7 @@ from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Network, Standing
 from shoal.market.holdings import Holdings
 
-MAX_SLOTS_PER_ROUND = 1500
+MAX_SLOTS_PER_ROUND = 1000
 MAX_REFUSALS_PER_ROUND = 64
 RETRY_S = 3.0
 PROBATION_DOWNLOADS = 2

@@ -18,8 +18,8 @@ from shoal.market.service import ROUND_S
 
 STEP_S = 0.5
 LOAD_EVERY_STEPS = 4
-JOIN_WAVES = 100
-MAX_SETTLE_S = 300.0
+JOIN_S = 30.0
+MAX_SETTLE_S = 900.0
 UNTHROTTLED_BYTES_PER_S = 1e18
 DRAIN_S = 60.0  # Until the last chat on a replaced version ends.
 FAILOVER_S = 4.0
@@ -59,14 +59,14 @@ class Simulation:
         self._run_timed()
         return self.figures.report()
 
-    def warm_up(self) -> None:
+    def warm_up(self, join_s: float = JOIN_S) -> None:
         """The fleet joins in random order, and settles with downloads that take no time."""
         fleet = self.fleet
         fleet.origin.throttled = False
         self.market.origin_bytes_per_s = UNTHROTTLED_BYTES_PER_S
         for device in fleet.devices:
-            fleet.after(self._rng.randrange(JOIN_WAVES) * STEP_S, partial(fleet.connect, device))
-        joined_at = fleet.now + JOIN_WAVES * STEP_S
+            fleet.after(self._rng.uniform(0, join_s), partial(fleet.connect, device))
+        joined_at = fleet.now + join_s
         while fleet.now <= joined_at or not (self.market.settled or fleet.now > joined_at + MAX_SETTLE_S):
             self.step()
         fleet.origin.throttled = True
@@ -146,12 +146,14 @@ class Simulation:
             return []
         tokens = tokens_per_s(self._scenario, self._time_s) * STEP_S
         draining = max(0.0, 1 - (self.fleet.now - self._switched_at) / DRAIN_S)
-        return [
-            (info.layer, info.hash, share * tokens * version.picks[info.hash])
-            for version, share in ((self._serving, 1 - draining), (self._draining, draining))
-            if share and tokens
-            for info in version.slices
-        ]
+        serving = self._serving.picks
+        demand = [(info.layer, info.hash, tokens * serving[info.hash]) for info in self._serving.slices]
+        if draining:  # New hot experts take their full load at once, which is the harder case.
+            old = [info for info in self._draining.slices if info.hash not in serving]
+            demand += [
+                (info.layer, info.hash, draining * tokens * self._draining.picks[info.hash]) for info in old
+            ]
+        return demand
 
     def _play(self, event: events.Event) -> None:
         fleet = self.fleet

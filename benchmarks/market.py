@@ -1,0 +1,76 @@
+"""The market's time and memory as the fleet grows: the collective's fleet, scaled, joins all at once.
+
+    python benchmarks/market.py [DEVICES ...]
+
+Only the market's own calls are timed, in CPU time. Memory is the process's growth, simulator included.
+"""
+
+import gc
+import resource
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from shoal.cluster.role import GC_THRESHOLDS
+from shoal.lab.scenario import load_scenario
+from shoal.lab.simulator.simulation import Simulation
+from shoal.market.market import Market
+from shoal.wire.market_messages import Grant, Report
+
+COLLECTIVE = Path(__file__).parents[1] / "scenarios" / "collective.toml"
+
+
+class TimedMarket(Market):
+    def __init__(self) -> None:
+        super().__init__()
+        self.rounds_s: list[float] = []
+        self.reports_s = self.placing_s = 0.0
+        self._place = self.volunteers.place
+        self.volunteers.place = self._timed_place
+
+    def report(self, dispatcher: str, report: Report, now: float) -> None:
+        started = time.process_time()
+        super().report(dispatcher, report, now)
+        self.reports_s += time.process_time() - started
+
+    def clear(self, now: float, may_decide: bool = True) -> dict[str, list[Grant]]:
+        started = time.process_time()
+        grants = super().clear(now, may_decide)
+        self.rounds_s.append(time.process_time() - started)
+        return grants
+
+    def _timed_place(self, now: float, thawed: bool) -> None:
+        started = time.process_time()
+        self._place(now, thawed)
+        self.placing_s += time.process_time() - started
+
+
+def measure(devices: int) -> str:
+    gc.set_threshold(*GC_THRESHOLDS)  # As in the steward.
+    scenario = load_scenario(COLLECTIVE)
+    scale = devices / scenario.device_count
+    groups = [msgspec.structs.replace(group, count=round(group.count * scale)) for group in scenario.devices]
+    before_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    simulation = Simulation(msgspec.structs.replace(scenario, devices=groups), TimedMarket)
+    simulation.warm_up(join_s=0)
+    grown_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before_kb
+    market = simulation.market
+    total_s = sum(market.rounds_s) + market.reports_s
+    p99_ms, longest_ms = np.percentile(market.rounds_s, [99, 100]) * 1000
+    return (
+        f"| {devices:,} | {market.placing_s / devices * 1e6:.0f} | {total_s / devices * 1e6:.0f} "
+        f"| {p99_ms:.0f} | {longest_ms:.0f} | {total_s:.1f} | {grown_kb / devices:.1f} | {market.settled} |"
+    )
+
+
+if __name__ == "__main__":
+    print(
+        "| devices | us to place one | us in all | p99 round ms | longest ms | CPU s | KiB each | settled |"
+    )
+    for size in [int(argument) for argument in sys.argv[1:]] or [40_000, 100_000, 400_000]:
+        with ProcessPoolExecutor(1) as fresh_process:
+            print(fresh_process.submit(measure, size).result(), flush=True)

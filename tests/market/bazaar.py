@@ -1,0 +1,105 @@
+"""A market with scripted devices, for tests of single rules."""
+
+import copy
+from collections import Counter
+
+from shoal.market.catalogue import Layers, Offering
+from shoal.market.market import Market
+from shoal.market.rules import Rules
+from shoal.model.format import SliceInfo
+from shoal.wire.market_messages import DeviceReport, Grant, Report, Speed
+
+SIZE = 1000
+STEP_S = 0.25
+
+
+def layers(count: int, slices: int, version: str = "a", changed: int | None = None) -> Layers:
+    """Only the first `changed` slices of each layer differ from version "a"."""
+
+    def info(layer: int, place: int) -> SliceInfo:
+        name = version if changed is None or place < changed else "a"
+        return SliceInfo(f"{name}/{layer}/{place}", layer, 16 * place, 16, SIZE)
+
+    return [[info(layer, place) for place in range(slices)] for layer in range(count)]
+
+
+def volunteer(name: str, slices: int, network: str = "home", rtt_s: float = 0.02) -> DeviceReport:
+    return DeviceReport(
+        name, network, slices * SIZE, [], None, 0, None, [], True, False, 0.0, Speed(rtt_s, 0.0, 0.0)
+    )
+
+
+class Bazaar:
+    """Each step, a device downloads one slice and proves those that it had, unless it is told not to."""
+
+    def __init__(self, model: Layers, cells_per_layer: int = 1, rules: Rules | None = None) -> None:
+        self.now = 100.0
+        self.devices: dict[str, DeviceReport] = {}
+        self.grants: dict[str, Grant] = {}
+        self.stalled: set[str] = set()
+        self.mute: set[str] = set()
+        self.downloads = 0
+        self.dispatchers = ["one", "two"]
+        self.demand: list[tuple[int, str, float]] = []
+        self._cell_layers = [layer for layer in range(len(model)) for _ in range(cells_per_layer)]
+        self._rules = rules
+        self._offering = Offering(self._cell_layers, {"a": model}, "a")
+        self.elect()
+
+    def elect(self) -> None:
+        self.market = Market(self._rules)
+        self.market.origin_bytes_per_s = 1e12
+        self.market.follow(self._offering, self.now)
+
+    def offer(self, serving: str, **versions: Layers) -> None:
+        self._offering = Offering(self._cell_layers, versions, serving)
+        self.market.follow(self._offering, self.now)
+
+    def join(self, prefix: str, count: int, slices: int, network: str = "home") -> list[DeviceReport]:
+        devices = [volunteer(f"{prefix}{number}", slices, network) for number in range(count)]
+        self.devices |= {device.device: device for device in devices}
+        return devices
+
+    def leave(self, device: DeviceReport) -> None:
+        del self.devices[device.device]
+        device.granted, device.proven = None, []
+        for dispatcher in self.dispatchers:
+            self.market.report(dispatcher, Report([], [device.device], []), self.now)
+
+    def run(self, seconds: float, may_decide: bool = True) -> None:
+        for _ in range(round(seconds / STEP_S)):
+            self.now += STEP_S
+            for dispatcher in self.dispatchers:
+                reports = [copy.copy(device) for device in self.devices.values()]
+                self.market.report(dispatcher, Report(reports, [], self.demand), self.now)
+            for grants in self.market.clear(self.now, may_decide).values():
+                for grant in grants:
+                    self.grants[grant.device] = grant
+                    self.devices[grant.device].granted = grant.slots
+            for device in self.devices.values():
+                self._act(device)
+
+    def holders(self, version: str = "a") -> list[int]:
+        """By slot of the version: the devices that have proven it."""
+        counts = Counter(
+            slot
+            for device in self.devices.values()
+            for slot in device.granted or ()
+            if slot[1] in device.proven
+        )
+        return [counts[slot.key] for slot in self.market.holdings.catalogue.by_version[version]]
+
+    def _act(self, device: DeviceReport) -> None:
+        wanted = [digest for _, digest in device.granted or ()]
+        if device.device not in self.mute:
+            device.proven = [digest for digest in wanted if digest in device.cached]
+        missing = next((digest for digest in wanted if digest not in device.cached), None)
+        self.downloads += missing is not None and missing != device.loading
+        device.loading = missing
+        if missing and device.device not in self.stalled:
+            kept = sorted(device.cached, key=lambda digest: digest not in wanted)
+            device.cached, device.loading = [*kept[: device.budget_bytes // SIZE - 1], missing], None
+
+
+def cells(device: DeviceReport) -> set[int]:
+    return {cell for cell, _ in device.granted or ()}

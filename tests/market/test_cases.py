@@ -1,0 +1,37 @@
+"""The quick scenario files, in the simulator."""
+
+import json
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from shoal.cli.main import main
+
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
+
+
+def simulate(*arguments):
+    return CliRunner().invoke(main, ["simulate", *map(str, arguments)])
+
+
+@pytest.mark.parametrize(
+    "name", ["herd", "market/thin-outage", "market/thin-wiped", "market/thin-shift", "market/thin-rollout"]
+)
+def test_the_market_keeps_the_limits(name):
+    result = simulate(SCENARIOS / f"{name}.toml")
+    assert result.exit_code == 0, result.output
+
+
+def test_naive_placement_loses_slices_in_the_herd(tmp_path):
+    result = simulate(SCENARIOS / "herd.toml", "--placement", "naive", "--report", tmp_path / "report.json")
+    assert result.exit_code == 1
+    assert "missed: uncovered_slice_s" in result.output
+    assert json.loads((tmp_path / "report.json").read_text())["peak_downloads"] > 2000
+
+
+def test_a_bad_scenario_is_refused_by_name(tmp_path):
+    (tmp_path / "bad.toml").write_text(f'extends = "{SCENARIOS / "smoke.toml"}"\norigin_mbit = 3\n')
+    result = simulate(tmp_path / "bad.toml")
+    assert result.exit_code == 2
+    assert "origin_mbit" in result.output

@@ -1,0 +1,167 @@
+"""Outages, failover and strangers."""
+
+from tests.market.bazaar import SIZE, Bazaar, layers
+
+
+def settled_bazaar():
+    bazaar = Bazaar(layers(2, 4))
+    bazaar.join("phone", 24, slices=1)
+    bazaar.join("gpu", 2, slices=5)
+    bazaar.run(8)
+    assert bazaar.market.settled
+    bazaar.downloads = 0
+    return bazaar
+
+
+def layout(bazaar):
+    return {name: device.granted for name, device in bazaar.devices.items()}
+
+
+def test_a_new_leader_keeps_the_layout():
+    bazaar = settled_bazaar()
+    before = layout(bazaar)
+    bazaar.elect()
+    bazaar.run(30)
+    assert layout(bazaar) == before
+    assert bazaar.downloads == 0
+    assert bazaar.market.settled
+
+
+def test_a_restarted_cluster_leases_caches_again_without_downloads():
+    bazaar = settled_bazaar()
+    devices = list(bazaar.devices.values())
+    for device in devices:
+        bazaar.leave(device)
+    bazaar.elect()
+    while devices:
+        for device in (devices.pop(), devices.pop()):
+            bazaar.devices[device.device] = device
+        bazaar.run(0.25)
+    bazaar.run(30)
+    assert set(bazaar.holders()) == {4}
+    assert bazaar.downloads == 0
+
+
+def test_losing_dispatchers_starts_no_download():
+    bazaar = settled_bazaar()
+    before = layout(bazaar)
+    bazaar.market.lose(bazaar.dispatchers.pop(), bazaar.now)
+    bazaar.run(5)
+    assert bazaar.market.carries("a")
+    bazaar.market.lose("one", bazaar.now)
+    orphans = {name: bazaar.devices.pop(name) for name in before if name.startswith("phone")}
+    bazaar.run(12)
+    bazaar.devices |= orphans
+    bazaar.run(30)
+    assert layout(bazaar) == before
+    assert bazaar.downloads == 0
+
+
+def test_a_market_that_may_not_decide_only_confirms_caches():
+    bazaar = Bazaar(layers(1, 2))
+    cached, empty = bazaar.join("worker", 2, slices=2)
+    cached.cached = ["a/0/1"]
+    bazaar.run(5, may_decide=False)
+    assert (cached.granted, empty.granted) == ([(0, "a/0/1")], [])
+    bazaar.run(3)
+    assert bazaar.holders() == [2, 2]
+
+
+def test_a_move_never_takes_the_last_holder():
+    bazaar = Bazaar(layers(1, 4))
+    phones = bazaar.join("phone", 4, slices=1)
+    bazaar.run(3)
+    bazaar.leave(phones[0])
+    bazaar.run(300)
+    assert sorted(bazaar.holders()) == [0, 1, 1, 1]
+    assert bazaar.downloads == 4
+    assert len(bazaar.market.uncovered("a")) == bazaar.market.status()["uncovered_slices"] == 1
+
+
+def test_a_lost_slice_is_taken_over_by_a_spare_holder():
+    bazaar = Bazaar(layers(1, 4))
+    phones = bazaar.join("phone", 8, slices=1)
+    bazaar.run(3)
+    for phone in [phone for phone in phones if phone.granted == [(0, "a/0/2")]]:
+        bazaar.leave(phone)
+    bazaar.run(5)
+    assert min(bazaar.holders()) == 1
+
+
+def test_a_device_that_says_goodbye_keeps_its_grant_and_is_replaced():
+    bazaar = Bazaar(layers(1, 2))
+    phones = bazaar.join("phone", 3, slices=1)
+    bazaar.run(3)
+    leaver = next(p for p in phones if sum(other.granted == p.granted for other in phones) == 1)
+    held, leaver.leaving = leaver.granted, True
+    bazaar.run(3)
+    assert leaver.granted == held
+    assert sum(phone.granted == held for phone in phones) == 2
+
+
+def test_absent_devices_are_forgotten_after_the_grace():
+    bazaar = settled_bazaar()
+    for device in list(bazaar.devices.values()):
+        bazaar.leave(device)
+    bazaar.run(200)
+    assert not bazaar.market.roster.devices
+    assert not bazaar.market.roster.networks
+
+
+def test_a_barred_device_loses_its_slices_until_the_bar_ends():
+    bazaar = settled_bazaar()
+    liar = bazaar.devices["phone0"]
+    liar.barred_s = 20
+    bazaar.run(0.25)
+    grant = bazaar.grants["phone0"]
+    assert (grant.slots, grant.barred_s) == ([], 20)
+    assert "barred" in grant.idle_reason
+    liar.barred_s = 0  # As when it dials a dispatcher that has not heard of the bar.
+    bazaar.run(15)
+    assert liar.granted == []
+    assert 0 < bazaar.grants["phone0"].barred_s <= 5
+    bazaar.run(6)
+    assert liar.proven
+
+
+def test_claimed_caches_cover_nothing_and_keep_no_honest_device_out():
+    bazaar = Bazaar(layers(1, 4))
+    for number, sybil in enumerate(bazaar.join("sybil", 60, slices=1, network="stranger")):
+        sybil.cached = [f"a/0/{number % 2}"]
+        bazaar.mute.add(sybil.device)
+    bazaar.run(1)
+    bazaar.join("phone", 4, slices=1)
+    bazaar.run(3)
+    assert len(bazaar.market.uncovered("a")) == bazaar.holders().count(0)
+    bazaar.run(40)
+    assert bazaar.holders() == [1] * 4
+    assert bazaar.market.status()["distrusted_networks"] == ["stranger"]
+
+
+def test_a_distrusted_network_gets_few_downloads_for_its_new_identities():
+    bazaar = Bazaar(layers(1, 4))
+    bazaar.mute |= {sybil.device for sybil in bazaar.join("first", 20, 1, "stranger")}
+    bazaar.run(40)
+    bazaar.downloads = 0
+    bazaar.stalled |= {sybil.device for sybil in bazaar.join("second", 200, 1, "stranger")}
+    bazaar.run(60)
+    assert bazaar.downloads == 2
+
+
+def test_a_stalled_first_copy_is_duplicated():
+    bazaar = Bazaar(layers(1, 2))
+    bazaar.stalled.add(bazaar.join("stuck", 1, slices=1)[0].device)
+    bazaar.run(1)
+    bazaar.join("phone", 2, slices=1)
+    bazaar.run(15)
+    assert bazaar.holders() == [1, 1]
+
+
+def test_a_slow_origin_sends_first_copies_and_little_else():
+    bazaar = Bazaar(layers(2, 4))
+    bazaar.market.origin_bytes_per_s = SIZE / 10
+    phones = bazaar.join("phone", 100, slices=1)
+    bazaar.stalled |= set(bazaar.devices)
+    bazaar.run(5)
+    assert len({tuple(phone.granted) for phone in phones if phone.granted}) == bazaar.downloads == 8
+    assert sum("waiting" in grant.idle_reason for grant in bazaar.grants.values()) == 92

@@ -1,0 +1,115 @@
+import itertools
+import random
+from collections import Counter
+
+import pytest
+
+from shoal.wire.market_messages import Speed
+from tests.market.bazaar import SIZE, Bazaar, cells, layers, volunteer
+
+
+def test_one_worker_with_a_big_budget_takes_everything():
+    bazaar = Bazaar(layers(4, 4))
+    bazaar.join("worker", 1, slices=100)
+    bazaar.run(8)
+    assert bazaar.holders() == [1] * 16
+    assert bazaar.market.carries("a")
+    assert bazaar.market.settled
+
+
+@pytest.mark.parametrize("shape", [(4, 4), (2, 4), (4, 2), (6, 4), (8, 1), (1, 8)])
+@pytest.mark.parametrize("gap_s", [0, 0.25, 2])
+def test_eight_workers_hold_each_slice_three_times(shape, gap_s):
+    bazaar = Bazaar(layers(*shape))
+    for number in range(8):
+        bazaar.join(f"worker{number}-", 1, slices=shape[0] * shape[1] * 3 // 8)
+        bazaar.run(gap_s)
+    bazaar.run(10)
+    assert set(bazaar.holders()) == {3}
+    assert bazaar.market.settled
+
+
+def test_memory_that_barely_suffices_covers_the_model():
+    bazaar = Bazaar(layers(5, 4))
+    for number, slices in enumerate([7, 3, 5, 3, 2]):
+        bazaar.join(f"worker{number}-", 1, slices)
+    bazaar.run(10)
+    assert bazaar.holders() == [1] * 20
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(["phone", "laptop", "gpu"])))
+def test_a_rich_fleet_is_packed_by_layer_in_any_order_of_arrival(order):
+    bazaar = Bazaar(layers(4, 8))
+    fleet = {}
+    for kind in order:
+        count, slices = {"phone": (128, 1), "laptop": (32, 3), "gpu": (12, 9)}[kind]
+        fleet[kind] = bazaar.join(kind, count, slices)
+        bazaar.run(4)
+    bazaar.run(8)
+    assert all(len(gpu.granted) == 8 and len(cells(gpu)) == 1 for gpu in fleet["gpu"])
+    assert set(Counter(cells(gpu).pop() for gpu in fleet["gpu"]).values()) == {3}
+    assert all(len(laptop.granted) == 3 and len(cells(laptop)) == 1 for laptop in fleet["laptop"])
+    assert min(bazaar.holders()) >= 8
+    assert bazaar.market.settled
+
+
+def test_the_nearest_whole_layer_holders_are_spread_over_the_layers():
+    bazaar = Bazaar(layers(6, 4))
+    gpus = [volunteer(f"gpu{n}", 4, rtt_s=0.005 if n < 12 else 0.03) for n in range(60)]
+    for gpu in random.Random(1).sample(gpus, len(gpus)):
+        bazaar.devices[gpu.device] = gpu
+        bazaar.run(0.25)
+    bazaar.run(5)
+    assert set(Counter(cells(gpu).pop() for gpu in gpus[:12]).values()) == {2}
+    assert set(Counter(cells(gpu).pop() for gpu in gpus).values()) <= {9, 10, 11}
+
+
+def test_each_cell_covers_its_layer():
+    bazaar = Bazaar(layers(2, 4), cells_per_layer=3)
+    devices = bazaar.join("laptop", 36, slices=2)
+    bazaar.run(10)
+    assert len(bazaar.holders()) == 24
+    assert min(bazaar.holders()) >= 2
+    assert all(len(cells(device)) == 1 for device in devices)
+
+
+def test_phones_follow_demand_though_gpus_have_most_of_the_capacity():
+    bazaar = Bazaar(layers(1, 8))
+    for gpu in bazaar.join("gpu", 4, slices=8):
+        gpu.speed = Speed(0.01, 0.0005, 0.0005)
+    phones = bazaar.join("phone", 80, slices=1)
+    for phone in phones:
+        phone.speed = Speed(0.05, 0.05, 0.05)
+    bazaar.run(5)
+    bazaar.demand = [(0, f"a/0/{place}", 250 if place == 3 else 25) for place in range(8)]
+    bazaar.run(30)
+    assert sum(phone.granted == [(0, "a/0/3")] for phone in phones) >= 25
+    assert bazaar.market.status()["slices"][3]["pieces_per_s"] == pytest.approx(2000, rel=0.1)
+
+
+def test_every_slice_gets_a_holder_off_the_big_carrier():
+    bazaar = Bazaar(layers(4, 8))
+    bazaar.join("phone", 100, slices=1, network="carrier")
+    bazaar.run(2)
+    laptops = [bazaar.join(f"laptop{n}-", 1, slices=3, network=f"isp{n}")[0] for n in range(12)]
+    bazaar.run(10)
+    assert len({slot for laptop in laptops for slot in laptop.granted}) == 32
+
+
+def test_idle_volunteers_are_told_why():
+    bazaar = Bazaar(layers(1, 2))
+    (tiny,) = bazaar.join("tiny", 1, slices=1)
+    tiny.budget_bytes = SIZE - 1
+    bazaar.run(1)
+    assert bazaar.grants["tiny0"].slots == []
+    assert "1,000 bytes" in bazaar.grants["tiny0"].idle_reason
+
+
+def test_a_smaller_budget_is_obeyed():
+    bazaar = Bazaar(layers(1, 4))
+    (device,) = bazaar.join("worker", 1, slices=4)
+    bazaar.run(3)
+    device.budget_bytes = 2 * SIZE
+    bazaar.run(1)
+    assert len(device.granted) == 2
+    assert bazaar.downloads == 4

@@ -1,0 +1,74 @@
+"""The service against scripted dispatchers, over real links."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from shoal.market.service import MarketService
+from shoal.wire import peers
+from shoal.wire.cluster_map import Cell, ClusterMap, Process
+from shoal.wire.market_messages import FromMarket, Grants, Lead, Report
+from tests.market.bazaar import layers, volunteer
+
+SECURITY = peers.Security(b"secret")
+
+
+class Dispatcher:
+    def __init__(self):
+        self.inbox = asyncio.Queue()
+
+    async def start(self, name):
+        self.server = await peers.serve("127.0.0.1", 0, SECURITY, FromMarket, self._hear)
+        return Process(name, "coordinator", "127.0.0.1", self.server.sockets[0].getsockname()[1])
+
+    def _hear(self, link, message):
+        self.link = link
+        self.inbox.put_nowait(message)
+
+    async def slots(self):
+        message = await asyncio.wait_for(self.inbox.get(), 30)
+        assert isinstance(message, Grants)
+        return message.grants[0].slots
+
+
+@pytest.fixture
+async def cluster():
+    dispatchers = [Dispatcher(), Dispatcher()]
+    processes = [await dispatcher.start(str(n)) for n, dispatcher in enumerate(dispatchers)]
+    service = MarketService(7, SECURITY, may_decide=lambda: True)
+    service.origin_bytes_per_s = 1e12
+    cluster_map = ClusterMap(7, 1, "coordinator", [], [], processes, [Cell(0, ("0", "1"))], ["a"], "a")
+    service.follow(cluster_map, {"a": SimpleNamespace(slices=layers(1, 2))})
+    running = asyncio.create_task(service.run())
+    for dispatcher in dispatchers:
+        assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Lead(7)
+    yield service, *dispatchers
+    running.cancel()
+    await asyncio.wait([running])
+    for dispatcher in dispatchers:
+        dispatcher.server.close()
+
+
+async def test_no_download_is_ordered_until_every_dispatcher_has_reported(cluster):
+    service, first, second = cluster
+    newcomer, holder = volunteer("newcomer", 1), volunteer("holder", 1)
+    holder.cached, holder.granted, holder.proven = ["a/0/0"], [(0, "a/0/0")], ["a/0/0"]
+    first.link.send(Report([newcomer], [], []))
+    assert await first.slots() == []
+    await asyncio.sleep(1)
+    assert first.inbox.empty()
+    second.link.send(Report([holder], [], []))
+    assert await first.slots() == [(0, "a/0/1")]
+    assert [info.hash for info in service.uncovered("a")] == ["a/0/1"]
+    assert service.status()["devices"] == 2
+
+
+async def test_a_grant_reaches_each_dispatcher_that_shows_another(cluster):
+    _, first, second = cluster
+    device = volunteer("device", 1)
+    device.cached = ["a/0/1"]
+    first.link.send(Report([device], [], []))
+    assert await first.slots() == [(0, "a/0/1")]
+    second.link.send(Report([device], [], []))
+    assert await second.slots() == [(0, "a/0/1")]

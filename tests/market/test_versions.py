@@ -1,0 +1,63 @@
+import pytest
+
+from tests.market.bazaar import Bazaar, cells, layers
+
+OLD = layers(2, 4)
+
+
+def run_rollout(bazaar, new):
+    """Steps through a rollout, and checks at each step that the serving version is whole."""
+    bazaar.offer("a", a=OLD, b=new)
+    for _ in range(100):
+        bazaar.run(0.25)
+        assert min(bazaar.holders("a")) >= 1
+        if bazaar.market.carries("b"):
+            break
+    assert bazaar.market.carries("b")
+    bazaar.offer("b", a=OLD, b=new)
+    for _ in range(40):
+        bazaar.run(0.25)
+        assert min(bazaar.holders("a") + bazaar.holders("b")) >= 1
+    bazaar.offer("b", b=new)
+    bazaar.run(10)
+
+
+@pytest.mark.parametrize(("count", "slices"), [(16, 1), (8, 3), (4, 4), (5, 5), (1, 16), (30, 2)])
+@pytest.mark.parametrize("changed", [1, 4])
+def test_a_rollout_always_has_a_complete_version(count, slices, changed):
+    bazaar = Bazaar(OLD)
+    devices = bazaar.join("worker", count, slices)
+    bazaar.run(10)
+    run_rollout(bazaar, layers(2, 4, "b", changed))
+    on_offer = {slot.key for slot in bazaar.market.holdings.catalogue.slots}
+    assert all(set(device.granted) <= on_offer for device in devices)
+    assert min(bazaar.holders("b")) >= min(2, count)
+    assert bazaar.market.settled
+
+
+def test_only_changed_slices_are_downloaded_and_whole_layers_stay_whole():
+    bazaar = Bazaar(OLD)
+    gpus = bazaar.join("gpu", 12, slices=4)
+    bazaar.run(10)
+    bazaar.downloads = 0
+    run_rollout(bazaar, layers(2, 4, "b", changed=1))
+    assert bazaar.downloads == 12
+    assert all(len(gpu.granted) == 4 and len(cells(gpu)) == 1 for gpu in gpus)
+
+
+def test_a_fleet_without_room_for_both_versions_keeps_the_old_one():
+    bazaar = Bazaar(OLD)
+    bazaar.join("phone", 12, slices=1)
+    bazaar.run(5)
+    bazaar.offer("a", a=OLD, b=layers(2, 4, "b"))
+    bazaar.run(60)
+    assert bazaar.market.carries("a")
+    assert not bazaar.market.carries("b")
+
+
+def test_a_version_may_have_another_shape():
+    bazaar = Bazaar(layers(2, 4))
+    bazaar.join("worker", 8, slices=3)
+    bazaar.run(5)
+    run_rollout(bazaar, layers(1, 6, "b"))
+    assert set(bazaar.holders("b")) == {4}
