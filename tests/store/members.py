@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from bson import Timestamp
 
 from shoal.cluster.ports import reserve_ports
 from shoal.store.base import Store, StoreAway
@@ -21,6 +22,7 @@ from shoal.store.gate import Phase, Report
 from shoal.store.gate_http import Gates
 from shoal.store.member import Address, MemberSettings, connect
 from shoal.store.repairs import survey
+from shoal.store.replica_set import ReplicaSet
 
 PATIENCE_S = 180
 
@@ -37,7 +39,7 @@ async def until(condition: Callable[[], Awaitable[Any]]) -> None:
 
 class Members:
     def __init__(self, folder: Path, names: str = "abc", **options: Any) -> None:
-        self.folder, self.names, self._options = folder, names, options
+        self.folder, self._options = folder, options
         port = reserve_ports(2 * len(names))
         self.addresses = {
             name: Address("127.0.0.1", port + 2 * index, port + 2 * index + 1)
@@ -123,6 +125,15 @@ class Members:
         async with contextlib.aclosing(Gates(self.settings())) as gates:
             return await gates.reports(names)
 
+    async def now(self) -> Timestamp:
+        async with contextlib.aclosing(ReplicaSet(self.settings())) as replica_set:
+            return await replica_set.probe()
+
+    async def log_begins_after(self, time: Timestamp) -> bool:
+        async with contextlib.aclosing(ReplicaSet(self.settings())) as replica_set:
+            await replica_set._client.admin.command("fsync")  # The log is cut only up to a checkpoint.
+            return await replica_set.log_begins_after(time)
+
     async def primary(self) -> str:
         return next(
             name for name, state in (await survey(self.settings())).members.items() if state == "primary"
@@ -138,5 +149,5 @@ async def founded(folder: Path, names: str = "abc", **options: Any) -> AsyncIter
         yield members
     finally:
         members.kill("".join(members.processes))
-    for data in folder.glob("*/*/journal"):  # Hundreds of megabytes each.
-        shutil.rmtree(data, ignore_errors=True)
+    for journal in folder.glob("*/*/journal"):  # Hundreds of megabytes each.
+        shutil.rmtree(journal, ignore_errors=True)

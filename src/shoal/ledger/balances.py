@@ -169,9 +169,12 @@ class Balances:
                 folded = replace(self._view.folded, runs=dict(self._view.folded.runs))
             else:
                 folded = await self._read_folded(head, revision)
-            batches = [decode(record, Batch) async for _, record in scan_all(self._store, records.BATCHES)]
+            batches = []
+            async for _, record in scan_all(self._store, records.BATCHES):
+                batches.append(decode(record, Batch))
+                await asyncio.sleep(0)
             recent = unite_batches(batches, head)
-            missing = recent.runs.keys() - folded.runs.keys()
+            missing = [run for run in recent.runs if run not in folded.runs]
             counted = await for_each(missing, lambda run: read_run(self._store, run))
             folded.runs.update(zip(missing, counted, strict=True))
             after = await self._store.get(records.HEAD)

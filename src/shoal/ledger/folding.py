@@ -137,7 +137,12 @@ async def for_each(items: Iterable[T], call: Callable[[T], Awaitable[R]]) -> lis
     """A few at a time, so that their writes share a flush to disk."""
     waiting, results = list(items), []
     for start in range(0, len(waiting), CALLS_AT_ONCE):
-        results += await asyncio.gather(*map(call, waiting[start : start + CALLS_AT_ONCE]))
+        calls = map(call, waiting[start : start + CALLS_AT_ONCE])
+        # Otherwise a call that fails just as this task is cancelled would hide the cancellation.
+        for result in await asyncio.gather(*calls, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+            results.append(result)
     return results
 
 
@@ -147,7 +152,7 @@ async def _carry_out(store: Store, head: Head, fold: Fold) -> None:
     united = unite_batches((decode(record, Batch) for record in batches), head)
     await for_each(united.runs, lambda run: _extend_run(store, run, united.runs[run]))
     devices = defaultdict(list)
-    for device in fold.counts.keys() | fold.labels.keys():
+    for device in {**fold.counts, **fold.labels}:
         devices[head.shard_of(device)].append(device)
     await for_each(devices, lambda index: _add_to_shard(store, index, head.serial, fold, devices[index]))
     await for_each(fold.batches, store.delete)

@@ -22,8 +22,15 @@ def add_all(edges: Edges, others: Edges) -> None:
 
 
 def remove_all(edges: Edges, others: Edges) -> None:
-    for index in range(0, len(others), 2):
-        remove(edges, others[index], others[index + 1])
+    if edges == others:
+        edges.clear()
+    elif others:
+        # Working backwards on the part in reach, each removal has few edges behind it to move.
+        reach = (bisect_right(edges, others[-1]) + 1) & ~1
+        part = edges[:reach]
+        for index in range(len(others) - 2, -1, -2):
+            remove(part, others[index], others[index + 1])
+        edges[:reach] = part
 
 
 def size(edges: Edges) -> int:

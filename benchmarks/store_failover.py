@@ -1,0 +1,93 @@
+"""How long writes pause when the primary of three fails, and how soon the store is back after all stop.
+
+Run from the checkout, with mongod on PATH: python -m benchmarks.store_failover
+"""
+
+import asyncio
+import contextlib
+import itertools
+import signal
+import statistics
+import tempfile
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from shoal.store.base import Store, StoreAway
+from tests.store.members import Members, founded
+
+TRIALS = 4
+WRITERS = 20
+WATCH_S = 10
+
+
+@contextlib.asynccontextmanager
+async def load(store: Store) -> AsyncIterator[list[tuple[float, float]]]:
+    """Yields the start and end of each acknowledged write."""
+    writes: list[tuple[float, float]] = []
+
+    async def write() -> None:
+        while True:
+            began = time.monotonic()
+            with contextlib.suppress(StoreAway):
+                await store.put_if_absent(f"{began}", bytes(2000))
+                writes.append((began, time.monotonic()))
+            await asyncio.sleep(0.2)
+
+    tasks = [asyncio.create_task(write()) for _ in range(WRITERS)]
+    await asyncio.sleep(1)
+    yield writes
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+
+
+async def fail_primary(members: Members, store: Store, number: signal.Signals) -> str:
+    primary = await members.primary()
+    async with load(store) as writes:
+        members.signal(primary, number)
+        await asyncio.sleep(WATCH_S)
+    pause_s = max(later[1] - earlier[1] for earlier, later in itertools.pairwise(writes))
+    after_ms = 1000 * statistics.median(end - began for began, end in writes[-WRITERS:])
+    if number == signal.SIGTERM:
+        await members.stop(primary)
+    else:
+        members.kill(primary)
+    began = time.monotonic()
+    members.start(primary)
+    await members.whole()
+    back_s = time.monotonic() - began
+    return f"pause {pause_s:.1f} s, then {after_ms:.0f} ms a write; votes {back_s:.1f} s after its restart"
+
+
+async def return_with_old_disk(members: Members) -> str:
+    members.save_disk("a")
+    members.kill("c")
+    await members.serving()
+    members.kill("ab")
+    members.spoil_disk("a", "old")
+    members.start("ac")
+    await members.waiting("ac")
+    began = time.monotonic()
+    members.start("b")
+    await members.serving()
+    serving_s = time.monotonic() - began
+    await members.whole()
+    whole_s = time.monotonic() - began
+    return f"serves {serving_s:.1f} s, and all vote {whole_s:.1f} s, after the last member starts"
+
+
+async def main() -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        began = time.monotonic()
+        async with founded(Path(folder)) as members, members.store() as store:
+            print(f"first start: {time.monotonic() - began:.1f} s")
+            for number in signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM:
+                for _ in range(TRIALS):
+                    print(f"{number.name}: {await fail_primary(members, store, number)}", flush=True)
+            for _ in range(TRIALS):
+                print(f"old disk: {await return_with_old_disk(members)}", flush=True)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

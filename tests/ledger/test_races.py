@@ -1,0 +1,248 @@
+"""Credited once: each race between writers, folders and readers, scripted."""
+
+import asyncio
+import time
+
+import pytest
+
+from shoal.ledger import records
+from shoal.ledger.balances import Balances, DayCredit, Owner, Volunteer
+from shoal.ledger.folding import Folder
+from shoal.ledger.writer import MAX_BATCH_BYTES, CreditWriter
+from shoal.store.base import StoreAway
+from tests.store.fakes import Delay, Hold, MemoryStore, away, direct
+
+DAY_S = 86_400
+PAST_WINDOW_S = DAY_S + 3600
+
+
+def day(ago=0):
+    return records.day_of(time.time() - ago * DAY_S)
+
+
+@pytest.fixture
+def store():
+    return MemoryStore()
+
+
+@pytest.fixture
+async def folder(store):
+    folder = Folder(store.client())
+    await folder.fold(0, day())
+    return folder
+
+
+async def new_writer(store):
+    writer = CreditWriter(store)
+    await writer.commit()
+    return writer
+
+
+def work(writer, pieces, device="d"):
+    call = (device, *writer.issue(device, pieces), pieces)
+    writer.credit(*call)
+    return call
+
+
+async def total(store):
+    return (await Balances(store.client()).of("d")).total
+
+
+async def test_a_claim_counts_once_before_and_after_folding(store, folder):
+    writer, standby = await new_writer(store), await new_writer(store)
+    done, hole = work(writer, 3), ("d", *writer.issue("d", 4), 4)
+    work(writer, 5)
+    await writer.commit()
+    for expected, claim in (8, done), (12, hole), (12, hole), (12, done):
+        standby.credit(*claim)
+        assert (await standby.commit())(claim[1])
+        assert await total(store) == expected
+        await folder.fold(0, day())
+        assert await total(store) == expected
+
+
+async def test_a_failed_commit_loses_nothing(store):
+    writer = await new_writer(store)
+    work(writer, 1)
+    await writer.commit()
+    work(writer, 2)
+    store.network = away
+    with pytest.raises(StoreAway):
+        await writer.commit()
+    store.network = direct
+    await writer.commit()
+    assert await total(store) == 3
+
+
+@pytest.mark.parametrize("open_batch", [False, True])
+@pytest.mark.parametrize("after_s", [0, PAST_WINDOW_S])
+async def test_a_commit_that_lands_late_does_no_harm(store, folder, open_batch, after_s):
+    writer = await new_writer(store)
+    work(writer, 1)
+    if open_batch:
+        await writer.commit()
+    work(writer, 2)
+    writer.refuse("d", 7)
+    delay = store.network = Delay()
+    with pytest.raises(StoreAway):
+        await writer.commit()
+    store.network = direct
+    await writer.commit()
+    await folder.fold(after_s, day())
+    delay.land()
+    for _ in range(2):
+        assert (await Balances(store).of("d")).days == [DayCredit(day(), 3, 7)]
+        await folder.fold(after_s, day())
+
+
+@pytest.mark.parametrize("call", ["put", "cas"])
+async def test_a_claim_that_the_horizon_overtakes_is_not_acknowledged(store, folder, call):
+    issuer, claimer = await new_writer(store), await new_writer(store)
+    claim = ("d", *issuer.issue("d", 4), 4)
+    if call == "cas":
+        work(claimer, 1, "another")
+        await claimer.commit()
+    claimer.credit(*claim)
+    hold = store.network = Hold(call, records.BATCHES)
+    commit = asyncio.create_task(claimer.commit())
+    await hold.reached.wait()
+    await folder.fold(PAST_WINDOW_S, day())
+    hold.released.set()
+    assert not (await commit)(claim[1])
+    assert await total(store) == 0
+
+
+async def test_a_commit_between_the_folders_scan_and_its_seal_is_counted(store, folder):
+    writer = await new_writer(store)
+    work(writer, 1)
+    await writer.commit()
+    hold = Hold("cas", records.BATCHES)
+    folding = asyncio.create_task(Folder(store.client(hold)).fold(0, day()))
+    await hold.reached.wait()
+    work(writer, 2)
+    await writer.commit()
+    hold.released.set()
+    await folding
+    assert await store.scan(records.BATCHES) == []
+    assert await total(store) == 3
+
+
+@pytest.mark.parametrize(
+    "step",
+    [("cas", records.HEAD), ("put", records.RUNS), ("put", records.SHARDS), ("delete", records.BATCHES)],
+)
+async def test_a_folder_that_freezes_at_any_step_and_wakes_later_changes_nothing(store, folder, step):
+    writer = await new_writer(store)
+    work(writer, 1)
+    await writer.commit()
+    hold = Hold(*step)
+    frozen = asyncio.create_task(Folder(store.client(hold)).fold(0, day()))
+    await hold.reached.wait()
+    assert await total(store) == 1
+    work(writer, 2)
+    await writer.commit()
+    await folder.fold(0, day())
+    hold.released.set()
+    await frozen
+    assert await total(store) == 3
+
+
+@pytest.mark.parametrize("step", [("scan", records.SHARDS), ("scan", records.BATCHES), ("get", records.RUNS)])
+async def test_a_fold_in_the_middle_of_a_read_changes_nothing(store, folder, step):
+    writer = await new_writer(store)
+    work(writer, 5)
+    await writer.commit()
+    hold = Hold(*step)
+    reading = asyncio.create_task(Balances(store.client(hold)).page())
+    await hold.reached.wait()
+    await folder.fold(0, day())
+    hold.released.set()
+    assert await reading == {"d": 5}
+
+
+async def test_a_reader_does_not_share_a_read_that_began_before_its_call(store, folder):
+    writer, hold = await new_writer(store), Hold("get", records.RUNS)
+    work(writer, 1)
+    await writer.commit()
+    balances = Balances(store.client(hold))
+    early = asyncio.create_task(balances.page())
+    await hold.reached.wait()
+    work(writer, 2)
+    await writer.commit()
+    late = asyncio.create_task(balances.page())
+    await asyncio.sleep(0)
+    hold.released.set()
+    assert (await early, await late) == ({"d": 1}, {"d": 3})
+
+
+async def test_after_a_day_only_totals_remain_and_claims_are_refused(store, folder):
+    writer = await new_writer(store)
+    call = work(writer, 2)
+    await writer.commit()
+    await folder.fold(DAY_S, day(1))
+    writer.credit(*call)
+    assert (await writer.commit())(call[1])
+    await folder.fold(PAST_WINDOW_S, day())
+    assert {key.split("/")[1] for key in store.records} == {"clock", "head", "shards"}
+    writer.credit(*call)
+    assert not (await writer.commit())(call[1])
+    fresh = work(writer, 3)
+    assert (await writer.commit())(fresh[1])
+    for _ in range(2):
+        assert (await Balances(store).of("d")).days == [DayCredit(day(1), 2, 0), DayCredit(day(), 3, 0)]
+        await folder.fold(PAST_WINDOW_S, day())
+
+
+@pytest.mark.parametrize("skew_days", [-400, 400])
+async def test_a_leader_with_a_wrong_clock_only_misdates(store, folder, skew_days):
+    writer = await new_writer(store)
+    first = work(writer, 2)
+    await writer.commit()
+    await Folder(store).fold(skew_days * DAY_S, day(skew_days))
+    writer.credit(*first)
+    second = work(writer, 3)
+    above_horizon = await writer.commit()
+    assert above_horizon(first[1]) and above_horizon(second[1])
+    await folder.fold(60, day())
+    assert await total(store) == 5
+
+
+async def test_work_from_before_the_first_word_from_the_store_is_credited(store, folder):
+    await folder.fold(10 * DAY_S, day())
+    writer = CreditWriter(store)
+    call = work(writer, 2)
+    assert (await writer.commit())(call[1])
+    assert writer.issue("d", 1)[0] != call[1]
+    assert await total(store) == 2
+
+
+async def test_a_backlog_of_holes_is_committed_in_parts(store, folder):
+    writer = await new_writer(store)
+    writer.describe("d", "name", "")
+    for _ in range(200_000):
+        work(writer, 1)
+        writer.issue("d", 1)
+    await writer.commit()
+    sizes = [len(record.value) for _, record in await store.scan(records.BATCHES)]
+    assert len(sizes) > 2 and max(sizes) <= MAX_BATCH_BYTES
+    await folder.fold(0, day())
+    assert await Balances(store).top(1) == [Volunteer("d", 200_000, "name", "")]
+
+
+async def test_pages_and_rankings_join_folded_and_recent_credit(store, folder):
+    writer = await new_writer(store)
+    for device, owner in ("a", "Ann"), ("b", ""), ("c", "Ann"), ("idle", "Ann"):
+        writer.describe(device, f"<{device}>", owner)
+    work(writer, 1, "a")
+    work(writer, 5, "b")
+    await writer.commit()
+    await folder.fold(0, day())
+    work(writer, 2, "a")
+    work(writer, 4, "c")
+    await writer.commit()
+    balances = Balances(store)
+    assert await balances.page("", 2) == {"a": 3, "b": 5}
+    assert await balances.page("b", 2) == {"c": 4}
+    assert await balances.top(2) == [Volunteer("b", 5, "<b>", ""), Volunteer("c", 4, "<c>", "Ann")]
+    assert await balances.owners(5) == [Owner("Ann", 7, 2)]
+    assert (await balances.of("idle")).name == ""

@@ -1,0 +1,109 @@
+"""Backups, the commands around them, and what only SQLite needs."""
+
+import asyncio
+import multiprocessing
+
+import pytest
+from click.testing import CliRunner
+
+from shoal.cli.main import main
+from shoal.cluster.settings import load_settings
+from shoal.cluster.stores import open_store
+from shoal.errors import BadInput
+from shoal.ledger import records
+from shoal.ledger.balances import Balances
+from shoal.ledger.folding import Folder
+from shoal.ledger.writer import CreditWriter
+from shoal.store.backup import back_up, restore
+from shoal.store.base import StoreAway
+from shoal.store.sqlite import SqliteStore
+from tests.store.fakes import Delay, MemoryStore, direct
+
+
+def shoal_store(*arguments, **options):
+    return CliRunner().invoke(main, ["store", *map(str, arguments)], **options)
+
+
+def lone_coordinator(folder, name):
+    config = folder / f"{name}.toml"
+    config.write_text(f'name = "{name}"\ndir = "{name}"\nsecret_file = "secret"\n')
+    return config
+
+
+async def put(store, key):
+    try:
+        return (await store.put_if_absent(key, key.encode())).value
+    finally:
+        await store.close()
+
+
+def put_in_file(path, key):
+    return asyncio.run(put(SqliteStore(path), key))
+
+
+def test_the_commands_copy_a_store_and_warn_before_restoring(tmp_path):
+    old, new, file = lone_coordinator(tmp_path, "old"), lone_coordinator(tmp_path, "new"), tmp_path / "backup"
+    for key in "account", "credit/head", "request/1":
+        asyncio.run(put(open_store(load_settings(old)), key))
+    assert "Wrote 3 records" in shoal_store("backup", file, "--config", old).output
+    assert file.stat().st_mode & 0o077 == 0
+    assert "exists already" in shoal_store("backup", file, "--config", old).output
+    declined = shoal_store("restore", file, "--config", new, input="n\n")
+    assert declined.exit_code == 1 and "acknowledged credit may be lost" in declined.output
+    assert "not a readable backup" in shoal_store("restore", old, "--config", new, "--yes").output
+    assert "Restored 3 records" in shoal_store("restore", file, "--config", new, "--yes").output
+    assert "only into an empty store" in shoal_store("restore", file, "--config", new, "--yes").output
+    assert "no `store_members`" in shoal_store("force-start", "--config", new).output
+
+
+async def test_a_fold_during_a_backup_neither_loses_nor_doubles_credit(tmp_path):
+    store, restored = MemoryStore(), MemoryStore()
+    writer = CreditWriter(store)
+    await Folder(store).fold(0, "2031-01-01")
+    await writer.commit()
+    writer.credit("device", *writer.issue("device", 5), 5)
+    await writer.commit()
+    folds = [Folder(store).fold(0, "2031-01-01")]
+    begun = []
+
+    async def fold_once_the_batch_is_copied(call, key, effect):
+        result = effect()
+        if call == "get":
+            begun.append(key)
+        elif begun and folds and result[0][0] == records.HEAD:
+            await folds.pop()
+        return result
+
+    await back_up(store.client(fold_once_the_batch_is_copied), tmp_path / "b", records.PREFIX, records.HEAD)
+    assert not folds
+    await restore(restored, tmp_path / "b")
+    assert await Balances(restored).page() == {"device": 5}
+
+
+async def test_an_interrupted_restore_may_be_repeated_but_not_with_another_backup(tmp_path):
+    store, restored = MemoryStore(), MemoryStore()
+    for name in "ab":
+        await store.put_if_absent(name, b"")
+        await back_up(store, tmp_path / name, records.PREFIX, records.HEAD)
+    delay = Delay()
+    restored.network = lambda call, key, effect: (delay if key == "b" else direct)(call, key, effect)
+    with pytest.raises(StoreAway):
+        await restore(restored, tmp_path / "b")
+    restored.network = direct
+    with pytest.raises(BadInput, match="empty store"):
+        await restore(restored, tmp_path / "a")
+    await restore(restored, tmp_path / "b")
+    assert sorted(restored.records) == ["a", "b"]
+
+
+def test_processes_may_open_a_new_file_together(tmp_path):
+    keys = [f"key {index}" for index in range(12)]
+    with multiprocessing.get_context("spawn").Pool(4) as pool:
+        values = pool.starmap(put_in_file, [(tmp_path / "store.sqlite", key) for key in keys], chunksize=1)
+    assert values == [key.encode() for key in keys]
+
+
+def test_a_file_that_is_no_database_is_a_store_that_is_away(tmp_path):
+    (tmp_path / "store.sqlite").write_bytes(b"not a database" * 100)
+    with pytest.raises(StoreAway, match="not a database"):
+        put_in_file(tmp_path / "store.sqlite", "key")

@@ -1,0 +1,109 @@
+"""The start gate's decisions, without any process."""
+
+import itertools
+
+import pytest
+
+from shoal.store.gate import Disk, Phase, Report, Step, make_plan, next_step, obstacle
+
+ALL = "abc"
+EMPTY, UNREADABLE = Disk(), Disk(unreadable=True)
+
+
+def log(term, second, version=1):
+    return Disk((term, second, 0), version)
+
+
+def stopped(**disks):
+    return {name: Report(f"{name}-1", disk=disk) for name, disk in disks.items()}
+
+
+def running(voters=ALL, plan=None, stop_id="earlier"):
+    return Report(stop_id, Phase.RUNNING, plan=plan, voters=list(voters))
+
+
+def steps(reports, members=ALL):
+    return [next_step(name, reports, members) for name in sorted(reports)]
+
+
+def test_a_member_joins_while_the_others_can_commit():
+    assert steps({"a": Report("1"), "b": running(), "c": running()}) == [Step.JOIN, Step.WAIT, Step.WAIT]
+
+
+def test_two_members_wait_for_the_third():
+    reports = stopped(a=log(1, 5), c=log(1, 7))
+    assert steps(reports) == [Step.WAIT, Step.WAIT]
+    assert "waiting for b" in obstacle(reports, ALL)
+
+
+@pytest.mark.parametrize("bad", [EMPTY, UNREADABLE, log(1, 1), log(1, 99)])
+def test_whichever_disk_is_bad_the_complete_log_leads(bad):
+    for disks in itertools.permutations([bad, log(2, 5), log(2, 9)]):
+        reports = stopped(**dict(zip(ALL, disks, strict=True)))
+        assert steps(reports) == [Step.PROPOSE if disk == log(2, 9) else Step.WAIT for disk in disks]
+        assert [reports[name].disk for name in make_plan(reports, ALL).voters] == [log(2, 9), log(2, 5)]
+
+
+def test_equal_logs_all_start_under_a_config_newer_than_any():
+    plan = make_plan(stopped(a=log(2, 5), b=log(2, 5), c=log(2, 5, version=40)), ALL)
+    assert (plan.voters, plan.config_version) == (["a", "b", "c"], 41)
+
+
+def test_a_running_member_stops_only_when_all_can_report():
+    assert next_step("b", {"a": Report("1"), "b": running()}, ALL) is Step.WAIT
+    assert steps({"a": Report("1"), "b": running(), "c": Report("2")})[1] is Step.STOP
+
+
+def test_no_plan_is_made_while_a_member_runs():
+    assert make_plan(stopped(a=log(1, 5), c=log(1, 7)) | {"b": running()}, ALL) is None
+
+
+def test_a_member_without_a_vote_cannot_let_another_in():
+    reports = {"a": Report("1"), "b": running("ab"), "c": running("ab")}
+    assert steps(reports) == [Step.INSPECT, Step.STOP, Step.STOP]
+
+
+def test_a_plan_is_announced_then_led_then_followed():
+    reports = stopped(a=log(1, 1), b=log(2, 9), c=log(2, 5))
+    reports["b"].plan, reports["b"].phase = make_plan(reports, ALL), Phase.PROPOSING
+    assert steps(reports) == [Step.WAIT, Step.LEAD, Step.WAIT]
+    reports["b"].phase, reports["b"].voters = Phase.RUNNING, ["b", "c"]
+    assert steps(reports) == [Step.WAIT, Step.WAIT, Step.FOLLOW]
+    reports["c"].phase = Phase.RUNNING
+    assert steps(reports) == [Step.JOIN, Step.WAIT, Step.WAIT]
+
+
+def test_a_plan_falls_when_a_member_restarts_under_it():
+    reports = stopped(a=log(1, 1), b=log(2, 9), c=log(2, 5))
+    reports["b"] = running("bc", make_plan(reports, ALL), "b-1")
+    reports["c"] = Report("c-2", disk=log(1, 0))
+    assert steps(reports) == [Step.WAIT, Step.STOP, Step.WAIT]
+
+
+def test_two_proposers_both_withdraw():
+    reports = stopped(a=log(1, 1), b=log(2, 9), c=log(2, 5))
+    plan = make_plan(reports, ALL)
+    for name in "bc":
+        reports[name].plan, reports[name].phase = plan, Phase.PROPOSING
+    assert steps(reports) == [Step.WAIT, Step.STOP, Step.STOP]
+
+
+def test_a_new_store_needs_the_request_and_every_member_empty():
+    reports = stopped(a=EMPTY, b=EMPTY, c=EMPTY)
+    assert "--bootstrap" in obstacle(reports, ALL)
+    reports["c"].founding = True
+    assert make_plan(reports, ALL).voters == ["a", "b", "c"]
+    assert make_plan({"c": reports["c"]}, ALL) is None
+    assert make_plan(reports | stopped(a=UNREADABLE), ALL) is None
+    assert make_plan(reports | stopped(b=log(1, 1)), ALL).voters[0] == "b"
+
+
+def test_two_bad_disks_or_a_lost_member_need_force():
+    for reports in stopped(a=EMPTY, b=log(1, 1), c=UNREADABLE), stopped(a=EMPTY, b=log(1, 1)):
+        assert "force-start" in obstacle(reports, ALL)
+        reports["a"].forced = True
+        assert make_plan(reports, ALL).voters == ["b", "a"]
+
+
+def test_two_members_survive_one_bad_disk():
+    assert make_plan(stopped(a=EMPTY, b=log(1, 1)), "ab").voters == ["b", "a"]

@@ -1,0 +1,185 @@
+"""The start gate's hard cases, with real mongod processes."""
+
+import asyncio
+import contextlib
+import secrets
+import shutil
+import signal
+from dataclasses import replace
+
+import psutil
+import pytest
+
+from shoal.cluster.certificates import make_authority, make_certificate
+from shoal.cluster.ports import reserve_ports
+from shoal.errors import BadInput
+from shoal.store import repairs
+from shoal.store.base import StoreAway
+from shoal.store.gate_http import Gates
+from shoal.store.member import Address, TlsFiles, connect, run_member
+from shoal.store.mongo import MongoStore
+from tests.store.members import Members, founded, until
+
+pytestmark = pytest.mark.cluster
+
+
+async def write(store, name, count=20):
+    """Returns the keys, each of which was acknowledged."""
+    keys = [f"{name}/{index:03}" for index in range(count)]
+    for key in keys:
+        await until(lambda key=key: store.put_if_absent(key, b"first answer"))
+    return keys
+
+
+async def assert_kept(members, keys):
+    async with members.store() as store:
+        await until(lambda: store.scan(""))
+        assert {(await store.put_if_absent(key, b"second answer")).value for key in keys} == {b"first answer"}
+
+
+@pytest.mark.parametrize("disk", ["old", "empty", "corrupt"])
+async def test_a_bad_disk_and_a_lagging_member_wait_for_the_one_that_knows(tmp_path, disk):
+    async with founded(tmp_path) as members, members.store() as store:
+        members.save_disk("a")
+        members.kill("c")
+        keys = await write(store, "id")
+        members.kill("ab")
+        members.spoil_disk("a", disk)
+        members.start("ac")
+        await members.waiting("ac")
+        with pytest.raises(StoreAway):
+            await store.put_if_absent(keys[0], b"second answer")
+        members.start("b")
+        await assert_kept(members, keys)
+        await members.whole()
+        members.kill("b")
+        await assert_kept(members, keys)
+
+
+async def test_a_running_member_stops_to_report_when_both_others_return(tmp_path):
+    async with founded(tmp_path) as members, members.store() as store:
+        members.save_disk("a")
+        members.kill("c")
+        keys = await write(store, "id")
+        members.kill("a")
+        members.spoil_disk("a", "old")
+        members.start("ac")
+        await assert_kept(members, keys)
+
+
+async def test_writes_go_on_through_a_frozen_a_killed_and_a_rolling_restart(tmp_path):
+    async with founded(tmp_path) as members, members.store() as store:
+        frozen = await members.primary()
+        members.signal(frozen, signal.SIGSTOP)
+        keys = await write(store, "frozen", 5)
+        members.signal(frozen, signal.SIGCONT)
+        await members.whole()
+        orphaning = members.processes[frozen]
+        orphaning.kill()  # The gate alone: its mongod lives on.
+        orphaning.wait()
+        members.start(frozen)
+        for name in "abc":
+            await members.whole()
+            await members.stop(name)
+            keys += await write(store, name, 5)
+            members.start(name)
+        await assert_kept(members, keys)
+
+
+async def test_a_member_whose_place_in_the_log_is_gone_copies_everything(tmp_path):
+    async with founded(tmp_path, oplog_mb=1) as members, members.store() as store:
+        members.kill("c")
+        keys = await write(store, "id")
+
+        async def log_has_moved_on():
+            await store.put_if_absent(secrets.token_hex(8), bytes(500_000))
+            return await members.log_begins_after(left_at)
+
+        left_at = await members.now()
+        await until(log_has_moved_on)
+        members.start("c")
+        await members.whole()
+        assert (tmp_path / "c" / "set-aside").exists()
+        members.kill("a")
+        await assert_kept(members, keys)
+
+
+async def test_wiped_disks_found_no_new_store_and_force_starts_the_last_one(tmp_path):
+    async with founded(tmp_path) as members, members.store() as store:
+        keys = await write(store, "id")
+        survivor = await members.primary()
+        lost = "abc".replace(survivor, "")
+        members.kill("abc")
+        for name in lost:
+            members.spoil_disk(name, "empty")
+        members.start("abc")
+        await members.waiting("abc")
+        assert "force-start" in (await repairs.survey(members.settings())).obstacle
+        members.kill(lost)
+        await repairs.force_start(members.settings(survivor))
+        await assert_kept(members, keys)
+        members.start(lost)
+        await members.whole()
+
+
+async def test_a_member_is_replaced_by_one_at_another_address(tmp_path):
+    async with founded(tmp_path) as members, members.store() as store:
+        members.kill("c")
+        keys = await write(store, "id")
+        port, gone = reserve_ports(2), members.addresses.pop("c")
+        members.addresses["d"] = Address("127.0.0.1", port, port + 1)
+        assert await repairs.replace_members(members.settings()) == ([gone.mongod], [f"127.0.0.1:{port}"])
+        members.start("d")
+        await members.whole()
+        await members.stop("a")
+        await assert_kept(members, keys)
+
+
+async def test_two_members_with_tls_keep_strangers_out_and_survive_an_empty_disk(tmp_path):
+    authority, authority_key = make_authority()
+    tls = TlsFiles(tmp_path / "authority.pem", tmp_path / "member.pem")
+    tls.authority.write_text(authority)
+    tls.certificate_and_key.write_text(make_certificate("member", ["127.0.0.1"], authority, authority_key))
+    async with founded(tmp_path, "ab", tls=tls) as members, members.store() as store:
+        keys, settings = await write(store, "id", 5), members.settings()
+        for stranger in replace(settings, secret=b"a guess"), replace(settings, tls=None):
+            async with contextlib.aclosing(Gates(stranger)) as gates:
+                assert await gates.reports("ab") == {}
+        strangers = [
+            connect(replace(settings, secret=b"a guess")),
+            connect(replace(settings, tls=None)),
+            MongoStore(f"mongodb://{settings.address.mongod}/?replicaSet=shoal", **settings.tls_options()),
+        ]
+        answers = await asyncio.gather(*(client.get(keys[0]) for client in strangers), return_exceptions=True)
+        await asyncio.gather(*(client.close() for client in strangers))
+        assert [type(answer) for answer in answers] == [StoreAway] * 3
+        (mongod,) = psutil.Process(members.processes["a"].pid).children()
+        listening = {link.laddr for link in mongod.net_connections("all") if link.status == "LISTEN"}
+        assert listening == {("127.0.0.1", settings.address.mongod_port)}
+        members.kill("a")
+        members.spoil_disk("a", "empty")
+        members.start("a")
+        await assert_kept(members, keys)
+
+
+async def test_a_member_on_a_full_disk_waits_for_room_and_keeps_its_data(tmp_path, monkeypatch):
+    async with founded(tmp_path) as members, members.store() as store:
+        keys = await write(store, "id", 5)
+        members.kill("abc")
+        members.start("bc")
+        with monkeypatch.context() as patch:
+            full = shutil.disk_usage(tmp_path)._replace(free=0)
+            patch.setattr(shutil, "disk_usage", lambda path: full)
+            member = asyncio.create_task(run_member(members.settings("a")))
+            await assert_kept(members, keys)
+            assert not (await repairs.survey(members.settings())).whole
+        await members.whole()
+        member.cancel()
+        await asyncio.wait([member])
+        assert not (tmp_path / "a" / "set-aside").exists()
+
+
+async def test_a_missing_mongod_says_how_to_get_it(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(BadInput, match="conda-forge"):
+        await run_member(Members(tmp_path).settings())
