@@ -196,7 +196,7 @@ class Worker:
         """Claims yield to calls: while calls come, one claim at a time is on the uplink."""
         calls_seen, turns = 0, len(self.receipts.unclaimed)
         while turns > 0 and self.receipts.unclaimed:
-            lines = [line for line in self.lines.values() if line.welcomed and not line.unanswered_heartbeats]
+            lines = [line for line in self.lines.values() if line.takes_claims]
             if lines:
                 line = self._rng.choice(lines)
                 calls = sum(line.calls for line in self.lines.values())

@@ -35,6 +35,10 @@ class Line:
         self._host, self._receipts, self._on_assignment = host, receipts, on_assignment
         self._leased: dict[bytes, tuple[tuple[Slice, ...], bytes]] = {}
 
+    @property
+    def takes_claims(self) -> bool:
+        return self.welcomed and not self.unanswered_heartbeats and not self.closed.is_set()
+
     def open(self, connection: Connection, hello: messages.Hello) -> None:
         self._connection = connection
         self.say(hello)
@@ -47,9 +51,10 @@ class Line:
             self._connection.send(frame)
 
     def heartbeat(self) -> None:
-        self.unanswered_heartbeats += 1
-        self.caught_up.clear()
-        self.say(messages.Heartbeat())
+        if not self.closed.is_set():  # Otherwise nothing would ever set `caught_up` again.
+            self.unanswered_heartbeats += 1
+            self.caught_up.clear()
+            self.say(messages.Heartbeat())
 
     def close(self) -> None:
         if not self.closed.is_set():
