@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from threadpoolctl import ThreadpoolController
 
 from shoal.model import expert, proof
 from shoal.model.arithmetic import Floats
@@ -46,6 +47,7 @@ class Reference:
             tuple(expert.Slice.load(model.path(info.hash)) for info in layer)
             for layer in model.manifest.slices
         ]
+        self._thread_pools = ThreadpoolController()
         self._tokens: list[int] = []
         self._cache = KVCache(self._shape, 0)
 
@@ -79,15 +81,21 @@ class Reference:
         """The logits that follow each of `tokens[first:]`."""
         self._keep_prefix(tokens[:first], len(tokens))
         for start in range(len(self._tokens), len(tokens), _ROWS_PER_PASS):
-            part = tokens[start : start + _ROWS_PER_PASS]
-            hidden, mixed = self._weights.ends.embedding.take(part, axis=0), b""
-            for layer, slices in enumerate(self._slices):
-                (rows,) = self._trunk.advance([(self._cache, hidden, start, layer, mixed or None)])
-                mixed = run_experts(slices, self._floors[layer], rows, self._shape.top_k)
-            self._tokens += part
-            mixed_rows = np.frombuffer(mixed, np.float32).reshape(hidden.shape)
-            wanted = range(max(first - start, 0), len(part))
-            yield from self._trunk.logits([(hidden[i : i + 1], mixed_rows[i].tobytes()) for i in wanted])
+            # These products are small. On a busy machine, BLAS's spinning threads only slow them.
+            with self._thread_pools.limit(limits=1, user_api="blas"):
+                logits = self._extend(tokens[start : start + _ROWS_PER_PASS], max(first - start, 0))
+            yield from logits
+
+    def _extend(self, tokens: Sequence[int], first: int) -> Floats:
+        """Appends the tokens to the remembered sequence, and returns the logits after `tokens[first:]`."""
+        hidden, mixed = self._weights.ends.embedding.take(tokens, axis=0), b""
+        for layer, slices in enumerate(self._slices):
+            (rows,) = self._trunk.advance([(self._cache, hidden, len(self._tokens), layer, mixed or None)])
+            mixed = run_experts(slices, self._floors[layer], rows, self._shape.top_k)
+        self._tokens += tokens
+        mixed_rows = np.frombuffer(mixed, np.float32).reshape(hidden.shape)
+        wanted = range(first, len(tokens))
+        return self._trunk.logits([(hidden[i : i + 1], mixed_rows[i].tobytes()) for i in wanted])
 
     def _keep_prefix(self, tokens: Sequence[int], capacity: int) -> None:
         differences = (i for i, (a, b) in enumerate(zip(tokens, self._tokens, strict=False)) if a != b)

@@ -3,6 +3,7 @@
 import datetime
 from pathlib import Path
 
+from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
 from shoal.errors import BadInput
@@ -44,10 +45,11 @@ def import_model(
     calibration = Calibration(shape, load_ends(writer.path(ends.hash), shape), tokenizer)
     slices, floors, layers = [], [], []
     for index in tqdm(range(shape.layers), "Converting", unit="layer"):
-        column_scales = output_scales(checkpoint, index)
-        slices.append(_write_slices(writer, checkpoint, index, per_slice, column_scales))
-        written = tuple(Slice.load(writer.path(info.hash)) for info in slices[-1])
-        layer, floor = calibration.fit(convert_layer(checkpoint, index, column_scales), written)
+        with threadpool_limits(1, "blas"):  # The products are too small to gain from more.
+            column_scales = output_scales(checkpoint, index)
+            slices.append(_write_slices(writer, checkpoint, index, per_slice, column_scales))
+            written = tuple(Slice.load(writer.path(info.hash)) for info in slices[-1])
+            layer, floor = calibration.fit(convert_layer(checkpoint, index, column_scales), written)
         layers.append(writer.add(encode_weights(layer)))
         floors.append(floor)
     return writer.finish(

@@ -85,8 +85,11 @@ def convert_slice(checkpoint: Checkpoint, layer: int, experts: range, column_sca
 
 
 def _unrotate(weights: Floats) -> Floats:
-    """Weights that give the same product with a rotated input."""
-    return hadamard(weights * np.float32(1 / hadamard_block(weights.shape[-1])))
+    """Weights that give the same product with a rotated input.
+
+    In float32, the order in which BLAS adds would show, and two imports would give two versions.
+    """
+    return (hadamard(weights.astype(np.float64)) / hadamard_block(weights.shape[-1])).astype(np.float32)
 
 
 def _quantize_rows(weights: Floats) -> tuple[NDArray[np.int8], Floats]:

@@ -92,12 +92,14 @@ KERNEL void weigh_values(const Trunk *trunk, HeadCache cache, AttentionScratch s
 }
 
 /* Replaces the queries by what they attend to. */
-KERNEL void attend(const Trunk *trunk, const Row *row, size_t head, float *qkv, AttentionScratch s, size_t width) {
+KERNEL void attend(const Trunk *trunk, const Row *row, size_t head, float *qkv, AttentionScratch s,
+                   size_t width) {
     const HeadCache cache = head_cache(trunk, row, head);
     const size_t group = trunk->heads / trunk->kv_heads, end = row->position + 1, span = whole_panels(end);
     float *queries = qkv + head * group * width;
     for (size_t query = 0; query < group; query++) {
-        s.scales[query] = shoal_quant_i16(queries + query * width, s.inputs + query * width, width, QUERY_BITS);
+        s.scales[query] =
+            shoal_quant_i16(queries + query * width, s.inputs + query * width, width, QUERY_BITS);
     }
     multiply((Product){.weights = cache.keys, .panels = span / PANEL, .panel_step = PANEL * width,
                        .pairs = width / 2, .pair_step = 2 * PANEL,

@@ -23,7 +23,9 @@ static bool refuse(const char *message) {
 }
 
 /* A negative number comes out larger than any limit, and so does an error, which stays set. */
-static size_t as_size(PyObject *number) { return PyErr_Occurred() ? SIZE_MAX : (size_t)PyLong_AsSsize_t(number); }
+static size_t as_size(PyObject *number) {
+    return PyErr_Occurred() ? SIZE_MAX : (size_t)PyLong_AsSsize_t(number);
+}
 
 static const Kernels *find_build(PyObject *index) {
     const size_t i = as_size(index);
@@ -55,7 +57,9 @@ static const void *read_array(Reader *reader, size_t bytes) {
     return data;
 }
 
-static const float *read_floats(Reader *reader, size_t count) { return read_array(reader, count * sizeof(float)); }
+static const float *read_floats(Reader *reader, size_t count) {
+    return read_array(reader, count * sizeof(float));
+}
 
 static Linear read_linear(Reader *reader, size_t outputs, size_t inputs) {
     Linear linear = {.outputs = outputs, .inputs = inputs};
@@ -68,7 +72,8 @@ static Linear read_linear(Reader *reader, size_t outputs, size_t inputs) {
 static void read_weights(Reader *reader, Trunk *trunk) {
     for (Layer *layer = trunk->layers; layer < trunk->layers + trunk->layer_count; layer++) {
         layer->attention_norm = read_floats(reader, trunk->hidden);
-        layer->qkv = read_linear(reader, (trunk->heads + 2 * trunk->kv_heads) * trunk->head_dim, trunk->hidden);
+        layer->qkv =
+            read_linear(reader, (trunk->heads + 2 * trunk->kv_heads) * trunk->head_dim, trunk->hidden);
         layer->query_norm = read_floats(reader, trunk->head_dim);
         layer->key_norm = read_floats(reader, trunk->head_dim);
         layer->output = read_linear(reader, trunk->hidden, trunk->heads * trunk->head_dim);
@@ -159,7 +164,8 @@ static bool read_cache(const Trunk *trunk, PyObject *cache, Step *step) {
     Py_XDECREF(memory);
     if (!is_held || PyErr_Occurred()) return false;
 
-    const size_t slots = (size_t)step->memory.len / (trunk->layer_count * trunk->kv_heads * head_bytes(trunk, 1));
+    const size_t slots =
+        (size_t)step->memory.len / (trunk->layer_count * trunk->kv_heads * head_bytes(trunk, 1));
     const size_t limit = smaller(tokens, trunk->context);
     if (slots != whole_panels(slots) || slots < limit || !is_aligned(&step->memory) ||
         step->first.position >= limit || step->rows > limit - step->first.position) {
@@ -171,7 +177,8 @@ static bool read_cache(const Trunk *trunk, PyObject *cache, Step *step) {
 }
 
 static bool read_step(const Trunk *trunk, PyObject *tuple, Step *step) {
-    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 5) return refuse("a step must be a tuple of five");
+    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 5)
+        return refuse("a step must be a tuple of five");
     PyObject **items = PySequence_Fast_ITEMS(tuple);
     step->first.position = as_size(items[2]);
     step->layer = as_size(items[3]);
@@ -184,7 +191,8 @@ static bool read_step(const Trunk *trunk, PyObject *tuple, Step *step) {
 
 /* The head counts as the layer after the last. */
 static bool read_last(const Trunk *trunk, PyObject *tuple, Step *step) {
-    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 2) return refuse("expected a pair of hidden and mixed");
+    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 2)
+        return refuse("expected a pair of hidden and mixed");
     if (!read_hidden(trunk, PyTuple_GET_ITEM(tuple, 0), PyBUF_SIMPLE, step)) return false;
     step->first.hidden += (step->rows - 1) * trunk->hidden;
     step->rows = 1;
@@ -194,10 +202,12 @@ static bool read_last(const Trunk *trunk, PyObject *tuple, Step *step) {
 
 static int by_layer(const void *left, const void *right) {
     const Step *a = left, *b = right;
-    return a->layer != b->layer ? (a->layer > b->layer ? 1 : -1) : (a->order > b->order) - (a->order < b->order);
+    return a->layer != b->layer ? (a->layer > b->layer ? 1 : -1)
+                                : (a->order > b->order) - (a->order < b->order);
 }
 
-static bool run_batch(const Kernels *kernels, const Trunk *trunk, size_t layer, const Row *rows, size_t count) {
+static bool run_batch(const Kernels *kernels, const Trunk *trunk, size_t layer, const Row *rows,
+                      size_t count) {
     return layer < trunk->layer_count ? kernels->advance(trunk, layer, rows, count)
                                       : kernels->logits(trunk, rows, count);
 }
@@ -269,7 +279,8 @@ static PyObject *advance(PyObject *module, PyObject *const *args, Py_ssize_t giv
     Call call;
     PyObject *results = open_call(&call, args, read_step) ? PyList_New((Py_ssize_t)call.count) : NULL;
     for (size_t i = 0; results && i < call.count; i++) {
-        PyObject *rows = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(call.steps[i].rows * row_bytes(call.trunk)));
+        PyObject *rows =
+            PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(call.steps[i].rows * row_bytes(call.trunk)));
         if (rows) {
             call.steps[i].first.out = PyBytes_AS_STRING(rows);
             PyList_SET_ITEM(results, i, rows);
@@ -289,7 +300,8 @@ static PyObject *logits(PyObject *module, PyObject *const *args, Py_ssize_t give
     if (open_call(&call, args, read_last)) {
         const size_t step_bytes = call.trunk->vocab * sizeof(float);
         if ((size_t)out.len == call.count * step_bytes && is_aligned(&out)) {
-            for (size_t i = 0; i < call.count; i++) call.steps[i].first.out = (char *)out.buf + i * step_bytes;
+            for (size_t i = 0; i < call.count; i++)
+                call.steps[i].first.out = (char *)out.buf + i * step_bytes;
             run_steps(call.kernels, call.trunk, call.steps, call.count);
         } else {
             refuse("the logits must be float32, of shape [rows, vocab]");
@@ -344,7 +356,8 @@ static PyMethodDef methods[] = {
     {NULL},
 };
 
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_trunk_kernels", .m_size = -1, .m_methods = methods};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_trunk_kernels", .m_size = -1,
+                                 .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__trunk_kernels(void) {
     PyObject *errors = PyImport_ImportModule("shoal.errors");

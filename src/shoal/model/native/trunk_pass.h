@@ -42,7 +42,8 @@ TARGET static void lay_out(Batch *batch, Arena *arena, size_t outputs, size_t sp
     batch->inputs = carve(arena, batch->count * inputs, sizeof(int16_t));
     batch->vector = carve(arena, larger(inputs, trunk->experts), sizeof(float));
     batch->sums = carve(arena, trunk->threads * batch->count * BLOCK_PANELS * PANEL, sizeof(double));
-    for (size_t row = 0; row < batch->count; row++) batch->outputs[row] = carve(arena, outputs, sizeof(float));
+    for (size_t row = 0; row < batch->count; row++)
+        batch->outputs[row] = carve(arena, outputs, sizeof(float));
     for (size_t thread = 0; thread < trunk->threads; thread++) {
         AttentionScratch *scratch = &batch->attention[thread];
         scratch->sums = carve(arena, 2 * group * span, sizeof(double));
@@ -82,7 +83,8 @@ TARGET static void project_share(const void *job, size_t share, size_t shares) {
         for (size_t row = 0; row < batch->count; row++) {
             float *restrict out = batch->outputs[row] + first;
             const float scale = batch->input_scales[row];
-            for (size_t i = 0; i < count; i++) out[i] = (float)sums[row * block + i] * scales[i] * scale + bias[i];
+            for (size_t i = 0; i < count; i++)
+                out[i] = (float)sums[row * block + i] * scales[i] * scale + bias[i];
         }
     }
 }
@@ -122,7 +124,8 @@ TARGET static void attend_share(const void *job, size_t share, size_t shares) {
         if (trunk->head_dim == NARROW_HEAD) {
             attend(trunk, &batch->rows[row], head, batch->outputs[row], batch->attention[share], NARROW_HEAD);
         } else {
-            attend(trunk, &batch->rows[row], head, batch->outputs[row], batch->attention[share], trunk->head_dim);
+            attend(trunk, &batch->rows[row], head, batch->outputs[row], batch->attention[share],
+                   trunk->head_dim);
         }
     }
 }
@@ -212,7 +215,8 @@ TARGET static bool logits(const Trunk *trunk, const Row *rows, size_t count) {
     if (!memory) return false;
     for (size_t row = 0; row < count; row++) {
         batch.outputs[row] = (float *)rows[row].out;
-        add_experts(&rows[row], trunk->layers[trunk->layer_count - 1].experts_scale, batch.vector, trunk->hidden);
+        add_experts(&rows[row], trunk->layers[trunk->layer_count - 1].experts_scale, batch.vector,
+                    trunk->hidden);
         set_normed_input(&batch, row, batch.vector, trunk->norm);
     }
     project(&batch, &trunk->head);

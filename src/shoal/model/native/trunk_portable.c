@@ -12,7 +12,8 @@ typedef const int8_t *Pairs;
 SHOAL_INLINE Pairs load_pairs(const int8_t *weights) { return weights; }
 
 SHOAL_INLINE Lanes multiply_add(Lanes sums, Pairs weights, const int16_t *pair) {
-    for (size_t i = 0; i < PANEL; i++) sums.lane[i] += weights[2 * i] * pair[0] + weights[2 * i + 1] * pair[1];
+    for (size_t i = 0; i < PANEL; i++)
+        sums.lane[i] += weights[2 * i] * pair[0] + weights[2 * i + 1] * pair[1];
     return sums;
 }
 
