@@ -11,6 +11,7 @@ SHORTEST_S = 1e-6
 NOISE_FLOOR_S = 0.0002
 OUTLIER_SIGMAS = 4.0
 MOST_RESCALING = 4.0
+LEAST_ROW_SHARE = 0.7
 SPREAD_WEIGHT = 0.05
 # The variance that each estimate gains, relative to its square: for each sample, and each second.
 WANDER, WANDER_PER_S = 1e-4, 4e-4
@@ -76,8 +77,9 @@ class Pace:
         self.free_at += CARRY * late_s
         gt, gr, gp = t / variance, r / variance, p / variance
         self.rtt_s = max(self.rtt_s + gt * late_s, self.rtt_s / 2, SHORTEST_S)
-        self.row_s = max(self.row_s + gr * late_s, self.row_s / 2, SHORTEST_S)
         self.piece_s = max(self.piece_s + gp * late_s, self.piece_s / 2, SHORTEST_S)
+        # Were rows thought free, no queue would be expected, and the round trip would take the blame for it.
+        self.row_s = max(self.row_s + gr * late_s, self.row_s / 2, self.piece_s * LEAST_ROW_SHARE)
         self._covariance = tt - gt * t, tr - gt * r, tp - gt * p, rr - gr * r, rp - gr * p, pp - gp * p
 
     def _on_very_late(self, expected_s: float, late_s: float, now: float) -> None:
