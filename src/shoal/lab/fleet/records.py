@@ -1,5 +1,6 @@
 """What a shard of the fleet saw on its sockets. Times are seconds from the end of the ramp."""
 
+import gzip
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -58,10 +59,10 @@ class ShardRecord(msgspec.Struct):
 
 
 def write_record(record: ShardRecord, folder: Path, shard: int) -> None:
-    (folder / f"shard-{shard}{RECORD_SUFFIX}").write_bytes(msgspec.msgpack.encode(record))
+    (folder / f"shard-{shard}{RECORD_SUFFIX}").write_bytes(gzip.compress(msgspec.msgpack.encode(record)))
 
 
 def read_records(folders: Iterable[Path]) -> list[ShardRecord]:
     """All the shards' records in or below `folders`."""
     paths = (path for folder in folders for path in sorted(folder.rglob(f"*{RECORD_SUFFIX}")))
-    return [msgspec.msgpack.decode(path.read_bytes(), type=ShardRecord) for path in paths]
+    return [msgspec.msgpack.decode(gzip.decompress(path.read_bytes()), type=ShardRecord) for path in paths]
