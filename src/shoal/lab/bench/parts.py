@@ -63,7 +63,8 @@ class Run:
 
     @property
     def origin_gbit(self) -> float:
-        return Scale(self.scenario, self.toy_slice_bytes).origin_gbit
+        """Each coordinator's share: the leader adds them up."""
+        return Scale(self.scenario, self.toy_slice_bytes).origin_gbit / self.scenario.coordinators
 
 
 def common_settings(scenario: Scenario, folder: Path) -> dict[str, Any]:
