@@ -21,7 +21,7 @@ PRICED = ["herd", "market/thin-outage", "market/thin-shift", "market/thin-rollou
 NEVER = 1e9
 SHOWN = [
     "uncovered_slice_s",
-    "covered_at_s",
+    "first_covered_at_s",
     "overloaded_until_s",
     "least_carried_share",
     "rolled_out_at_s",
@@ -38,6 +38,7 @@ EXPERIMENTS: list[tuple[str, dict[str, float], list[str]]] = [
     ("price: risk weight 1000, 30 s of demand", {"risk_weight": 1000, "demand_window_s": 30}, PRICED),
     ("no demand floor", {"demand_floor": 0}, ["market/thin-shift"]),
     ("no admission", {"urgent_share": NEVER, "spare_share": NEVER}, ["herd", "market/cold"]),
+    ("no wait for the best links", {"gather_share": 0}, ["market/cold"]),
     ("no lane for spares", {"spare_share": Rules.urgent_share}, ["herd"]),
     ("no duplicate of late first copies", {"late_factor": NEVER}, ["market/uneven-links"]),
     ("no margin for moves", {"move_gain": 1}, ["market/thin-shift", "market/churn"]),

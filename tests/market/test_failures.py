@@ -103,7 +103,7 @@ def test_absent_devices_are_forgotten_after_the_grace():
     bazaar = settled_bazaar()
     for device in list(bazaar.devices.values()):
         bazaar.leave(device)
-    bazaar.run(200)
+    bazaar.run(620)
     assert not bazaar.market.roster.devices
     assert not bazaar.market.roster.networks
 
@@ -145,7 +145,7 @@ def test_a_distrusted_network_gets_few_downloads_for_its_new_identities():
     bazaar.downloads = 0
     bazaar.stalled |= {sybil.device for sybil in bazaar.join("second", 200, 1, "stranger")}
     bazaar.run(60)
-    assert bazaar.downloads == 2
+    assert bazaar.downloads == 1
 
 
 def test_a_stalled_first_copy_is_duplicated():
@@ -162,6 +162,6 @@ def test_a_slow_origin_sends_first_copies_and_little_else():
     bazaar.market.origin_bytes_per_s = SIZE / 10
     phones = bazaar.join("phone", 100, slices=1)
     bazaar.stalled |= set(bazaar.devices)
-    bazaar.run(5)
+    bazaar.run(8)
     assert len({tuple(phone.granted) for phone in phones if phone.granted}) == bazaar.downloads == 8
     assert sum("waiting" in grant.idle_reason for grant in bazaar.grants.values()) == 92

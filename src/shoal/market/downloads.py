@@ -12,6 +12,7 @@ from shoal.market.rules import Rules
 
 QUICK_S = 2.0  # Until any download is measured, each is taken to be this quick.
 SAMPLE_S = 0.9
+SATURATED_SHARE, SATURATION_MEMORY_S = 0.98, 8.0
 MAX_RUNNING = 4000
 OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances, the origin is to blame.
 OUTAGE_MEMORY_S = 120.0
@@ -39,6 +40,7 @@ class Downloads:
         self._rules = rules
         self._measured = 0
         self._advanced_at = 0.0
+        self._saturated, self._saturated_at = False, float("-inf")
 
     def admits(self, price: float, size_bytes: int) -> bool:
         if is_first_copy(price):
@@ -48,7 +50,10 @@ class Downloads:
         rules = self._rules
         share = rules.urgent_share if price >= rules.urgent_price else rules.spare_share
         unmeasured = len(self.running) - self._measured
-        typical = (self.measured_bytes_per_s + size_bytes / QUICK_S) / (self._measured + 1)
+        # Rates that were measured while the origin was the limit say nothing about links.
+        typical = size_bytes / QUICK_S
+        if not self._saturated:
+            typical = (self.measured_bytes_per_s + typical) / (self._measured + 1)
         return self.measured_bytes_per_s + unmeasured * typical < share * self.origin_bytes_per_s
 
     def roomy(self, model_bytes: int) -> bool:
@@ -79,6 +84,9 @@ class Downloads:
 
     def judge(self, now: float) -> list[Device]:
         """Mark the downloads that should no longer count as supply, and return their devices."""
+        if self.measured_bytes_per_s >= SATURATED_SHARE * self.origin_bytes_per_s:
+            self._saturated_at = now
+        self._saturated = now < self._saturated_at + SATURATION_MEMORY_S
         stall_s = self._rules.stall_s
         stalled = {device: d for device, d in self.running.items() if now - d.advanced_at > stall_s}
         witnesses = sum(not d.newcomer and now - d.advanced_at < OUTAGE_MEMORY_S for d in stalled.values())

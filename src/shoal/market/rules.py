@@ -16,11 +16,12 @@ class Rules:
     urgent_price: float = 1.0  # From here on a slice is worth a move, and all of the origin.
     urgent_share: float = 0.95
     spare_share: float = 0.25
+    gather_share: float = 0.03  # Of the time to send the model: a cold start's wait for the best links.
     late_factor: float = 1.5  # A first copy that takes this much longer than the median is duplicated.
     stall_s: float = 10.0
 
     move_gain: float = 2.0
-    grace_s: float = 180.0  # How long a holder that vanished is expected back.
+    grace_s: float = 600.0  # How long a holder that vanished is expected back.
     freeze_s: float = 10.0  # No moves for this long once many holders return.
     silence_s: float = 2.0  # A holder that is silent for less has not vanished.
     orphan_s: float = 15.0  # The same, when it was its dispatcher that vanished.

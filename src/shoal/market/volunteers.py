@@ -13,8 +13,10 @@ from shoal.market.holdings import Holdings
 MAX_SLOTS_PER_ROUND = 1000
 MAX_REFUSALS_PER_ROUND = 64
 RETRY_S = 3.0
-PROBATION_DOWNLOADS = 2
+MAX_GATHER_S = 4.0
+PROBATION_DOWNLOADS = 1
 FREE_DOWNLOADS = 8
+FAIR_TURNS = 1.5  # How far one network's newcomers may exceed an equal share of the downloads.
 
 _Queue = list[tuple[bool, int, float, int, Device]]
 
@@ -28,8 +30,9 @@ class Volunteers:
         self._refused: deque[tuple[float, Device]] = deque()
         self._held_back: dict[Network, deque[Device]] = {}
         self._waiting: Counter[Network] = Counter()
-        self._count = 0
+        self._distrusted = 0  # Networks that wait, but get no share.
         self._thawed = True
+        self._gathering_since: float | None = None
         self._order = itertools.count()
 
     def __len__(self) -> int:
@@ -40,15 +43,15 @@ class Volunteers:
         if not device.queued and self.can_load(device):
             device.queued = device.network
             self._waiting[device.network] += 1
-            self._count += 1
             self._push(device)
 
     def can_load(self, device: Device) -> bool:
-        """It has room, and has delivered all that it was given, or is about to."""
+        """It has room, and has delivered all that it was given. A trusted device need not have proven it yet."""
         return (
             device.present
             and not device.leaving
             and not device.barred_until
+            and (device.trusted or not device.holdings)
             and device.free_bytes >= self._holdings.catalogue.smallest_bytes
             and all(h.cached and h.standing is not Standing.NONE for h in device.holdings.values())
         )
@@ -57,6 +60,8 @@ class Volunteers:
         """Unless `thawed`, prices are not believed: only a first copy is urgent, and none spans layers."""
         holdings = self._holdings
         self._thawed = thawed
+        if self._gathering(now):
+            return
         self._requeue(now)
         slots = refusals = 0
         # The lane that the best offer could use. While it is shut, nobody needs to be asked.
@@ -83,6 +88,17 @@ class Volunteers:
                 self._drop(device)
                 slots += granted
         self.busy = slots >= MAX_SLOTS_PER_ROUND
+
+    def _gathering(self, now: float) -> bool:
+        """At a cold start, the first devices to arrive are rarely those that would finish first."""
+        holdings = self._holdings
+        if not self._homeless or holdings.book.unsupplied < len(holdings.catalogue.slots):
+            self._gathering_since = None
+            return False
+        if self._gathering_since is None:
+            self._gathering_since = now
+        model_s = holdings.catalogue.model_bytes / max(1.0, holdings.downloads.origin_bytes_per_s)
+        return now < self._gathering_since + min(MAX_GATHER_S, holdings.rules.gather_share * model_s)
 
     def _fill(self, device: Device, now: float, may_span: bool) -> int | None:
         """Grant what the origin admits. Returns how many slots, or None if the device must wait."""
@@ -134,18 +150,21 @@ class Volunteers:
     def _allowance(self, network: Network) -> int:
         """How many more downloads the network's newcomers may start."""
         holdings = self._holdings
-        running, loading = len(holdings.downloads.running), network.newcomers_loading
         if network.distrusted(holdings.rules.free_strikes):
-            limit = PROBATION_DOWNLOADS + network.trusted
+            limit = PROBATION_DOWNLOADS
         elif holdings.downloads.roomy(holdings.catalogue.model_bytes):
             return MAX_SLOTS_PER_ROUND
         else:
-            limit = holdings.catalogue.version_slots + network.trusted
-            if self._count > self._waiting[network]:
-                limit = min(limit, FREE_DOWNLOADS + 2 * (running - loading) + network.trusted)
-        return limit - loading
+            turn = (len(holdings.downloads.running) + holdings.book.unsupplied) / self._rival_networks()
+            limit = min(holdings.catalogue.version_slots, FREE_DOWNLOADS + round(FAIR_TURNS * turn))
+        return limit + network.trusted - network.newcomers_loading
+
+    def _rival_networks(self) -> int:
+        return max(1, len(self._waiting) - self._distrusted)
 
     def _requeue(self, now: float) -> None:
+        free_strikes = self._holdings.rules.free_strikes
+        self._distrusted = sum(network.distrusted(free_strikes) for network in self._held_back)
         while self._refused and self._refused[0][0] <= now:
             self._push(self._refused.popleft()[1])
         for network, devices in list(self._held_back.items()):
@@ -164,7 +183,6 @@ class Volunteers:
 
     def _drop(self, device: Device) -> None:
         assert device.queued is not None
-        self._count -= 1
         self._waiting[device.queued] -= 1
         if not self._waiting[device.queued]:
             del self._waiting[device.queued]

@@ -11,6 +11,7 @@ class Figures:
 
     uncovered_slice_s: float = 0.0
     uncovered_bound_slice_s: float = 0.0
+    first_covered_at_s: float = 0.0  # Under churn, a sole holder may leave after that.
     covered_at_s: float = 0.0
     covered_bound_s: float = 0.0
     incomplete_s: float = 0.0  # With no version that is covered in full.
@@ -32,7 +33,7 @@ class Figures:
         start = self.event_at_s
         ratios = {
             "uncovered_over_bound": (self.uncovered_slice_s, self.uncovered_bound_slice_s),
-            "covered_over_bound": (self.covered_at_s - start, self.covered_bound_s - start),
+            "covered_over_bound": (self.first_covered_at_s - start, self.covered_bound_s - start),
             "overload_over_bound": (self.overloaded_until_s - start, self.overload_bound_s - start),
             "downloads_per_wiped": (self.downloads, self.wiped_devices),
         }

@@ -122,7 +122,10 @@ class Simulation:
             self._uncovered_since = None
             return
         figures.uncovered_slice_s += uncovered * STEP_S
+        ongoing = self._uncovered_since is not None and figures.first_covered_at_s == figures.covered_at_s
         figures.covered_at_s = self._time_s + STEP_S
+        if ongoing or not figures.first_covered_at_s:
+            figures.first_covered_at_s = figures.covered_at_s
         if all(self._uncovered(self._versions[name]) for name in self._listed):
             figures.incomplete_s += STEP_S
         self._uncovered_since = self._uncovered_since or fleet.now
