@@ -51,13 +51,13 @@ class Backlog:
         """Sends what free holders can take. Returns whether any work is left."""
         if self._rows:
             self._serve_rows(now)
-        left = bool(self._rows)
+        if not any(self.by_slice):
+            return bool(self._rows)
         for queue, lane in zip(self.by_slice, self._pool.lanes, strict=True):
             while queue and now - queue[0][0] >= self._linger_s:
                 if not self._offer(queue, lane, now) and not self._offer(queue, self._pool.whole, now):
                     break
-            left = left or bool(queue)
-        return left
+        return bool(self._rows) or any(self.by_slice)
 
     def _serve_rows(self, now: float) -> None:
         """A holder of the whole layer returns one sum a row, so it does a row for the fewest bytes."""

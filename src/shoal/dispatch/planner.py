@@ -13,12 +13,13 @@ from shoal.dispatch.spread import CALL_COST_S, Plan, spread
 from shoal.model.work import BOTH, PROOFS, SUMS
 from shoal.wire.row_messages import Priority
 
-PROMPT_CALL_S = 0.11
+CATCH_UP_CALL_S = 0.07
+PROMPT_CALL_S = 0.13
 BACKGROUND_CALL_S = 0.35
-PROOF_CALL_S, PROOF_LINGER_S = 0.15, 0.015
+PROOF_CALL_S, PROOF_LINGER_S = 0.2, 0.02
 STARVED_S = 2.0
 # Splitting computes two thirds of each expert twice, and stops while proofs wait this long.
-LEAST_SAVING_S, PROOF_WAIT_S = 0.003, 0.06
+LEAST_SAVING_S, PROOF_WAIT_S = 0.003, 0.08
 # Holders with this many times the replies' load are kept free of other work.
 RESERVE_FACTOR = 2.0
 RATE_WEIGHT = 0.3
@@ -49,7 +50,13 @@ class Planner:
         self.prompts = Backlog(pool, send, BOTH, PROMPT_CALL_S)
         self.background = Backlog(pool, send, BOTH, BACKGROUND_CALL_S)
         self.proofs = Backlog(pool, send, PROOFS, PROOF_CALL_S, PROOF_LINGER_S)
-        self._by_urgency = [self.proofs, self.prompts, self.background]
+        catch_up = Backlog(pool, send, BOTH, CATCH_UP_CALL_S)
+        self._backlogs = {
+            Priority.CATCH_UP: catch_up,
+            Priority.PROMPT: self.prompts,
+            Priority.BACKGROUND: self.background,
+        }
+        self._by_urgency = [self.proofs, *self._backlogs.values()]
         self.parked: list[Order] = []  # No holder could take them.
         self.splitting = False  # Whether replies get their sums ahead of their proofs.
         self._worth_splitting = False
@@ -66,7 +73,7 @@ class Planner:
             for row in job.rows:
                 self._place_reply(Order(BOTH, [(row, all_picks)], None, now), now)
             return self.splitting
-        backlog = self.prompts if job.priority == Priority.PROMPT else self.background
+        backlog = self._backlogs[job.priority]
         backlog.add([(row, all_picks) for row in job.rows], now)
         return backlog is self.background or backlog.serve(now)
 
@@ -123,7 +130,7 @@ class Planner:
             top_k, len(pool.lanes)
         )
         self.reply_s = min(self._grouped_s, _unloaded_s(pool.whole, proved))
-        self._by_urgency = [self.proofs, self.prompts, self.background]
+        self._by_urgency = [self.proofs, *self._backlogs.values()]
         if self.background.waited_s(now) > STARVED_S:
             self._by_urgency.reverse()
 
@@ -133,7 +140,7 @@ class Planner:
         nearest = pool.whole[:3]
         saved_s = pool.layer.top_k * sum(holding.pace.piece_s for holding in nearest) / max(len(nearest), 1)
         return saved_s > LEAST_SAVING_S and all(
-            _unloaded_s(lane, 1) < PROOF_CALL_S * 3 for lane in pool.lanes
+            _unloaded_s(lane, 1) < PROOF_CALL_S * 2 for lane in pool.lanes
         )
 
     def _place_reply(self, order: Order, now: float) -> None:

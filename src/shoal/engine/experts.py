@@ -106,7 +106,7 @@ class Experts:
     def _send(self, job: Job, route: Route, may_run_ahead: bool) -> None:
         peer, cell = route
         job.peers.append(peer)
-        priority = job.priority if job.unchecked is None else Priority.PROMPT
+        priority = job.priority if job.unchecked is None else Priority.CATCH_UP
         peer.send(Rows(job.id, job.run.chat.sequence.version, cell, priority, may_run_ahead, job.rows))
 
     def _leave(self, job: Job, peer: Peer) -> None:

@@ -8,6 +8,7 @@ from shoal.model.trunk import Trunk
 from shoal.wire.peers import Link, Message
 
 MOST_BYTES_A_COPY = 4 << 20
+TOKENS_WORTH_A_COPY = 2  # A takeover computes the few that are missing in about a token's time.
 MOST_UNSENT_BYTES = 16 << 20
 
 
@@ -28,6 +29,11 @@ def inherit(sequence: Sequence, source: Sequence | None) -> None:
     if source:
         link, kv_tokens, _ = source.mirrored
         sequence.mirrored = link, min(kv_tokens, sequence.checked), -1
+
+
+def is_behind(sequence: Sequence) -> bool:
+    _, kv_tokens, replied = sequence.mirrored
+    return replied < 0 or sequence.checked - kv_tokens >= TOKENS_WORTH_A_COPY
 
 
 def send_copy(sequence: Sequence, link: Link) -> None:

@@ -179,6 +179,8 @@ def _priority(chat: Chat, start: int, end: int) -> Priority:
         and not any(run.finished_at is None for run in chat.passes)
     ):
         return Priority.REPLY
+    if chat.sequence.digests:
+        return Priority.CATCH_UP
     return (
         Priority.PROMPT if start < chat.sequence.cached_tokens + SHORT_PROMPT_TOKENS else Priority.BACKGROUND
     )

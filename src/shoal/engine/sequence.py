@@ -16,7 +16,7 @@ class Sequence:
         self.running = False
         self.used_at = 0.0
         self.blocks: list[int] = []  # Its entries in the index of prefixes.
-        self.mirrored: tuple[object, int, int] = None, 0, 0  # On which link, how much KV, how many tokens.
+        self.mirrored: tuple[object, int, int] = None, 0, -1  # On which link, how much KV, how many tokens.
 
     def extend(self, token: int, digest: bytes) -> None:
         self.tokens.append(token)

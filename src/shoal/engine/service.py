@@ -79,7 +79,8 @@ class Service:
             for link in self._watchers:
                 link.send(load)
             for chat in self.engine.chats.values():
-                self.copy(chat)
+                if mirror.is_behind(chat.sequence):
+                    self.copy(chat)
 
     def metrics(self) -> dict[str, float]:
         engine = self.engine

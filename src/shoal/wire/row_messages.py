@@ -9,8 +9,9 @@ from shoal.wire.peers import Message
 
 class Priority(IntEnum):
     REPLY = 0  # Someone waits for this token now.
-    PROMPT = 1
-    BACKGROUND = 2  # The rest of a long prompt.
+    CATCH_UP = 1  # A reply that is under way waits for these rows, after a failover.
+    PROMPT = 2
+    BACKGROUND = 3  # The rest of a long prompt.
 
 
 class Attach(Message):
