@@ -165,3 +165,32 @@ def test_a_slow_origin_sends_first_copies_and_little_else():
     bazaar.run(8)
     assert len({tuple(phone.granted) for phone in phones if phone.granted}) == bazaar.downloads == 8
     assert sum("waiting" in grant.idle_reason for grant in bazaar.grants.values()) == 92
+
+
+def test_a_holder_that_returns_after_minutes_counts_while_it_is_proven_again():
+    bazaar = settled_bazaar()
+    phone = bazaar.devices["phone0"]
+    bazaar.leave(phone)
+    bazaar.run(120)
+    assert sum(entry["away"] for entry in bazaar.market.status()["slices"]) == 1
+    bazaar.devices["phone0"] = phone
+    bazaar.mute.add("phone0")
+    bazaar.run(5)
+    assert sum(entry["coming"] for entry in bazaar.market.status()["slices"]) == 1
+    assert bazaar.downloads == 0
+
+
+def test_identities_that_come_and_go_while_the_origin_is_full_do_not_pile_up():
+    bazaar = Bazaar(layers(1, 1))
+    bazaar.market.origin_bytes_per_s = 1
+    bazaar.stalled.add(bazaar.join("loading", 1, slices=1)[0].device)
+    bazaar.run(5)
+    for wave in range(3):
+        sybils = bazaar.join(f"sybil{wave}-", 50, slices=1)
+        bazaar.run(0.5)
+        assert bazaar.market.status()["waiting_devices"] >= 50
+        for sybil in sybils:
+            bazaar.leave(sybil)
+        bazaar.run(1.5)
+    assert bazaar.market.status()["waiting_devices"] == 0
+    assert len(bazaar.market.roster.devices) == 1

@@ -94,7 +94,7 @@ class Holdings:
 
     def _standing(self, device: Device, holding: Holding, now: float) -> Standing:
         """Of a holding that is not live."""
-        if holding.standing is Standing.LIVE or (device.trusted and not device.present):
+        if holding.standing in (Standing.LIVE, Standing.AWAY):
             holding.prove_by = now + self.rules.proof_s
         if not device.present:
             if now < device.excused_until:

@@ -133,6 +133,7 @@ class Market:
         holdings.book.reprice(elapsed_s, min(holdings.rules.demand_window_s, now - self._opened_at))
         holdings.spread.reweigh()
         self.roster.tick(elapsed_s)
+        self.volunteers.prune(len(self.roster.devices))
         for device in holdings.downloads.judge(now):
             holdings.recount(device, now)
 

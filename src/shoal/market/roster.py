@@ -140,9 +140,10 @@ class Roster:
         if device.absent_since is None:
             device.absent_since = now
             device.excused_until = max(device.excused_until, now + rules.silence_s)
-        expected_until = max(device.excused_until, device.absent_since + rules.grace_s)
+        grace_s = rules.grace_s if device.trusted or device.reports else 0.0
+        expected_until = max(device.excused_until, device.absent_since + grace_s)
+        holdings.recount(device, now)
         if device.holdings and now < expected_until and not device.leaving:
-            holdings.recount(device, now)
             holdings.wake(device, device.excused_until if now < device.excused_until else expected_until)
             return
         holdings.release(device, now)

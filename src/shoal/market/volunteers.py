@@ -89,6 +89,18 @@ class Volunteers:
                 slots += granted
         self.busy = slots >= MAX_SLOTS_PER_ROUND
 
+    def prune(self, fleet_size: int) -> None:
+        """While the origin is full nobody's turn comes, so devices that have left would pile up."""
+        if self._waiting.total() <= 2 * fleet_size:
+            return
+        devices = [entry[-1] for entry in (*self._homeless, *self._growing, *self._refused)]
+        devices += itertools.chain.from_iterable(self._held_back.values())
+        for queue in (self._homeless, self._growing, self._refused, self._held_back, self._waiting):
+            queue.clear()
+        for device in devices:
+            device.queued = None
+            self.offer(device)
+
     def _gathering(self, now: float) -> bool:
         """At a cold start, the first devices to arrive are rarely those that would finish first."""
         holdings = self._holdings
