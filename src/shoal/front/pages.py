@@ -1,9 +1,13 @@
 """The web pages, from the package's own files."""
 
+from functools import cache
 from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
+
+from shoal.front.http import json_response
+from shoal.model import expert
 
 WEB = Path(__file__).with_name("web")
 
@@ -25,8 +29,24 @@ def _file(path: Path) -> Handler:
     return serve
 
 
+@cache
+def _known_call() -> dict[str, bytes]:
+    """The known-answer test, which a browser must pass before it volunteers."""
+    expert.self_test()
+    (held,), work = expert.known_call()
+    arrays = held.gate_up, held.gate_up_scales, held.down, held.down_scales, held.sigmoid
+    file = expert.encode_slice(held.layer, held.first_expert, *arrays)
+    sums, proofs = expert.compute((held,), work)
+    return {"slice": file, "work": work, "sums": sums, "proofs": proofs}
+
+
+async def _serve_known_call(request: web.Request) -> web.Response:
+    return json_response(_known_call())
+
+
 def routes() -> list[web.RouteDef]:
     """Each file has a route of its own, so no part of a request ever becomes a path."""
     files = {f"/web/{path.relative_to(WEB).as_posix()}": path for path in WEB.rglob("*.*")}
     files |= {"/": WEB / "index.html", "/join": WEB / "join.html"}
-    return [web.get(url, _file(path)) for url, path in files.items()]
+    known_call = web.get("/web/known-call.json", _serve_known_call)
+    return [known_call, *(web.get(url, _file(path)) for url, path in files.items())]

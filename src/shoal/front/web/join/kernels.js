@@ -1,0 +1,89 @@
+// The C kernels in WebAssembly. Their memory holds the slices back to back, then one call's scratch.
+
+import { getJson } from "../page.js";
+import { fromBase64, fromJson, toHex, viewOf } from "./bytes.js";
+
+const PAGE_BYTES = 65536;
+const LINE_BYTES = 64;
+const HOLDER_WORDS = 9;
+const ARRAYS = ["gate_up", "down", "gate_up_scales", "down_scales", "sigmoid"]; // As in ShoalHolder.
+
+export const aligned = (address) => Math.ceil(address / LINE_BYTES) * LINE_BYTES;
+
+export class Kernels {
+  #exports;
+
+  /** Throws unless this browser gives the known answer. */
+  static async load() {
+    const response = await fetch(new URL("kernels.wasm", import.meta.url));
+    if (!response.ok) throw new Error(`The kernels could not be fetched: status ${response.status}.`);
+    const binary = await response.arrayBuffer();
+    if (!globalThis.WebAssembly?.validate(binary)) throw new Error("This browser lacks WebAssembly SIMD.");
+    const kernels = new Kernels((await WebAssembly.instantiate(binary)).instance.exports);
+    kernels.#testAgainst(await getJson("/web/known-call.json"));
+    return kernels;
+  }
+
+  constructor(exports) {
+    this.#exports = exports;
+    this.firstAddress = aligned(exports.__heap_base.value);
+  }
+
+  /** A view of the memory, which grows to hold it. Growing ends all earlier views. */
+  bytes(address, size) {
+    const { memory } = this.#exports;
+    const missing = address + size - memory.buffer.byteLength;
+    if (missing > 0) memory.grow(Math.ceil(missing / PAGE_BYTES));
+    return new Uint8Array(memory.buffer, address, size);
+  }
+
+  /** What the safetensors file at `address` holds, and where in the file its arrays are. */
+  describe(address, size) {
+    const file = this.bytes(address, size);
+    const view = viewOf(file);
+    const bodyAt = 8 + view.getUint32(0, true);
+    const tensors = fromJson(file.subarray(8, bodyAt));
+    const offsetOf = (name) => bodyAt + tensors[name].data_offsets[0];
+    const [layer, ...shape] = [0, 4, 8, 12, 16].map((at) => view.getInt32(offsetOf("layout") + at, true));
+    return { address, size, layer, shape, offsets: ARRAYS.map(offsetOf) };
+  }
+
+  /** Returns the sums and the proofs, or null if the work is malformed. The memory from `free` on is used. */
+  compute(slices, work, free) {
+    const holdersAt = free + 4 * slices.length;
+    const words = Uint32Array.from([
+      ...slices.map((_, index) => holdersAt + 4 * HOLDER_WORDS * index),
+      ...slices.flatMap(({ address, shape, offsets }) => [...shape, ...offsets.map((at) => address + at)]),
+    ]);
+    const workAt = free + words.byteLength;
+    const scratchAt = workAt + work.length;
+    this.bytes(free, words.byteLength).set(new Uint8Array(words.buffer));
+    this.bytes(workAt, work.length).set(work);
+    const scratchBytes = this.#exports.open_call(free, slices.length, workAt, work.length);
+    this.bytes(scratchAt, scratchBytes);
+    if (!scratchBytes || !this.#exports.run_call(scratchAt)) return null;
+    const take = (gather) => {
+      const out = this.bytes(scratchAt + scratchBytes, gather(0));
+      gather(out.byteOffset);
+      return out.slice();
+    };
+    return { sums: take(this.#exports.gather_sums), proofs: take(this.#exports.gather_proofs) };
+  }
+
+  /** Hashes the bytes from `address` on as they arrive. Both functions take how many are there by now. */
+  beginHash(address) {
+    const { hash_begin: begin, hash_advance: advance, hash_finish: finish } = this.#exports;
+    begin(address);
+    return { advance, finish: (size) => toHex(this.bytes(finish(size), 32)) };
+  }
+
+  #testAgainst(known) {
+    const [file, work, sums, proofs] = [known.slice, known.work, known.sums, known.proofs].map(fromBase64);
+    const address = this.firstAddress;
+    this.bytes(address, file.length).set(file);
+    const got = this.compute([this.describe(address, file.length)], work, aligned(address + file.length));
+    if (!got || toHex(got.sums) !== toHex(sums) || toHex(got.proofs) !== toHex(proofs)) {
+      throw new Error("This browser's arithmetic failed the known-answer test, so it can't volunteer.");
+    }
+  }
+}

@@ -1,0 +1,117 @@
+// The conversation with one dispatcher: leases, calls and their fates.
+
+import { fromJson } from "./bytes.js";
+import { CALL, packClaim, packResult, unpackCall } from "./frames.js";
+
+const DIAL_TIMEOUT_MS = 10_000;
+const FIRST_HEARTBEAT_MS = 5000;
+const MAX_UNSENT_BYTES = 16 << 20;
+
+export class Line {
+  awaiting = { calls: new Map(), claims: new Map() };
+  leases = new Map();
+  heartbeatMs = FIRST_HEARTBEAT_MS;
+  unansweredHeartbeats = 0;
+  calls = 0;
+  welcomed = false;
+  refusal = null;
+  #socket;
+  #volunteer;
+  #catchingUp = [];
+  #onEnd;
+
+  /** `volunteer` has `receipts`, `greet(line)`, `compute(hashes, work)` and `onAssignment(message)`. */
+  constructor(url, volunteer) {
+    this.#volunteer = volunteer;
+    this.ended = new Promise((resolve) => (this.#onEnd = resolve));
+    this.#socket = Object.assign(new WebSocket(url), {
+      binaryType: "arraybuffer",
+      onopen: () => volunteer.greet(this),
+      onmessage: ({ data }) => this.#onFrame(new Uint8Array(data)),
+      onclose: () => this.close(),
+    });
+    setTimeout(() => this.welcomed || this.close(), DIAL_TIMEOUT_MS);
+  }
+
+  get open() {
+    return this.#socket.readyState === WebSocket.OPEN;
+  }
+
+  get takesClaims() {
+    return this.open && this.welcomed && !this.unansweredHeartbeats;
+  }
+
+  say(type, fields = {}) {
+    this.#send(new TextEncoder().encode(JSON.stringify({ type, ...fields })));
+  }
+
+  /** Resolves when the dispatcher has read all that was sent before, or never will. */
+  async heartbeat() {
+    if (!this.open) return;
+    this.unansweredHeartbeats++;
+    await new Promise((resolve) => {
+      this.#catchingUp.push(resolve);
+      this.say("heartbeat");
+    });
+  }
+
+  claimNext() {
+    if (this.open) this.#send(packClaim(...this.#volunteer.receipts.claimNext(this.awaiting)));
+  }
+
+  close() {
+    this.#socket.close();
+    this.#volunteer.receipts.orphan(this.awaiting);
+    for (const resolve of this.#catchingUp.splice(0)) resolve();
+    this.#onEnd();
+  }
+
+  #send(frame) {
+    if (this.open) this.#socket.send(frame);
+    if (this.#socket.bufferedAmount > MAX_UNSENT_BYTES) this.close();
+  }
+
+  async #onFrame(frame) {
+    try {
+      if (frame[0] === CALL) await this.#onCall(unpackCall(frame));
+      else this.#onControl(fromJson(frame));
+    } catch (error) {
+      console.warn("ignored a message from a dispatcher:", error);
+    }
+  }
+
+  async #onCall({ id, ticket, leaseIds, work }) {
+    this.calls++;
+    const hashes = leaseIds.map((lease) => this.leases.get(lease));
+    const result = await this.#volunteer.compute(hashes, work);
+    if (!result) return this.say("decline", { call: id });
+    const { receipts } = this.#volunteer;
+    const receipt = { ticket, hashes, work, ...result };
+    receipts.keep(this.awaiting, id, receipt);
+    if (this.open) this.#send(packResult(id, receipt));
+    else receipts.orphan(this.awaiting);
+  }
+
+  #onControl(message) {
+    switch (message.type) {
+      case "renewal":
+        this.unansweredHeartbeats = 0;
+        this.#catchingUp.shift()?.();
+        return this.#volunteer.receipts.settle(this.awaiting, message.fates ?? {});
+      case "fates":
+        return this.#volunteer.receipts.settle(this.awaiting, message);
+      case "ping":
+        return this.say("pong", { nonce: message.nonce });
+      case "leases":
+        return void (this.leases = new Map(message.leases));
+      case "assignment":
+        return this.#volunteer.onAssignment(message);
+      case "welcome":
+        this.welcomed = true;
+        return void (this.heartbeatMs = 1000 * message.heartbeat_s);
+      case "refusal":
+        this.refusal = message;
+        return this.close();
+    }
+  }
+}

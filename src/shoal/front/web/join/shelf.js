@@ -1,0 +1,156 @@
+// The slices on this device. Each is read or downloaded straight to its place in the kernels' memory, and
+// hashed there, so it is never in memory twice.
+
+import { sleep } from "../page.js";
+import { aligned } from "./kernels.js";
+
+const READ_STEP_BYTES = 8 << 20;
+const STALL_MS = 30_000;
+const PARTIAL_CONTENT = 206;
+
+export class Shelf {
+  slices = new Map(); // Those that are whole and checked, by hash, in the order of their addresses.
+  loading = null; // An offer, with how many of its bytes are here.
+  #kernels;
+  #cache;
+  #end;
+  #unfinished = [];
+
+  constructor(kernels, cache) {
+    this.#kernels = kernels;
+    this.#cache = cache;
+    this.#end = kernels.firstAddress;
+  }
+
+  /** Takes up what earlier visits stored. The newest files stay if the budget has shrunk. */
+  async restore(budgetBytes) {
+    for (const file of await this.#cache.list()) {
+      if (file.size_bytes > budgetBytes) {
+        await this.#cache.remove(file);
+        continue;
+      }
+      budgetBytes -= file.size_bytes;
+      if (file.whole) await this.#load(file, () => {}).catch(() => this.#cache.remove(file));
+      else this.#unfinished.push(file);
+    }
+  }
+
+  /** Downloads a slice, or resumes. */
+  async fetch(offer, origin, signal) {
+    for (const file of this.#unfinished) if (file.hash !== offer.hash) await this.#cache.remove(file);
+    this.#unfinished = [offer];
+    await this.#load(offer, (sink) => receive(`${origin}/${offer.hash}`, sink, signal));
+    this.#unfinished = [];
+  }
+
+  /** Later slices move down, since WebAssembly's memory never shrinks. Not for use during a fetch. */
+  async remove(hash) {
+    const { address, size } = this.slices.get(hash);
+    const gap = aligned(size);
+    this.slices.delete(hash);
+    this.#kernels.bytes(address, this.#end - address).copyWithin(0, gap);
+    for (const slice of this.slices.values()) if (slice.address > address) slice.address -= gap;
+    this.#end -= gap;
+    await this.#cache.remove({ hash, size_bytes: size });
+  }
+
+  /** Null if a slice is not here, or the work is malformed. */
+  compute(hashes, work) {
+    const slices = hashes.map((hash) => this.slices.get(hash));
+    const free = this.#end + aligned(this.loading?.size_bytes ?? 0);
+    return slices.every(Boolean) ? this.#kernels.compute(slices, work, free) : null;
+  }
+
+  async #load(offer, fetchRest) {
+    const sink = new Sink(this.#kernels, this.#end, offer);
+    this.loading = sink;
+    try {
+      await sink.fill(await this.#cache.open(offer), fetchRest);
+      this.slices.set(offer.hash, this.#kernels.describe(this.#end, offer.size_bytes));
+      this.#end += aligned(offer.size_bytes);
+    } finally {
+      this.loading = null;
+    }
+  }
+}
+
+/** One slice on its way in. */
+class Sink {
+  #kernels;
+  #address;
+  #file;
+  #hasher;
+
+  constructor(kernels, address, { hash, size_bytes }) {
+    Object.assign(this, { hash, size_bytes });
+    this.#kernels = kernels;
+    this.#address = address;
+    kernels.bytes(address, size_bytes); // Fails before any download, if the memory can't be had.
+    this.rewind();
+  }
+
+  async fill(file, fetchRest) {
+    this.#file = file;
+    try {
+      const storedBytes = Math.min(file.size, this.size_bytes);
+      while (this.loadedBytes < storedBytes) {
+        const room = this.#room(Math.min(READ_STEP_BYTES, storedBytes - this.loadedBytes));
+        file.read(room, this.loadedBytes);
+        this.#advance(room.length);
+        await sleep(0); // Calls go on meanwhile.
+      }
+      if (this.loadedBytes < this.size_bytes) await fetchRest(this);
+      if (this.#hasher.finish(this.loadedBytes) !== this.hash) {
+        file.empty();
+        throw new Error("the slice does not match its hash");
+      }
+    } finally {
+      file.close();
+    }
+  }
+
+  rewind() {
+    this.loadedBytes = 0;
+    this.#hasher = this.#kernels.beginHash(this.#address);
+  }
+
+  append(chunk) {
+    if (this.loadedBytes + chunk.length > this.size_bytes) throw new Error("the slice is longer than granted");
+    this.#room(chunk.length).set(chunk);
+    this.#file.write(chunk, this.loadedBytes);
+    this.#advance(chunk.length);
+  }
+
+  #room(size) {
+    return this.#kernels.bytes(this.#address + this.loadedBytes, size);
+  }
+
+  #advance(size) {
+    this.loadedBytes += size;
+    this.#hasher.advance(this.loadedBytes);
+  }
+}
+
+async function receive(url, sink, signal) {
+  const transfer = new AbortController();
+  signal.addEventListener("abort", () => transfer.abort(), { signal: transfer.signal });
+  const watch = () => setTimeout(() => transfer.abort(new Error("the origin is silent")), STALL_MS);
+  let stall = watch();
+  try {
+    signal.throwIfAborted();
+    // The HTTP cache would keep a second copy on disk.
+    const headers = { Range: `bytes=${sink.loadedBytes}-` };
+    const response = await fetch(url, { headers, cache: "no-store", signal: transfer.signal });
+    if (!response.ok) throw new Error(`the origin answered ${response.status}`);
+    if (response.status !== PARTIAL_CONTENT) sink.rewind();
+    const reader = response.body.getReader();
+    for (let chunk; (chunk = (await reader.read()).value); ) {
+      clearTimeout(stall);
+      stall = watch();
+      sink.append(chunk);
+    }
+  } finally {
+    clearTimeout(stall);
+    transfer.abort();
+  }
+}

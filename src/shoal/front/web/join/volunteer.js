@@ -1,0 +1,164 @@
+// Dials the dispatchers that it is assigned to, and claims what they left unsettled: shoal/worker/core.py.
+
+import { getJson, sleep } from "../page.js";
+import { Line } from "./line.js";
+import { choice, uniform } from "./random.js";
+import { Receipts } from "./receipts.js";
+
+const PROTOCOL = 1;
+const MAX_UNANSWERED_HEARTBEATS = 4;
+const FIRST_REDIAL_MS = 500;
+const LONGEST_REDIAL_MS = 8000;
+const LOOK_AROUND_MS = 2000;
+const CLAIMS_WHEN_IDLE = 16;
+const CLAIM_PAUSE_MS = 50;
+const DRAIN_PAUSE_MS = 100;
+
+const backoffMs = (failures) => uniform(0, Math.min(LONGEST_REDIAL_MS, FIRST_REDIAL_MS * 2 ** failures));
+
+function precedes(order, other) {
+  const at = order.findIndex((value, index) => value !== other[index]);
+  return at >= 0 && order[at] < other[at];
+}
+
+export class Volunteer {
+  receipts = new Receipts();
+  assignment = { order: [], dispatchers: [], idle_reason: "waiting for the market's first grant" };
+  trouble = "";
+  leaving = false;
+  #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
+  #coordinators = [location.origin];
+  #claiming = false;
+  #introduction;
+  #host;
+
+  /** `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment)`, `busy()` and `fail(error)`. */
+  constructor(introduction, host) {
+    this.#introduction = introduction;
+    this.#host = host;
+    this.compute = host.compute;
+  }
+
+  get welcomedLines() {
+    return [...this.#lines.values()].filter((line) => line.open && line.welcomed);
+  }
+
+  /** With no dispatcher at all, asks a coordinator for any one, which will tell it where to go. */
+  async run() {
+    for (let failures = 0; ; failures++) {
+      if (this.welcomedLines.length) failures = 0;
+      else await this.#lookAround();
+      await sleep(LOOK_AROUND_MS + backoffMs(failures));
+    }
+  }
+
+  /** Takes no more calls, and returns when every answered one has its fate. */
+  async drain() {
+    this.leaving = true;
+    this.#sayToAll("goodbye");
+    do {
+      this.#claim();
+      await Promise.all(this.welcomedLines.map((line) => line.heartbeat()));
+      await sleep(DRAIN_PAUSE_MS);
+    } while (this.receipts.count || this.#host.busy());
+  }
+
+  /** Drops every connection. Those that are assigned are dialled again. */
+  redial() {
+    for (const line of this.#lines.values()) line.close();
+  }
+
+  reportHoldings() {
+    this.#sayToAll("holdings", this.#host.holdings());
+  }
+
+  greet(line) {
+    this.trouble = "";
+    const holdings = { type: "holdings", ...this.#host.holdings() };
+    line.say("hello", { protocol: PROTOCOL, ...this.#introduction, holdings });
+    if (this.leaving) line.say("goodbye");
+    this.#beat(line);
+  }
+
+  /** Without leases, any word is taken: the cluster may have been rebuilt, with its epochs from zero. */
+  onAssignment(assignment) {
+    const leased = this.#assignedLines().some((line) => line.leases.size);
+    if (leased && precedes(assignment.order, this.assignment.order)) return;
+    this.assignment = assignment;
+    this.#host.follow(assignment);
+    for (const url of assignment.dispatchers) this.#dial(url);
+  }
+
+  #assignedLines() {
+    const assigned = this.assignment.dispatchers.map((url) => this.#lines.get(url));
+    return this.welcomedLines.filter((line) => assigned.includes(line));
+  }
+
+  #sayToAll(type, fields) {
+    for (const line of this.#lines.values()) line.say(type, fields);
+  }
+
+  async #lookAround() {
+    try {
+      const { dispatchers, coordinators } = await getJson(`${choice(this.#coordinators)}/v1/directory`);
+      this.#coordinators = [...new Set([location.origin, ...coordinators])];
+      if (dispatchers.length) this.#dial(choice(dispatchers));
+    } catch (error) {
+      this.trouble = `no coordinator answers: ${error.message}`;
+    }
+  }
+
+  #dial(url) {
+    if (!this.#lines.has(url)) this.#keep(url).catch(this.#host.fail);
+  }
+
+  /** Dials once, and again for as long as the assignment names this dispatcher. */
+  async #keep(url) {
+    let failures = 0;
+    do {
+      const line = new Line(url, this);
+      this.#lines.set(url, line);
+      await line.ended;
+      const { welcomed, refusal } = line;
+      if (refusal && refusal.retry_after_s == null) throw new Error(`The cluster refuses: ${refusal.reason}`);
+      failures = welcomed && !refusal ? 0 : failures + 1;
+      if (failures) this.trouble = refusal?.reason ?? `cannot reach ${url}`;
+      await sleep(1000 * (refusal?.retry_after_s ?? 0) + backoffMs(failures));
+    } while (this.assignment.dispatchers.includes(url));
+    this.#lines.delete(url);
+  }
+
+  async #beat(line) {
+    // A random first wait keeps devices that dialled together from beating together.
+    await sleep(uniform(100, 1000));
+    while (line.open && line.unansweredHeartbeats < MAX_UNANSWERED_HEARTBEATS && !this.#isSpare(line)) {
+      line.heartbeat().then(() => this.#claim());
+      await sleep(line.heartbeatMs * uniform(0.8, 1));
+    }
+    line.close();
+  }
+
+  #isSpare(line) {
+    const assigned = this.#assignedLines();
+    const owed = line.awaiting.calls.size + line.awaiting.claims.size;
+    return assigned.length > 0 && !assigned.includes(line) && line.welcomed && !owed;
+  }
+
+  /** Claims yield to calls: while calls come, one claim at a time is on the uplink. */
+  async #claim() {
+    if (this.#claiming) return;
+    this.#claiming = true;
+    const { receipts } = this;
+    for (let turns = receipts.unclaimed.length, callsSeen = 0; turns > 0 && receipts.unclaimed.length; ) {
+      const line = choice(this.welcomedLines.filter((each) => each.takesClaims));
+      if (!line) break;
+      const calls = this.welcomedLines.reduce((sum, each) => sum + each.calls, 0);
+      const count = Math.min(calls === callsSeen ? CLAIMS_WHEN_IDLE : 1, receipts.unclaimed.length);
+      for (let sent = 0; sent < count; sent++) line.claimNext();
+      await line.heartbeat();
+      await sleep(CLAIM_PAUSE_MS);
+      [callsSeen, turns] = [calls, turns - count];
+    }
+    this.#claiming = false;
+  }
+}

@@ -1,0 +1,115 @@
+"""The real pages and sockets, with a dispatcher and an origin that do as a test says."""
+
+import asyncio
+import contextlib
+import hashlib
+import itertools
+
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from shoal.front import pages
+from shoal.front.http import json_response
+from shoal.wire import frames, messages, sockets
+from tests.clusters import PATIENCE_S
+
+
+def hash_of(file):
+    return hashlib.sha256(file).hexdigest()
+
+
+def ticket(pieces):
+    return frames.INTERVAL.pack(b"r" * 16, 0, pieces) + b"a" * frames.AUTHENTICATOR_BYTES
+
+
+class Peer:
+    """The dispatcher's end of one connection. It answers heartbeats, and queues all else."""
+
+    def __init__(self, connection):
+        self.connection, self.closed = connection, False
+        self._inbox = asyncio.Queue()
+
+    def say(self, message):
+        self.connection.send(messages.encode(message))
+
+    def call(self, call, leases, work, pieces=1):
+        self.connection.send(frames.pack_call(call, 0, ticket(pieces), frames.pack_lease_ids(leases), work))
+
+    async def hear(self, kind, holds=lambda message: True):
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                message = await self._inbox.get()
+                if type(message) is kind and holds(message):
+                    return message
+
+    async def result(self):
+        return await self.hear(tuple)
+
+    async def holds(self, *files):
+        wanted = set(map(hash_of, files))
+        await self.hear(messages.Holdings, lambda holdings: set(holdings.cached) == wanted)
+
+    def on_frame(self, frame):
+        readers = {frames.RESULT: frames.unpack_result, frames.CLAIM: frames.unpack_claim}
+        message = readers.get(frame[0], messages.decode_from_device)(frame)
+        if isinstance(message, messages.Heartbeat):
+            self.say(messages.Renewal())
+        else:
+            self._inbox.put_nowait(message)
+
+    def on_close(self):
+        self.closed = True
+
+
+class Script:
+    def __init__(self):
+        self.files = {}
+        self.fetches = []  # (hash, first byte)
+        self.mishaps = []  # Each alters the body of one response.
+        self._peers, self._orders = asyncio.Queue(), itertools.count()
+
+    async def welcome(self):
+        peer = await asyncio.wait_for(self._peers.get(), PATIENCE_S)
+        peer.hello = await peer.hear(messages.Hello)
+        peer.say(messages.Welcome(0.5, 30.0))
+        return peer
+
+    def grant(self, peer, *files, idle_reason=""):
+        """The leases are numbered from 0."""
+        self.files |= {hash_of(file): file for file in files}
+        offers = [messages.Offer(hash_of(file), len(file)) for file in files]
+        order, origins = (1, next(self._orders)), [f"{self.url}/files"]
+        peer.say(messages.Assignment(order, offers, [self.device_url], origins, idle_reason))
+        peer.say(messages.Leases(list(enumerate(map(hash_of, files)))))
+
+    @contextlib.asynccontextmanager
+    async def serve(self):
+        app = web.Application()
+        app.add_routes(pages.routes())
+        app.add_routes([web.get("/v1/directory", self._directory), web.get("/files/{hash}", self._file)])
+        dispatcher = await sockets.serve("127.0.0.1", 0, None, self._accept)
+        self.device_url = f"ws://127.0.0.1:{dispatcher.sockets[0].getsockname()[1]}/"
+        with contextlib.closing(dispatcher):
+            async with TestServer(app) as server:
+                self.url = f"http://127.0.0.1:{server.port}"
+                yield self
+
+    def _accept(self, connection, address, forwarded):
+        peer = Peer(connection)
+        self._peers.put_nowait(peer)
+        return peer
+
+    async def _directory(self, request):
+        return json_response(messages.Directory([self.device_url], []))
+
+    async def _file(self, request):
+        name, start = request.match_info["hash"], request.http_range.start
+        self.fetches.append((name, start))
+        rest = self.files[name][start:]
+        body = self.mishaps.pop(0)(rest) if self.mishaps else rest
+        response = web.StreamResponse(status=206, headers={"Content-Length": str(len(rest))})
+        await response.prepare(request)
+        await response.write(body)
+        while len(body) < len(rest) and request.transport:  # It stalls.
+            await asyncio.sleep(0.05)
+        return response

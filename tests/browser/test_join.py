@@ -1,0 +1,61 @@
+"""A tab as the only holder of a real cluster's slices."""
+
+import json
+import re
+import subprocess
+
+import pytest
+
+from shoal.cluster.local import SHOAL
+from tests.browser.phone import browser_processes, join, shows
+from tests.clusters import Reply, chat, chat_body, status_when
+
+pytestmark = pytest.mark.cluster
+
+
+def shoal(*words, input=""):
+    return json.loads(subprocess.check_output([*SHOAL, *map(str, words)], input=input, text=True))
+
+
+async def assert_serves(cluster, seed):
+    body = chat_body(seed)
+    completion = shoal("reference", cluster.model_dir, input=json.dumps(body))
+    text, digest = completion["choices"][0]["message"]["content"], completion["shoal"]["logits_digest"]
+    await status_when(cluster.url, lambda status: status["uncovered_slices"] == 0, ready=True)
+    assert await chat(cluster.url, body) == Reply(completion["system_fingerprint"], text, digest)
+
+
+async def test_a_tab_serves_earns_and_comes_back_without_downloading(up, phone, tmp_path):
+    cluster = up("--workers", 0, cores=2, lease_s=4)
+    downloads = []
+    phone.on("request", lambda request: downloads.extend(re.findall(r"/([0-9a-f]{64})$", request.url)))
+    page = await join(phone, cluster.url, name="<b>pocket</b>", owner="Ada")
+    await shows(page, "#state", "Serving 16 slices")
+    await assert_serves(cluster, 1)
+    await shows(page, "#credit", re.compile("[1-9]"))
+    device = await page.inner_text("#device")
+    assert len(set(downloads)) == 16
+
+    downloads.clear()
+    await page.reload()
+    await shows(page, "#state", "Serving 16 slices")
+    await assert_serves(cluster, 2)
+
+    asleep = browser_processes(tmp_path / "profile")
+    try:
+        for process in asleep:
+            process.suspend()
+        await status_when(cluster.url, lambda status: status["uncovered_slices"] == 16)
+    finally:
+        for process in asleep:
+            process.resume()
+    await assert_serves(cluster, 3)
+    assert downloads == []
+
+    await page.tap("#stop")
+    await shows(page, "#state", "Stopped")
+    await status_when(cluster.url, lambda status: status["uncovered_slices"] == 16)
+    credit = shoal("credits", device, "--url", cluster.url, "--json")
+    assert (credit["name"], credit["owner"]) == ("<b>pocket</b>", "Ada")
+    assert credit["total"] >= int((await page.inner_text("#total")).replace(",", "")) > 0
+    assert not any(day["refused"] for day in credit["days"])

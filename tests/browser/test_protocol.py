@@ -1,0 +1,207 @@
+"""The join page against a scripted dispatcher."""
+
+import json
+import subprocess
+
+import numpy as np
+import pytest
+
+from shoal.cluster.local import SHOAL
+from shoal.front import pages
+from shoal.model.expert import Slice, compute, encode_slice
+from shoal.model.work import BOTH, PROOFS, SUMS, encode_work
+from shoal.wire import frames, messages, sockets
+from tests.browser.phone import join, open_phone, shows
+from tests.browser.scripted import Script, hash_of, ticket
+from tests.clusters import eventually
+from tests.model.expert_cases import random_tensors, random_work, wild_work
+
+
+@pytest.fixture
+async def script():
+    async with Script().serve() as served:
+        yield served
+
+
+@pytest.fixture
+def rng():
+    return np.random.default_rng(0)
+
+
+def make_files(rng, count, hidden=64, intermediate=32):
+    return [encode_slice(0, 4 * i, **random_tensors(rng, 4, hidden, intermediate)) for i in range(count)]
+
+
+def load(files):
+    return tuple(map(Slice.from_bytes, files))
+
+
+async def assert_computes(peer, files, work):
+    peer.call(7, list(range(len(files))), encode_work(work))
+    sums, proofs = compute(load(files), encode_work(work))
+    assert await peer.result() == (7, sums, proofs if work.wants & PROOFS else b"")
+
+
+async def serving(phone, script, files, budget_bytes=None):
+    page, peer = await join(phone, script.url, budget_bytes), await script.welcome()
+    script.grant(peer, *files)
+    await peer.holds(*files)
+    return page, peer
+
+
+async def test_the_committed_webassembly_gives_the_bits_of_the_present_c(phone, script, rng):
+    """If this fails after a change to the kernels, run `make wasm`."""
+    await join(phone, script.url)
+    peer, held = await script.welcome(), []
+    for hidden, intermediate in [(16, 16), (64, 32), (208, 96), (1024, 528)]:
+        files = make_files(rng, 2, hidden, intermediate)
+        held += files
+        script.grant(peer, *files)
+        await peer.holds(*held)
+        for _ in range(60):
+            await assert_computes(peer, files, wild_work(rng, load(files)))
+
+
+async def test_a_result_that_chromium_fragments_is_put_together(phone, script, rng, monkeypatch):
+    fragments, on_fragment = [], sockets.Socket._on_fragment
+
+    def count(socket, frame):
+        fragments.append(frame.payload_size)
+        on_fragment(socket, frame)
+
+    monkeypatch.setattr(sockets.Socket, "_on_fragment", count)
+    files = make_files(rng, 1, 256, 2048)
+    _, peer = await serving(phone, script, files)
+    await assert_computes(peer, files, random_work(rng, load(files), rows=80, picks=4))
+    assert len(fragments) > 1 and sum(fragments) > frames.MAX_FRAME_BYTES // 2
+
+
+async def test_it_declines_what_it_cannot_compute_and_goes_on(phone, script, rng):
+    files = make_files(rng, 2)
+    _, peer = await serving(phone, script, files)
+    work = random_work(rng, load(files[1:]), 2, 2)
+    good = encode_work(work)
+    peer.connection.send(b"\x01short")
+    for call, (leases, data) in enumerate([([9], good), ([0], good), ([], good), ([1], good[:-1])]):
+        peer.call(call, leases, data)
+        assert await peer.hear(messages.Decline) == messages.Decline(call)
+    await assert_computes(peer, files, work)
+
+
+async def test_unsettled_calls_are_claimed_and_stop_waits_for_their_fate(phone, script, rng):
+    files = make_files(rng, 1)
+    page, peer = await serving(phone, script, files)
+    work = encode_work(random_work(rng, load(files), 3, 1, SUMS))
+    peer.call(1, [0], work, pieces=3)
+    await peer.result()
+    peer.connection.close()
+
+    peer = await script.welcome()
+    claim = await peer.hear(frames.Claim)
+    assert claim[1:] == (ticket(3), bytes.fromhex(hash_of(files[0])), work, *compute(load(files), work))
+    await page.tap("#stop")
+    await peer.hear(messages.Goodbye)
+    peer.say(messages.Fates(claims_deferred=[claim.id]))
+    again = await peer.hear(frames.Claim)
+    assert await page.inner_text("#credit") == "0"
+    peer.say(messages.Fates(claims_credited=[again.id]))
+    await shows(page, "#state", "Stopped")
+    assert await page.inner_text("#credit") == "3"
+    await eventually(lambda: peer.closed)
+
+
+async def test_a_download_resumes_after_a_reload_and_a_damaged_one_is_fetched_again(phone, script, rng):
+    (file,) = make_files(rng, 1)
+    script.mishaps = [lambda rest: rest[:20_000], lambda rest: bytes(len(rest))]
+    page, peer = await join(phone, script.url), await script.welcome()
+    script.grant(peer, file)
+    await shows(page, "#loaded", "20 kB of")
+    await page.reload()
+    peer = await script.welcome()
+    assert peer.hello.holdings.cached == []
+    script.grant(peer, file)
+    await peer.holds(file)
+    assert script.fetches == [(hash_of(file), start) for start in (0, 20_000, 0)]
+
+
+async def test_it_stays_within_its_budget_in_memory_and_on_disk(phone, script, rng):
+    first, second, third, fourth = make_files(rng, 4)
+    page, peer = await serving(phone, script, [first, second], budget_bytes=2 * len(first))
+    script.grant(peer, second, third, fourth)
+    await peer.holds(second, third)
+    await assert_computes(peer, [second, third], random_work(rng, load([second, third]), 4, 8, BOTH))
+    stored = await page.evaluate(
+        """async () => {
+          const folder = await (await navigator.storage.getDirectory()).getDirectoryHandle("slices");
+          return Array.fromAsync(folder.keys());
+        }"""
+    )
+    assert {name.partition(".")[0] for name in stored} == {hash_of(second), hash_of(third)}
+    assert hash_of(fourth) not in dict(script.fetches)
+
+
+async def test_with_its_storage_full_it_says_so_and_serves_from_memory(phone, script, rng):
+    files = make_files(rng, 1)
+    devtools = await phone.new_cdp_session(phone.pages[0])
+    await devtools.send("Storage.overrideQuotaForOrigin", {"origin": script.url, "quotaSize": 1000})
+    page, peer = await serving(phone, script, files)
+    await shows(page, "#storage-notice", "can't store slices")
+    await assert_computes(peer, files, random_work(rng, load(files), 2, 2))
+
+
+async def test_a_second_tab_waits_its_turn_and_takes_over(phone, script, rng):
+    files = make_files(rng, 1)
+    first, peer = await serving(phone, script, files)
+    second = await join(phone, script.url)
+    await shows(second, "#detail", "Another tab")
+    await first.close()
+    successor = await script.welcome()
+    assert (successor.hello.secret, successor.hello.holdings.cached) == (peer.hello.secret, [*script.files])
+
+
+async def test_it_shows_why_it_is_idle_or_refused_as_text(phone, script):
+    page, peer = await join(phone, script.url), await script.welcome()
+    script.grant(peer, idle_reason="a <b>small</b> budget")
+    await shows(page, "#detail", "A <b>small</b> budget.")
+    peer.say(messages.Refusal("reload the page"))
+    await shows(page, "#failure", "reload the page")
+
+
+async def test_a_wrong_known_answer_keeps_it_from_volunteering(phone, script, monkeypatch):
+    known = pages._known_call()
+    monkeypatch.setattr(pages, "_known_call", lambda: known | {"sums": known["sums"][:-1] + b"?"})
+    await shows(await join(phone, script.url), "#failure", "failed the known-answer test")
+
+
+async def test_an_identity_moves_between_the_page_and_the_command(phone, script, tmp_path):
+    def identity(*words, folder):
+        return subprocess.check_output([*SHOAL, "identity", *words, "--dir", tmp_path / folder], text=True)
+
+    page = await phone.new_page()
+    await page.goto(f"{script.url}/join")
+    async with page.expect_download() as download:
+        await page.tap("#export")
+    exported = await (await download.value).path()
+    await shows(page, "#device", identity("import", exported, folder="a").strip())
+    assert exported.read_text() == identity("export", folder="a").strip()
+
+    other = tmp_path / "other.json"
+    other.write_text("{}")
+    await page.set_input_files("#identity-file", other)
+    await shows(page, "#identity-notice", "other.json is not a device's identity")
+    other.write_text(identity("export", folder="b"))
+    page.on("dialog", lambda question: question.accept())
+    await page.set_input_files("#identity-file", other)
+    await shows(page, "#device", identity("show", folder="b").strip())
+    await page.tap("#start")
+    assert (await script.welcome()).hello.secret == json.loads(other.read_text())["secret"]
+
+
+async def test_without_https_it_says_what_is_missing(script, tmp_path):
+    async with open_phone(
+        tmp_path, "--host-resolver-rules=MAP shoal.test 127.0.0.1", "--no-proxy-server"
+    ) as phone:
+        page = await phone.new_page()
+        await page.goto(script.url.replace("127.0.0.1", "shoal.test") + "/join")
+        await shows(page, "#failure", "needs https://")
+        assert not await page.is_visible("#start")
