@@ -68,8 +68,8 @@ SHOAL_INLINE size_t head_bytes(const Trunk *trunk, size_t slots) { return slots 
 
 SHOAL_INLINE size_t row_bytes(const Trunk *trunk) { return 4 + trunk->hidden + 2 + trunk->top_k * 6; }
 
-/* Calls work(job, share, shares) for every share, each on a thread of its own. */
-typedef void (*ShareWork)(const void *job, size_t share, size_t shares);
-void trunk_spread(ShareWork work, const void *job, size_t shares);
+/* Does every part of a job, on as many of the trunk's threads as so many products can keep busy. */
+typedef void (*PartWork)(const void *job, size_t part, size_t thread);
+void trunk_spread(const Trunk *trunk, PartWork work, const void *job, size_t parts, size_t products);
 
 #endif

@@ -5,11 +5,10 @@
 #include "trunk_attention.h"
 
 #define MAX_HIDDEN 0x1p40f
-#define PRODUCTS_PER_THREAD (4 << 20) /* less is done before a thread has started */
-#define ATTENTION_COST 8              /* of a cached value for one query, in products of a projection */
+#define ATTENTION_COST 8 /* of a cached value for one query, in products of a projection */
 #define MAX_PREFETCH_BYTES (128 << 10)
-#define BLOCK_PANELS 16 /* of a projection, summed before they are scaled */
-#define NARROW_HEAD 16  /* built in as a constant, since general loops crawl over so few values */
+#define BLOCK (16 * PANEL) /* outputs of a projection that one thread takes at a time */
+#define NARROW_HEAD 16     /* built in as a constant, since general loops crawl over so few values */
 
 typedef struct {
     const Trunk *trunk;
@@ -20,7 +19,7 @@ typedef struct {
     float input_scales[MAX_BATCH_ROWS]; /* their scales, */
     float *outputs[MAX_BATCH_ROWS];     /* and its outputs */
     float *vector;                      /* scratch for one row */
-    double *sums;                       /* scratch for each thread: [count, BLOCK_PANELS * PANEL] */
+    double *sums;                       /* scratch for each thread: [count, BLOCK] */
     AttentionScratch attention[MAX_THREADS];
 } Batch;
 
@@ -41,7 +40,7 @@ TARGET static void lay_out(Batch *batch, Arena *arena, size_t outputs, size_t sp
     const size_t inputs = larger(trunk->hidden, trunk->heads * trunk->head_dim);
     batch->inputs = carve(arena, batch->count * inputs, sizeof(int16_t));
     batch->vector = carve(arena, larger(inputs, trunk->experts), sizeof(float));
-    batch->sums = carve(arena, trunk->threads * batch->count * BLOCK_PANELS * PANEL, sizeof(double));
+    batch->sums = carve(arena, trunk->threads * batch->count * BLOCK, sizeof(double));
     for (size_t row = 0; row < batch->count; row++)
         batch->outputs[row] = carve(arena, outputs, sizeof(float));
     for (size_t thread = 0; thread < trunk->threads; thread++) {
@@ -63,35 +62,28 @@ TARGET static void *allocate(Batch *batch, size_t outputs, size_t span) {
     return memory;
 }
 
-KERNEL void spread(ShareWork work, const Batch *batch, size_t products) {
-    trunk_spread(work, batch, larger(1, smaller(batch->trunk->threads, products / PRODUCTS_PER_THREAD)));
-}
-
-TARGET static void project_share(const void *job, size_t share, size_t shares) {
+TARGET static void project_block(const void *job, size_t block, size_t thread) {
     const Batch *batch = job;
     const Linear *linear = batch->linear;
-    const size_t block = BLOCK_PANELS * PANEL;
-    double *sums = batch->sums + share * batch->count * block;
-    for (size_t first = share * block; first < linear->outputs; first += shares * block) {
-        const size_t count = smaller(block, linear->outputs - first);
-        multiply((Product){.weights = linear->panels + first * linear->inputs,
-                           .panels = whole_panels(count) / PANEL, .panel_step = PANEL * linear->inputs,
-                           .pairs = linear->inputs / 2, .pair_step = 2 * PANEL,
-                           .inputs = batch->inputs, .rows = batch->count, .input_step = linear->inputs,
-                           .sums = sums, .sums_step = block});
-        const float *scales = linear->scales + first, *bias = linear->bias + first;
-        for (size_t row = 0; row < batch->count; row++) {
-            float *restrict out = batch->outputs[row] + first;
-            const float scale = batch->input_scales[row];
-            for (size_t i = 0; i < count; i++)
-                out[i] = (float)sums[row * block + i] * scales[i] * scale + bias[i];
-        }
+    const size_t first = block * BLOCK, count = smaller(BLOCK, linear->outputs - first);
+    double *sums = batch->sums + thread * batch->count * BLOCK;
+    multiply((Product){.weights = linear->panels + first * linear->inputs,
+                       .panels = whole_panels(count) / PANEL, .panel_step = PANEL * linear->inputs,
+                       .pairs = linear->inputs / 2, .pair_step = 2 * PANEL,
+                       .inputs = batch->inputs, .rows = batch->count, .input_step = linear->inputs,
+                       .sums = sums, .sums_step = BLOCK});
+    const float *scales = linear->scales + first, *bias = linear->bias + first;
+    for (size_t row = 0; row < batch->count; row++, sums += BLOCK) {
+        float *restrict out = batch->outputs[row] + first;
+        const float scale = batch->input_scales[row];
+        for (size_t i = 0; i < count; i++) out[i] = (float)sums[i] * scales[i] * scale + bias[i];
     }
 }
 
 TARGET static void project(Batch *batch, const Linear *linear) {
+    const size_t blocks = (linear->outputs + BLOCK - 1) / BLOCK;
     batch->linear = linear;
-    spread(project_share, batch, batch->count * linear->outputs * linear->inputs);
+    trunk_spread(batch->trunk, project_block, batch, blocks, batch->count * linear->outputs * linear->inputs);
 }
 
 /* Makes x the row's input to the next projection, and leaves rot(x) in `vector`. */
@@ -115,18 +107,16 @@ KERNEL void add_experts(const Row *row, const float *scale, float *out, size_t n
     }
 }
 
-TARGET static void attend_share(const void *job, size_t share, size_t shares) {
+/* A head's rows follow each other, so that a prompt's keys stay in the CPU's cache. */
+TARGET static void attend_part(const void *job, size_t part, size_t thread) {
     const Batch *batch = job;
     const Trunk *trunk = batch->trunk;
-    for (size_t task = share; task < batch->count * trunk->kv_heads; task += shares) {
-        /* A head's rows follow each other, so that a prompt's keys stay in the CPU's cache. */
-        const size_t row = task % batch->count, head = task / batch->count;
-        if (trunk->head_dim == NARROW_HEAD) {
-            attend(trunk, &batch->rows[row], head, batch->outputs[row], batch->attention[share], NARROW_HEAD);
-        } else {
-            attend(trunk, &batch->rows[row], head, batch->outputs[row], batch->attention[share],
-                   trunk->head_dim);
-        }
+    const size_t row = part % batch->count, head = part / batch->count;
+    const AttentionScratch scratch = batch->attention[thread];
+    if (trunk->head_dim == NARROW_HEAD) {
+        attend(trunk, &batch->rows[row], head, batch->outputs[row], scratch, NARROW_HEAD);
+    } else {
+        attend(trunk, &batch->rows[row], head, batch->outputs[row], scratch, trunk->head_dim);
     }
 }
 
@@ -143,7 +133,8 @@ TARGET static void run_attention(Batch *batch, const Layer *layer) {
             place_heads(trunk, layer, &batch->rows[row], batch->outputs[row], trunk->head_dim);
         }
     }
-    spread(attend_share, batch, positions * layer->output.inputs * ATTENTION_COST);
+    const size_t products = positions * layer->output.inputs * ATTENTION_COST;
+    trunk_spread(trunk, attend_part, batch, batch->count * trunk->kv_heads, products);
     for (size_t row = 0; row < batch->count; row++) {
         set_input(batch, row, batch->outputs[row], layer->output.inputs);
     }

@@ -1,34 +1,9 @@
-/* Threads live for one job. That costs tens of microseconds, so only large jobs are spread. */
-#include <pthread.h>
+#include "thread_pool.h"
 
 #include "trunk.h"
 
-typedef struct {
-    ShareWork work;
-    const void *job;
-    size_t share, shares;
-    pthread_t thread;
-    bool started;
-} Share;
+#define PRODUCTS_PER_THREAD (4 << 20) /* fewer are done before a thread has woken */
 
-static void *run_share(void *argument) {
-    const Share *share = argument;
-    share->work(share->job, share->share, share->shares);
-    return NULL;
-}
-
-void trunk_spread(ShareWork work, const void *job, size_t shares) {
-    Share others[MAX_THREADS];
-    for (size_t i = 1; i < shares; i++) {
-        others[i] = (Share){.work = work, .job = job, .share = i, .shares = shares};
-        others[i].started = pthread_create(&others[i].thread, NULL, run_share, &others[i]) == 0;
-    }
-    work(job, 0, shares);
-    for (size_t i = 1; i < shares; i++) {
-        if (others[i].started) {
-            pthread_join(others[i].thread, NULL);
-        } else {
-            run_share(&others[i]);
-        }
-    }
+void trunk_spread(const Trunk *trunk, PartWork work, const void *job, size_t parts, size_t products) {
+    pool_run(work, job, parts, smaller(smaller(trunk->threads, parts), products / PRODUCTS_PER_THREAD));
 }
