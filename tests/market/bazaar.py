@@ -98,7 +98,8 @@ class Bazaar:
         device.loading = missing
         if missing and device.device not in self.stalled:
             kept = sorted(device.cached, key=lambda digest: digest not in wanted)
-            device.cached, device.loading = [*kept[: device.budget_bytes // SIZE - 1], missing], None
+            room = max(len(wanted), device.budget_bytes // SIZE)
+            device.cached, device.loading = [*kept[: room - 1], missing], None
 
 
 def cells(device: DeviceReport) -> set[int]:

@@ -3,6 +3,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.wire.market_messages import Speed
 from tests.market.bazaar import SIZE, Bazaar, cells, layers, volunteer
@@ -94,6 +95,20 @@ def test_every_slice_gets_a_holder_off_the_big_carrier():
     laptops = [bazaar.join(f"laptop{n}-", 1, slices=3, network=f"isp{n}")[0] for n in range(12)]
     bazaar.run(10)
     assert len({slot for laptop in laptops for slot in laptop.granted}) == 32
+
+
+def test_a_device_with_room_for_only_a_small_slice_can_still_be_moved():
+    model = layers(1, 4)
+    model[0][3] = replace(model[0][3], size_bytes=SIZE // 4)
+    bazaar = Bazaar(model)
+    phones = bazaar.join("phone", 9, slices=1)
+    for phone in phones:
+        phone.budget_bytes += SIZE // 2
+    bazaar.run(5)
+    for phone in [phone for phone in phones if (0, "a/0/0") in phone.granted]:
+        bazaar.leave(phone)
+    bazaar.run(8)
+    assert min(bazaar.holders()) >= 1
 
 
 def test_idle_volunteers_are_told_why():

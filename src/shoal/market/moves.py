@@ -69,10 +69,12 @@ class Moves:
             if device.network not in dearest:
                 dearest[device.network] = holdings.book.prices(device.network).max()
             price = dearest[device.network]
-            if device.free_bytes >= holdings.catalogue.smallest_bytes:
-                if holdings.book.scarce(device.network).any() or len(device.holdings) < _home_size(device):
-                    self._volunteers.offer(device)
-            elif price >= rules.urgent_price and device.holdings:
+            if device.free_bytes >= holdings.catalogue.smallest_bytes and (
+                len(device.holdings) < _home_size(device) or holdings.book.scarce(device.network).any()
+            ):
+                self._volunteers.offer(device)
+            full = device.holdings and device.free_bytes < holdings.catalogue.slice_bytes
+            if full and price >= rules.urgent_price:
                 staying = min(self._staying(device))
                 if price > rules.move_gain * staying:
                     candidates.append((bool(device.shelf), staying, len(candidates), device))
@@ -97,11 +99,14 @@ class Moves:
             holdings.release(device, now)
 
     def _trade(self, device: Device, now: float) -> None:
-        """Swap the device's least valuable slice, or failing that all of them."""
+        """Swap the device's least valuable slice that makes room enough, or failing that all of them."""
         holdings, rules = self._holdings, self._holdings.rules
         values = self._staying(device)
-        staying = min(values)
-        weakest = list(device.holdings.values())[values.index(staying)]
+        needed_bytes = holdings.catalogue.slice_bytes - device.free_bytes
+        staying, weakest = min(
+            zip(values, device.holdings.values(), strict=True),
+            key=lambda pair: (pair[1].slot.info.size_bytes < needed_bytes, pair[0]),
+        )
         prices = placement.offers(holdings, device, device.free_bytes + weakest.slot.info.size_bytes)
         if len(values) == 1 and not device.shelf:
             options = [holdings.catalogue.slots[prices.argmax()]]
@@ -110,7 +115,8 @@ class Moves:
             if device.shelf and weakest.slot in device.shelf.slots:
                 options = [slot for slot in options if is_first_copy(prices[slot.index])]
             options += placement.ranked(placement.home_slots(holdings, device), device, prices)
-        price, slot = max(((prices.item(s.index), s) for s in options), key=_first, default=(0.0, None))
+        slot = max(options, key=lambda option: prices.item(option.index), default=None)
+        price = prices.item(slot.index) if slot else 0.0
         if slot and price >= rules.urgent_price and price > rules.move_gain * staying:
             if self._admits(device, slot, price):
                 self._move(device, [weakest], slot, now)
@@ -181,7 +187,3 @@ def _abroad(device: Device) -> list[Holding]:
 
 def _home_size(device: Device) -> float:
     return len(device.shelf.slots) if device.shelf else float("inf")
-
-
-def _first(pair: tuple[float, object]) -> float:
-    return pair[0]

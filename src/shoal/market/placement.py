@@ -96,7 +96,7 @@ def stands_in(holdings: Holdings, device: Device) -> bool:
     """Whether it holds every slot that is short of holders. Then any other slice that it takes may free
     a device that can help."""
     few = holdings.book.few
-    count = np.count_nonzero(few)
+    count = int(few.sum())
     return 0 < count <= len(device.holdings) and count == sum(
         few[h.slot.index] for h in device.holdings.values()
     )

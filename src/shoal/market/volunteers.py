@@ -46,7 +46,7 @@ class Volunteers:
             self._push(device)
 
     def can_load(self, device: Device) -> bool:
-        """It has room, and has delivered all that it was given. A trusted device need not have proven it yet."""
+        """It has room, and has all that it was given. A newcomer must first prove a slice."""
         return (
             device.present
             and not device.leaving
@@ -93,7 +93,8 @@ class Volunteers:
         """While the origin is full nobody's turn comes, so devices that have left would pile up."""
         if self._waiting.total() <= 2 * fleet_size:
             return
-        devices = [entry[-1] for entry in (*self._homeless, *self._growing, *self._refused)]
+        devices = [entry[-1] for entry in self._homeless + self._growing]
+        devices += [device for _, device in self._refused]
         devices += itertools.chain.from_iterable(self._held_back.values())
         for queue in (self._homeless, self._growing, self._refused, self._held_back, self._waiting):
             queue.clear()

@@ -1,0 +1,70 @@
+"""Seeded chaos: devices come, go and lose their caches, versions change, and leaders are replaced."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from shoal.market.devices import Standing
+from tests.market.bazaar import SIZE, Bazaar, layers
+
+
+def check_books(bazaar):
+    market = bazaar.market
+    counted = Counter()
+    for device in market.roster.devices.values():
+        assert device.held_bytes == SIZE * len(device.holdings) <= device.budget_bytes
+        counted.update((holding.slot, holding.standing) for holding in device.holdings.values())
+    slots = market.holdings.catalogue.slots
+    for slot in slots:
+        assert len(slot.live) == counted[slot, Standing.LIVE]
+        assert slot.present == counted[slot, Standing.LIVE] + counted[slot, Standing.COMING]
+        assert slot.away == counted[slot, Standing.AWAY]
+    assert market.holdings.book.unsupplied == sum(not slot.present for slot in slots)
+
+
+def disturb(bazaar, rng, absent, step):
+    device = rng.choice(list(bazaar.devices.values()))
+    match rng.choice(["join", "leave", "return", "wipe", "silence", "bar", "elect", "publish"]):
+        case "join":
+            bazaar.join(f"late{step}-", 2, rng.choice([1, 2, 4, 5, 9]), f"network{rng.randrange(3)}")
+        case "leave" if len(bazaar.devices) > 1:
+            bazaar.leave(device)
+            absent.append(device)
+        case "return" if absent:
+            device = absent.pop(0)
+            device.domain = f"network{rng.randrange(3)}"
+            bazaar.devices[device.device] = device
+        case "wipe":
+            device.cached, device.proven = [], []
+        case "silence":
+            device.answering = not device.answering
+        case "bar":
+            device.barred_s = 5
+            bazaar.run(0.25)
+            device.barred_s = 0
+        case "elect":
+            bazaar.elect()
+        case "publish":
+            newer = {"b": layers(3, 4, "b", changed=2)} if rng.random() < 0.5 else {}
+            bazaar.offer("a", a=layers(3, 4), **newer)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_books_stay_true_and_the_fleet_settles(seed):
+    rng = random.Random(seed)
+    bazaar, absent = Bazaar(layers(3, 4)), []
+    bazaar.join("first", 6, slices=3)
+    for step in range(100):
+        disturb(bazaar, rng, absent, step)
+        bazaar.run(rng.choice([0.25, 0.25, 1, 3]))
+        check_books(bazaar)
+    for device in [*absent, *bazaar.devices.values()]:
+        device.answering = True
+        bazaar.devices[device.device] = device
+    bazaar.run(45)
+    assert min(bazaar.holders()) >= 2
+    assert bazaar.market.settled
+    bazaar.downloads = 0
+    bazaar.run(20)
+    assert bazaar.downloads == 0
