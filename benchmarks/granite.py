@@ -84,10 +84,8 @@ def report_transformers(source: str, dtype: str, prompts: dict[int, list[list[li
 def main(source: str, model_dir: Path, up_options: tuple[str, ...], only: str | None) -> None:
     prompts = make_prompts(model_dir)
     if only != "transformers":
-        with (
-            tempfile.TemporaryDirectory() as folder,
-            Cluster(Path(folder), "--model", model_dir, *up_options) as up,
-        ):
+        options = ["--model", model_dir, "--set", f"cores={len(os.sched_getaffinity(0))}", *up_options]
+        with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder), *options) as up:
             report("shoal", lambda batch: asyncio.run(ask_cluster(up.url, batch)), prompts)
     if only != "shoal":
         for dtype in ("float32", "bfloat16"):
