@@ -25,6 +25,7 @@ class Engine:
         self.scheduler = Scheduler(self.routes, self.prefixes, self._end)
         self.chats: dict[bytes, Chat] = {}
         self.listening: dict[Listener, Chat] = {}
+        self.recomputed_tokens = 0  # Whose KV was not here when a reply under way moved here.
         self._on_end = on_end
 
     def start(self, request: Start, listener: Listener, now: float) -> None:
@@ -93,6 +94,8 @@ class Engine:
             sequence.digests[-1] = request.digest
         source = self.prefixes.open(sequence, min(request.max_tokens - len(sequence.digests), SPARE_TOKENS))
         mirror.inherit(sequence, source)
+        if sequence.digests:
+            self.recomputed_tokens += len(sequence.tokens) - 1 - sequence.checked
         chat = self.chats[request.key] = Chat(request, sequence, manifest)
         return chat
 

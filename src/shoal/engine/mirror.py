@@ -10,6 +10,7 @@ from shoal.wire.peers import Link, Message
 MOST_BYTES_A_COPY = 4 << 20
 TOKENS_WORTH_A_COPY = 2  # A takeover computes the few that are missing in about a token's time.
 MOST_UNSENT_BYTES = 16 << 20
+MOST_COPIES_AGAIN = 4  # A mirror that is short of memory would ask for ever.
 
 
 class Copy(Message):
@@ -24,8 +25,15 @@ class Copy(Message):
     kv: bytes
 
 
+class Lacks(Message):
+    """A mirror's answer to a copy that does not follow on from what it has."""
+
+    key: bytes
+    kv_tokens: int  # How much KV it has.
+
+
 def inherit(sequence: Sequence, source: Sequence | None) -> None:
-    """The KV that came from a mirrored prefix is at that mirror already."""
+    """The KV that came from a mirrored prefix should be at that mirror. If it is not, the mirror says so."""
     if source:
         link, kv_tokens, _ = source.mirrored
         sequence.mirrored = link, min(kv_tokens, sequence.checked), -1
@@ -53,17 +61,28 @@ def send_copy(sequence: Sequence, link: Link) -> None:
     sequence.mirrored = link, kv_end, len(sequence.digests)
 
 
-def take_copy(copy: Copy, prefixes: Prefixes, trunk_of: Callable[[str], Trunk | None], now: float) -> None:
-    """A copy that does not follow on from what is here is of no use, and a takeover computes the rest."""
+def copy_again(lacks: Lacks, prefixes: Prefixes, link: Link) -> None:
+    sequence = prefixes.by_key.get(lacks.key)
+    if sequence and sequence.copied_again < MOST_COPIES_AGAIN:
+        sequence.copied_again += 1
+        sequence.mirrored = link, min(lacks.kv_tokens, sequence.checked), -1
+        send_copy(sequence, link)
+
+
+def take_copy(
+    copy: Copy, prefixes: Prefixes, trunk_of: Callable[[str], Trunk | None], now: float
+) -> Lacks | None:
     sequence, trunk = prefixes.by_key.get(copy.key), trunk_of(copy.version)
-    if trunk is None or (sequence.running if sequence else not copy.prompt):
-        return
+    if trunk is None or (sequence and sequence.running):
+        return None
     if sequence is None:
+        if not copy.prompt:
+            return Lacks(copy.key, 0)
         sequence = Sequence(copy.key, copy.account, copy.version, copy.prompt, trunk)
         try:
             prefixes.open(sequence, 0)
         except MemoryError:
-            return
+            return None
     prefixes.pin(sequence)
     try:
         known = len(sequence.digests) - copy.replied
@@ -76,6 +95,7 @@ def take_copy(copy: Copy, prefixes: Prefixes, trunk_of: Callable[[str], Trunk | 
             sequence.cache.load(copy.kv_start, copy.kv)
             sequence.checked = kv_end
     except MemoryError:
-        pass
+        return None
     finally:
         prefixes.release(sequence, now)
+    return Lacks(copy.key, sequence.checked) if known < 0 or sequence.checked < copy.kv_start else None

@@ -130,6 +130,11 @@ def _shared_tokens(sequence: Sequence, other: Sequence) -> int:
 
 
 def _contains(sequence: Sequence, other: Sequence) -> bool:
-    """A twin with the same prompt is kept: it may be another request's place to resume from."""
-    longer = sequence.prompt_tokens > len(other.tokens) and sequence.checked >= other.checked
+    """Whether `sequence` is a later turn of `other`.
+
+    A twin with the same prompt is not, nor is one that has got no further than a shared system prompt.
+    Either may be the copy of a running chat, or another request's place to resume from.
+    """
+    longer = sequence.prompt_tokens > len(other.tokens)
+    longer = longer and sequence.checked >= other.checked >= other.prompt_tokens
     return longer and _shared_tokens(sequence, other) == other.checked

@@ -17,6 +17,7 @@ class Sequence:
         self.used_at = 0.0
         self.blocks: list[int] = []  # Its entries in the index of prefixes.
         self.mirrored: tuple[object, int, int] = None, 0, -1  # On which link, how much KV, how many tokens.
+        self.copied_again = 0  # How often its mirror has asked for what it lacks.
 
     def extend(self, token: int, digest: bytes) -> None:
         self.tokens.append(token)

@@ -51,7 +51,8 @@ class Service:
     def on_message(self, link: peers.Link, message: ToEngine | mirror.Copy) -> None:
         now = monotonic()
         if isinstance(message, mirror.Copy):
-            mirror.take_copy(message, self.engine.prefixes, self._trunk_of, now)
+            if lacks := mirror.take_copy(message, self.engine.prefixes, self._trunk_of, now):
+                link.send(lacks)
         elif isinstance(message, Start):
             self.engine.start(message, (link.send, message.stream), now)
             self._step_soon()
@@ -88,6 +89,7 @@ class Service:
             "chats": len(engine.chats),
             "kv_bytes": engine.prefixes.used_bytes,
             "tokens_total": engine.scheduler.released_tokens,
+            "recomputed_tokens_total": engine.recomputed_tokens,
             "rollbacks_total": engine.scheduler.rollbacks,
             "release_delay_seconds": engine.scheduler.cadence.delay_s,
             "layer_delay_seconds": engine.admission.delay_s,
@@ -102,8 +104,8 @@ class Service:
             process.host,
             process.port,
             self._role.security,
-            None,
-            lambda *_: None,
+            mirror.Lacks,
+            lambda link, lacks: mirror.copy_again(lacks, self.engine.prefixes, link),
             patience_s=MIRROR_PATIENCE_S,
         )
 
