@@ -11,11 +11,12 @@ import msgspec
 from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.chat import Chat
+from shoal.front.checkpoints import Checkpoints, Progress
 from shoal.front.choice import choose, mirror_of
 from shoal.front.engines import Engines
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompt, Prompts
-from shoal.front.records import Answer, Binding, Records
+from shoal.front.records import Answer, Binding, Records, patiently
 from shoal.front.traffic import Traffic
 from shoal.model.request import Request, RequestError
 from shoal.model.sampling import FIRST_DIGEST
@@ -46,12 +47,22 @@ def affinity(asked: Asked) -> bytes:
     return hashlib.blake2b(_pack([asked.account, opening]), digest_size=16).digest()
 
 
+def _chat_key(asked: Asked, binding: Binding) -> bytes:
+    return hashlib.sha256(_pack([asked.key, binding.content, binding.version, binding.seed])).digest()
+
+
 class Admission:
     def __init__(
-        self, role: Role, engines: Engines, records: Records, prompts: Prompts, traffic: Traffic
+        self,
+        role: Role,
+        engines: Engines,
+        records: Records,
+        checkpoints: Checkpoints,
+        prompts: Prompts,
+        traffic: Traffic,
     ) -> None:
         self._role, self._engines, self._records = role, engines, records
-        self._prompts, self._traffic = prompts, traffic
+        self._checkpoints, self._prompts, self._traffic = checkpoints, prompts, traffic
         self._content_secret = role.secret("content")
 
     async def admit(self, asked: Asked) -> tuple[Binding, Chat | Answer]:
@@ -61,7 +72,7 @@ class Admission:
         try:
             proposal, binding, prompt = await self._bind(asked, content, opening)
             if binding == proposal:
-                return binding, self._chat(asked, binding, opening, prompt)
+                return binding, self._chat(asked, binding, opening, prompt, None)
         except (ApiError, RequestError) as refusal:
             binding = await self._earlier_binding(asked, refusal)
         if binding.content != content:
@@ -71,7 +82,8 @@ class Admission:
         await self._check_runnable(binding.version)
         if prompt is None or prompt.model.version != binding.version:
             prompt = await self._prompts.resolve(asked.request, asked.size_bytes, binding.version)
-        return binding, self._chat(asked, binding, opening, prompt)
+        progress = await patiently(lambda: self._checkpoints.find(_chat_key(asked, binding)))
+        return binding, self._chat(asked, binding, opening, prompt, progress)
 
     def _content_hash(self, asked: Asked) -> bytes:
         """Of the request before it is tokenized, so that a publish can't change it.
@@ -119,11 +131,13 @@ class Admission:
                 raise errors.version_gone(version)
         raise errors.unavailable(f"it does not have version {version} yet")
 
-    def _chat(self, asked: Asked, binding: Binding, opening: bytes, prompt: Prompt) -> Chat:
+    def _chat(
+        self, asked: Asked, binding: Binding, opening: bytes, prompt: Prompt, progress: Progress | None
+    ) -> Chat:
         resolved = prompt.resolved
         start = Start(
             stream=0,
-            key=hashlib.sha256(_pack([asked.key, binding.content, binding.version, binding.seed])).digest(),
+            key=_chat_key(asked, binding),
             account=asked.account,
             version=binding.version,
             prompt=resolved.prompt,
@@ -136,4 +150,5 @@ class Admission:
             mirror=binding.mirror,
         )
         reply = prompt.text.reply(resolved.stop, resolved.max_tokens)
-        return Chat(start, binding, opening, reply, self._engines, self._traffic)
+        progress = progress or Progress([], FIRST_DIGEST, binding.engine, binding.mirror)
+        return Chat(start, progress, opening, reply, self._engines, self._traffic)

@@ -19,6 +19,8 @@ class Cache(Generic[T]):
         expiry_s, task = self._reads.pop(key, (now_s, None))
         if task is None or (task.done() and (now_s >= expiry_s or task.exception())):
             expiry_s, task = now_s + self._keep_s, asyncio.create_task(read())
+            # All its callers may hang up first, and then nobody would have seen it fail.
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())
         self._reads[key] = expiry_s, task
         if len(self._reads) > self._capacity:
             del self._reads[next(iter(self._reads))]

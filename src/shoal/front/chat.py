@@ -6,9 +6,10 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from shoal.front.checkpoints import Progress
 from shoal.front.choice import choose, mirror_of
 from shoal.front.engines import Engine, Engines
-from shoal.front.records import Answer, Binding
+from shoal.front.records import Answer
 from shoal.front.traffic import Traffic
 from shoal.model.text import FinishReason, Reply
 from shoal.wire.chat_messages import Start
@@ -20,22 +21,22 @@ class Chat:
     def __init__(
         self,
         start: Start,
-        binding: Binding,
+        progress: Progress,
         affinity: bytes,
         reply: Reply,
         engines: Engines,
         traffic: Traffic,
     ) -> None:
-        self.version = start.version
-        self.tokens: list[int] = []
+        self.key, self.version = start.key, start.version
+        self.tokens = list(progress.tokens)
         self.heard_s = time.monotonic()  # When the last token came, or the chat began.
         self.waiting_for: str | None = None  # A slice without a holder.
         self._start, self._affinity, self._reply = start, affinity, reply
         self._engines, self._traffic = engines, traffic
-        self._pieces: list[str] = []
-        self._digest = start.digest
-        self._cached_tokens = 0
-        self._copies = [binding.engine, binding.mirror]  # The engines that may have this chat's state.
+        self._pieces = [reply.push(token) for token in self.tokens]
+        self._digest = progress.digest
+        self._cached_tokens: int | None = None
+        self._copies = [progress.engine, progress.mirror]  # The engines that may have this chat's state.
         self._passed: set[Engine] = set()
         self._engine: Engine | None = None
         self._stream = 0
@@ -43,11 +44,18 @@ class Chat:
 
     async def run(self, on_text: Callable[[str], None]) -> Answer:
         self._on_text = on_text
+        for piece in self._pieces:
+            on_text(piece)
         try:
             self._attach()
             return await self._done
         finally:
             self._detach()
+
+    def progress(self) -> Progress | None:
+        if not self.tokens or self._reply.finish_reason:
+            return None
+        return Progress(self.tokens, self._digest, *self._copies)
 
     @property
     def homeless(self) -> bool:
@@ -63,7 +71,7 @@ class Chat:
             self._done.set_exception(error)
 
     def on_started(self, cached_tokens: int) -> None:
-        if not self.tokens:
+        if self._cached_tokens is None or not self.tokens:
             self._cached_tokens = min(cached_tokens, len(self._start.prompt))
 
     def on_token(self, token: int, digest: bytes) -> None:
@@ -92,7 +100,7 @@ class Chat:
     def _finish(self, reason: FinishReason) -> None:
         self._detach()
         if not self._done.done():
-            usage = len(self._start.prompt), self._cached_tokens
+            usage = len(self._start.prompt), self._cached_tokens or 0
             self._done.set_result(Answer(self._pieces, reason, self._digest, *usage, time.time()))
 
     def _attach(self) -> None:

@@ -16,6 +16,7 @@ from shoal.front import errors
 from shoal.front.accounts import Accounts
 from shoal.front.admission import Admission, Asked
 from shoal.front.chat import Chat
+from shoal.front.checkpoints import Checkpoints
 from shoal.front.engines import Engines
 from shoal.front.errors import ApiError
 from shoal.front.events import EventStream
@@ -72,6 +73,7 @@ class Completions:
         accounts: Accounts,
         admission: Admission,
         records: Records,
+        checkpoints: Checkpoints,
         engines: Engines,
         traffic: Traffic,
     ) -> None:
@@ -79,7 +81,7 @@ class Completions:
         self.draining = False
         self._role, self._accounts, self._admission = role, accounts, admission
         self._records, self._engines, self._traffic = records, engines, traffic
-        self._quotas = Quotas()
+        self._checkpoints, self._quotas = checkpoints, Quotas()
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -179,7 +181,8 @@ class Completions:
                     on_text(piece)
             else:
                 exchange.chat = source
-                answer = await source.run(on_text)
+                with self._checkpoints.following(source.key, source.progress):
+                    answer = await source.run(on_text)
                 self._records.save_soon(asked.key, binding, answer)
             return answer, Usage(answer.prompt_tokens, len(answer.pieces), answer.cached_tokens)
 

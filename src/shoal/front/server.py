@@ -13,6 +13,7 @@ from shoal.front import pages
 from shoal.front.accounts import Accounts
 from shoal.front.admin import Admin
 from shoal.front.admission import Admission
+from shoal.front.checkpoints import Checkpoints
 from shoal.front.completions import Completions
 from shoal.front.engines import Engines
 from shoal.front.http import add_common_headers, openai_errors
@@ -41,9 +42,10 @@ class Front:
         self._traffic = traffic = Traffic()
         self._engines = engines = Engines(role.settings.name, role.security)
         self._records = records = Records(store)
+        self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
         accounts, prompts = Accounts(store, role.settings.needs_keys), Prompts(role.library)
-        admission = Admission(role, engines, records, prompts, traffic)
-        self._completions = Completions(role, accounts, admission, records, engines, traffic)
+        admission = Admission(role, engines, records, checkpoints, prompts, traffic)
+        self._completions = Completions(role, accounts, admission, records, checkpoints, engines, traffic)
 
         app = web.Application(middlewares=[openai_errors], client_max_size=MAX_BODY_BYTES + 1)
         app.on_response_prepare.append(add_common_headers)
@@ -71,6 +73,7 @@ class Front:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._sweep_forever())
+                tasks.create_task(self._checkpoints.write_forever())
                 while True:
                     await self._tick()
         finally:
@@ -88,6 +91,7 @@ class Front:
             if min(fronts, default=None) == self._role.settings.name:
                 with contextlib.suppress(StoreAway):
                     await self._records.sweep(time.time())
+                    await self._checkpoints.sweep(time.time())
 
     async def _stop(self) -> None:
         self._completions.draining = True
@@ -97,7 +101,9 @@ class Front:
             await self._tick()
         self._completions.end_all()
         await self._runner.cleanup()
-        await self._records.finish_saving(LAST_WRITES_S)
+        with contextlib.suppress(StoreAway, TimeoutError):
+            async with asyncio.timeout(LAST_WRITES_S):
+                await asyncio.gather(self._records.finish_saving(LAST_WRITES_S), self._checkpoints.write())
         self._engines.close()
         await self._store.close()
 
