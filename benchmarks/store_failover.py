@@ -16,7 +16,7 @@ from pathlib import Path
 from shoal.store.base import Store, StoreAway
 from tests.store.members import Members, founded
 
-TRIALS = 4
+TRIALS = 3
 WRITERS = 20
 WATCH_S = 10
 
@@ -42,14 +42,19 @@ async def load(store: Store) -> AsyncIterator[list[tuple[float, float]]]:
     await asyncio.wait(tasks)
 
 
-async def fail_primary(members: Members, store: Store, number: signal.Signals) -> str:
+async def fail_primary(members: Members, store: Store, how: str) -> str:
     primary = await members.primary()
     async with load(store) as writes:
-        members.signal(primary, number)
+        if how == "cut off":
+            members.isolate(primary)
+        else:
+            members.signal(primary, signal.Signals[how])
         await asyncio.sleep(WATCH_S)
-    pause_s = max(later[1] - earlier[1] for earlier, later in itertools.pairwise(writes))
+    ends = [end for _, end in writes] + [time.monotonic()]
+    pause_s = max(later - earlier for earlier, later in itertools.pairwise(ends))
     after_ms = 1000 * statistics.median(end - began for began, end in writes[-WRITERS:])
-    if number == signal.SIGTERM:
+    members.isolate("")
+    if how == "SIGTERM":
         await members.stop(primary)
     else:
         members.kill(primary)
@@ -80,11 +85,11 @@ async def return_with_old_disk(members: Members) -> str:
 async def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         began = time.monotonic()
-        async with founded(Path(folder)) as members, members.store() as store:
+        async with founded(Path(folder), proxied=True) as members, members.store() as store:
             print(f"first start: {time.monotonic() - began:.1f} s")
-            for number in signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM:
+            for how in "SIGKILL", "SIGSTOP", "cut off", "SIGTERM":
                 for _ in range(TRIALS):
-                    print(f"{number.name}: {await fail_primary(members, store, number)}", flush=True)
+                    print(f"{how}: {await fail_primary(members, store, how)}", flush=True)
             for _ in range(TRIALS):
                 print(f"old disk: {await return_with_old_disk(members)}", flush=True)
 

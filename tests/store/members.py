@@ -11,12 +11,14 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import msgspec
 from bson import Timestamp
 
 from shoal.cluster.ports import reserve_ports
+from shoal.lab.bench.switchboard import Switchboard
 from shoal.store.base import Store, StoreAway
 from shoal.store.gate import Phase, Report
 from shoal.store.gate_http import Gates
@@ -38,19 +40,37 @@ async def until(condition: Callable[[], Awaitable[Any]]) -> None:
 
 
 class Members:
-    def __init__(self, folder: Path, names: str = "abc", **options: Any) -> None:
+    """With `proxied`, each member binds one address and is dialled at another, through `switchboard`."""
+
+    def __init__(self, folder: Path, names: str = "abc", proxied: bool = False, **options: Any) -> None:
         self.folder, self._options = folder, options
         port = reserve_ports(2 * len(names))
         self.addresses = {
-            name: Address("127.0.0.1", port + 2 * index, port + 2 * index + 1)
+            name: Address(
+                f"127.0.2.{index + 1}" if proxied else "127.0.0.1", port + 2 * index, port + 2 * index + 1
+            )
             for index, name in enumerate(names)
         }
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._ends = {name: self._end(name) for name in names if proxied}
+        self.switchboard = Switchboard(self._ends)
 
     def settings(self, name: str = "a") -> MemberSettings:
         secret = b"the tests' secret"
-        plain = MemberSettings(name, self.folder / name, "127.0.0.1", self.addresses, secret, cache_gb=0.25)
+        listen = self.addresses[name].host.replace("127.0.2.", "127.0.1.")
+        plain = MemberSettings(name, self.folder / name, listen, self.addresses, secret, cache_gb=0.25)
         return replace(plain, **self._options)
+
+    def _end(self, name: str) -> SimpleNamespace:
+        host, *ports = self.addresses[name]
+        return SimpleNamespace(
+            settings=SimpleNamespace(ports=ports, peer_host=host, listen=self.settings(name).listen)
+        )
+
+    def isolate(self, names: str) -> None:
+        for name in names:
+            self._ends[name].pgid = self.processes[name].pid
+        self.switchboard.isolated = list(names)
 
     def start(self, names: str, bootstrap: bool = False) -> None:
         for name in names:
@@ -131,7 +151,6 @@ class Members:
 
     async def log_begins_after(self, time: Timestamp) -> bool:
         async with contextlib.aclosing(ReplicaSet(self.settings())) as replica_set:
-            await replica_set._client.admin.command("fsync")  # The log is cut only up to a checkpoint.
             return await replica_set.log_begins_after(time)
 
     async def primary(self) -> str:
@@ -144,9 +163,10 @@ class Members:
 async def founded(folder: Path, names: str = "abc", **options: Any) -> AsyncIterator[Members]:
     members = Members(folder, names, **options)
     try:
-        members.start(names, bootstrap=True)
-        await members.whole()
-        yield members
+        async with members.switchboard.running():
+            members.start(names, bootstrap=True)
+            await members.whole()
+            yield members
     finally:
         members.kill("".join(members.processes))
     for journal in folder.glob("*/*/journal"):  # Hundreds of megabytes each.

@@ -67,7 +67,7 @@ async def test_a_running_member_stops_to_report_when_both_others_return(tmp_path
         await assert_kept(members, keys)
 
 
-async def test_writes_go_on_through_a_frozen_a_killed_and_a_rolling_restart(tmp_path):
+async def test_writes_go_on_through_a_frozen_primary_a_killed_gate_and_a_rolling_restart(tmp_path):
     async with founded(tmp_path) as members, members.store() as store:
         frozen = await members.primary()
         members.signal(frozen, signal.SIGSTOP)
@@ -86,17 +86,43 @@ async def test_writes_go_on_through_a_frozen_a_killed_and_a_rolling_restart(tmp_
         await assert_kept(members, keys)
 
 
+async def test_a_primary_that_is_cut_off_acknowledges_nothing_and_comes_back(tmp_path):
+    async with founded(tmp_path, proxied=True) as members, members.store() as store:
+        old = await members.primary()
+        settings = members.settings(old)
+        beside_it = MongoStore(
+            f"mongodb://{settings.local(settings.address.mongod_port).mongod}/shoal?directConnection=true",
+            username="shoal",
+            password=settings.password("clients"),
+        )
+        await beside_it.put_if_absent("before", b"")
+        members.isolate(old)
+        await asyncio.sleep(1)
+        calls = [
+            beside_it.put_if_absent("id/000", b"second answer"),
+            beside_it.get("before"),
+            beside_it.scan(""),
+        ]
+        keys, *answers = await asyncio.gather(write(store, "id"), *calls, return_exceptions=True)
+        await beside_it.close()
+        assert [type(answer) for answer in answers] == [StoreAway] * 3
+        members.isolate("")
+        await members.whole()
+        members.kill(await members.primary())
+        await assert_kept(members, keys)
+
+
 async def test_a_member_whose_place_in_the_log_is_gone_copies_everything(tmp_path):
     async with founded(tmp_path, oplog_mb=1) as members, members.store() as store:
         members.kill("c")
         keys = await write(store, "id")
 
         async def log_has_moved_on():
-            await store.put_if_absent(secrets.token_hex(8), bytes(500_000))
+            await store.put_if_absent(secrets.token_hex(8), bytes(50_000))
             return await members.log_begins_after(left_at)
 
         left_at = await members.now()
-        await until(log_has_moved_on)
+        await until(log_has_moved_on)  # MongoDB cuts its log after a checkpoint, once a minute.
         members.start("c")
         await members.whole()
         assert (tmp_path / "c" / "set-aside").exists()

@@ -84,7 +84,7 @@ def force_start(config: Settings, yes: bool) -> None:
     asyncio.run(repairs.force_start(settings))
     if not _survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S).serving:
         raise click.ClickException("the store did not start; the coordinator's log says why")
-    click.echo("Now restart the coordinators, so that they forget what the store has forgotten.")
+    click.echo("Now start the lost members, empty. Once all vote, restart the coordinators one at a time.")
 
 
 @command.command("backup")

@@ -16,7 +16,7 @@ from shoal.store.gate import Disk, Phase, Report, Reports, Step
 from shoal.store.gate_http import Gates, serve_gate
 from shoal.store.mongo import MongoStore, brief
 from shoal.store.mongod import BLAMELESS_EXITS, Mongod
-from shoal.store.replica_set import RECOVERING, OwnMember, ReplicaSet
+from shoal.store.replica_set import RECOVERING, REMOVED, SECONDARY, OwnMember, ReplicaSet
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, Address, MemberSettings, TlsFiles
 
 __all__ = ["Address", "MemberSettings", "TlsFiles", "connect", "run_member"]
@@ -28,6 +28,7 @@ CALM_TICK_S = 1.0
 START_PATIENCE_S = 900.0  # Recovery after a crash replays the log.
 CRASHES_UNTIL_UNREADABLE = 2
 CRASH_MEMORY_S = 300.0
+MAX_REMOVED_TICKS = 25
 FORCE_S = 120.0
 REPEAT_NOTE_S = 30.0
 
@@ -67,6 +68,7 @@ class Member:
         self._outdated = False  # The others' log no longer reaches back to this member's.
         self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
         self._forced_at = 0.0
+        self._removed_ticks = 0
         self._noted = ("", 0.0)
         self._probe: Timestamp | None = None
         self._gates = Gates(settings)
@@ -171,7 +173,7 @@ class Member:
         await self._mongod.stop()
         old = self._report
         self._report = Report(secrets.token_hex(8), founding=old.founding, forced=old.forced)
-        self._probe = None
+        self._probe, self._removed_ticks = None, 0
         # After a forced start, a client that remembers a later term would shun the new primary.
         await asyncio.gather(self._own.aclose(), self._set.aclose())
         self._connect()
@@ -189,21 +191,25 @@ class Member:
         self._mongod.trim_log()
         self._report.forced &= not gate.may_commit(reports)
         self._report.voters = await self._own.voters()
-        status = await self._own.status()
-        applied = status["optimes"]["appliedOpTime"]["ts"]
-        if status["myState"] == RECOVERING and applied.time and await self._set.log_begins_after(applied):
+        state, durable = await self._own.standing()
+        self._removed_ticks = self._removed_ticks + 1 if state == REMOVED else 0
+        if self._removed_ticks > MAX_REMOVED_TICKS:
+            # It looks for itself only when it starts, and may have been cut off then.
+            raise MongodFailed(f"mongod does not find itself at {self._settings.address.mongod}")
+        if state == RECOVERING and durable.time and await self._set.log_begins_after(durable):
             log.warning("the others' log has moved on too far for this member to catch up")
             self._outdated = True
             await self._stop()
         elif self._name not in self._report.voters:
-            await self._regain_vote()
+            if state == SECONDARY:
+                await self._regain_vote(durable)
         elif not self._open and gate.may_commit(reports) and await self._set.open_to_clients():
             self._founding_mark.unlink(missing_ok=True)
             self._open, self._report.founding = True, False
 
-    async def _regain_vote(self) -> None:
+    async def _regain_vote(self, durable: Timestamp) -> None:
         probe = self._probe = self._probe or await self._set.probe()
-        if not await self._own.has_reached(probe):
+        if durable < probe:
             return
         self._probe = None
         # A log that has branched off, or that began later, passes the probe without holding it.

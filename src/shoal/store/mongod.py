@@ -22,7 +22,8 @@ STOP_PATIENCE_S = 10.0
 BLAMELESS_EXITS = {0, -signal.SIGTERM, -signal.SIGINT, -signal.SIGKILL, 1, 2, 48}
 PARAMETERS = {
     # Without these two, a secondary keeps reading from a frozen primary for ten seconds.
-    "oplogNetworkTimeoutBufferSeconds": 1,
+    # With less, it gives up before heartbeats have shown the primary to be down, and picks it again.
+    "oplogNetworkTimeoutBufferSeconds": 2,
     "oplogFetcherSteadyStateMaxFetcherRestarts": 0,
     "initialSyncSourceReadPreference": "primaryPreferred",
     "shutdownTimeoutMillisForSignaledShutdown": 1000,

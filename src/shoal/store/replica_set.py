@@ -1,7 +1,7 @@
 """The gate's commands to MongoDB. Each is one attempt, and raises PyMongoError if it fails."""
 
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import pymongo
 from bson import Timestamp
@@ -13,16 +13,22 @@ from shoal.store.mongo import Document
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberSettings
 
 COMMAND_S = 3.0
-PRIMARY, SECONDARY, RECOVERING = 1, 2, 3
+PRIMARY, SECONDARY, RECOVERING, REMOVED = 1, 2, 3, 10
+NOT_IN_CONFIG = 93
 TIMING = {
     "electionTimeoutMillis": 2000,
-    "heartbeatIntervalMillis": 500,
+    "heartbeatIntervalMillis": 250,
     "heartbeatTimeoutSecs": 2,
     "catchUpTimeoutMillis": 500,
     "chainingAllowed": False,
 }
 
 Client = pymongo.AsyncMongoClient[Document]
+
+
+class Standing(NamedTuple):
+    state: int
+    durable: Timestamp  # Where its log ends on disk.
 
 
 class Admin:
@@ -90,9 +96,14 @@ class OwnMember(Admin):
         config = _with_members(config, votes) | {"version": max(plan.config_version, config["version"] + 1)}
         await self._client.admin.command("replSetReconfig", config, force=True)
 
-    async def has_reached(self, time: Timestamp) -> bool:
-        status = await self.status()
-        return bool(status["myState"] == SECONDARY and status["optimes"]["durableOpTime"]["ts"] >= time)
+    async def standing(self) -> Standing:
+        try:
+            status = await self.status()
+        except OperationFailure as error:
+            if error.code != NOT_IN_CONFIG:
+                raise
+            return Standing(REMOVED, Timestamp(0, 0))
+        return Standing(status["myState"], status["optimes"]["durableOpTime"]["ts"])
 
     async def has_entry(self, time: Timestamp) -> bool:
         return await self._oplog.find_one({"ts": time}, ["ts"]) is not None
