@@ -10,7 +10,7 @@ MAX_REMEMBERED = 100_000
 
 class Bars:
     def __init__(self) -> None:
-        self._bars: OrderedDict[str, tuple[float, float]] = OrderedDict()  # Its length, and its end.
+        self._bars: OrderedDict[str, tuple[float, float]] = OrderedDict()  # The longest yet, and the end.
 
     def left_s(self, device: str, now: float) -> float:
         return max(0.0, self._bars[device][1] - now) if device in self._bars else 0.0
@@ -18,12 +18,14 @@ class Bars:
     def offend(self, device: str, now: float) -> None:
         """Wrong results that were already on their way count as one offence."""
         if not self.left_s(device, now):
-            last_s = self._bars[device][0] if device in self._bars else 0.0
-            self.bar(device, min(max(FIRST_BAR_S, last_s * GROWTH), LONGEST_BAR_S), now)
+            self.bar(device, min(max(FIRST_BAR_S, self._longest_s(device) * GROWTH), LONGEST_BAR_S), now)
 
     def bar(self, device: str, for_s: float, now: float) -> None:
         if for_s > self.left_s(device, now) + 1:
-            self._bars[device] = for_s, now + for_s
+            self._bars[device] = max(for_s, self._longest_s(device)), now + for_s
             self._bars.move_to_end(device)
             if len(self._bars) > MAX_REMEMBERED:
                 self._bars.popitem(last=False)
+
+    def _longest_s(self, device: str) -> float:
+        return self._bars[device][0] if device in self._bars else 0.0

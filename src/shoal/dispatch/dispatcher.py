@@ -19,7 +19,7 @@ from shoal.dispatch.router import Router
 from shoal.dispatch.session import RETRY_AFTER_S, Session
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.connection import Connection
-from shoal.wire.row_messages import CellHealth, Health, Stuck
+from shoal.wire.row_messages import CellHealth, Health, Priority, Stuck
 
 HEARTBEATS_A_TERM = 6
 HELLO_TIMEOUT_S = 15.0
@@ -65,7 +65,7 @@ class Dispatcher:
                 client.send(Stuck(job.id, "", dropped=True))
         for key in keys - planners.keys():
             if layer := catalog.load_layer(*key, self._keyring):
-                planners[key] = self._planner(Pool(layer), self.router.send)
+                planners[key] = self._planner(Pool(layer), self.router.send, self.router.send_batch)
         self.roster.catalog = catalog
         for device in list(self.roster.devices.values()):
             device.outdated = True
@@ -90,7 +90,9 @@ class Dispatcher:
             strength = planner.pool.strength()
             if strength > strengths[cell] and math.isfinite(planner.reply_s):
                 strengths[cell] = strength
-                strongest[cell] = CellHealth(cell, strength, planner.reply_s, planner.prompts.waited_s(now))
+                strongest[cell] = CellHealth(
+                    cell, strength, planner.reply_s, planner.backlogs[Priority.PROMPT].waited_s(now)
+                )
         return Health(list(strongest.values()))
 
     def _look_after(self, session: Session, now: float) -> None:

@@ -2,10 +2,11 @@
 
 from collections import Counter
 from collections.abc import Callable
+from itertools import takewhile
 
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
-from shoal.dispatch.jobs import Call, Item, Job, Row
+from shoal.dispatch.jobs import Batch, Call, Item, Job, Pledge
 from shoal.dispatch.pool import Holding
 from shoal.model.proof import P, mix
 from shoal.model.work import BOTH, PROOFS, SUMS
@@ -25,7 +26,7 @@ class Gatherer:
     ) -> None:
         self.pieces: Counter[str] = Counter()  # By fate.
         self._credit, self._on_proven, self._on_wrong = credit, on_proven, on_wrong
-        self._awaiting_proofs: dict[Call, None] = {}
+        self._awaiting_proofs: dict[Call, Pledge] = {}
 
     def take(self, call: Call, sums: bytes, proofs: bytes, now: float) -> bool:
         """Returns whether that is the end of the call's picks. If not, another holder must do them."""
@@ -43,8 +44,9 @@ class Gatherer:
             self._accept(call, "late")
             self._on_proven(holding, now)
             return True
-        if wants == PROOFS:
-            self._accept(call, "used" if self._take_proofs(items, terms, now) else "late")
+        if call.batch:
+            self._accept(call, "late" if call.batch.proved else "used")
+            self._take_proofs(call.batch, terms, now)
             return True
         taken = self._take_sums(call, vectors)
         self._settle(call, vectors, "used" if taken else "late", now)
@@ -52,11 +54,12 @@ class Gatherer:
 
     def give_up_old_sums(self, now: float) -> None:
         """A sum whose proofs never came can still be claimed by its device, with its own."""
-        for call in [call for call in self._awaiting_proofs if call.sent_at < now - PROOFS_TIMEOUT_S]:
-            row = call.items[0][0]
-            if not row.job.wanted:
+        for call in list(
+            takewhile(lambda call: call.sent_at < now - PROOFS_TIMEOUT_S, self._awaiting_proofs)
+        ):
+            if not (pledge := self._awaiting_proofs[call]).job.wanted:
                 del self._awaiting_proofs[call]
-                row.unchecked = tuple(entry for entry in row.unchecked if entry[0] is not call)
+                pledge.sums = tuple(entry for entry in pledge.sums if entry[0] is not call)
                 self._credit.tell(call.holding.device, "unchecked", call.id)
 
     def _take_sums(self, call: Call, vectors: Vectors) -> int:
@@ -79,36 +82,36 @@ class Gatherer:
         if checked:
             job.close()
 
-    def _take_proofs(self, items: list[Item], terms: list[int], now: float) -> bool:
-        used = False
-        for (row, pick), term in zip(items, terms, strict=True):
-            if row.unproved & pick:
-                used = True
-                row.unproved ^= pick
-                row.term_sum += term
-                if not row.unproved:
-                    self._judge_sums(row, now)
-        return used
+    def _take_proofs(self, batch: Batch, terms: list[int], now: float) -> None:
+        if not batch.proved:
+            batch.proved = True
+            for pledge, term in zip(batch.pledges, terms, strict=True):
+                pledge.term_sum += term
+                pledge.unproved -= 1
+                if not pledge.unproved:
+                    self._judge_sums(pledge, now)
+            batch.pledges = []
 
     def _settle(self, call: Call, vectors: Vectors, fate: str, now: float) -> None:
         if call.wants != SUMS:
             self._accept(call, fate)
             return
-        row = call.items[0][0]
-        row.unchecked += ((call, vectors[0][1], fate),)
-        self._awaiting_proofs[call] = None
-        if not row.unproved:
-            self._judge_sums(row, now)
+        pledge = call.items[0][0].pledge
+        assert pledge, "a sum is asked for alone only with a pledge"
+        pledge.sums += ((call, vectors[0][1], fate),)
+        self._awaiting_proofs[call] = pledge
+        if not pledge.unproved:
+            self._judge_sums(pledge, now)
 
-    def _judge_sums(self, row: Row, now: float) -> None:
+    def _judge_sums(self, pledge: Pledge, now: float) -> None:
         """Each proof was checked alone, so a sum that disagrees with them is its own device's fault."""
-        unchecked, row.unchecked = row.unchecked, ()
-        for call, fingerprint, fate in unchecked:
+        sums, pledge.sums, job = pledge.sums, (), pledge.job
+        for call, fingerprint, fate in sums:
             del self._awaiting_proofs[call]
-            right = fingerprint == row.term_sum % P
-            if fate == "used" and row.job.wanted:
-                row.job.close()
-                row.job.client.send_lazily(Verdict(row.job.id, right))
+            right = fingerprint == pledge.term_sum % P
+            if fate == "used" and job.wanted:
+                job.close()
+                job.client.send_lazily(Verdict(job.id, right))
             if right:
                 self._accept(call, fate)
             else:

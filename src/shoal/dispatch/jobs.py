@@ -6,12 +6,11 @@ one thing is responsible for it: a place in a queue, or a call that has not been
 
 from collections.abc import Callable
 
+from shoal.dispatch.device import Device
 from shoal.dispatch.pool import Holding, Layer
 from shoal.model.work import COUNT, PICK
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import Rows
-
-ONE_PICK = COUNT.pack(1)
 
 
 class Client:
@@ -51,24 +50,19 @@ class Job:
 
 
 class Row:
-    __slots__ = ("data", "experts", "job", "parts", "split", "term_sum", "unchecked", "unproved", "unsummed")
+    __slots__ = ("data", "experts", "job", "parts", "pledge", "unsummed")
 
     def __init__(self, job: Job, data: bytes, layer: Layer) -> None:
         self.job, self.data = job, data
         self.experts: tuple[int, ...] = layer.read_experts(data)
         self.unsummed = layer.all_picks
         self.parts: list[tuple[int, bytes]] = []  # Sums over disjoint masks.
-        # These are for a row whose sum was asked for without its proofs.
-        self.split = False
-        self.unchecked: tuple[Unchecked, ...] = ()
-        self.unproved = self.term_sum = 0
+        self.pledge: Pledge | None = None
 
     def encode(self, picks: int, layer: Layer) -> bytes:
         data = self.data
         if picks == layer.all_picks:
             return data
-        if start := layer.pick_starts.get(picks):
-            return data[: layer.input_bytes] + ONE_PICK + data[start : start + PICK.size]
         chosen = [
             data[start : start + PICK.size] for pick, start in layer.pick_starts.items() if picks & pick
         ]
@@ -87,12 +81,35 @@ class Row:
         return True
 
 
-Item = tuple[Row, int]  # A row, and a mask of its picks. For proofs alone, the mask has one bit.
+Item = tuple[Row, int]  # A row, and a mask of its picks.
+
+
+class Pledge:
+    """The check that is owed for a row whose sum was asked for without its proofs."""
+
+    __slots__ = ("asked_at", "job", "sums", "term_sum", "unproved")
+
+    def __init__(self, job: Job, pieces: int, now: float) -> None:
+        self.job, self.unproved, self.asked_at = job, pieces, now
+        self.term_sum = 0
+        # The calls that gave the sum, each with its fingerprint, and its fate if it is right.
+        self.sums: tuple[tuple[Call, int, str], ...] = ()
+
+
+class Batch:
+    """Pieces of one slice whose proofs are owed. It is hedged whole, and counts only once."""
+
+    __slots__ = ("pledges", "proved", "rows", "slice_at")
+
+    def __init__(self, slice_at: int, pledges: list[Pledge], rows: bytes) -> None:
+        self.slice_at, self.pledges, self.rows = slice_at, pledges, rows
+        self.proved = False
 
 
 class Call:
     __slots__ = (
         "attempt",
+        "batch",
         "drift_s",
         "expected_at",
         "first",
@@ -111,20 +128,25 @@ class Call:
     id: int
     run: bytes
     first: int
+    pieces: int
+    work: bytes
     queued: bool
     sent_at: float
     expected_at: float
     drift_s: float  # The device's drift when the call left.
 
     def __init__(
-        self, holding: Holding, wants: int, items: list[Item], pieces: int, work: bytes, attempt: int
+        self, holding: Holding, wants: int, items: list[Item], batch: Batch | None, attempt: int
     ) -> None:
-        self.holding, self.wants, self.items, self.pieces, self.work = holding, wants, items, pieces, work
+        self.holding, self.wants, self.items, self.batch = holding, wants, items, batch
         self.attempt = attempt  # From 1; 0 for a probe, which serves no job.
         self.passed_on = not attempt  # Others are now responsible for its picks.
 
-
-Unchecked = tuple[Call, int, str]  # A call that gave a sum alone, its fingerprint, and its fate if right.
+    @property
+    def owed_by(self) -> Device | None:
+        """Its device, unless that has answered or declined it."""
+        device = self.holding.device
+        return device if self.id in device.calls else None
 
 
 def by_slice(items: list[Item], layer: Layer) -> dict[int, list[Item]]:

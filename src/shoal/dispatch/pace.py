@@ -12,6 +12,7 @@ NOISE_FLOOR_S = 0.0002
 OUTLIER_SIGMAS = 4.0
 MOST_RESCALING = 4.0
 LEAST_ROW_SHARE = 0.7
+LEARN_EVERY_S = 0.008
 SPREAD_WEIGHT = 0.05
 # The variance that each estimate gains, relative to its square: for each sample, and each second.
 WANDER, WANDER_PER_S = 1e-4, 4e-4
@@ -38,7 +39,7 @@ class Pace:
         self.spread = 0.1  # The mean error of a prediction, as a share of it.
         self.free_at = now  # When the last answer that is owed should arrive.
         self.drift_s = 0.0  # All corrections to `free_at`, so that a call can tell those since it left.
-        self._learned_at, self._very_late_at = now, math.inf
+        self._learned_at, self._very_late_at = now - LEARN_EVERY_S, math.inf
         self._doubt(PRIOR_S * 5)
 
     def book(self, rows: int, pieces: int, now: float) -> bool:
@@ -52,6 +53,10 @@ class Pace:
         self, rows: int, pieces: int, queued: bool, expected_s: float, late_s: float, now: float
     ) -> None:
         """A call was expected to take `expected_s`, and came `late_s` after that."""
+        if now - self._learned_at < LEARN_EVERY_S:
+            # A busy device's answers teach little each, so most only correct its queue.
+            self._carry(min(late_s, OUTLIER_SIGMAS * self.spread * expected_s))
+            return
         trip = 0.0 if queued else 1.0
         tt, tr, tp, rr, rp, pp = self._wandered(now)
         t, r, p = (
@@ -73,14 +78,17 @@ class Pace:
             return
         late_s = max(late_s, -limit_s)
         self.spread += SPREAD_WEIGHT * (min(abs(late_s) / shorter_s, 0.5) - self.spread)
-        self.drift_s += CARRY * late_s
-        self.free_at += CARRY * late_s
+        self._carry(late_s)
         gt, gr, gp = t / variance, r / variance, p / variance
         self.rtt_s = max(self.rtt_s + gt * late_s, self.rtt_s / 2, SHORTEST_S)
         self.piece_s = max(self.piece_s + gp * late_s, self.piece_s / 2, SHORTEST_S)
         # Were rows thought free, no queue would be expected, and the round trip would take the blame for it.
         self.row_s = max(self.row_s + gr * late_s, self.row_s / 2, self.piece_s * LEAST_ROW_SHARE)
         self._covariance = tt - gt * t, tr - gt * r, tp - gt * p, rr - gr * r, rp - gr * p, pp - gp * p
+
+    def _carry(self, late_s: float) -> None:
+        self.drift_s += CARRY * late_s
+        self.free_at += CARRY * late_s
 
     def _on_very_late(self, expected_s: float, late_s: float, now: float) -> None:
         """One very late answer is chance, and so are all that a pause held up. The next call's is news."""

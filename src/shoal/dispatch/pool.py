@@ -1,6 +1,7 @@
 """The holders of one version's layer, in one cell."""
 
 import struct
+from bisect import insort
 from collections import Counter
 from itertools import chain
 
@@ -13,6 +14,7 @@ from shoal.wire.frames import MAX_FRAME_BYTES, pack_lease_ids
 
 MAX_PIECES_A_CALL = 256
 WIDEST_VALUE_BYTES = 8
+SORTS_A_ROUND = 4
 
 
 class Layer:
@@ -76,17 +78,20 @@ class Pool:
         self.whole: list[Holding] = []
         self.lanes: list[list[Holding]] = [[] for _ in layer.slices]
         self.asked: list[int] = []  # The expert of each piece since the last report.
+        self._sorts = 0
 
     def add(self, holding: Holding) -> None:
         for lane in self._lanes_of(holding):
-            lane.append(holding)
+            insort(lane, holding, key=_quickest_call_s)
 
     def remove(self, holding: Holding) -> None:
         for lane in self._lanes_of(holding):
             lane.remove(holding)
 
     def sort(self) -> None:
-        for lane in (self.whole, *self.lanes):
+        """The whole layer's lane, and by turns some of the others."""
+        self._sorts += 1
+        for lane in (self.whole, *self.lanes[self._sorts % SORTS_A_ROUND :: SORTS_A_ROUND]):
             lane.sort(key=_quickest_call_s)
 
     def has_live_holder(self, slice_at: int) -> bool:

@@ -4,7 +4,7 @@ from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
 from shoal.dispatch.gather import Gatherer
 from shoal.dispatch.hedging import Hedging
-from shoal.dispatch.jobs import Call, Client, Item, Job, Row
+from shoal.dispatch.jobs import Batch, Call, Client, Item, Job, Row
 from shoal.dispatch.planner import Order, Planner
 from shoal.dispatch.pool import Holding
 from shoal.model.work import HEADER, PROOFS, SUMS
@@ -14,7 +14,6 @@ from shoal.wire.row_messages import Rows, Stuck
 CALL_TIMEOUT_S = 60.0
 MAX_FORGOTTEN_CALLS = 4096
 STUCK_S = 0.5
-ATTEMPTS_FOR_CREDIT = 3  # For proofs that no engine waits for.
 
 PoolKey = tuple[int, str]  # A cell and a version.
 
@@ -43,22 +42,12 @@ class Router:
             self.backlogged.add(planner)
 
     def send(self, holding: Holding, wants: int, items: list[Item], attempt: int, now: float) -> None:
-        layer, device, pace = holding.layer, holding.device, holding.pace
-        body = b"".join([row.encode(picks, layer) for row, picks in items])
-        pieces = layer.count_pieces(len(items), len(body))
-        work = HEADER.pack(len(items), pieces, layer.floor, wants) + body
-        call = Call(holding, wants, items, pieces, work, attempt)
-        call.id = device.last_call = (device.last_call + 1) & 0xFFFFFFFF
-        call.run, call.first = self._credit.issue(device.id, pieces)
-        call.queued = pace.book(len(items) if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
-        call.sent_at = device.called_at = now
-        call.expected_at, call.drift_s = pace.free_at, pace.drift_s
-        device.calls[call.id] = call
-        ticket = holding.tickets.issue(call.run, call.first, pieces, work)
-        flags = frames.HEDGE if attempt > 1 else 0
-        device.connection.send(frames.pack_call(call.id, flags, ticket, holding.packed_ids, work))
-        if attempt:
-            self.hedging.watch(call)
+        layer = holding.layer
+        rows = b"".join([row.encode(picks, layer) for row, picks in items])
+        self._call(Call(holding, wants, items, None, attempt), len(items), rows, now)
+
+    def send_batch(self, holding: Holding, batch: Batch, attempt: int, now: float) -> None:
+        self._call(Call(holding, PROOFS, [], batch, attempt), len(batch.pledges), batch.rows, now)
 
     def on_result(self, device: Device, call_id: int, sums: bytes, proofs: bytes, now: float) -> bool:
         """Returns False if the device owed no such result."""
@@ -79,6 +68,8 @@ class Router:
             call.passed_on = True
         else:
             self._pass_on(call, now)
+        # The call may be kept a while for its credit, and its rows are cheaper to free now.
+        call.items, call.work = [], b""
         return True
 
     def on_decline(self, device: Device, call_id: int, now: float) -> None:
@@ -114,7 +105,7 @@ class Router:
         for planner in self.planners.values():
             parked, planner.parked = planner.parked, []
             for order in parked:
-                self._place_again(planner, order, False, now)
+                self._place_again(planner, order, now)
 
     def review(self, now: float) -> None:
         self.hedging.review()
@@ -123,24 +114,41 @@ class Router:
             planner.review(now)
         self.unpark(now)
         for planner in self.planners.values():
-            for row, slice_at in planner.stuck(now - STUCK_S):
-                if row.job.wanted and not row.job.stuck:
-                    row.job.stuck = True
-                    row.job.client.send(Stuck(row.job.id, planner.pool.layer.slices[slice_at].name))
+            for job, slice_at in planner.stuck(now - STUCK_S):
+                if job.wanted and not job.stuck:
+                    job.stuck = True
+                    job.client.send(Stuck(job.id, planner.pool.layer.slices[slice_at].name))
+
+    def _call(self, call: Call, count: int, rows: bytes, now: float) -> None:
+        holding, wants = call.holding, call.wants
+        layer, device, pace = holding.layer, holding.device, holding.pace
+        pieces = call.pieces = layer.count_pieces(count, len(rows))
+        work = call.work = HEADER.pack(count, pieces, layer.floor, wants) + rows
+        call.id = device.last_call = (device.last_call + 1) & 0xFFFFFFFF
+        call.run, call.first = self._credit.issue(device.id, pieces)
+        ticket = holding.tickets.issue(call.run, call.first, pieces, work)
+        call.queued = pace.book(count if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
+        call.sent_at = device.called_at = now
+        call.expected_at, call.drift_s = pace.free_at, pace.drift_s
+        device.calls[call.id] = call
+        flags = frames.HEDGE if call.attempt > 1 else 0
+        device.connection.send(frames.pack_call(call.id, flags, ticket, holding.packed_ids, work))
+        if call.attempt:
+            self.hedging.watch(call)
 
     def _pass_on(self, call: Call, now: float) -> None:
-        if not call.passed_on:
-            call.passed_on = True
-            if planner := self.planners.get(call.items[0][0].job.pool_key):
-                for_credit = call.attempt < ATTEMPTS_FOR_CREDIT
-                self._place_again(planner, Order(call.wants, call.items, call, now), for_credit, now)
+        if call.passed_on or (call.batch and call.batch.proved):
+            return
+        call.passed_on = True
+        job = call.batch.pledges[0].job if call.batch else call.items[0][0].job
+        if planner := self.planners.get(job.pool_key):
+            self.backlogged.add(planner)
+            if call.batch:
+                planner.proofs.ask_again(call.batch, call, now)
+            else:
+                self._place_again(planner, Order(call.items, call, now), now)
 
-    def _place_again(self, planner: Planner, order: Order, for_credit: bool, now: float) -> None:
-        if order.wants == PROOFS:
-            items = [(row, pick) for row, pick in order.items if row.unproved & pick]
-            items = items if for_credit else [item for item in items if item[0].job.wanted]
-        else:
-            items = [(row, picks & row.unsummed) for row, picks in order.items if picks & row.unsummed]
-        if items:
+    def _place_again(self, planner: Planner, order: Order, now: float) -> None:
+        if items := [(row, picks & row.unsummed) for row, picks in order.items if picks & row.unsummed]:
             planner.place_again(order._replace(items=items), now)
             self.backlogged.add(planner)

@@ -15,7 +15,7 @@ GIVE_UP_S = 5.0
 
 class RandomPlanner(Planner):
     def place(self, job: Job, now: float) -> bool:
-        self.place_again(Order(BOTH, [(row, self.pool.layer.all_picks) for row in job.rows], None, now), now)
+        self.place_again(Order([(row, self.pool.layer.all_picks) for row in job.rows], None, now), now)
         return False
 
     def place_again(self, order: Order, now: float) -> None:
