@@ -22,7 +22,9 @@ class Chat:
         self.ahead: list[tuple[int, bytes]] = []  # Tokens sampled and not yet released, with digests.
         self.fed = sequence.checked  # Tokens that have a pass.
         self.unheard_since: float | None = None
-        self.delay_s: float | None = None  # From its last token's sampling to its release.
+        # From its last token's sampling to its release. A reply that has moved here has waited enough,
+        # and the fault that moved it has just made checks look slow.
+        self.delay_s: float | None = 0.0 if sequence.digests else None
 
     @property
     def digest(self) -> bytes:
