@@ -71,3 +71,18 @@ def test_a_fault_tells_the_victims_chats_from_the_others():
     ]
     fields = failover_fields(timings, Gaps(timings), [Absence(0, 10, 15)])
     assert (fields["victim_gap_max_s"], fields["bystander_gap_max_s"], fields["unaccepted_s"]) == (8, 2, 5)
+
+
+def test_a_chat_is_a_bystander_of_one_fault_even_if_a_later_one_strikes_its_front():
+    tries = [Try(1, 8, 8, 41, "cut"), Try(2, 42, 42, 50, "finished")]
+    timings = [reply([9, 14, 15, 16, 39, 50], tries=tries)]
+    fields = failover_fields(timings, Gaps(timings), [Absence(0, 0, 0.5), Absence(1, 40, 45)])
+    assert fields["bystander_gap_max_by_fault_s"] == [5, None]
+    assert fields["victim_gap_max_by_fault_s"] == [None, 11]
+
+
+def test_a_bystanders_pause_ends_at_its_own_deadline_but_at_no_other_error():
+    for status, pause_s in (504, 1), (503, 7):
+        tries = [Try(1, 4, 4, 12, "error", status), Try(2, 16, 16, 18, "finished")]
+        timings = [reply([11, 18], tries=tries)]
+        assert failover_fields(timings, Gaps(timings), [Absence(0, 10, 15)])["bystander_gap_max_s"] == pause_s

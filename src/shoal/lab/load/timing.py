@@ -40,6 +40,9 @@ class Gaps:
         self.length_s: Times = self.end_s - self.start_s
         self.reply = np.repeat(np.arange(len(marks)), [len(times[1:]) for times in marks])
 
+    def of(self, reply: int) -> slice:
+        return slice(*np.searchsorted(self.reply, [reply, reply + 1]))
+
     def touching(self, from_s: float, until_s: float) -> NDArray[np.bool_]:
         return (self.start_s < until_s) & (self.end_s >= from_s)
 
@@ -120,7 +123,10 @@ def deadline_fields(timings: Sequence[Timing], excuses: Sequence[Absence]) -> di
 
 def failover_fields(timings: Sequence[Timing], gaps: Gaps, faults: Sequence[Absence]) -> dict[str, Any]:
     """Each figure's worst value, and its value for each fault."""
-    by_fault = [_failover(timings, gaps, fault, faults) for fault in faults]
+    struck = [_struck(timings, gaps, fault) for fault in faults]
+    # A gap that another fault's victim caused is no bystander's either.
+    pauses_s = np.where(np.any(struck, axis=0), np.nan, _pauses_s(timings, gaps)) if faults else gaps.length_s
+    by_fault = [_failover(timings, gaps, *each, pauses_s) for each in zip(faults, struck, strict=True)]
     fields: dict[str, Any] = {}
     for name in ("bystander_gap_p99", "bystander_gap_max", "victim_gap_max", "unaccepted"):
         values = [figures[name] for figures in by_fault]
@@ -129,25 +135,39 @@ def failover_fields(timings: Sequence[Timing], gaps: Gaps, faults: Sequence[Abse
 
 
 def _failover(
-    timings: Sequence[Timing], gaps: Gaps, fault: Absence, faults: Sequence[Absence]
+    timings: Sequence[Timing], gaps: Gaps, fault: Absence, struck: NDArray[np.bool_], pauses_s: Times
 ) -> dict[str, float | None]:
     until_s = fault.until_s + AFTERMATH_S
     during = gaps.touching(fault.from_s, until_s)
-    # A chat that another fault struck in the same stretch is no bystander either.
-    on_any = np.any([_struck(timings, gaps, each) for each in faults], axis=0)
-    bystanders_s = gaps.length_s[during & ~on_any]
+    bystanders_s = pauses_s[during & ~np.isnan(pauses_s)]
     return {
         "bystander_gap_p99": quantile(bystanders_s, 0.99),
         "bystander_gap_max": quantile(bystanders_s, 1),
-        "victim_gap_max": quantile(gaps.length_s[during & _struck(timings, gaps, fault)], 1),
+        "victim_gap_max": quantile(gaps.length_s[during & struck], 1),
         "unaccepted": _longest_unaccepted_s(timings, fault.from_s, until_s),
     }
 
 
 def _struck(timings: Sequence[Timing], gaps: Gaps, fault: Absence) -> NDArray[np.bool_]:
-    """The gaps of replies that were streaming from the victim's front during its fault."""
-    hit = [any(a.accepted_s is not None and fault.overlaps(a) for a in timing.tries) for timing in timings]
-    return np.array(hit, bool)[gaps.reply]
+    """The gaps in which the client waited for the victim's front while that was at fault."""
+    struck = np.zeros(len(gaps.reply), bool)
+    for reply, timing in enumerate(timings):
+        for attempt in filter(fault.overlaps, timing.tries):
+            own, from_s = gaps.of(reply), max(attempt.sent_s, fault.from_s)
+            until_s = min(attempt.ended_s, fault.until_s)
+            struck[own] |= (gaps.start_s[own] <= until_s) & (gaps.end_s[own] >= from_s)
+    return struck
+
+
+def _pauses_s(timings: Sequence[Timing], gaps: Gaps) -> Times:
+    """Each gap, up to its attempt's own deadline if that came first: the rest is the client's backoff."""
+    pauses_s = gaps.length_s.copy()
+    for reply, timing in enumerate(timings):
+        for attempt in (each for each in timing.tries if each.status == 504):
+            own = gaps.of(reply)
+            left_s = attempt.ended_s - gaps.start_s[own]
+            pauses_s[own] = np.where(left_s >= 0, np.minimum(pauses_s[own], left_s), pauses_s[own])
+    return pauses_s
 
 
 def _longest_unaccepted_s(timings: Sequence[Timing], from_s: float, until_s: float) -> float | None:
