@@ -31,6 +31,7 @@ CRASH_MEMORY_S = 300.0
 MAX_REMOVED_TICKS = 25
 FORCE_S = 120.0
 REPEAT_NOTE_S = 30.0
+USUAL_WAIT_S = 20.0  # Members never start at the same moment.
 
 T = TypeVar("T")
 
@@ -70,6 +71,7 @@ class Member:
         self._forced_at = 0.0
         self._removed_ticks = 0
         self._noted = ("", 0.0)
+        self._warn_at = time.monotonic() + USUAL_WAIT_S
         self._probe: Timestamp | None = None
         self._gates = Gates(settings)
         self._connect()
@@ -174,14 +176,16 @@ class Member:
         old = self._report
         self._report = Report(secrets.token_hex(8), founding=old.founding, forced=old.forced)
         self._probe, self._removed_ticks = None, 0
+        self._warn_at = time.monotonic() + USUAL_WAIT_S
         # After a forced start, a client that remembers a later term would shun the new primary.
         await asyncio.gather(self._own.aclose(), self._set.aclose())
         self._connect()
 
     async def _wait(self, reports: Reports) -> None:
-        if obstacle := gate.obstacle(reports, self._settings.members):
+        if (obstacle := gate.obstacle(reports, self._settings.members)) and time.monotonic() > self._warn_at:
+            self._warn_at = time.monotonic() + REPEAT_NOTE_S
             silent = "".join(f" ({name}: {why})" for name, why in sorted(self._gates.failures.items()))
-            self._note(f"the store cannot start: {obstacle}{silent}", logging.WARNING)
+            log.warning("the store cannot start: %s%s", obstacle, silent)
         disk = self._report.disk
         if disk and disk.unreadable and not self._unreadable and self._mongod.has_room:
             await self._stop()  # There is room again, or the crashes were long ago, so look again.

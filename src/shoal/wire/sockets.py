@@ -32,7 +32,9 @@ class Socket(picows.WSListener):
         self._fragment_bytes = self._socket_pings = 0
 
     def send(self, frame: bytes) -> None:
-        self._transport.send(_BINARY, frame)
+        # A broken connection is reported a loop turn later, and each write until then is logged.
+        if not self._is_closing():
+            self._transport.send(_BINARY, frame)
 
     def close(self, code: WSCloseCode = WSCloseCode.OK, reason: str = "") -> None:
         if not self._transport.is_close_frame_sent:
@@ -48,6 +50,7 @@ class Socket(picows.WSListener):
 
     def on_ws_connected(self, transport: WSTransport) -> None:
         self._transport, self.upgraded = transport, True
+        self._is_closing = transport.underlying_transport.is_closing
         # Writing "pauses" only past the limit, which `pause_writing` treats as the end.
         transport.underlying_transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
         self._listener = self._attach(self)
@@ -60,6 +63,8 @@ class Socket(picows.WSListener):
         del self._listener, self._attach
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        if transport.is_close_frame_sent:  # The rest of what was read with the frame that ended it.
+            return
         kind = frame.msg_type
         if kind == _BINARY and frame.fin and not self._fragments:
             self._socket_pings = 0
