@@ -1,0 +1,144 @@
+"""`python -m checks`"""
+
+import asyncio
+import itertools
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import click
+
+from checks import records, verdict
+from checks.clients import Clients
+from checks.device import Plan
+from checks.faults import SHOAL
+from checks.fleet import ROOT, Fleet, plan_droughts
+from checks.local import CHECKS, PRIVATE, Run, model_folders
+from checks.records import Journal, now_ms
+from checks.web import open_session
+
+PUBLISH_TRIES, PUBLISH_TRY_S = 100, 20
+
+_folder = click.Path(file_okay=False, resolve_path=True, path_type=Path)
+_existing = click.Path(exists=True, resolve_path=True, path_type=Path)
+_urls = click.argument("urls", metavar="URL...", nargs=-1, required=True)
+_ca = click.option("--ca", type=_existing, envvar="SHOAL_CA", show_envvar=True)
+_seed = click.option("--seed", type=int, required=True, help="Each recorder of a run needs its own.")
+_seconds = click.option("--seconds", type=float, required=True)
+_out = click.option("--out", type=_folder, required=True)
+_lease = click.option("--lease-s", default=30.0, help="The coordinators' `lease_s`.")
+_models = click.option(
+    "--model", "models", type=_existing, multiple=True, required=True, help="Once for each version."
+)
+
+
+@click.group(context_settings={"show_default": True})
+def main() -> None:
+    """Record what users and devices see of a cluster, and hold it against the promises."""
+
+
+@main.command()
+@_urls
+@_ca
+@_seed
+@_seconds
+@_out
+@click.option("--users", default=16)
+@click.option("--api-key", default="", envvar="SHOAL_API_KEY", show_envvar=True)
+def clients(
+    urls: tuple[str, ...], ca: Path | None, seed: int, seconds: float, out: Path, users: int, api_key: str
+) -> None:
+    """Chat with the fronts at these URLs."""
+
+    async def record(journal: Journal) -> None:
+        async with open_session(ca, reuse=False) as session, open_session(ca, reuse=True) as health:
+            await Clients(session, journal, list(urls), api_key, seed).run(users, seconds, health)
+
+    with Journal(out / f"clients-{seed}.log.gz") as journal:
+        asyncio.run(record(journal))
+
+
+@main.command()
+@_urls
+@_ca
+@_seed
+@_seconds
+@_out
+@_models
+@_lease
+@click.option("--honest", default=10, help="Devices, beside those that misbehave.")
+def devices(
+    urls: tuple[str, ...],
+    ca: Path | None,
+    seed: int,
+    seconds: float,
+    out: Path,
+    models: tuple[Path, ...],
+    lease_s: float,
+    honest: int,
+) -> None:
+    """Be the cluster's whole fleet."""
+
+    async def record(journal: Journal, scratch: str) -> None:
+        until = now_ms() + int(seconds * 1000)
+        folders, droughts = list(map(str, models)), plan_droughts(now_ms(), until)
+        plan = Plan("", list(urls), str(ca) if ca else None, scratch, folders, seed, until, droughts)
+        async with open_session(ca, reuse=True) as session:
+            await Fleet(plan, out / f"devices-{seed}", journal, lease_s).run(honest, session)
+
+    with Journal(out / f"fleet-{seed}.log.gz") as journal, tempfile.TemporaryDirectory() as scratch:
+        asyncio.run(record(journal, scratch))
+
+
+@main.command()
+@click.argument("model", type=_existing)
+@_urls
+def publish(model: Path, urls: tuple[str, ...]) -> None:
+    """Run `shoal model publish` against one URL after another, until it succeeds."""
+    for url in itertools.islice(itertools.cycle(urls), PUBLISH_TRIES):
+        command = ["timeout", str(PUBLISH_TRY_S), *SHOAL, "model", "publish", str(model), "--url", url]
+        if not subprocess.run(command).returncode:
+            return
+        time.sleep(1)
+    raise click.ClickException("the version was never served")
+
+
+@main.command()
+@click.argument("folder", type=_existing)
+@_models
+@click.option("--skew-ms", default=0, help="How far the recorders' clocks may differ.")
+def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
+    """Judge all records under FOLDER. Fails if a promise broke, or a check had nothing to check."""
+    record = records.load(folder)
+    findings = verdict.judge(record, verdict.ask_reference(record, list(models)), skew_ms)
+    click.echo(verdict.describe(record, findings))
+    sys.exit(0 if findings.passed else 1)
+
+
+@main.command()
+@_seed
+@_seconds
+@_out
+@_lease
+@click.option("--no-judge", is_flag=True, help="Only record.")
+@click.option("--inside", is_flag=True, hidden=True)
+@click.pass_context
+def local(
+    context: click.Context, seed: int, seconds: float, out: Path, lease_s: float, no_judge: bool, inside: bool
+) -> None:
+    """Run three coordinators here under random faults, record, and judge."""
+    if inside:
+        Run(out, seed, lease_s).play(seconds)
+        return
+    if out.exists():
+        raise click.ClickException(f"{out} exists, and a record is never overwritten")
+    options = [f"--seed={seed}", f"--seconds={seconds}", f"--out={out}", f"--lease-s={lease_s}"]
+    if subprocess.run([*PRIVATE, *CHECKS, "local", "--inside", *options], cwd=ROOT).returncode:
+        raise click.ClickException(f"the run broke off: see {out}")
+    if not no_judge:
+        context.invoke(judge, folder=out / "record", models=tuple(model_folders(out)))
+
+
+main()

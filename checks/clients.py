@@ -1,0 +1,174 @@
+"""Users who chat, retry, race, hang up and misuse ids, and write down all of it."""
+
+import asyncio
+import itertools
+import random
+import secrets
+from typing import Any
+
+import aiohttp
+
+from checks import exchange
+from checks.records import Attempt, Journal, Outage, now_ms
+from checks.web import NETWORK_ERRORS
+
+WORDS = ("water", "light", "stone", "river", "night", "fish", "deep", "small", "green", "over", "long", "old")
+PROMPT_WORDS = 24  # So many that every prompt needs every slice of the first layer.
+PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
+SLOW_HEALTH_MS = 150
+RECOVERY_S = 90.0
+RETRIES, LAST_REVISITS = 5, 60
+
+Content = dict[str, Any]
+
+
+class Clients:
+    def __init__(
+        self, session: aiohttp.ClientSession, journal: Journal, urls: list[str], key: str, seed: int
+    ) -> None:
+        self._session, self._journal, self._urls, self._key = session, journal, urls, key
+        self._rng = random.Random(seed)
+        # A second run on one cluster must not find its ids bound or its prompts cached.
+        self._run = secrets.token_hex(4)
+        self._ids = (f"{self._run}-{number}" for number in itertools.count())
+        self._accepted: dict[str, Content] = {}
+
+    async def run(self, users: int, seconds: float, health: aiohttp.ClientSession) -> None:
+        until = now_ms() + int(seconds * 1000)
+        watchers = [asyncio.create_task(self._watch(health, url)) for url in self._urls]
+        async with asyncio.TaskGroup() as group:
+            for _ in range(users):
+                group.create_task(self._use(until))
+            while now_ms() < until:
+                deadline_s = self._rng.choice([3, 12])
+                group.create_task(self._ask(next(self._ids), self._short(), "probe", deadline_s=deadline_s))
+                await asyncio.sleep(PROBE_GAP_S)
+        await asyncio.gather(*map(self._await_recovery, self._urls))
+        await asyncio.gather(*(self._revisit() for _ in range(LAST_REVISITS)))
+        for watcher in watchers:
+            watcher.cancel()
+
+    async def _use(self, until: int) -> None:
+        habits = [self._converse, self._race, self._race_contents, self._hang_up, self._hurry, self._revisit]
+        while now_ms() < until:
+            habit = self._rng.choices(habits, [3, 2, 1, 1, 1, 3])[0]
+            task = asyncio.create_task(habit())
+            await asyncio.wait([task], timeout=max(0, until - now_ms()) / 1000 + 5)
+            if task.done():
+                task.result()
+            task.cancel()
+            await asyncio.sleep(self._rng.uniform(0, 0.3))
+
+    async def _converse(self) -> None:
+        content = self._content()
+        for _ in range(self._rng.randint(1, 3)):
+            attempt = await self._insist(next(self._ids), content)
+            if attempt.outcome != "done":
+                return
+            turn = [{"role": "assistant", "content": attempt.text}, self._message()]
+            content = self._content() | {"messages": content["messages"] + turn}
+
+    async def _race(self) -> None:
+        request, content = next(self._ids), self._content()
+
+        async def later(url: str) -> None:
+            await asyncio.sleep(self._rng.choice([0, 0, self._rng.uniform(0, 1.5)]))
+            await self._ask(request, content, url=url)
+
+        await asyncio.gather(*map(later, self._urls))
+
+    async def _race_contents(self) -> None:
+        request = next(self._ids)
+        await asyncio.gather(*(self._ask(request, self._short(), url=url) for url in self._urls))
+
+    async def _hang_up(self) -> None:
+        request, content = next(self._ids), self._content()
+        await self._ask(request, content, hang_up_s=self._rng.uniform(0.01, 1.5))
+        if self._rng.random() < 0.7:
+            await self._insist(request, content)
+
+    async def _hurry(self) -> None:
+        request, content = next(self._ids), self._content()
+        await self._ask(request, content, deadline_s=self._rng.choice([0.5, 1, 2]))
+        if self._rng.random() < 0.5:
+            await self._insist(request, content)
+
+    async def _revisit(self) -> None:
+        """An id from any earlier time, which the store may have had every chance to forget."""
+        if self._accepted:
+            request, content = self._rng.choice(list(self._accepted.items()))
+            changes: list[Content] = [{"max_tokens": 3}, {"seed": 1}, {"messages": [self._message()]}]
+            if self._rng.random() < 0.5:
+                await self._ask(request, content | self._rng.choice(changes), "revisit")
+            await self._ask(request, content, "revisit")
+
+    async def _await_recovery(self, url: str) -> None:
+        until = now_ms() + RECOVERY_S * 1000
+        while now_ms() < until:
+            if (await self._ask(next(self._ids), self._short(), "recovery", url)).outcome == "done":
+                break
+            await asyncio.sleep(1)
+        if self._key:
+            await self._ask(next(self._ids), self._short(), "keyless", url)
+
+    async def _insist(self, request: str, content: Content) -> Attempt:
+        for _ in range(RETRIES):
+            attempt = await self._ask(request, content)
+            if attempt.outcome == "done":
+                break
+            await asyncio.sleep(self._rng.uniform(0.1, 1))
+        return attempt
+
+    async def _ask(
+        self,
+        request: str,
+        content: Content,
+        purpose: str = "chat",
+        url: str = "",
+        deadline_s: float = 15,
+        hang_up_s: float | None = None,
+    ) -> Attempt:
+        stream = purpose == "probe" or self._rng.random() < 0.8
+        url = url or self._rng.choice(self._urls)
+        attempt = Attempt(request, url, content, stream, deadline_s, now_ms(), purpose)
+        try:
+            await exchange.send(self._session, attempt, "" if purpose == "keyless" else self._key, hang_up_s)
+        except asyncio.CancelledError:
+            if not attempt.endings:
+                attempt.outcome, attempt.ended = "hung_up", now_ms()
+            raise
+        finally:
+            self._journal.add(attempt)
+        if attempt.status == 200:
+            self._accepted.setdefault(request, content)
+        return attempt
+
+    async def _watch(self, session: aiohttp.ClientSession, url: str) -> None:
+        while True:
+            began = now_ms()
+            try:
+                async with asyncio.timeout(HEALTH_TIMEOUT_S), session.get(f"{url}/healthz") as response:
+                    await response.read()
+                away = now_ms() - began > SLOW_HEALTH_MS
+            except NETWORK_ERRORS:
+                away = True
+            if away:
+                self._journal.add(Outage(url, began, now_ms()))
+            await asyncio.sleep(HEALTH_GAP_S)
+
+    def _message(self) -> dict[str, str]:
+        words = " ".join(self._rng.choices(WORDS, k=PROMPT_WORDS))
+        return {"role": "user", "content": f"{secrets.token_hex(4)} {words}"}
+
+    def _content(self) -> Content:
+        content: Content = {"messages": [self._message()], "max_tokens": self._rng.randint(8, 48)}
+        options = {
+            "seed": self._rng.randrange(-(2**63), 2**63),
+            "temperature": self._rng.choice([0, 0.7, 1.5]),
+            "top_p": self._rng.choice([0.3, 0.9]),
+            "stop": [self._rng.choice(["ing ", "ee", " th"])],
+        }
+        return content | {name: value for name, value in options.items() if self._rng.random() < 0.3}
+
+    def _short(self) -> Content:
+        return {"messages": [self._message()], "max_tokens": 2}

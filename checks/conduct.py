@@ -1,0 +1,172 @@
+"""How each kind of device treats its connections."""
+
+import asyncio
+import itertools
+import json
+import random
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from checks.records import Interval, now_ms
+from checks.tap import CLAIM, CLAIM_KIND, RESULT, RESULT_KIND, Tap, claimed_interval
+from shoal.model.expert import Slice, compute
+from shoal.wire import frames
+from shoal.worker.line import Line
+
+OWN_CLAIM_IDS = itertools.count(1 << 31)  # Far from the worker's own.
+FIRST_VALUE_AT = 2  # In a packed vector, after its width and shift.
+PAST_LEASE_S, AWAKE_S = 1.0, 8.0
+HELD_RESULTS = 4
+
+
+@dataclass
+class Habits:
+    """What a device's connections share."""
+
+    rng: random.Random
+    until: int
+    loot: Path  # Where an honest device leaves a claim for the replayer to steal.
+    other_version: dict[str, Path]  # By a slice's hash, its counterpart in another version.
+    withheld: set[str] = field(default_factory=set)
+    lied_about: set[Interval] = field(default_factory=set)
+    results: int = 0
+    next_lapse: int = field(default_factory=lambda: now_ms() + int(AWAKE_S * 1000))
+
+
+class Honest(Tap):
+    def __init__(self, number: int, line: Line, habits: Habits) -> None:
+        super().__init__(number, line, habits.withheld)
+        self.habits = habits
+
+    def forward(self, frame: bytes) -> None:
+        if frame[0] == RESULT_KIND and (claim := self.as_claim(frame)):
+            self.habits.results += 1
+            self.answer(frame, claim)
+        else:
+            self.transmit(frame)
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        if self.habits.results == 1:
+            draft = self.habits.loot.with_suffix(f".{claim.ticket.hex()}")
+            draft.write_bytes(frames.pack_claim(claim))
+            draft.replace(self.habits.loot)
+        self.transmit(frame)
+
+    def as_claim(self, result: bytes) -> frames.Claim | None:
+        receipt = self.line.awaiting.calls.get(RESULT.unpack_from(result)[1])
+        return frames.Claim(next(OWN_CLAIM_IDS), *receipt) if receipt else None
+
+    def may_lapse(self) -> bool:
+        """Whether it is time to miss a whole term. If so, the next time is set."""
+        back = now_ms() + int((self.lease_s + PAST_LEASE_S) * 1000)
+        if now_ms() < self.habits.next_lapse or back > self.habits.until:
+            return False
+        self.habits.next_lapse = back + int(AWAKE_S * 1000)
+        return True
+
+
+class Liar(Honest):
+    """Earns trust, and then is off by one bit."""
+
+    trick = "flipped"
+
+    def forward(self, frame: bytes) -> None:
+        if frame[0] == CLAIM_KIND and claimed_interval(frame) in self.habits.lied_about:
+            claim = frames.unpack_claim(frame)
+            self.transmit(frames.pack_claim(claim._replace(proofs=_flip(claim.proofs))), "flipped")
+        else:
+            super().forward(frame)
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        if self.habits.results < 10 or self.habits.rng.random() > 0.2:
+            self.transmit(frame)
+            return
+        call, sums, proofs = frames.unpack_result(frame)
+        self.habits.lied_about.add(self.intervals[call])
+        self.transmit(frames.pack_result(call, *self.falsify(sums, proofs, claim)), self.trick)
+
+    def falsify(self, sums: bytes, proofs: bytes, claim: frames.Claim) -> tuple[bytes, bytes]:
+        if sums and (not proofs or self.habits.rng.random() < 0.5):
+            return _flip(sums), proofs
+        return sums, _flip(proofs)
+
+
+class Impostor(Liar):
+    """Earns trust, and then computes with another version's weights."""
+
+    trick = "other_version"
+
+    def falsify(self, sums: bytes, proofs: bytes, claim: frames.Claim) -> tuple[bytes, bytes]:
+        hashes = [claim.hashes[at : at + 32].hex() for at in range(0, len(claim.hashes), 32)]
+        others = tuple(Slice.load(self.habits.other_version[each]) for each in hashes)
+        other_sums, other_proofs = compute(others, claim.work)
+        return other_sums, other_proofs if proofs else b""
+
+
+class Replayer(Honest):
+    """Answers twice, claims what it was paid for, and claims forged and stolen tickets."""
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        self.transmit(frame)
+        if self.habits.rng.random() > 0.1:
+            return
+        self.transmit(frame, "repeated")
+        for delay_s in (0, 3, 20):
+            again = frames.pack_claim(claim._replace(id=next(OWN_CLAIM_IDS)))
+            asyncio.get_running_loop().call_later(delay_s, self.transmit, again, "repeated")
+        run, first, pieces = frames.INTERVAL.unpack_from(claim.ticket)
+        forgeries = [(run, first + 10**9, pieces), (run, first, pieces + 1000), (run[::-1], first, pieces)]
+        ticket = frames.INTERVAL.pack(*self.habits.rng.choice(forgeries)) + claim.ticket[-16:]
+        self.transmit(frames.pack_claim(claim._replace(ticket=ticket)), "forged")
+        if self.habits.loot.exists() and len(loot := self.habits.loot.read_bytes()) > CLAIM.size:
+            stolen = frames.unpack_claim(loot)._replace(id=next(OWN_CLAIM_IDS))
+            self.transmit(frames.pack_claim(stolen), "stolen")
+
+
+class Sleeper(Honest):
+    """Stops dead with a result in its hand, and sends it first thing after its lease has run out."""
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        if self.may_lapse():
+            time.sleep(self.lease_s + PAST_LEASE_S)
+        self.transmit(frame)
+
+
+class Lapser(Honest):
+    """Keeps its connection busy but renews nothing for a term, and keeps a few results until after it."""
+
+    _held: list[bytes] | None = None
+
+    def forward(self, frame: bytes) -> None:
+        if self._held is not None and frame[:1] == b"{" and json.loads(frame)["type"] == "heartbeat":
+            self.line.on_frame(b'{"type":"renewal"}')  # Or the worker would hang up.
+        else:
+            super().forward(frame)
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        if self._held is None and self.may_lapse():
+            self._held = []
+            self._expiry = now_ms() + self.lease_s * 1000
+            asyncio.get_running_loop().call_later(self.lease_s + PAST_LEASE_S, self._release)
+        closing = self._held is not None and now_ms() > self._expiry - self.lease_s * 500
+        if self._held is not None and closing and len(self._held) < HELD_RESULTS:
+            self._held.append(frame)
+        else:
+            self.transmit(frame)
+
+    def _release(self) -> None:
+        held, self._held = self._held or [], None
+        if self.habits.rng.random() < 0.5:
+            self.transmit(b'{"type":"heartbeat"}')  # A late renewal must not revive the leases.
+        for frame in held:
+            self.transmit(frame)
+
+
+def _flip(vectors: bytes) -> bytes:
+    changed = bytearray(vectors)
+    changed[FIRST_VALUE_AT] ^= 1
+    return bytes(changed)
+
+
+ROLES = {role.__name__.lower(): role for role in (Honest, Liar, Impostor, Replayer, Sleeper, Lapser)}

@@ -1,0 +1,107 @@
+"""One device process: the real worker behind a tap. It reads its plan, and prints its record."""
+
+import asyncio
+import contextlib
+import json
+import random
+import sys
+from pathlib import Path
+from typing import Any, cast
+
+import msgspec
+
+from checks import records
+from checks.conduct import ROLES, Habits
+from checks.records import Drought, now_ms
+from checks.tap import Tap, note
+from checks.web import open_session
+from shoal.model.expert import compute
+from shoal.wire.connection import Connection, Listener
+from shoal.worker.core import Worker
+from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.identity import load_identity
+from shoal.worker.line import Line
+from shoal.worker.machine import Machine, Uplink
+
+SETTLE_S = 60.0
+
+
+class Plan(msgspec.Struct):
+    role: str
+    urls: list[str]
+    ca: str | None
+    folder: str
+    models: list[str]
+    seed: int
+    until: int
+    droughts: list[Drought]
+
+
+class TappedMachine(Machine):
+    def __init__(self, role: str, habits: Habits, *machine: Any) -> None:
+        super().__init__(*machine)
+        self.taps: list[Tap] = []
+        self._role, self._habits = role, habits
+
+    async def dial(self, url: str, listener: Listener) -> Connection:
+        tap = ROLES[self._role](len(self.taps), cast(Line, listener), self._habits)
+        self.taps.append(tap)
+        tap.open(await super().dial(url, tap))
+        note(records.Dialled(now_ms(), tap.number, url))
+        return tap
+
+
+def slices_of(model: str) -> list[dict[str, Any]]:
+    manifest = json.loads(Path(model, "manifest.json").read_bytes())
+    return [info for layer in manifest["slices"] for info in layer]
+
+
+def counterparts(models: list[str]) -> dict[str, Path]:
+    return {
+        own["hash"]: Path(other, "files", theirs["hash"])
+        for model, other in zip(models, models[1:] + models[:1], strict=True)
+        for own, theirs in zip(slices_of(model), slices_of(other), strict=True)
+    }
+
+
+async def sleep_until(at: int) -> None:
+    await asyncio.sleep((at - now_ms()) / 1000)
+
+
+async def observe_droughts(plan: Plan, habits: Habits, machine: TappedMachine) -> None:
+    first_slices = {slices_of(model)[0]["hash"] for model in plan.models}
+    for drought in plan.droughts:
+        for at, withheld in ((drought.began, first_slices), (drought.ended, set())):
+            if now_ms() < drought.ended or not withheld:
+                await sleep_until(at)
+                habits.withheld.clear()
+                habits.withheld.update(withheld)
+                for tap in machine.taps:
+                    tap.report_holdings()
+
+
+async def live(plan: Plan) -> None:
+    folder = Path(plan.folder)
+    identity = load_identity(folder)
+    note(records.Started(now_ms(), 0, identity.id, plan.role))
+    habits = Habits(random.Random(plan.seed), plan.until, folder.parent / "loot", counterparts(plan.models))
+    budget_bytes = sum(info["size_bytes"] for info in slices_of(plan.models[0]))
+    async with open_session(Path(plan.ca) if plan.ca else None, reuse=True) as session:
+        shelf = DiskShelf(folder / "slices", budget_bytes, session, None)
+        machine = TappedMachine(plan.role, habits, plan.urls, session, shelf, compute, Uplink(None))
+        worker = Worker(machine, identity.secret, budget_bytes, plan.role)
+        async with asyncio.TaskGroup() as group:
+            tasks = [
+                group.create_task(worker.run()),
+                group.create_task(observe_droughts(plan, habits, machine)),
+            ]
+            await sleep_until(plan.until)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(worker.drain(), SETTLE_S)
+            note(records.Ended(now_ms(), 0, "unsettled" if worker.unsettled else "settled"))
+            for task in tasks:
+                task.cancel()
+
+
+if __name__ == "__main__":
+    asyncio.run(live(msgspec.json.decode(sys.stdin.buffer.read(), type=Plan)))

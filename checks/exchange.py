@@ -1,0 +1,79 @@
+"""Sends one request for a reply over plain HTTP, and notes what comes back."""
+
+import asyncio
+import json
+from typing import Any
+
+import aiohttp
+
+from checks.records import Attempt, now_ms
+from checks.web import NETWORK_ERRORS
+
+SILENCE_S = 6.0  # Streams promise a comment every 2 to 3 s, and binding an id may take 5 s.
+OVERDUE_S = 2.0
+
+
+async def send(
+    session: aiohttp.ClientSession, attempt: Attempt, key: str, hang_up_s: float | None = None
+) -> None:
+    headers = {"Idempotency-Key": attempt.id, "X-Deadline-Seconds": str(attempt.deadline_s)}
+    if key:
+        headers["Authorization"] = f"Bearer {key}"
+    body = attempt.content | {"model": "any", "stream": attempt.stream}
+    try:
+        async with (
+            asyncio.timeout(hang_up_s or attempt.deadline_s + OVERDUE_S),
+            session.post(f"{attempt.url}/v1/chat/completions", json=body, headers=headers) as response,
+        ):
+            await _receive(response, attempt)
+    except NETWORK_ERRORS as error:
+        attempt.detail = repr(error)[:120]
+        if not attempt.endings:
+            if type(error) is TimeoutError:
+                attempt.outcome = "hung_up" if hang_up_s else "overdue"
+            elif not isinstance(error, aiohttp.ClientConnectorError | aiohttp.ConnectionTimeoutError):
+                attempt.outcome = "broken"
+    attempt.ended = attempt.ended or now_ms()
+
+
+async def _receive(response: aiohttp.ClientResponse, attempt: Attempt) -> None:
+    attempt.status, attempt.outcome = response.status, "broken"
+    attempt.retry_after = "Retry-After" in response.headers
+    if seed := response.headers.get("X-Seed"):
+        attempt.seed = int(seed)
+    if response.content_type != "text/event-stream":
+        _note(attempt, await response.read())
+        return
+    while True:
+        try:
+            line = await asyncio.wait_for(response.content.readline(), SILENCE_S)
+        except TimeoutError:
+            if not attempt.endings:
+                attempt.outcome = "silent"
+            return
+        if not line.endswith(b"\n"):
+            return
+        if line.startswith(b"data:") and line[5:].strip() != b"[DONE]":
+            _note(attempt, line[5:])
+
+
+def _note(attempt: Attempt, data: bytes) -> None:
+    attempt.events_after_ending += bool(attempt.endings)
+    try:
+        event: dict[str, Any] = json.loads(data)
+    except ValueError:
+        event = {"error": {"not_json": data[:200].decode(errors="replace")}}
+    if "error" in event:
+        attempt.outcome, attempt.error, attempt.ended = "error", event["error"], now_ms()
+        attempt.endings += 1
+        return
+    if event["system_fingerprint"] not in attempt.versions:
+        attempt.versions.append(event["system_fingerprint"])
+    choice = event["choices"][0]
+    if text := choice.get("delta", choice.get("message")).get("content"):
+        attempt.text += text
+        attempt.first_token = attempt.first_token or now_ms()
+    if choice.get("finish_reason"):
+        attempt.outcome, attempt.finish_reason, attempt.ended = "done", choice["finish_reason"], now_ms()
+        attempt.seed, attempt.digest = event["shoal"]["seed"], event["shoal"]["logits_digest"]
+        attempt.endings += 1

@@ -1,0 +1,140 @@
+"""Coordinators on this machine, and what can be done to them."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+from checks import network
+from checks.network import Host
+from checks.records import Fault, Journal, now_ms
+
+SHOAL = [sys.executable, "-m", "shoal"]
+BOOT_MS = 15_000  # A restarted front may stay away this long.
+RECONNECT_MS = 8_000  # After a cut, TCP waits about as long again before it retransmits.
+
+
+class Coordinator:
+    def __init__(self, host: Host, folder: Path) -> None:
+        self.host, self.folder, self.url = host, folder, f"https://{host.address}:8600"
+        self.data, self.old_data = folder / "data", folder / "old-data"
+
+    def start(self, *options: str) -> None:
+        command = [*self.host.enter, *SHOAL, "coordinator", "--config", str(self.folder / "shoal.toml")]
+        with (self.folder / "log").open("ab") as log:
+            self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log, process_group=0)
+
+    def signal(self, number: int) -> None:
+        os.killpg(self._process.pid, number)
+
+    def children(self) -> list[psutil.Process]:
+        return psutil.Process(self._process.pid).children(recursive=True)
+
+    def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        self._process.wait()
+        time.sleep(0.3)  # Its children let go of their ports and files.
+
+    def copy_disk(self) -> None:
+        """As a snapshot of a running machine would."""
+        self.signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        subprocess.run(["cp", "-a", "--sparse=always", self.data, self.old_data], check=True)
+        self.signal(signal.SIGCONT)
+
+
+class Saboteur:
+    """Deals faults from a shuffled deck, so a long run has them all. Each returns the fronts it took."""
+
+    def __init__(self, coordinators: list[Coordinator], load: Host, journal: Journal, seed: int) -> None:
+        self._coordinators, self._load, self._journal = coordinators, load, journal
+        self._rng = random.Random(seed)
+        self._deck: list[str] = []
+        self._faults: dict[str, Callable[[Coordinator, float], list[Coordinator]]] = {
+            "kill, disk kept": partial(self._kill, disk="kept"),
+            "kill, old disk": partial(self._kill, disk="old"),
+            "kill, empty disk": partial(self._kill, disk="empty"),
+            "kill all": partial(self._kill_all, disk="kept"),
+            "kill all, one old disk": partial(self._kill_all, disk="old"),
+            "pause": self._pause,
+            "crash an engine": partial(self._crash, module="shoal.engine"),
+            "crash a dispatcher": partial(self._crash, module="shoal.dispatch"),
+            "cut from everyone": partial(self._cut, inward=True, outward=True, users=True),
+            "cut from peers": partial(self._cut, inward=True, outward=True, users=False),
+            "cut inward": partial(self._cut, inward=True, outward=False, users=False),
+            "cut outward": partial(self._cut, inward=False, outward=True, users=False),
+        }
+
+    def snapshot_disks(self) -> None:
+        for each in self._coordinators:
+            began = now_ms()
+            each.copy_disk()
+            self._journal.add(Fault(f"snapshot: {each.folder.name}", [each.url], began, now_ms() + 100))
+
+    def strike(self, longest_s: float, await_store: Callable[[], None]) -> None:
+        self._deck = self._deck or self._rng.sample(list(self._faults), len(self._faults))
+        what, victim = self._deck.pop(), self._rng.choice(self._coordinators)
+        seconds = min(longest_s, self._rng.choice([2, 4, 8, 14]))
+        if what.endswith(("old disk", "empty disk")):
+            await_store()  # Two disks lost at once are more than the store promises to survive.
+        began = now_ms()
+        print(f"{time.strftime('%X')} {what}: {victim.folder.name}, {seconds:.0f} s", flush=True)
+        away = self._faults[what](victim, seconds)
+        ended = now_ms() + (BOOT_MS if what.startswith("kill") else RECONNECT_MS if "cut" in what else 1000)
+        self._journal.add(Fault(f"{what}: {victim.folder.name}", [each.url for each in away], began, ended))
+        time.sleep(self._rng.uniform(2, 7))
+
+    def _kill(self, victim: Coordinator, seconds: float, disk: str) -> list[Coordinator]:
+        victim.kill()
+        if disk != "kept":
+            shutil.rmtree(victim.data)
+        if disk == "old":
+            subprocess.run(["cp", "-a", "--sparse=always", victim.old_data, victim.data], check=True)
+        time.sleep(seconds)
+        victim.start()
+        return [victim]
+
+    def _kill_all(self, victim: Coordinator, seconds: float, disk: str) -> list[Coordinator]:
+        others = [each for each in self._coordinators if each is not victim]
+        for each in self._coordinators:
+            each.signal(signal.SIGSTOP)
+        for each in others:
+            each.kill()
+        self._kill(victim, 0, disk)
+        for each in others:
+            time.sleep(self._rng.uniform(0, seconds / 4))
+            each.start()
+        return self._coordinators
+
+    def _pause(self, victim: Coordinator, seconds: float) -> list[Coordinator]:
+        victim.signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        victim.signal(signal.SIGCONT)
+        return [victim]
+
+    def _crash(self, victim: Coordinator, seconds: float, module: str) -> list[Coordinator]:
+        for child in victim.children():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if module in child.cmdline():
+                    child.kill()
+        return []
+
+    def _cut(
+        self, victim: Coordinator, seconds: float, inward: bool, outward: bool, users: bool
+    ) -> list[Coordinator]:
+        others = [each.host for each in self._coordinators if each is not victim] + [self._load] * users
+        paths = [(other, victim.host) for other in others] * inward
+        paths += [(victim.host, other) for other in others] * outward
+        network.drop(paths)
+        time.sleep(seconds)
+        network.restore(paths)
+        return [victim] * users

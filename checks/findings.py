@@ -1,0 +1,62 @@
+"""The checks by name, and how each of them fared."""
+
+from collections import Counter
+
+CHECKS = {
+    "exact": "a completed reply has the reference's text, digest and finish reason",
+    "exact: partial": "an unfinished reply is a prefix of the reference's",
+    "exact: one version": "a reply names one version, which was published",
+    "exact: after publishing": "each published version completed a reply",
+    "ends: in time": "a request ends before its deadline, unless its front is away",
+    "ends: once": "nothing follows a reply's end",
+    "ends: explicit errors": "an error is a documented one, and 429 and 503 carry Retry-After",
+    "retry: during": "an attempt that overlaps one on another front has its version and seed",
+    "retry: after": "a later attempt has the same version and seed, and so the same answer",
+    "retry: other content": "an id is accepted with one content only",
+    "retry: no false conflict": "409 is given only to an id that was sent with other content",
+    "retry: answer kept": "a completed answer is never gone within a day",
+    "recovers": "once the faults are over, each front completes a new request",
+    "keys": "a request without a key is refused",
+    "waits": "no token comes while a needed slice has no holder",
+    "waits: named": "the refusal names the slice",
+    "fenced: expired": "a result sent after its term ran out is not used",
+    "fenced: revoked": "a result sent after its lease was withdrawn is not used",
+    "fenced: for good": "a lease id that has ended never comes back",
+    "lies: refused": "a wrong result is neither used nor credited",
+    "lies: other version": "nor is one computed with another version's weights",
+    "lies: barred": "a device that failed a check has no lease on that connection for 50 s",
+    "honest: never refused": "no right result or claim is called wrong",
+    "credit: one fate": "a call has at most one fate, and only after its answer",
+    "credit: distinct pieces": "no piece is issued to a device twice",
+    "credit: false claims": "a forged or stolen claim is not credited",
+    "credit: replays": "a device whose replays were acknowledged has no more than its work",
+    "credit: durable": "no reading is less than what was acknowledged before it began",
+    "credit: at most once": "no reading is more than the right work that was sent before it ended",
+    "credit: all work": "each right result of a device that was not killed is acknowledged",
+    "credit: claimed": "a claim for work that lost its connection is acknowledged",
+    "credit: final": "each front's last reading is, to the piece, what was acknowledged",
+    "workers survive": "no worker crashes, or ends with unsettled calls",
+}
+
+
+class Findings:
+    def __init__(self) -> None:
+        self.cases: Counter[str] = Counter()
+        self.violations: dict[str, list[str]] = {name: [] for name in CHECKS}
+
+    def expect(self, check: str, holds: object, *evidence: object) -> None:
+        self.cases[check] += 1
+        if not holds:
+            self.violations[check].append(" ".join(map(str, evidence)))
+
+    @property
+    def broken(self) -> set[str]:
+        return {name for name, violations in self.violations.items() if violations}
+
+    @property
+    def idle(self) -> set[str]:
+        return {name for name in CHECKS if not self.cases[name]}
+
+    @property
+    def passed(self) -> bool:
+        return not self.broken and not self.idle

@@ -1,0 +1,137 @@
+"""Runs the devices, kills and freezes them, and reads their credit all the while."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import signal
+import sys
+from asyncio.subprocess import PIPE, Process
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from checks.device import Plan, sleep_until
+from checks.records import Drought, Ended, Journal, Reading, now_ms
+from checks.web import NETWORK_ERRORS
+
+ROOT = Path(__file__).parent.parent
+FIRST_DROUGHT_MS, DROUGHT_MS, DROUGHT_EVERY_MS = 14_000, 7_000, 100_000
+LIAR_LIFE_MS = 15_000  # A liar is soon barred, so another identity takes its place.
+CALM_END_MS = 10_000
+READ_GAP_S, READ_TIMEOUT_S, PAGE = 0.4, 8.0, 10
+LAST_READ_TRIES = 30
+
+
+def plan_droughts(began: int, until: int) -> list[Drought]:
+    starts = range(began + FIRST_DROUGHT_MS, until - DROUGHT_MS - CALM_END_MS, DROUGHT_EVERY_MS)
+    return [Drought(start, start + DROUGHT_MS) for start in starts]
+
+
+class Fleet:
+    def __init__(self, plan: Plan, out: Path, journal: Journal, lease_s: float) -> None:
+        self._plan, self._out, self._journal, self._lease_s = plan, out, journal, lease_s
+        self._rng = random.Random(plan.seed)
+        self._running: dict[str, Process] = {}
+        self._lives = itertools.count()
+
+    async def run(self, honest: int, session: aiohttp.ClientSession) -> None:
+        for drought in self._plan.droughts:
+            self._journal.add(drought)
+        readers = [asyncio.create_task(self._keep_reading(session, url)) for url in self._plan.urls]
+        roles = ["honest"] * honest + ["replayer", "replayer", "sleeper", "lapser", "lapser"]
+        async with asyncio.TaskGroup() as group:
+            for number, role in enumerate(roles):
+                group.create_task(self._keep_alive(f"{role}-{number}", role))
+            group.create_task(self._harass(honest))
+            group.create_task(self._black_out())
+            for number, at in enumerate(range(now_ms(), self._plan.until - LIAR_LIFE_MS, LIAR_LIFE_MS)):
+                await sleep_until(at)
+                for role in ("liar", "impostor"):
+                    group.create_task(self._live(f"{role}-{number}", role, at + LIAR_LIFE_MS))
+        for reader in readers:
+            reader.cancel()
+        for url in self._plan.urls:
+            for _ in range(LAST_READ_TRIES):
+                if await self._read(session, url, final=True):
+                    break
+                await asyncio.sleep(1)
+
+    async def _keep_alive(self, name: str, role: str) -> None:
+        while now_ms() < self._plan.until:
+            await self._live(name, role, self._plan.until)
+            await asyncio.sleep(1)
+
+    async def _live(self, name: str, role: str, until: int) -> None:
+        folder, seed = str(Path(self._plan.folder, name)), self._rng.getrandbits(32)
+        plan = msgspec.structs.replace(self._plan, role=role, folder=folder, seed=seed, until=until)
+        with Journal(self._out / f"{next(self._lives):03}-{name}.life.gz") as journal:
+            command = sys.executable, "-m", "checks.device"
+            process = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE, cwd=ROOT)
+            assert process.stdin and process.stdout
+            process.stdin.write(msgspec.json.encode(plan))
+            process.stdin.close()
+            self._running[name] = process
+            try:
+                unfinished = b""
+                while data := await process.stdout.read(1 << 16):
+                    lines, newline, unfinished = (unfinished + data).rpartition(b"\n")
+                    journal.file.write(lines + newline)
+                    await asyncio.sleep(0.02)
+                if status := await process.wait():
+                    journal.add(Ended(now_ms(), 0, "killed" if status == -signal.SIGKILL else "crashed"))
+            finally:
+                _signal([self._running.pop(name)], signal.SIGKILL)
+
+    async def _harass(self, honest: int) -> None:
+        """Spares the first half of the honest devices, whose totals can then be held to the piece."""
+        while True:
+            await asyncio.sleep(self._rng.uniform(5, 12))
+            pause_s = self._rng.choice([0, 0, 1, self._lease_s + 2])
+            victim = self._running.get(f"honest-{self._rng.randrange(honest // 2, honest)}")
+            if now_ms() + pause_s * 1000 > self._plan.until - CALM_END_MS:
+                return
+            if victim and pause_s:
+                await _freeze([victim], pause_s)
+            elif victim:
+                _signal([victim], signal.SIGKILL)
+
+    async def _black_out(self) -> None:
+        """All devices miss a term at once, so their stale answers are the only ones that there are."""
+        pause_s = self._lease_s + 1
+        await sleep_until(self._plan.until - CALM_END_MS - int(pause_s * 1000))
+        await _freeze(list(self._running.values()), pause_s)
+
+    async def _keep_reading(self, session: aiohttp.ClientSession, url: str) -> None:
+        while True:
+            await self._read(session, url, final=False)
+            await asyncio.sleep(READ_GAP_S)
+
+    async def _read(self, session: aiohttp.ClientSession, url: str, final: bool) -> bool:
+        began, credits, after = now_ms(), {}, ""
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_S):
+                while after is not None:
+                    query = {"after": after, "limit": str(PAGE)}
+                    async with session.get(f"{url}/v1/credits", params=query, raise_for_status=True) as reply:
+                        page = await reply.json()
+                    credits.update(page["credits"])
+                    after = page["next"]
+        except NETWORK_ERRORS:
+            return False
+        self._journal.add(Reading(url, began, now_ms(), credits, final))
+        return True
+
+
+def _signal(processes: list[Process], number: int) -> None:
+    for process in processes:
+        if process.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                process.send_signal(number)
+
+
+async def _freeze(processes: list[Process], seconds: float) -> None:
+    _signal(processes, signal.SIGSTOP)
+    await asyncio.sleep(seconds)
+    _signal(processes, signal.SIGCONT)

@@ -1,0 +1,192 @@
+"""Holds what devices saw against the promises about leases, lies and credit."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from checks import records
+from checks.findings import Findings
+from checks.records import Called, DeviceEvent, Interval, Reading, Record
+
+CREDITED = ("used", "late", "stale", "claims_credited")
+LIES = {"flipped": "lies: refused", "other_version": "lies: other version"}
+BARRED_MS = 50_000
+ROUNDING_MS = 20
+
+
+@dataclass
+class Account:
+    """One device's pieces, over all its lives. Each maps to the time at which it first became so."""
+
+    issued: list[Interval] = field(default_factory=list)
+    worked: dict[Interval, int] = field(default_factory=dict)
+    acknowledged: dict[Interval, int] = field(default_factory=dict)
+    replayed: bool = False
+    killed: bool = False
+
+
+@dataclass
+class Sent:
+    interval: Interval
+    trick: str
+    fence: str = ""  # The check that forbids its use, if any does.
+
+
+class Conversation:
+    """Follows one connection, and works out what its dispatcher must have known.
+
+    Frames keep their order. A term restarts when a heartbeat is read, which is before its renewal arrives
+    here. So if a whole term passes between that arrival and the next heartbeat, the leases are surely over.
+    """
+
+    def __init__(self, name: str, account: Account, out: Findings) -> None:
+        self._name, self._account, self._out = name, account, out
+        self._term_ms = self._surely_over_at = math.inf
+        self._unanswered_beats = 0
+        self._listed: set[int] = set()
+        self._expired: set[int] = set()
+        self._withdrawn: set[int] = set()
+        self._barred_until = 0
+        self._calls: dict[int, Called] = {}
+        self._results: dict[int, Sent] = {}
+        self._claims: dict[int, Sent] = {}
+        self.owed: set[Interval] = set()
+
+    def follow(self, event: DeviceEvent) -> None:
+        if event.at > self._surely_over_at and not self._unanswered_beats:
+            self._expired |= self._listed
+            self._surely_over_at = math.inf
+        match event:
+            case records.Welcomed():
+                self._term_ms = event.lease_s * 1000 + ROUNDING_MS
+                self._surely_over_at = event.at + self._term_ms
+            case records.Beat():
+                self._unanswered_beats += 1
+            case records.Renewed():
+                self._unanswered_beats -= 1
+                self._surely_over_at = event.at + self._term_ms
+            case records.Leased():
+                self._on_leases(event)
+            case records.Called():
+                self._calls[event.call] = event
+                self._account.issued.append(event.interval)
+            case records.Answered() if event.trick != "repeated":
+                self._on_answer(event)
+            case records.Claimed():
+                self._claims[event.claim] = Sent(event.interval, event.trick)
+                if not event.trick:
+                    self._note_work(event.interval, event.at)
+            case records.Told():
+                self._on_fates(event)
+
+    def awaiting(self, fate: str) -> dict[int, Sent]:
+        return self._claims if fate.startswith("claims") else self._results
+
+    def _on_leases(self, event: records.Leased) -> None:
+        leases = set(event.leases)
+        self._out.expect("fenced: for good", not leases & self._withdrawn, self._name, event)
+        if event.at < self._barred_until:
+            self._out.expect("lies: barred", not leases, self._name, event)
+        self._withdrawn |= self._listed - leases
+        self._listed = leases
+
+    def _on_answer(self, event: records.Answered) -> None:
+        call = self._calls[event.call]
+        sent = self._results[event.call] = Sent(call.interval, event.trick)
+        if not self._expired.isdisjoint(call.leases):
+            sent.fence = "fenced: expired"
+        elif not self._withdrawn.isdisjoint(call.leases):
+            sent.fence = "fenced: revoked"
+        if not event.trick:
+            self._note_work(call.interval, event.at)
+
+    def _note_work(self, interval: Interval, at: int) -> None:
+        self._account.worked.setdefault(interval, at)
+        self.owed.add(interval)
+
+    def _on_fates(self, event: records.Told) -> None:
+        for number in event.ids:
+            sent = self.awaiting(event.fate).pop(number, None)
+            evidence = self._name, event.at, event.fate, number, sent
+            self._out.expect("credit: one fate", sent, *evidence)
+            if sent:
+                self._on_fate(sent, event, evidence)
+        if event.fate == "wrong":
+            self._out.expect("lies: barred", not self._listed, self._name, event)
+            self._barred_until = self._barred_until or event.at + BARRED_MS
+
+    def _on_fate(self, sent: Sent, event: records.Told, evidence: tuple[object, ...]) -> None:
+        credited, account, expect = event.fate in CREDITED, self._account, self._out.expect
+        if sent.fence:
+            expect(sent.fence, event.fate != "used", *evidence)
+        if sent.trick in LIES:
+            expect(LIES[sent.trick], not credited, *evidence)
+        elif sent.trick in ("forged", "stolen"):
+            expect("credit: false claims", not credited, *evidence)
+        else:
+            expect("honest: never refused", event.fate not in ("wrong", "claims_refused"), *evidence)
+            if credited:
+                account.acknowledged.setdefault(sent.interval, event.at)
+                account.replayed |= sent.trick == "repeated"
+
+
+class RunningTotal:
+    def __init__(self, times: dict[Interval, int]) -> None:
+        ordered = sorted((at, interval[2]) for interval, at in times.items())
+        self._times = [at for at, _ in ordered]
+        self._totals = [0, *itertools.accumulate(pieces for _, pieces in ordered)]
+
+    def before(self, at: float) -> int:
+        return self._totals[bisect.bisect_left(self._times, at)]
+
+
+def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
+    accounts: dict[str, Account] = defaultdict(Account)
+    for life in record.lives:
+        assert isinstance(life[0], records.Started)
+        _judge_life(life, f"{life[0].role} {life[0].device}", accounts[life[0].device], out)
+    for device, account in accounts.items():
+        for one, following in itertools.pairwise(sorted(account.issued)):
+            apart = one[0] != following[0] or one[1] + one[2] <= following[1]
+            out.expect("credit: distinct pieces", apart, device, one, following)
+        _judge_readings(device, account, record.readings, skew_ms, out)
+    for url in {each.url for each in record.readings}:
+        if not any(each.final and each.url == url for each in record.readings):
+            out.expect("credit: final", False, url, "gave no last reading")
+
+
+def _judge_life(life: list[DeviceEvent], name: str, account: Account, out: Findings) -> None:
+    lines: dict[int, Conversation] = {}
+    for event in life:
+        if event.line not in lines:
+            lines[event.line] = Conversation(f"{name} line {event.line}", account, out)
+        lines[event.line].follow(event)
+    how = next((each.how for each in reversed(life) if isinstance(each, records.Ended)), "crashed")
+    out.expect("workers survive", how in ("settled", "killed"), name, how)
+    account.killed |= how != "settled"
+    if how == "killed":
+        return
+    claimed = {each.interval for each in life if isinstance(each, records.Claimed) and not each.trick}
+    for interval in set().union(*(line.owed for line in lines.values())):
+        check = "credit: claimed" if interval in claimed else "credit: all work"
+        out.expect(check, interval in account.acknowledged, name, interval, account.worked[interval])
+
+
+def _judge_readings(
+    device: str, account: Account, readings: list[Reading], skew_ms: int, out: Findings
+) -> None:
+    acknowledged, worked = RunningTotal(account.acknowledged), RunningTotal(account.worked)
+    for reading in readings:
+        shown = reading.credits.get(device, 0)
+        least, most = acknowledged.before(reading.began - skew_ms), worked.before(reading.ended + skew_ms + 1)
+        evidence = device, reading.url, reading.began, f"shows {shown}, acknowledged {least}, worked {most}"
+        if least:
+            out.expect("credit: durable", shown >= least, *evidence)
+        if shown:
+            out.expect("credit: at most once", shown <= most, *evidence)
+        if reading.final and account.replayed:
+            out.expect("credit: replays", shown <= most, *evidence)
+        if reading.final and not account.killed:
+            out.expect("credit: final", shown == acknowledged.before(math.inf), *evidence)

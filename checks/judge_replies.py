@@ -1,0 +1,143 @@
+"""Holds what clients saw against the promises."""
+
+import itertools
+import json
+import re
+from collections import defaultdict
+from typing import NamedTuple
+
+from checks.findings import Findings
+from checks.records import Attempt, Drought, Record
+
+DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
+PROBE_SLACK_MS = 2000
+ERRORS = {
+    401: {"invalid_api_key"},
+    409: {"id_reused"},
+    410: {"version_gone"},
+    429: {"overloaded", "too_many_chats", "rate_limit_exceeded"},
+    503: {"slice_uncovered", "store_away", "unavailable"},
+    504: {"deadline"},
+}
+
+
+class Answer(NamedTuple):
+    text: str
+    digest: str
+    finish_reason: str
+
+
+Question = tuple[str, str]  # A version, and a body with its seed.
+Reference = dict[Question, Answer]
+
+
+def question(attempt: Attempt) -> Question:
+    return attempt.versions[0], json.dumps({"seed": attempt.seed} | attempt.content, sort_keys=True)
+
+
+def judge_replies(
+    record: Record, reference: Reference, versions: set[str], skew_ms: int, out: Findings
+) -> None:
+    by_id = defaultdict(list)
+    for attempt in record.attempts:
+        by_id[attempt.id].append(attempt)
+        _judge_text(attempt, reference, versions, out)
+        _judge_ending(attempt, record, out)
+    for attempts in by_id.values():
+        _judge_retries(attempts, out)
+        _judge_refusals(attempts, out)
+    served = {each.versions[0] for each in record.attempts if each.outcome == "done"}
+    for version in versions:
+        out.expect("exact: after publishing", version in served, version)
+    for url in {each.url for each in record.attempts}:
+        tries = [each for each in record.attempts if each.url == url and each.purpose == "recovery"]
+        out.expect("recovers", tries and tries[-1].outcome == "done", url, *tries[-1:])
+    for drought in _common_droughts(record):
+        _judge_drought([attempts[0] for attempts in by_id.values()], drought, skew_ms, out)
+
+
+def _judge_text(attempt: Attempt, reference: Reference, versions: set[str], out: Findings) -> None:
+    if not attempt.versions:
+        return
+    known = len(attempt.versions) == 1 and attempt.versions[0] in versions
+    out.expect("exact: one version", known, attempt)
+    right = reference.get(question(attempt))
+    if attempt.outcome == "done":
+        got = Answer(attempt.text, attempt.digest, attempt.finish_reason)
+        seeded = attempt.content.get("seed", attempt.seed) == attempt.seed
+        out.expect("exact", got == right and seeded, attempt, right)
+    elif attempt.text:
+        out.expect("exact: partial", right and right.text.startswith(attempt.text), attempt, right)
+
+
+def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
+    if attempt.endings:
+        out.expect("ends: once", attempt.endings == 1 and not attempt.events_after_ending, attempt)
+    if attempt.outcome == "error":
+        status = attempt.error.get("status", 0)
+        known = attempt.error.get("code") in ERRORS.get(status, ()) and attempt.status in (200, status)
+        advised = attempt.retry_after or attempt.status not in (429, 503)
+        keyed = (status == 401) <= (attempt.purpose == "keyless")
+        out.expect("ends: explicit errors", known and advised and keyed, attempt)
+    if attempt.purpose == "keyless":
+        out.expect("keys", attempt.status == 401, attempt)
+    if not _front_was_away(attempt, record):
+        in_time = attempt.ended <= attempt.sent + attempt.deadline_s * 1000 + DEADLINE_SLACK_MS
+        out.expect("ends: in time", in_time and attempt.outcome in ("done", "error", "hung_up"), attempt)
+
+
+def _front_was_away(attempt: Attempt, record: Record) -> bool:
+    """By the health probes. If the faults are on record, one of them must explain it too."""
+    began, ended = attempt.sent - PROBE_SLACK_MS, attempt.ended + PROBE_SLACK_MS
+    if record.faults:
+        faults = [each for each in record.faults if attempt.url in each.fronts]
+        if not any(each.began <= attempt.ended and attempt.sent <= each.ended for each in faults):
+            return False
+    return any(
+        each.url == attempt.url and each.began < ended and began < each.ended for each in record.outages
+    )
+
+
+def _judge_retries(attempts: list[Attempt], out: Findings) -> None:
+    accepted = [each for each in attempts if each.status == 200]
+    for first, second in itertools.combinations(accepted, 2):
+        if first.content != second.content:
+            out.expect("retry: other content", False, first, second)
+            continue
+        same = first.seed == second.seed and len({*first.versions, *second.versions}) <= 1
+        if first.outcome == second.outcome == "done":
+            same = same and (first.text, first.digest) == (second.text, second.digest)
+        overlap = second.sent < first.ended and first.url != second.url
+        out.expect("retry: during" if overlap else "retry: after", same, first, second)
+
+
+def _judge_refusals(attempts: list[Attempt], out: Findings) -> None:
+    for attempt in attempts:
+        if attempt.status == 409:
+            rivals = [each for each in attempts if each.content != attempt.content]
+            owns_id = any(each.status == 200 and each.content == attempt.content for each in attempts)
+            out.expect("retry: no false conflict", rivals and not owns_id, attempt)
+            out.expect("retry: other content", True)
+        if any(each.outcome == "done" and each.ended < attempt.sent for each in attempts):
+            out.expect("retry: answer kept", attempt.error.get("status") != 410, attempt)
+
+
+def _common_droughts(record: Record) -> list[Drought]:
+    overlaps = [
+        Drought(max(each.began for each in group), min(each.ended for each in group))
+        for group in itertools.product(*record.droughts)
+        if group
+    ]
+    return [each for each in overlaps if each.began < each.ended]
+
+
+def _judge_drought(first_attempts: list[Attempt], drought: Drought, skew_ms: int, out: Findings) -> None:
+    # A sleeping device learns of the drought when it wakes, but answers only calls from before it.
+    began, ended = drought.began + skew_ms + 500, drought.ended - skew_ms
+    for attempt in first_attempts:
+        if attempt.error.get("code") == "slice_uncovered":
+            out.expect(
+                "waits: named", re.search(r"layer \d+, experts \d+", attempt.error["message"]), attempt
+            )
+        if began < attempt.sent < ended and attempt.status:
+            out.expect("waits", not 0 < attempt.first_token < ended, attempt, drought)

@@ -1,0 +1,93 @@
+"""A whole run on one machine: three coordinators and the load, each on a network host of its own."""
+
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from checks import network
+from checks.faults import SHOAL, Coordinator, Saboteur
+from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT
+from checks.network import Host
+from checks.records import Journal
+
+CHECKS = [sys.executable, "-m", "checks"]
+# When the first process of these namespaces ends, the kernel ends all the others.
+PRIVATE = ["unshare", "--user", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+TOY = ["--layers", "3", "--experts", "32", "--experts-per-slice", "8"]
+START_S, STORE_S = 120, 90
+DEVICES_OUTLAST_S = 15
+SHORTEST_FAULT_S = 2
+
+
+def model_folders(out: Path) -> list[Path]:
+    return [out / "models" / name for name in ("first", "second")]
+
+
+class Run:
+    def __init__(self, out: Path, seed: int, lease_s: float) -> None:
+        self._out, self._seed, self._lease_s = out, seed, lease_s
+        self._site, self._models = out / "site", model_folders(out)
+        network.start_router()
+        self._coordinators = [Coordinator(Host(index), self._site / f"c{index}") for index in range(3)]
+        self._urls = [each.url for each in self._coordinators]
+        self._load = Host(9)
+
+    def play(self, seconds: float) -> None:
+        self._found_cluster()
+        common = [*self._urls, "--seed", str(self._seed), "--out", str(self._out / "record")]
+        models = [f"--model={model}" for model in self._models]
+        lasting = [f"--seconds={seconds + DEVICES_OUTLAST_S}", f"--lease-s={self._lease_s}"]
+        recorders = [
+            self._on_load_host([*CHECKS, "devices", *common, *models, *lasting]),
+            self._on_load_host([*CHECKS, "clients", *common, f"--seconds={seconds}"]),
+        ]
+        blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
+        with Journal(self._out / "record" / "faults.log.gz") as journal:
+            self._sabotage(journal, time.monotonic() + blackout_in_s - 8)
+        if any(recorder.wait() for recorder in recorders):
+            raise RuntimeError("a recorder failed")
+
+    def _found_cluster(self) -> None:
+        for number, model in enumerate(self._models):
+            _run([*SHOAL, "model", "toy", str(model), *TOY, "--seed", str(2 * self._seed + number)])
+        settings = ['dir="data"', "cores=2", "store_cache_gb=0.25"]
+        settings += [f"lease_s={self._lease_s}", f"away_s={self._lease_s}"]
+        hosts = [each.host.address for each in self._coordinators]
+        _run([*SHOAL, "init", str(self._site), *hosts, *(f"--set={each}" for each in settings)])
+        os.environ["SHOAL_URL"], os.environ["SHOAL_CA"] = self._urls[0], str(self._site / "ca.pem")
+        os.environ["SHOAL_ADMIN_KEY"] = (self._site / "admin.key").read_text().strip()
+        for each in self._coordinators:
+            each.start("--bootstrap")
+        until = time.monotonic() + START_S
+        while subprocess.run([*SHOAL, "status"], capture_output=True).returncode:
+            if time.monotonic() > until:
+                raise RuntimeError(f"the cluster did not start: see the logs in {self._site}")
+        _run([*SHOAL, "model", "publish", str(self._models[0])])
+        unlimited = ["--chats", "0", "--requests-per-minute", "0"]
+        os.environ["SHOAL_API_KEY"] = _run([*SHOAL, "keys", "create", "check", *unlimited]).strip()
+
+    def _sabotage(self, journal: Journal, until: float) -> None:
+        began = time.monotonic()
+        self._await_store()
+        saboteur = Saboteur(self._coordinators, self._load, journal, self._seed)
+        saboteur.snapshot_disks()
+        time.sleep(max(0, began + (FIRST_DROUGHT_MS + DROUGHT_MS / 2) / 1000 - time.monotonic()))
+        publisher = None
+        while (left_s := until - time.monotonic()) > SHORTEST_FAULT_S:
+            if not publisher and left_s < (until - began) * 0.6:
+                publisher = self._on_load_host([*CHECKS, "publish", str(self._models[1]), *self._urls])
+            saboteur.strike(left_s, self._await_store)
+
+    def _await_store(self) -> None:
+        for each in self._coordinators:
+            config = f"--config={each.folder / 'shoal.toml'}"
+            _run([*each.host.enter, *SHOAL, "store", "status", config, f"--wait={STORE_S}"])
+
+    def _on_load_host(self, command: list[str]) -> subprocess.Popen[bytes]:
+        return subprocess.Popen([*self._load.enter, *command], cwd=ROOT)
+
+
+def _run(command: list[str]) -> str:
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=START_S).stdout

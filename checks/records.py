@@ -1,0 +1,199 @@
+"""What the recorders write and the judge reads: gzipped JSON lines. Times are Unix milliseconds."""
+
+import gzip
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+Outcome = Literal["done", "error", "hung_up", "unreachable", "broken", "silent", "overdue"]
+Interval = tuple[str, int, int]  # A dispatcher's run, the first piece and the count of pieces.
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
+    """One HTTP request for a reply, and all that came back."""
+
+    id: str
+    url: str
+    content: dict[str, Any]
+    stream: bool
+    deadline_s: float
+    sent: int
+    purpose: str = "chat"
+    outcome: Outcome = "unreachable"
+    ended: int = 0
+    status: int = 0  # Of the HTTP response.
+    first_token: int = 0
+    text: str = ""
+    versions: list[str] = []
+    seed: int | None = None
+    digest: str = ""
+    finish_reason: str = ""
+    endings: int = 0
+    events_after_ending: int = 0
+    error: dict[str, Any] = {}
+    retry_after: bool = False
+    detail: str = ""
+
+
+class Outage(msgspec.Struct, tag=True):
+    """A front failed its health probe, or was slow to answer it."""
+
+    url: str
+    began: int
+    ended: int
+
+
+class Fault(msgspec.Struct, tag=True):
+    """What the local driver did. `fronts` are those that it took away from clients."""
+
+    what: str
+    fronts: list[str]
+    began: int
+    ended: int
+
+
+class Reading(msgspec.Struct, tag=True):
+    """All pages of /v1/credits."""
+
+    url: str
+    began: int
+    ended: int
+    credits: dict[str, int]
+    final: bool
+
+
+class Drought(msgspec.Struct, tag=True):
+    """No device of this recorder served a slice that every prompt needs."""
+
+    began: int
+    ended: int
+
+
+class Event(msgspec.Struct, tag=True, array_like=True):
+    """Something on one of a device's connections, which are numbered."""
+
+    at: int
+    line: int
+
+
+class Started(Event):
+    device: str
+    role: str
+
+
+class Ended(Event):
+    how: Literal["settled", "unsettled", "killed", "crashed"]
+
+
+class Dialled(Event):
+    url: str
+
+
+class Closed(Event):
+    pass
+
+
+class Welcomed(Event):
+    lease_s: float
+
+
+class Refused(Event):
+    reason: str
+
+
+class Leased(Event):
+    leases: list[int]
+
+
+class Beat(Event):
+    pass
+
+
+class Renewed(Event):
+    pass
+
+
+class Called(Event):
+    call: int
+    interval: Interval
+    leases: tuple[int, ...]
+
+
+class Answered(Event):
+    call: int
+    trick: str
+
+
+class Claimed(Event):
+    claim: int
+    interval: Interval
+    trick: str
+
+
+class Told(Event):
+    fate: str
+    ids: list[int]
+
+
+DeviceEvent = (
+    Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
+) | (Claimed | Told)
+Entry = Attempt | Outage | Fault | Reading | Drought
+
+
+def encode_line(entry: msgspec.Struct) -> bytes:
+    return msgspec.json.encode(entry) + b"\n"
+
+
+class Journal:
+    def __init__(self, path: Path) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self.file = gzip.GzipFile(path, "xb", compresslevel=6)
+
+    def add(self, entry: msgspec.Struct) -> None:
+        self.file.write(encode_line(entry))
+
+    def __enter__(self) -> "Journal":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.file.close()
+
+
+def _read(path: Path, kind: Any) -> Iterator[Any]:
+    with gzip.open(path) as file:
+        yield from map(msgspec.json.Decoder(kind).decode, file)
+
+
+class Record(msgspec.Struct):
+    """Everything from one run. A life is one device process, from its start to its end."""
+
+    attempts: list[Attempt] = []
+    outages: list[Outage] = []
+    faults: list[Fault] = []
+    readings: list[Reading] = []
+    droughts: list[list[Drought]] = []  # By recorder.
+    lives: list[list[DeviceEvent]] = []
+
+
+def load(folder: Path) -> Record:
+    record = Record()
+    for path in sorted(folder.rglob("*.log.gz")):
+        entries = list(_read(path, Entry))
+        record.attempts += [each for each in entries if isinstance(each, Attempt)]
+        record.outages += [each for each in entries if isinstance(each, Outage)]
+        record.faults += [each for each in entries if isinstance(each, Fault)]
+        record.readings += [each for each in entries if isinstance(each, Reading)]
+        if path.name.startswith("fleet"):
+            record.droughts.append([each for each in entries if isinstance(each, Drought)])
+    lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]
+    record.lives = [life for life in lives if isinstance(life[0], Started)]
+    record.attempts.sort(key=lambda attempt: attempt.sent)
+    return record

@@ -1,0 +1,132 @@
+"""A layer between the real worker and its WebSocket. It delays what the worker sends, and records it all.
+
+It reads the wire for itself. An event is written before its frame is sent, so a kill loses none.
+"""
+
+import asyncio
+import json
+import os
+import struct
+import sys
+from typing import Any
+
+from checks import records
+from checks.records import Interval, now_ms
+from shoal.wire.connection import Connection
+from shoal.worker.line import Line
+
+CALL = struct.Struct("<BBHI16sQI16x")  # Kind, flags, leases, id, run, first piece, pieces.
+RESULT = struct.Struct("<BxxxII")  # Kind, id, size of the sums.
+CLAIM = struct.Struct("<BxHI16sQI16xII")  # Kind, slices, id, run, first, pieces, sizes of work and sums.
+CALL_KIND, RESULT_KIND, CLAIM_KIND = 1, 2, 3
+UPLINK_DELAY_S = 0.02  # Makes replies long enough to meet faults, and keeps records small.
+
+
+def note(event: records.Event) -> None:
+    os.write(sys.stdout.fileno(), records.encode_line(event))
+
+
+def claimed_interval(frame: bytes) -> Interval:
+    run, first, pieces = CLAIM.unpack_from(frame)[3:6]
+    return run.hex()[:12], first, pieces
+
+
+class Tap:
+    """Both the worker's connection and the socket's listener. Subclasses misbehave in `forward`."""
+
+    def __init__(self, number: int, line: Line, withheld: set[str]) -> None:
+        self.number, self.line = number, line
+        self.lease_s = 0.0
+        self.intervals: dict[int, Interval] = {}  # Of the calls that have no fate yet.
+        self._withheld = withheld
+        self._leases: dict[int, str] = {}
+        self._holdings: dict[str, Any] = {}
+        self._unsent: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
+        self._closed = False
+
+    def open(self, socket: Connection) -> None:
+        self._socket = socket
+        self._sender = asyncio.create_task(self._send_when_due())
+
+    def send(self, frame: bytes) -> None:
+        self._unsent.put_nowait((asyncio.get_running_loop().time() + UPLINK_DELAY_S, frame))
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def on_close(self) -> None:
+        self._closed = True
+        self._sender.cancel()
+        note(records.Closed(now_ms(), self.number))
+        self.line.on_close()
+
+    def on_frame(self, frame: bytes) -> None:
+        if frame[0] != CALL_KIND:
+            self._note_control(json.loads(frame))
+            self.line.on_frame(frame)
+            return
+        _, _, count, call, run, first, pieces = CALL.unpack_from(frame)
+        leases = struct.unpack_from(f"<{count}I", frame, CALL.size)
+        self.intervals[call] = run.hex()[:12], first, pieces
+        note(records.Called(now_ms(), self.number, call, self.intervals[call], leases))
+        if any(self._leases.get(lease) in self._withheld for lease in leases):
+            self.send(json.dumps({"type": "decline", "call": call}).encode())
+        else:
+            self.line.on_frame(frame)
+
+    def report_holdings(self) -> None:
+        if self._holdings:
+            self.send(json.dumps(self._holdings).encode())
+
+    def forward(self, frame: bytes) -> None:
+        self.transmit(frame)
+
+    def transmit(self, frame: bytes, trick: str = "") -> None:
+        if self._closed:
+            return
+        if frame[0] == RESULT_KIND:
+            note(records.Answered(now_ms(), self.number, RESULT.unpack_from(frame)[1], trick))
+        elif frame[0] == CLAIM_KIND:
+            claim = CLAIM.unpack_from(frame)[2]
+            note(records.Claimed(now_ms(), self.number, claim, claimed_interval(frame), trick))
+        else:
+            frame = self._censor(json.loads(frame))
+        self._socket.send(frame)
+
+    def _censor(self, message: dict[str, Any]) -> bytes:
+        if message["type"] == "heartbeat":
+            note(records.Beat(now_ms(), self.number))
+        elif message["type"] in ("hello", "holdings"):
+            holdings = message.get("holdings", message)
+            self._holdings = dict(holdings)
+            holdings["cached"] = [each for each in holdings["cached"] if each not in self._withheld]
+        return json.dumps(message).encode()
+
+    def _note_control(self, message: dict[str, Any]) -> None:
+        at = now_ms()
+        fates: dict[str, list[int]] = {}
+        match message.pop("type"):
+            case "welcome":
+                self.lease_s = message["lease_s"]
+                note(records.Welcomed(at, self.number, self.lease_s))
+            case "refusal":
+                note(records.Refused(at, self.number, message["reason"]))
+            case "leases":
+                self._leases = dict(message["leases"])
+                note(records.Leased(at, self.number, list(self._leases)))
+            case "renewal":
+                note(records.Renewed(at, self.number))
+                fates = message.get("fates") or {}
+            case "fates":
+                fates = message
+        for fate, ids in fates.items():
+            if fate != "type":
+                note(records.Told(at, self.number, fate, ids))
+                for call in () if fate.startswith("claims") else ids:
+                    self.intervals.pop(call, None)
+
+    async def _send_when_due(self) -> None:
+        while True:
+            due, frame = await self._unsent.get()
+            await asyncio.sleep(due - asyncio.get_running_loop().time())
+            self.forward(frame)

@@ -1,0 +1,66 @@
+"""Asks `shoal reference` for the right answers, runs every check, and words the result."""
+
+import hashlib
+import json
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checks.findings import CHECKS, Findings
+from checks.judge_devices import judge_devices
+from checks.judge_replies import Answer, Question, Reference, judge_replies, question
+from checks.records import Record, Told
+
+REFERENCE_PROCESSES = 4
+EXAMPLES, EXAMPLE_CHARS = 3, 1500
+
+Truth = tuple[set[str], Reference]  # The published versions, and their answers.
+
+
+def ask_reference(record: Record, models: list[Path]) -> Truth:
+    folders = {hashlib.sha256((each / "manifest.json").read_bytes()).hexdigest(): each for each in models}
+    questions = sorted({question(each) for each in record.attempts if each.versions})
+    batches = [
+        [each for each in questions if each[0] == version][start::REFERENCE_PROCESSES]
+        for version in folders
+        for start in range(REFERENCE_PROCESSES)
+    ]
+    reference: Reference = {}
+    with ThreadPoolExecutor(REFERENCE_PROCESSES) as pool:
+        for answers in pool.map(lambda batch: _ask(folders[batch[0][0]], batch), filter(None, batches)):
+            reference |= answers
+    return set(folders), reference
+
+
+def _ask(model: Path, questions: list[Question]) -> Reference:
+    bodies = "".join(f"{body}\n" for _, body in questions).encode()
+    command = [sys.executable, "-m", "shoal", "reference", str(model)]
+    lines = subprocess.run(command, input=bodies, stdout=subprocess.PIPE, check=True).stdout.splitlines()
+    answers = {}
+    for asked, completion in zip(questions, map(json.loads, lines), strict=True):
+        choice, digest = completion["choices"][0], completion["shoal"]["logits_digest"]
+        answers[asked] = Answer(choice["message"]["content"], digest, choice["finish_reason"])
+    return answers
+
+
+def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
+    findings = Findings()
+    judge_replies(record, truth[1], truth[0], skew_ms, findings)
+    judge_devices(record, skew_ms, findings)
+    return findings
+
+
+def describe(record: Record, findings: Findings) -> str:
+    outcomes = Counter(each.error.get("code", each.outcome) for each in record.attempts)
+    fates: Counter[str] = Counter()
+    for event in (event for life in record.lives for event in life if isinstance(event, Told)):
+        fates[event.fate] += len(event.ids)
+    lines = [f"attempts: {dict(outcomes.most_common())}", f"fates: {dict(fates.most_common())}"]
+    for name, meaning in CHECKS.items():
+        violations = findings.violations[name]
+        word = f"BROKEN {len(violations)}" if violations else "ok" if findings.cases[name] else "IDLE"
+        lines.append(f"{word:<10} {findings.cases[name]:>7}  {name}: {meaning}")
+        lines += [f"    {each[:EXAMPLE_CHARS]}" for each in violations[:EXAMPLES]]
+    return "\n".join([*lines, "PASSED" if findings.passed else "FAILED"])

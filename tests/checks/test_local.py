@@ -1,0 +1,38 @@
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+from checks import records, verdict
+from checks.findings import CHECKS
+from checks.fleet import ROOT
+from checks.local import CHECKS as COMMAND
+from checks.local import model_folders
+from tests.checks.doctoring import DOCTORS
+
+
+@pytest.mark.cluster
+def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp_path):
+    out = tmp_path / "run"
+    options = ["--seed=1", "--seconds=65", "--lease-s=5", f"--out={out}", "--no-judge"]
+    subprocess.run([*COMMAND, "local", *options], cwd=ROOT, check=True)
+    record = records.load(out / "record")
+    truth = verdict.ask_reference(record, model_folders(out))
+    findings = verdict.judge(record, truth)
+    assert findings.passed, f"The record is in {out}.\n{verdict.describe(record, findings)}"
+
+    for check, doctor in DOCTORS:
+        lists = {"attempts": list(record.attempts), "readings": list(record.readings)}
+        doctored = replace(record, lives=[list(life) for life in record.lives], **lists)
+        doctor(doctored)
+        assert check in verdict.judge(doctored, truth).broken
+
+
+def test_every_check_has_a_doctored_record():
+    assert {check for check, _ in DOCTORS} == set(CHECKS)
+
+
+def test_an_empty_record_fails():
+    findings = verdict.judge(records.Record(), (set(), {}))
+    assert findings.idle == set(CHECKS)
+    assert not findings.passed
