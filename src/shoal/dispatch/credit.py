@@ -40,7 +40,10 @@ class Credit:
 
     def tell(self, device: Device, fate: str, *ids: int) -> None:
         """With the next fates that the device gets. Those that promise credit must be durable by now."""
-        device.fates.setdefault(fate, []).extend(ids)
+        untold = device.fates.setdefault(fate, [])
+        untold.extend(ids)
+        if len(untold) >= FATES_WORTH_A_FRAME:
+            self.flush(device)
 
     def judge(self, device: Device, claim: Claim) -> None:
         """A claim earns credit, and never feeds a token."""
@@ -77,8 +80,7 @@ class Credit:
             if not may_acknowledge(run):
                 fate = "claims_refused" if fate == "claims_credited" else "unchecked"
             self.tell(device, fate, *ids)
-            awaited = device.leaving or fate == "claims_credited"
-            if awaited or len(device.fates[fate]) >= FATES_WORTH_A_FRAME:
+            if device.leaving or fate == "claims_credited":
                 self.flush(device)
 
     def flush(self, device: Device) -> None:

@@ -13,6 +13,8 @@ from shoal.wire import messages
 from shoal.wire.market_messages import Grant
 
 MAX_REMEMBERED_GRANTS = 20_000
+# A device can ask for new leases at will, and each costs a probe that it need not answer.
+MAX_CALLS_OWED_TO_PROVE = 256
 
 
 class Roster:
@@ -118,9 +120,11 @@ class Roster:
         }
 
     def _prove(self, device: Device, pool: Pool, slices: list[int], now: float) -> None:
+        if not slices or device.leaving or len(device.calls) >= MAX_CALLS_OWED_TO_PROVE:
+            return
         asked = {lease for call in device.calls.values() for lease in call.holding.lease_ids}
         slices = [at for at in slices if device.leases.by_hash[pool.layer.slices[at].hash] not in asked]
         most = pool.layer.max_pieces
-        for start in range(0, 0 if device.leaving else len(slices), most):
+        for start in range(0, len(slices), most):
             holding = Holding(device, pool.layer, slices[start : start + most], self._secret)
             self._router.send(holding, BOTH, probes.proving_items(holding), 0, now)
