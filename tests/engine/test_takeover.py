@@ -25,6 +25,9 @@ class Pair:
         self.whole_copies += bool(copy.prompt)
         self._in_flight += [] if self.losing else [copy]
 
+    def flush(self):
+        pass
+
     def copy(self):
         engine = self.heir.engine
         for chat in self.fleet.engine.chats.values():

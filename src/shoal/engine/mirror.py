@@ -10,6 +10,7 @@ from shoal.wire.peers import Link, Message
 MOST_BYTES_A_COPY = 4 << 20
 TOKENS_WORTH_A_COPY = 2  # A takeover computes the few that are missing in about a token's time.
 MOST_UNSENT_BYTES = 16 << 20
+FLUSHED_COPY_BYTES = 16 << 10
 MOST_COPIES_AGAIN = 4  # A mirror that is short of memory would ask for ever.
 
 
@@ -58,6 +59,8 @@ def send_copy(sequence: Sequence, link: Link) -> None:
     link.send(
         Copy(sequence.key, sequence.account, sequence.version, prompt, replied, reply, digests, kv_start, kv)
     )
+    if len(kv) > FLUSHED_COPY_BYTES:  # Until it is flushed, it does not count as unsent.
+        link.flush()
     sequence.mirrored = link, kv_end, len(sequence.digests)
 
 

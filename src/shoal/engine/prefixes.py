@@ -4,6 +4,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 
 from shoal.engine.sequence import Sequence
+from shoal.model.weights import PANEL
 
 BLOCK_TOKENS = 8
 GROWTH = 1.5
@@ -48,7 +49,7 @@ class Prefixes:
             self.resize(sequence, int(tokens * GROWTH))
 
     def resize(self, sequence: Sequence, capacity: int) -> None:
-        old = sequence.cache
+        old, capacity = sequence.cache, -(-capacity // PANEL) * PANEL  # A cache takes whole panels.
         more_bytes = (capacity - old.capacity) * _bytes_a_token(sequence)
         if self.running_bytes + more_bytes > self.budget_bytes:
             raise MemoryError
