@@ -32,14 +32,19 @@ _megabits = click.FloatRange(min=0, min_open=True)
 
 def _check_urls(ctx: click.Context, param: click.Parameter, urls: tuple[str, ...]) -> tuple[str, ...]:
     for url in urls:
-        if urlsplit(url).scheme not in ("http", "https"):
-            raise click.BadParameter(f"{url!r} must begin with https:// or http://")
+        try:
+            parts = urlsplit(url)
+            usable = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+        except ValueError:
+            usable = False
+        if not usable:
+            raise click.BadParameter(f"{url!r} must be https:// or http://, a host and maybe a port")
     return urls
 
 
 def _check_name(ctx: click.Context, param: click.Parameter, name: str) -> str:
-    if len(name) > MAX_NAME_CHARS:
-        raise click.BadParameter(f"at most {MAX_NAME_CHARS} characters")
+    if len(name) > MAX_NAME_CHARS or name.encode(errors="ignore").decode() != name:
+        raise click.BadParameter(f"at most {MAX_NAME_CHARS} characters of valid text")
     return name
 
 

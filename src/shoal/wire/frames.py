@@ -53,6 +53,8 @@ def unpack_call(frame: bytes) -> tuple[int, int, bytes, bytes, bytes]:
     """The arguments of `pack_call`."""
     _, flags, leases, call, ticket = _header(_CALL, frame, "call")
     work_at = _CALL.size + 4 * leases
+    if work_at > len(frame):
+        raise BadInput(f"a call frame of {len(frame)} bytes cannot name {leases} leases")
     return call, flags, ticket, frame[_CALL.size : work_at], frame[work_at:]
 
 

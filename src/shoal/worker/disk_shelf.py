@@ -1,6 +1,7 @@
 """Slices on disk, named by their hash. A download resumes where it stopped, also after a restart."""
 
 import asyncio
+import contextlib
 import hashlib
 import logging
 from collections.abc import Callable
@@ -41,7 +42,8 @@ class DiskShelf:
                 continue
             budget_bytes -= size_bytes
             if path.suffix == ".slice":
-                self.slices[path.stem] = Slice.load(path)
+                with contextlib.suppress(BadInput):
+                    self._shelve(path)
 
     def size_bytes(self, slice_hash: str) -> int:
         return self._path(slice_hash).stat().st_size
@@ -66,7 +68,14 @@ class DiskShelf:
             part.unlink()
             raise BadInput(f"the slice from {origin} does not match its hash {offer.hash[:12]}")
         part.replace(path)
-        self.slices[offer.hash] = Slice.load(path)
+        self._shelve(path)
+
+    def _shelve(self, path: Path) -> None:
+        try:
+            self.slices[path.stem] = Slice.load(path)
+        except BadInput:
+            path.unlink()  # It would count against no budget.
+            raise
 
     async def _receive(
         self, url: str, part: Path, size_bytes: int, on_progress: Callable[[int], None]

@@ -39,6 +39,9 @@ def save_identity(identity: Identity, folder: Path) -> None:
 
 def load_identity(folder: Path) -> Identity:
     """Makes one if the folder has none."""
-    if not (folder / FILE_NAME).exists():
-        save_identity(Identity(secrets.token_hex(32)), folder)
-    return read_identity(folder / FILE_NAME)
+    try:
+        if not (folder / FILE_NAME).exists():
+            save_identity(Identity(secrets.token_hex(32)), folder)
+        return read_identity(folder / FILE_NAME)
+    except OSError as error:
+        raise BadInput(f"cannot keep an identity in {folder}: {error.strerror}; use another --dir") from None

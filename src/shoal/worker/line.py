@@ -78,7 +78,7 @@ class Line:
                 self._on_call(frame)
             else:
                 self._on_control(messages.decode_to_device(frame))
-        except (BadInput, msgspec.DecodeError) as error:
+        except (BadInput, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             log.warning("ignored a message from a dispatcher: %s", error)
 
     def _on_call(self, frame: bytes) -> None:
@@ -98,7 +98,11 @@ class Line:
                 wanted_proofs = proofs if work[WANTS_AT] & PROOFS else b""
                 self._connection.send(frames.pack_result(call, sums, wanted_proofs))
 
-        self._host.compute(slices, work, done)
+        try:
+            self._host.compute(slices, work, done)
+        except BadInput:
+            self.say(messages.Decline(call))
+            raise
 
     def _look_up(self, lease_ids: bytes) -> tuple[tuple[Slice, ...], bytes] | None:
         try:

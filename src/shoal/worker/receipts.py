@@ -37,9 +37,8 @@ class Receipts:
         self.count += 1
         self._free_bytes -= _weight_bytes(receipt)
         while self._free_bytes < 0:
-            # A live dispatcher still credits a call that is forgotten here; an unclaimed one is lost.
-            oldest = next(iter(awaiting.calls), None)
-            self._forget(self.unclaimed.popleft() if oldest is None else awaiting.calls.pop(oldest))
+            # A live dispatcher still credits a call that is forgotten here; an unclaimed one would be lost.
+            self._forget(awaiting.calls.pop(next(iter(awaiting.calls))))
 
     def claim_next(self, awaiting: Awaiting) -> frames.Claim:
         self._next_claim += 1
