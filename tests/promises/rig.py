@@ -1,0 +1,316 @@
+"""The token path in memory and in virtual time: real dispatchers, an engine, workers' lines and the ledger.
+
+The rig keeps its own record of leases and of work, from the frames alone, and holds the code to it.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import heapq
+import itertools
+import random
+from functools import cache
+from types import SimpleNamespace
+
+from shoal.dispatch.catalog import Catalog
+from shoal.dispatch.dispatcher import Dispatcher
+from shoal.dispatch.jobs import Client
+from shoal.dispatch.keyring import Keyring
+from shoal.dispatch.planner import Planner
+from shoal.engine.engine import Engine
+from shoal.engine.routes import Peer
+from shoal.ledger.balances import Balances
+from shoal.ledger.writer import CreditWriter
+from shoal.model.expert import compute
+from shoal.model.proof import Checker
+from shoal.model.trunk import Trunk
+from shoal.model.work import HEADER, PROOFS
+from shoal.store.base import StoreAway
+from shoal.wire import frames, messages
+from shoal.wire.cluster_map import Cell, ClusterMap, Coordinator, Process
+from shoal.wire.market_messages import Grant, Grants
+from shoal.wire.row_messages import Health, Mixed, Rows, Verdict
+from shoal.worker.line import Line
+from shoal.worker.receipts import Receipts
+from tests.promises.toys import LAYERS, SLICES, Reply, toy, weights
+from tests.promises.wires import LEASE_S, Actor, Wire
+from tests.store.fakes import MemoryStore, direct
+
+SECRET = bytes(range(32))
+TICK_S = 0.005
+NEAR_S, FAR_S = 0.001, 0.015  # One way.
+
+
+class WholeProofs(Planner):
+    def is_worth_splitting(self):
+        return False
+
+
+class SplitProofs(Planner):
+    def is_worth_splitting(self):
+        return True
+
+
+@cache
+def _keys(slice_hash):
+    held = (weights(toy()) | weights(toy(1))).get(slice_hash)
+    return held and Checker(SECRET, held.hidden, held.intermediate).make_keys(held)
+
+
+class Station(Actor):
+    """A dispatcher's process, with its link to the engine."""
+
+    def __init__(self, rig, name):
+        super().__init__(rig)
+        self.name, self.wires, self.answers, self.store = name, [], 0, rig.store.client()
+        self.withholds, self.withheld = lambda message: False, []
+        writer = CreditWriter(self.store, lambda: rig.now)
+        self.dispatcher = Dispatcher(writer, Keyring(SECRET, _keys), SECRET, LEASE_S, rig.planner)
+        self.follow(rig.models)
+        self.dispatcher.reports.follow(rig, rig.epoch)
+        self.commit()
+        self.attach()
+        self.every(TICK_S, self._tick)
+        self.every(0.2, self._review)
+        self.every(1.0, self.commit)
+
+    def follow(self, models):
+        manifests = {model.version: model.manifest for model in models}
+        processes = [Process(name, "c", "", 0, name) for name in self.rig.names]
+        coordinators = [Coordinator("c", "", "origin")]
+        cluster = ClusterMap(1, 1, "c", coordinators, [], processes, self.rig.cells, list(manifests), None)
+        self.dispatcher.follow(Catalog(self.name, cluster, manifests.get))
+
+    def commit(self):
+        with contextlib.suppress(StopIteration, StoreAway):
+            self.dispatcher.credit.commit().send(None)
+
+    def attach(self):
+        rig = self.rig
+
+        def to_engine(message):
+            self.answers += isinstance(message, Mixed)
+            if self.withholds(message):
+                self.withheld.append(message)
+            else:
+                rig.after(NEAR_S, self.deliver, message, peer)
+
+        client = self.client = Client(to_engine, to_engine)
+        peer = self.peer = Peer(lambda message: rig.after(NEAR_S, self.act, self._take, client, message))
+        self.dispatcher.clients.add(client)
+        rig.engine.routes.peers[self.name] = peer
+        rig.engine.routes.changed()
+
+    def detach(self):
+        """The engine gives its link up, as it does when the dispatcher is silent."""
+        engine = self.rig.engine
+        if engine.routes.peers.get(self.name) is self.peer:
+            del engine.routes.peers[self.name]
+            engine.routes.changed()
+            engine.scheduler.experts.on_lost(self.peer)
+            self.act(self.dispatcher.drop_client, self.client)
+
+    def crash(self):
+        self.alive = False
+        self.detach()
+        for wire in self.wires:
+            wire.close()
+
+    def deliver(self, message, peer):
+        engine, now = self.rig.engine, self.rig.now
+        if engine.routes.peers.get(self.name) is not peer:
+            return
+        if isinstance(message, Mixed):
+            engine.scheduler.experts.on_mixed(peer, message, now)
+        elif isinstance(message, Verdict):
+            engine.scheduler.experts.on_verdict(peer, message, now)
+        elif isinstance(message, Health):
+            engine.routes.update(peer, message.cells)
+        else:
+            engine.scheduler.experts.on_stuck(peer, message)
+        engine.scheduler.step(now)
+
+    def pieces(self, fate):
+        return self.dispatcher.gatherer.pieces[fate]
+
+    def barred_s(self, device):
+        return self.dispatcher.roster.bars.left_s(device.id, self.rig.now)
+
+    def _take(self, client, message):
+        if client not in self.dispatcher.clients:
+            return
+        if isinstance(message, Rows):
+            self.dispatcher.router.submit(client, message, self.rig.now)
+        elif job := client.jobs.get(message.job):
+            job.close()
+
+    def _tick(self):
+        self.dispatcher.router.hedge(self.rig.now, self.rig.now)
+        self.dispatcher.router.serve_backlogs(self.rig.now)
+
+    def _review(self):
+        self.dispatcher.visit_some(0.2, self.rig.now)
+        self.dispatcher.router.review(self.rig.now)
+        self.client.send(self.dispatcher.health(self.rig.now))
+
+
+class Device(Actor):
+    """The host of a real worker's lines and receipts. It heartbeats, redials and claims once a second."""
+
+    def __init__(self, rig, name, slots, delay_s):
+        super().__init__(rig)
+        self.name, self.slots, self.delay_s = name, slots, delay_s
+        self.secret = hashlib.sha256(name.encode()).hexdigest()
+        self.id = messages.device_id(self.secret)
+        every_slice = weights(toy()) | weights(toy(1))
+        self.shelf = SimpleNamespace(slices={held: every_slice[held] for _, held in slots})
+        self.receipts, self.wires, self.claims = Receipts(), {}, True
+        self.lie = None  # From the work and its right sums and proofs, to those that are told.
+        self.withholds, self.withheld = lambda wants: False, []
+        self.right_pieces = self.lies_told = 0
+        self.sent = []
+
+    @property
+    def wire(self):
+        return next(iter(self.wires.values()))
+
+    def receive(self, wire, frame):
+        wire.listener.on_frame(frame)
+
+    def compute(self, slices, work, done):
+        _, pieces, _, wants = HEADER.unpack_from(work)
+        right = compute(slices, work)
+        sums, proofs = self.lie(work, *right) if self.lie else right
+        told = sums, proofs if wants & PROOFS else right[1]
+        self.right_pieces += pieces * (told == right)
+        self.lies_told += told != right
+        done(*told)
+
+    def intercept(self, wire, frame):
+        self.sent.append(frame)
+        if frame[0] == frames.RESULT and self.withholds(wire.wants(frame)):
+            self.withheld.append((wire, frame))
+            return True
+        return False
+
+    def let_go(self):
+        withheld, self.withheld, self.withholds = self.withheld, [], lambda wants: False
+        for wire, frame in withheld:
+            wire.post(frame)
+
+    def beat(self):
+        for name, station in self.rig.stations.items():
+            if station.alive and (name not in self.wires or self.wires[name].listener.closed.is_set()):
+                self._dial(station)
+        lines = [wire.listener for wire in self.wires.values() if wire.listener.takes_claims]
+        for _ in range(min(len(self.receipts.unclaimed), 500) if lines and self.claims else 0):
+            line = self.rig.rng.choice(lines)
+            line.send(frames.pack_claim(self.receipts.claim_next(line.awaiting)))
+        for wire in self.wires.values():
+            wire.listener.heartbeat()
+
+    def _dial(self, station):
+        line = Line(self, self.receipts, lambda assignment: None)
+        wire = self.wires[station.name] = Wire(station, self, line)
+        holdings = messages.Holdings(list(self.shelf.slices))
+        line.open(wire, messages.Hello(messages.PROTOCOL, self.secret, 1 << 30, holdings))
+        self.rig.after(2 * self.delay_s, self.rig.grant, self)
+
+
+class Rig:
+    """Every dispatcher serves every layer. The rig itself plays the market."""
+
+    def __init__(self, dispatchers=1, planner=WholeProofs, seed=0, models=None):
+        random.seed(seed)
+        self.now, self.rng, self.planner, self.store = 100.0, random.Random(seed), planner, MemoryStore()
+        self.models, self.epoch, self.devices, self.replies = models or [toy()], 1, [], []
+        self._events, self._serial = [], itertools.count()
+        self.names = tuple(f"d{number}" for number in range(dispatchers))
+        self.cells = [Cell(layer, self.names) for layer in range(LAYERS)]
+        self.engine = Engine(1 << 30)
+        self.engine.models = {model.version: (model.manifest, Trunk(model)) for model in self.models}
+        self.engine.routes.cells = self.cells
+        self.stations = {name: Station(self, name) for name in self.names}
+        Actor(self).every(TICK_S, lambda: self.engine.scheduler.step(self.now))
+        Actor(self).every(0.2, lambda: self.engine.review(self.now))
+
+    @property
+    def station(self):
+        return self.stations["d0"]
+
+    def after(self, delay_s, action, *arguments):
+        heapq.heappush(self._events, (self.now + delay_s, next(self._serial), action, arguments))
+
+    def run(self, seconds, until=lambda: False):
+        end = self.now + seconds
+        while self._events[0][0] <= end and not until():
+            self.now, _, action, arguments = heapq.heappop(self._events)
+            action(*arguments)
+        if not until():
+            self.now = end
+
+    def run_until(self, holds):
+        self.run(120, holds)
+        assert holds()
+
+    def device(self, slices=range(SLICES), delay_s=NEAR_S, model=None):
+        """A holder of these slices of every layer."""
+        infos = (model or toy()).manifest.slices
+        slots = [(layer, infos[layer][at].hash) for layer in range(LAYERS) for at in slices]
+        device = Device(self, f"device {len(self.devices)}", slots, delay_s)
+        self.devices.append(device)
+        device.beat()
+        device.every(1.0, device.beat)
+        return device
+
+    def phones(self, copies=1):
+        return [self.device([at], FAR_S) for _ in range(copies) for at in range(SLICES)]
+
+    def warm_up(self):
+        """Until the devices are leased, proven and measured."""
+        self.run(4)
+
+    def grant(self, device):
+        grants = Grants(next(self._serial), [Grant(device.id, device.slots)])
+        for station in self.stations.values():
+            station.act(
+                lambda reports: reports.take_grants(self, grants, self.now), station.dispatcher.reports
+            )
+
+    def restart(self, name):
+        self.stations[name].crash()
+        self.stations[name] = Station(self, name)
+
+    def chat(self, *arguments, **options):
+        self.replies.append(Reply(*arguments, **options).start_on(self.engine, self.now))
+        return self.replies[-1]
+
+    def finish(self, *replies):
+        self.run_until(lambda: all(reply.done for reply in replies))
+        for reply in replies:
+            reply.assert_exact()
+
+    def balances(self):
+        ledger = asyncio.run(Balances(self.store).page())
+        return {device.name: ledger.get(device.id, 0) for device in self.devices}
+
+    def assert_acknowledged_is_durable(self):
+        balances = self.balances()
+        assert all(device.receipts.credited_pieces <= balances[device.name] for device in self.devices)
+
+    def settle(self):
+        """Every device says goodbye. The ledger must then hold each right piece once, and no wrong one."""
+        for station in self.stations.values():
+            station.store.network = direct
+        for device in self.devices:
+            device.let_go()
+            device.claims = True
+        self.run(2)
+        for device in self.devices:
+            for wire in device.wires.values():
+                wire.listener.say(messages.Goodbye())
+        self.run(1)
+        self.run_until(lambda: not any(device.receipts.count for device in self.devices))
+        right = {device.name: device.right_pieces for device in self.devices}
+        assert self.balances() == right
+        assert {device.name: device.receipts.credited_pieces for device in self.devices} == right

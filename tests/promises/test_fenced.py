@@ -1,0 +1,129 @@
+"""Promise 3: a result is judged when it arrives, and is used only under a lease that is live then."""
+
+import pytest
+
+from shoal.dispatch.leases import Leases
+from shoal.wire import messages
+from shoal.wire.market_messages import Grant, Grants
+from tests.promises.rig import Rig, SplitProofs, WholeProofs
+from tests.promises.wires import LEASE_S
+
+
+@pytest.fixture(params=[WholeProofs, SplitProofs])
+def rig(request):
+    """One device is the only holder of everything, and a chat is under way."""
+    rig = Rig(planner=request.param)
+    rig.holder = rig.device()
+    rig.warm_up()
+    rig.reply = rig.chat(max_tokens=40)
+    rig.run_until(lambda: len(rig.reply.tokens) >= 2)
+    return rig
+
+
+def lease_ids(device):
+    return {lease for lease, _ in device.wire.told(messages.Leases)[-1].leases}
+
+
+def stall(rig):
+    """Runs until the chat can go no further without the results that the holder has kept back."""
+    rig.holder.withholds = lambda wants: True
+    rig.run(1.5)
+    assert rig.holder.withheld
+    return list(rig.reply.tokens), rig.station.answers
+
+
+def test_the_only_holder_is_paused_past_its_lease_and_then_answers(rig):
+    holder, old_ids = rig.holder, lease_ids(rig.holder)
+    before = stall(rig)
+    holder.pause()
+    rig.run(LEASE_S + 2)
+    holder.let_go()
+    rig.run(3)
+    assert rig.station.pieces("stale")
+    assert (rig.reply.tokens, rig.station.answers) == before
+    holder.wake()
+    rig.finish(rig.reply)
+    assert lease_ids(holder)
+    assert not lease_ids(holder) & old_ids
+    rig.settle()
+
+
+def test_a_result_that_left_in_time_is_judged_after_the_revocation(rig):
+    before = stall(rig)
+    slots, rig.holder.slots = rig.holder.slots, []
+    rig.holder.let_go()
+    rig.grant(rig.holder)
+    rig.run(3)
+    assert rig.station.pieces("stale")
+    assert (rig.reply.tokens, rig.station.answers) == before
+    rig.holder.slots = slots
+    rig.grant(rig.holder)
+    rig.finish(rig.reply)
+    rig.settle()
+
+
+def test_a_new_lease_on_the_same_slice_does_not_revive_an_old_call(rig):
+    stall(rig)
+    old_results, rig.holder.withheld = rig.holder.withheld, []
+    for slots in [], rig.holder.slots:
+        rig.holder.slots = slots
+        rig.grant(rig.holder)
+    rig.run(1)
+    answers = rig.station.answers
+    for wire, frame in old_results:
+        wire.post(frame)
+    rig.run(1)
+    assert rig.station.answers == answers
+    rig.holder.let_go()
+    rig.finish(rig.reply)
+    rig.settle()
+
+
+def test_a_paused_dispatcher_honours_no_lease_that_ran_out_meanwhile(rig):
+    """The results left in time, and heartbeats lie unread before and behind them."""
+    old_ids = lease_ids(rig.holder)
+    stall(rig)
+    rig.station.pause()
+    rig.run(1.5)
+    rig.holder.let_go()
+    rig.run(LEASE_S)
+    answers = rig.station.answers
+    rig.station.wake()
+    assert rig.station.answers == answers
+    rig.finish(rig.reply)
+    assert not lease_ids(rig.holder) & old_ids
+    rig.settle()
+    assert rig.station.pieces("stale")
+
+
+def test_leases_are_renewed_without_the_market_and_come_back_after_a_redial(rig):
+    ids, rig.grant = lease_ids(rig.holder), lambda device: None
+    rig.run(3 * LEASE_S)
+    assert lease_ids(rig.holder) == ids
+    rig.holder.wire.close()
+    rig.finish(rig.chat(seed=2))
+
+
+def test_a_deposed_markets_grants_are_ignored():
+    rig = Rig()
+    device, reports, successor = rig.device(), rig.station.dispatcher.reports, object()
+    rig.warm_up()
+    ids = lease_ids(device)
+    assert reports.follow(successor, rig.epoch + 1)
+    assert not reports.follow(rig, rig.epoch)
+    revocation = Grants(10**6, [Grant(device.id, [], barred_s=60)])
+    reports.take_grants(rig, revocation, rig.now)
+    assert (lease_ids(device), rig.station.barred_s(device)) == (ids, 0)
+    reports.take_grants(successor, revocation, rig.now)
+    assert (lease_ids(device), rig.station.barred_s(device)) == (set(), 60)
+
+
+def test_a_lease_ends_at_the_instant_of_its_term():
+    leases = Leases(30, now=0)
+    leases.hold(["a"], now=0)
+    ids = frozenset(leases.by_hash.values())
+    assert leases.honours(ids, 29.999)
+    assert not leases.honours(ids, 30)
+    leases.renew(30)
+    leases.hold(["a"], 30)
+    assert not leases.honours(ids, 30)

@@ -1,0 +1,76 @@
+"""Two versions of a tiny model, made once a process, and what the reference says of them."""
+
+import tempfile
+from functools import cache
+from pathlib import Path
+
+from shoal.model.expert import Slice
+from shoal.model.reference import Reference
+from shoal.model.sampling import FIRST_DIGEST
+from shoal.model.toy import make_toy, vary_toy
+from shoal.wire.chat_messages import Failed, Start, Started, Token, Waiting
+
+LAYERS, SLICES, TOP_K, HIDDEN = 3, 4, 4, 32
+TEMPERATURE, TOP_P = 0.8, 0.95
+
+_folder = cache(tempfile.TemporaryDirectory)
+
+
+@cache
+def toy(number=0):
+    out = Path(_folder().name) / str(number)
+    if number:
+        return vary_toy(toy(), out, seed=number)
+    shape = {"layers": LAYERS, "experts": 2 * SLICES, "experts_per_slice": 2, "top_k": TOP_K}
+    return make_toy(out, **shape, hidden=HIDDEN, intermediate=16, hot_experts=0, context=1024)
+
+
+@cache
+def weights(model):
+    return {info.hash: Slice.load(model.path(info.hash)) for row in model.manifest.slices for info in row}
+
+
+reference = cache(Reference)
+
+
+class Reply:
+    """A front's side of one request. It can be started on any number of engines, one after another."""
+
+    def __init__(self, prompt=(5, 6, 7), max_tokens=6, seed=1, account="ada", model=None):
+        self.prompt, self.max_tokens, self.seed, self.account = list(prompt), max_tokens, seed, account
+        self.model = model or toy()
+        self.tokens, self.digest = [], FIRST_DIGEST
+        self.cached_tokens = self.failure = self.waiting_for = None
+        self.listener = self.hear, 1
+
+    @property
+    def done(self):
+        return len(self.tokens) == self.max_tokens
+
+    def start_on(self, engine, now=0.0):
+        bound = self.account, self.model.version, self.prompt, self.seed, TEMPERATURE, TOP_P, self.max_tokens
+        request = Start(1, repr(bound).encode(), *bound, list(self.tokens), self.digest, None)
+        engine.start(request, self.listener, now)
+        return self
+
+    def hear(self, message):
+        match message:
+            case Token():
+                self.tokens.append(message.token)
+                self.digest = message.digest
+            case Started():
+                self.cached_tokens = message.cached_tokens
+            case Waiting():
+                self.waiting_for = message.slice_name
+            case Failed():
+                self.failure = message.cause
+
+    def assert_exact_so_far(self):
+        if self.tokens:
+            replay = reference(self.model).replay
+            tokens, digests = replay(self.prompt, self.tokens, self.seed, TEMPERATURE, TOP_P)
+            assert (self.tokens, self.digest) == (tokens, digests[-1])
+
+    def assert_exact(self):
+        assert self.done, f"{len(self.tokens)} of {self.max_tokens} tokens"
+        self.assert_exact_so_far()

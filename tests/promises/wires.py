@@ -1,0 +1,95 @@
+"""The rig's processes and connections. A connection checks the fence on every result that it carries."""
+
+from types import SimpleNamespace
+
+from shoal.model.work import HEADER
+from shoal.wire import frames, messages
+
+LEASE_S = 6.0
+
+
+class Actor:
+    """A process. While it is paused its events wait, and once it is dead they are lost."""
+
+    def __init__(self, rig):
+        self.rig, self.alive, self._waiting = rig, True, None
+
+    def act(self, action, *arguments):
+        if self._waiting is not None:
+            self._waiting.append((action, arguments))
+        elif self.alive:
+            action(*arguments)
+
+    def every(self, period_s, action):
+        def repeat():
+            action()
+            self.rig.after(period_s, self.act, repeat)
+
+        self.rig.after(period_s, self.act, repeat)
+
+    def pause(self):
+        self._waiting = self._waiting or []
+
+    def wake(self):
+        waiting, self._waiting = self._waiting or [], None
+        for action, arguments in waiting:
+            self.act(action, *arguments)
+
+
+class Wire:
+    """A device's connection: the worker's `Connection`, with `far_end` for the dispatcher's."""
+
+    def __init__(self, station, device, listener):
+        self.station, self.device, self.listener, self.rig = station, device, listener, station.rig
+        self.open, self.heard = True, []
+        self._calls, self._leases, self._expires_at = {}, set(), self.rig.now + LEASE_S
+        self.far_end = SimpleNamespace(send=self._send_down, close=self.close)
+        self.session = station.dispatcher.connect(self.far_end, device.name, self.rig.now)
+        station.wires.append(self)
+
+    def send(self, frame):
+        if self.open and not self.device.intercept(self, frame):
+            self.post(frame)
+
+    def post(self, frame):
+        self.rig.after(self.device.delay_s, self.station.act, self._arrive, frame)
+
+    def close(self):
+        if self.open:
+            self.open = False
+            delay_s = self.device.delay_s
+            self.rig.after(delay_s, self.station.act, lambda: self.session.on_close(self.rig.now))
+            self.rig.after(delay_s, self.device.act, self.listener.on_close)
+
+    def told(self, kind):
+        return [message for message in self.heard if isinstance(message, kind)]
+
+    def wants(self, frame):
+        return self._calls[frames.unpack_result(frame)[0]][1]
+
+    def _send_down(self, frame):
+        if frame[0] == frames.CALL:
+            call, _, _, lease_ids, work = frames.unpack_call(frame)
+            self._calls[call] = set(frames.unpack_lease_ids(lease_ids)), HEADER.unpack_from(work)[3]
+        else:
+            self._note(messages.decode_to_device(frame))
+        if self.open:
+            self.rig.after(self.device.delay_s, self.device.act, self.device.receive, self, frame)
+
+    def _note(self, message):
+        self.heard.append(message)
+        if isinstance(message, messages.Leases):
+            self._leases = {lease for lease, _ in message.leases}
+        elif isinstance(message, messages.Renewal):
+            if self.rig.now >= self._expires_at:
+                assert not self._leases, "an expired lease was renewed"
+            self._expires_at = self.rig.now + LEASE_S
+
+    def _arrive(self, frame):
+        now, fenced = self.rig.now, False
+        if frame[:1] == bytes([frames.RESULT]) and len(frame) >= len(frames.pack_result(0, b"", b"")):
+            leases, _ = self._calls.get(frames.unpack_result(frame)[0], ({None}, 0))
+            fenced = now >= self._expires_at or not leases <= self._leases
+        answers = self.station.answers
+        self.session.on_frame(frame, now)
+        assert not fenced or self.station.answers == answers, "a result was used without a lease"

@@ -1,0 +1,90 @@
+import asyncio
+import re
+import signal
+import socket
+import subprocess
+
+import aiohttp
+import pytest
+from click.testing import CliRunner
+from filelock import FileLock
+
+from shoal.cli.main import main
+from shoal.cluster.local import SHOAL
+from shoal.worker.identity import load_identity
+from tests.clusters import PATIENCE_S, chat, chat_body, eventually
+
+
+@pytest.fixture
+def url():
+    """A port that is ours, and where nothing listens."""
+    with socket.socket() as taken:
+        taken.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{taken.getsockname()[1]}"
+
+
+def shoal(*arguments):
+    return CliRunner().invoke(main, list(map(str, arguments)))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "named"),
+    [
+        (["{url}"], "--budget"),
+        (["{url}", "--budget", "lots"], "lots"),
+        (["{url}", "--budget", "1GB", "--cores", "0"], "--cores"),
+        (["{url}", "--budget", "1GB", "--up-mbit", "0"], "--up-mbit"),
+        (["{url}", "--budget", "1GB", "--name", "x" * 65], "64 characters"),
+        (["{url}", "--budget", "1GB", "--name", "\udcff"], "--name"),
+        (["{url}", "--budget", "1GB", "--ca", __file__], "CA certificate"),
+        (["no-scheme", "--budget", "1GB"], "https://"),
+        (["http://", "--budget", "1GB"], "host"),
+        (["http://[", "--budget", "1GB"], "host"),
+    ],
+)
+@pytest.mark.timeout(20)
+def test_bad_arguments_are_refused_by_name(tmp_path, url, arguments, named):
+    result = shoal("worker", *(argument.format(url=url) for argument in arguments), "--dir", tmp_path)
+    assert (result.exit_code, named in result.output) == (2, True), result.output
+
+
+def test_a_folder_that_is_taken_damaged_or_impossible_is_refused(tmp_path, url):
+    def refusal(folder):
+        result = shoal("worker", url, "--budget", "1GB", "--dir", folder)
+        assert result.exit_code == 2
+        return result.output
+
+    with FileLock(tmp_path / "lock"):
+        assert "another worker" in refusal(tmp_path)
+    (tmp_path / "identity.json").write_text("{}")
+    assert "not a device's identity" in refusal(tmp_path)
+    assert "--dir" in refusal(tmp_path / "identity.json" / "below")
+
+
+def test_an_identity_is_private_moves_and_never_replaces_another(tmp_path):
+    first, second, third, exported = (tmp_path / name for name in "abcd")
+    exported.write_text(shoal("identity", "export", "--dir", first).output)
+    assert not (first / "identity.json").stat().st_mode & 0o077
+    assert shoal("identity", "import", exported, "--dir", second).output.strip() == load_identity(first).id
+    kept = load_identity(third)
+    assert shoal("identity", "import", exported, "--dir", third).exit_code == 2
+    assert load_identity(third) == kept != load_identity(first) == load_identity(second)
+
+
+@pytest.mark.cluster
+async def test_ctrl_c_settles_the_credit_and_then_stops(up, tmp_path):
+    cluster, folder, log = up("--workers", 1), tmp_path / "worker", tmp_path / "log"
+    await cluster.kill(cluster.workers[0])
+    with log.open("w") as output:
+        command = [*SHOAL, "worker", cluster.url, "--budget", "1GB", "--dir", folder]
+        worker = subprocess.Popen(command, stderr=output)
+    try:
+        await eventually(lambda: "serving" in log.read_text())
+        assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+        worker.send_signal(signal.SIGINT)
+        assert await asyncio.to_thread(worker.wait, PATIENCE_S) == 0
+    finally:
+        worker.kill()
+    credited = int(re.search(r"Stopped, with ([\d,]+) pieces", log.read_text())[1].replace(",", ""))
+    async with aiohttp.ClientSession() as session, session.get(f"{cluster.url}/v1/credits") as response:
+        assert (await response.json())["credits"][load_identity(folder).id] == credited > 0

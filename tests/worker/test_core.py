@@ -1,0 +1,151 @@
+"""The whole `Worker` against real dispatchers, in the rig's virtual time."""
+
+import asyncio
+import random
+
+import pytest
+
+from shoal.errors import BadInput
+from shoal.ledger.balances import Balances
+from shoal.wire import frames, messages
+from shoal.wire.messages import Fates
+from shoal.worker.core import Worker
+from shoal.worker.receipts import Awaiting, Receipts
+from tests.promises.rig import NEAR_S, Device, Rig
+from tests.promises.toys import toy
+from tests.promises.wires import Wire
+from tests.store.fakes import away
+
+
+class Volunteer(Device):
+    """The rig's device as a `Host`, so that the worker does its own dialling and claiming."""
+
+    def __init__(self, rig):
+        slots = [(info.layer, info.hash) for layer in toy().manifest.slices for info in layer]
+        super().__init__(rig, "volunteer", slots, NEAR_S)
+        self.dialled_at = []
+        self.worker = Worker(self, self.secret, 1 << 30, rng=random.Random(0))
+        self.receipts, self.running = self.worker.receipts, asyncio.create_task(self.worker.run())
+        rig.devices.append(self)
+
+    async def sleep(self, seconds):
+        due = asyncio.Event()
+        self.rig.after(seconds, due.set)
+        await due.wait()
+
+    async def find_dispatchers(self):
+        return list(self.rig.names)
+
+    async def dial(self, url, listener):
+        self.dialled_at.append(self.rig.now)
+        if not self.rig.stations[url].alive:
+            raise ConnectionRefusedError
+        self.wires[url] = Wire(self.rig.stations[url], self, listener)
+        self.rig.after(0.1, self.rig.grant, self)
+        return self.wires[url]
+
+    async def play(self, seconds=120, until=None):
+        for _ in range(int(seconds * 50)):
+            if until and until():
+                return
+            self.rig.run(0.02)
+            await asyncio.sleep(0)
+        assert until is None
+
+    async def serve_a_chat(self, **options):
+        reply = self.rig.chat(**options)
+        await self.play(until=lambda: reply.done)
+        reply.assert_exact()
+
+    async def drain(self):
+        await self.play(until=asyncio.create_task(self.worker.drain()).done)
+        assert self.worker.unsettled == 0
+        assert self.worker.credited == self.right_pieces == (await Balances(self.rig.store).of(self.id)).total
+
+
+@pytest.fixture
+async def volunteer():
+    volunteer = Volunteer(Rig(dispatchers=2))
+    await volunteer.play(4)
+    yield volunteer
+    volunteer.running.cancel()
+
+
+async def test_it_dials_its_primary_and_standby_and_drains_with_all_credit(volunteer):
+    assert volunteer.worker.lines.keys() == {"d0", "d1"}
+    await volunteer.serve_a_chat()
+    await volunteer.drain()
+    reply = volunteer.rig.chat(seed=2)
+    await volunteer.play(2)
+    assert reply.tokens == []
+
+
+async def test_it_claims_at_the_standby_what_a_dead_dispatcher_owed(volunteer):
+    volunteer.rig.station.store.network = away
+    await volunteer.serve_a_chat(max_tokens=30)
+    volunteer.rig.station.crash()
+    await volunteer.drain()
+    assert any(frame[0] == frames.CLAIM for frame in volunteer.sent)
+
+
+async def test_it_backs_off_while_all_are_away_and_then_comes_back(volunteer):
+    rig = volunteer.rig
+    for station in rig.stations.values():
+        station.crash()
+    await volunteer.play(60)
+    recent = [at for at in volunteer.dialled_at if at > rig.now - 30]
+    assert 2 <= len(recent) <= 30
+    assert "cannot reach" in volunteer.worker.trouble
+    rig.restart("d1")
+    await volunteer.serve_a_chat()
+    await volunteer.drain()
+
+
+async def test_it_gives_up_a_silent_connection(volunteer):
+    silent = volunteer.wires["d0"]
+    silent.post = lambda frame: None
+    await volunteer.play(until=lambda: volunteer.wires["d0"] is not silent)
+    assert not silent.open
+    await volunteer.drain()
+
+
+async def test_a_redial_keeps_what_is_unsettled(volunteer):
+    await volunteer.serve_a_chat()
+    assert volunteer.worker.unsettled
+    volunteer.worker.redial()
+    await volunteer.serve_a_chat(seed=2)
+    await volunteer.drain()
+
+
+async def test_it_waits_as_long_as_a_refusal_asks(volunteer):
+    refused = volunteer.wires["d0"]
+    refused.session.refuse("full", 20.0, volunteer.rig.now)
+    await volunteer.play(19)
+    assert volunteer.wires["d0"] is refused
+    await volunteer.play(until=lambda: volunteer.wires["d0"] is not refused)
+
+
+async def test_a_refusal_for_good_ends_it_with_the_reason(volunteer):
+    volunteer.wire.session.refuse("please upgrade", None, volunteer.rig.now)
+    await volunteer.play(until=volunteer.running.done)
+    with pytest.raises(BadInput, match="please upgrade"):
+        await volunteer.running
+
+
+@pytest.mark.parametrize(("leases", "work"), [([10**6], b""), ([1], b"no work")])
+async def test_it_declines_a_call_that_it_cannot_answer(volunteer, leases, work):
+    call = frames.pack_call(7, 0, bytes(frames.TICKET_BYTES), frames.pack_lease_ids(leases), work.ljust(8))
+    volunteer.wire.listener.on_frame(call)
+    assert volunteer.sent[-1] == messages.encode(messages.Decline(7))
+
+
+def test_receipts_are_bounded_and_a_fate_counts_once():
+    receipts, awaiting = Receipts(max_bytes=100_000), Awaiting()
+    ticket = frames.INTERVAL.pack(bytes(16), 0, 3)
+    for call in range(1000):
+        receipts.keep(awaiting, call, (ticket, b"", bytes(1000), b"", b""))
+    kept = receipts.count
+    assert 0 < kept == len(awaiting.calls) <= 100
+    receipts.settle(awaiting, Fates(used=[999, 999], late=[999, 0], wrong=[998], unchecked=[997]))
+    assert (receipts.credited_pieces, receipts.refused_pieces) == (3, 3)
+    assert (receipts.count, len(receipts.unclaimed)) == (kept - 2, 1)
