@@ -64,6 +64,11 @@ class Book:
             slot.demand = visible * max(slot.measured_demand, 0.0 if slot.draining else floor)
             self._post(slot)
 
+    @property
+    def ceiling(self) -> float:
+        """No price has a better claim on the origin than this."""
+        return FIRST_COPY if self.unsupplied else self._rules.urgent_price
+
     def prices(self, network: Network) -> Prices:
         """By slot, for a device on this network."""
         prices: Prices = self._relief.take(network.holders, mode="clip")
@@ -85,6 +90,8 @@ class Book:
         """Like `scarce`, on the other live holders alone."""
         if len(slot.live) - (device in slot.live) < ENOUGH_HOLDERS:
             return True
+        if len(slot.live) == slot.present and slot.networks > 2:
+            return False
         networks = {holder.network for holder in slot.live if holder is not device}
         return len(networks) == 1 and device.network not in networks
 

@@ -74,12 +74,12 @@ class Moves:
             ):
                 self._volunteers.offer(device)
             full = device.holdings and device.free_bytes < holdings.catalogue.slice_bytes
-            if full and price >= rules.urgent_price:
+            if full and price >= rules.urgent_price and self._origin_takes(price):
                 staying = min(self._staying(device))
                 if price > rules.move_gain * staying:
                     candidates.append((bool(device.shelf), staying, len(candidates), device))
         for *_, device in sorted(candidates):
-            if self.count >= limit:
+            if self.count >= limit or not self._origin_takes(holdings.book.ceiling):
                 break
             self._trade(device, now)
 
@@ -118,7 +118,7 @@ class Moves:
         slot = max(options, key=lambda option: prices.item(option.index), default=None)
         price = prices.item(slot.index) if slot else 0.0
         if slot and price >= rules.urgent_price and price > rules.move_gain * staying:
-            if self._admits(device, slot, price):
+            if self._origin_takes(price):
                 self._move(device, [weakest], slot, now)
         elif not device.shelf and len(values) > 1:
             self._relocate(device, sum(values) / len(values), now)
@@ -130,7 +130,7 @@ class Moves:
         slots = placement.ranked(holdings.catalogue.by_cell[cell], device, prices)[: len(device.holdings)]
         price = sum(prices.item(slot.index) for slot in slots) / len(device.holdings)
         gains = price >= rules.urgent_price and price > rules.move_gain * staying
-        if cell != device.cell and gains and self._admits(device, slots[0], price):
+        if cell != device.cell and gains and self._origin_takes(price):
             self._move(device, list(device.holdings.values()), slots[0], now)
 
     def _respread(self, device: Device, now: float) -> bool:
@@ -140,7 +140,9 @@ class Moves:
         if abs(distance_class(device.rtt_s) - device.distance) >= DISTANCE_DRIFT:
             holdings.settle(device, home.cell, home)
         shelf = holdings.spread.better(home, device.distance)
-        if shelf is None:
+        if shelf is None or not self._origin_takes(
+            holdings.rules.urgent_price if shelf.cell == home.cell else 0
+        ):
             return False
         prices = placement.offers(holdings, device, device.budget_bytes)
         gained = placement.ranked(shelf.slots, device, prices)
@@ -149,17 +151,13 @@ class Moves:
         lost = sum(book.staying(device, holding) for holding in needed)
         if lost > sum(prices.item(slot.index) for slot in gained):
             return False
-        price = holdings.rules.urgent_price if shelf.cell == home.cell else 0.0
-        if gained and not self._admits(device, gained[0], price):
-            return False
         holdings.settle(device, shelf.cell, shelf)
         if gained:
             self._move(device, dropped, gained[0], now)
         return True
 
-    def _admits(self, device: Device, slot: Slot, price: float) -> bool:
-        cached = slot.info.hash in device.cached
-        admitted = cached or self._holdings.downloads.admits(price, slot.info.size_bytes)
+    def _origin_takes(self, price: float) -> bool:
+        admitted = self._holdings.downloads.admits(price, self._holdings.catalogue.slice_bytes)
         self._unfinished |= not admitted
         return admitted
 

@@ -18,6 +18,7 @@ from shoal.market.service import ROUND_S
 
 STEP_S = 0.5
 LOAD_EVERY_STEPS = 4
+MAX_LOAD_SAMPLES = 400
 JOIN_S = 30.0
 MAX_SETTLE_S = 900.0
 UNTHROTTLED_BYTES_PER_S = 1e18
@@ -96,14 +97,15 @@ class Simulation:
     def _run_timed(self) -> None:
         fleet, figures = self.fleet, self.figures
         steps = round(self._scenario.duration_s / STEP_S)
+        load_every_steps = max(LOAD_EVERY_STEPS, steps // MAX_LOAD_SAMPLES)
         fleet.downloads = 0
         fleet.origin.sent_bytes[:] = 0
         for step in range(steps):
             before = fleet.downloads
             self.step()
             self._measure_coverage()
-            if step % LOAD_EVERY_STEPS == 0:
-                self._measure_load()
+            if step % load_every_steps == 0:
+                self._measure_load(load_every_steps * STEP_S)
             figures.peak_downloads = max(figures.peak_downloads, int(fleet.origin.running.sum()))
             figures.downloads_last_quarter += (fleet.downloads - before) * (step >= 0.75 * steps)
         figures.downloads = fleet.downloads
@@ -133,11 +135,11 @@ class Simulation:
         if noticed and not self.market.uncovered(self._serving.name):
             figures.falsely_covered_s += STEP_S
 
-    def _measure_load(self) -> None:
+    def _measure_load(self, until_next_s: float) -> None:
         figures, version = self.figures, self._serving
         rate = tokens_per_s(self._scenario, self._time_s)
         if rate and (unserved := bounds.unserved(self.fleet, version, rate)):
-            figures.overloaded_until_s = self._time_s + LOAD_EVERY_STEPS * STEP_S
+            figures.overloaded_until_s = self._time_s + until_next_s
             carried = 1 - unserved / (rate * sum(version.picks.values()))
             figures.least_carried_share = min(figures.least_carried_share, carried)
 
