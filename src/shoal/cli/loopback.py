@@ -3,7 +3,6 @@
 import asyncio
 import json
 import math
-import os
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -23,6 +22,7 @@ from shoal.cluster.local import (
 from shoal.cluster.ports import check_free
 from shoal.cluster.publishing import publish
 from shoal.cluster.settings import load_settings
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model
 from shoal.model.toy import make_toy
@@ -175,7 +175,7 @@ class LoopbackCluster:
         """Engines and workers take turns, so each kind may use half of the machine."""
         if self._model.manifest.architecture.hidden <= TOY_HIDDEN:
             return 1
-        return max(1, min(MAX_THREADS, (os.cpu_count() or 1) // 2 // processes))
+        return max(1, min(MAX_THREADS, usable_cores() // 2 // processes))
 
     def _write_index(self) -> None:
         index = {

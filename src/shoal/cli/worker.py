@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import os
 import signal
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -14,6 +13,7 @@ from filelock import FileLock, Timeout
 
 from shoal.cli.identity import folder_option
 from shoal.cli.sizes import ByteSize
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_NAME_CHARS
 from shoal.wire.tls import client_context
@@ -79,7 +79,7 @@ def command(
     """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it."""
     logging.basicConfig(level=logging.WARNING, format="%(message)s")
     identity = load_identity(folder)
-    compute = choose_backend(device, cores or max(1, (os.cpu_count() or 1) // 2), budget)
+    compute = choose_backend(device, cores or max(1, usable_cores() // 2), budget)
 
     async def lend() -> None:
         connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)

@@ -1,7 +1,6 @@
 """One coordinator's settings: a TOML file, whose relative paths count from the file's folder."""
 
 import ipaddress
-import os
 import tomllib
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -11,6 +10,7 @@ import msgspec
 import tomli_w
 from msgspec import Meta
 
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
 
 Kind = Literal["front", "engine", "dispatcher", "steward", "origin", "store"]
@@ -39,7 +39,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     dir: Path
     secret_file: Path
 
-    cores: Count = os.cpu_count() or 1
+    cores: Count = usable_cores()
     roles: tuple[Literal["front", "engine", "dispatcher"], ...] = ("front", "engine", "dispatcher")
     engines: Count | None = None
     dispatchers: Count | None = None

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from shoal.cluster.local import plan_cluster, wait_for_status
 from shoal.cluster.settings import Settings
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.hosts import Hosts, Part
@@ -14,7 +15,7 @@ from shoal.lab.bench.journal import Journal, Struck, read_journals
 from shoal.lab.bench.models import make_versions
 from shoal.lab.bench.observer import newest_status, probe_front, watch_status
 from shoal.lab.bench.parts import Clients, Options, Run, meanwhile
-from shoal.lab.bench.pool import open_pool, usable_cores
+from shoal.lab.bench.pool import open_pool
 from shoal.lab.bench.stage import Stage
 from shoal.lab.bench.usage import Meter
 from shoal.lab.clock import Clock

@@ -9,13 +9,14 @@ from pathlib import Path
 from shoal.cluster.local import plan_cluster, wait_for_status, wait_until_ready
 from shoal.cluster.secrets import new_secret
 from shoal.cluster.settings import Settings
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.journal import Journal
 from shoal.lab.bench.models import make_versions
 from shoal.lab.bench.observer import Json, watch_status
 from shoal.lab.bench.parts import Clients, Options, Run, meanwhile
-from shoal.lab.bench.pool import open_pool, usable_cores
+from shoal.lab.bench.pool import open_pool
 from shoal.lab.bench.stage import Stage
 from shoal.lab.bench.switchboard import proxied_hosts
 from shoal.lab.bench.usage import Meter

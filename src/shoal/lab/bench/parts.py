@@ -13,10 +13,11 @@ import aiohttp
 
 from shoal.cluster.publishing import publish
 from shoal.cluster.settings import Settings
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench.models import largest_slice_bytes, publish_events, slices_by_version
 from shoal.lab.bench.observer import POLL_S, read_ledger
-from shoal.lab.bench.pool import Pool, open_pool, usable_cores
+from shoal.lab.bench.pool import Pool, open_pool
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, save_record
 from shoal.lab.clock import Clock
 from shoal.lab.fleet.launch import Fleet

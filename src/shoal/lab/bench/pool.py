@@ -17,10 +17,6 @@ from shoal.cluster.supervisor import ENVIRONMENT
 T = TypeVar("T")
 
 
-def usable_cores() -> int:
-    return len(os.sched_getaffinity(0))
-
-
 class Pool:
     """Starts a process for each call that finds none idle, up to `processes`."""
 
