@@ -363,7 +363,6 @@ PyMODINIT_FUNC PyInit__expert_kernels(void) {
     bad_input = PyObject_GetAttrString(errors, "BadInput");
     Py_DECREF(errors);
     if (!bad_input || !(native_name = PyUnicode_InternFromString("native"))) return NULL;
-    if (!shoal_threads_init()) return PyErr_NoMemory();
     path = PATHS[usable_paths() - 1];
     return PyModule_Create(&MODULE);
 }

@@ -1,68 +1,17 @@
-/* A pool of threads, on Python's portable locks. They sleep between phases: a volunteer's cores are not
- * ours to spin on. */
-#include <Python.h>
-#include <stdatomic.h>
+#include "thread_pool.h"
 
 #include "expert_threads.h"
 
-/* Both locks are signals: they are held, except from a release until the other side's acquire. */
 typedef struct {
-    PyThread_type_lock start, done;
-} Helper;
-
-static struct {
-    PyThread_type_lock in_use; /* guards all the rest */
-    Helper helpers[SHOAL_MAX_THREADS];
-    size_t helper_count;
     const ShoalPath *path;
     const ShoalCall *call;
     ShoalPhase phase;
     size_t parts;
-    atomic_size_t next_part;
-} pool;
+} Job;
 
-bool shoal_threads_init(void) { return (pool.in_use = PyThread_allocate_lock()) != NULL; }
-
-static void take_parts(void) {
-    for (size_t part; (part = atomic_fetch_add(&pool.next_part, 1)) < pool.parts;) {
-        pool.path->run(pool.call, pool.phase, part, pool.parts);
-    }
-}
-
-static void help(void *argument) {
-    const Helper *helper = argument;
-    while (PyThread_acquire_lock(helper->start, WAIT_LOCK)) {
-        take_parts();
-        PyThread_release_lock(helper->done);
-    }
-}
-
-static bool take_signal(PyThread_type_lock *lock) {
-    if (!*lock && (*lock = PyThread_allocate_lock())) PyThread_acquire_lock(*lock, WAIT_LOCK);
-    return *lock != NULL;
-}
-
-/* Returns how many helpers there are, of those wanted. */
-static size_t hire(size_t wanted) {
-    for (; pool.helper_count < wanted; pool.helper_count++) {
-        Helper *helper = &pool.helpers[pool.helper_count];
-        if (!take_signal(&helper->start) || !take_signal(&helper->done)) return pool.helper_count;
-        if (PyThread_start_new_thread(help, helper) == PYTHREAD_INVALID_THREAD_ID) return pool.helper_count;
-    }
-    return wanted;
-}
-
-static void run_phase(ShoalPhase phase, size_t helpers) {
-    pool.phase = phase;
-    atomic_store(&pool.next_part, 0);
-    for (size_t i = 0; i < helpers; i++) PyThread_release_lock(pool.helpers[i].start);
-    take_parts();
-    /* A helper that has not woken is not waited for: its core may be busy, or it was lost in a fork. */
-    for (size_t i = 0; i < helpers; i++) {
-        if (!PyThread_acquire_lock(pool.helpers[i].start, NOWAIT_LOCK)) {
-            PyThread_acquire_lock(pool.helpers[i].done, WAIT_LOCK);
-        }
-    }
+static void run_part(const void *argument, size_t part, size_t thread) {
+    const Job *job = argument;
+    job->path->run(job->call, job->phase, part, job->parts);
 }
 
 /* How many threads a phase can keep busy. Waking one costs about as much as a few pieces' small steps. */
@@ -78,15 +27,8 @@ static size_t useful_threads(const ShoalCall *call, ShoalPhase phase) {
 }
 
 void shoal_run_phases(const ShoalPath *path, const ShoalCall *call, size_t parts, size_t threads) {
-    if (threads < 2 || !PyThread_acquire_lock(pool.in_use, NOWAIT_LOCK)) {
-        for (ShoalPhase phase = 0; phase < SHOAL_PHASES; phase++) path->run(call, phase, 0, 1);
-        return;
-    }
-    pool.path = path;
-    pool.call = call;
-    pool.parts = parts;
     for (ShoalPhase phase = 0; phase < SHOAL_PHASES; phase++) {
-        run_phase(phase, hire(Py_MIN(threads, useful_threads(call, phase)) - 1));
+        const Job job = {path, call, phase, threads < 2 ? 1 : parts};
+        pool_run(run_part, &job, job.parts, Py_MIN(threads, useful_threads(call, phase)));
     }
-    PyThread_release_lock(pool.in_use);
 }

@@ -5,9 +5,6 @@
 
 #define SHOAL_MAX_THREADS 64
 
-/* Call once, first. Returns false if there is no memory. */
-bool shoal_threads_init(void);
-
 /* Runs all of a call's phases, in `parts` parts each, on up to `threads` threads. Needs no GIL. */
 void shoal_run_phases(const ShoalPath *path, const ShoalCall *call, size_t parts, size_t threads);
 
