@@ -94,5 +94,5 @@ def sigmoid_table() -> Floats:
 
 
 def exp_table() -> NDArray[np.int32]:
-    """EXP[i] = rint(2^22 exp(-i / 256)). Models ship it as data too."""
+    """EXP[i] = rint(2^22 exp(-i / 256)). No entry is near a tie, so every platform rounds alike."""
     return np.array([round(EXP_ONE * math.exp(-i / TABLE_STEPS)) for i in range(EXP_SIZE)], np.int32)

@@ -37,7 +37,7 @@ def view_tensors(data: bytes | mmap.mmap) -> Tensors:
     """The tensors of a safetensors file, in place. The library's own readers copy them."""
     header_bytes = int.from_bytes(data[:8], "little")
     if header_bytes > _MAX_HEADER_BYTES:
-        raise BadInput("not a file of experts: it has no safetensors header")
+        raise BadInput("not a safetensors file: it has no header")
     try:
         entries = msgspec.json.decode(data[8 : 8 + header_bytes], type=dict[str, _Entry])
         body = np.frombuffer(data, np.uint8, offset=8 + header_bytes)
@@ -46,13 +46,13 @@ def view_tensors(data: bytes | mmap.mmap) -> Tensors:
             for name, entry in entries.items()
         }
     except (ValueError, msgspec.DecodeError) as error:
-        raise BadInput(f"not a file of experts: {error}") from None
+        raise BadInput(f"not a safetensors file: {error}") from None
 
 
 def take(tensors: Tensors, name: str, dtype: type[np.generic], *shape: int) -> NDArray[Any]:
     tensor = tensors.get(name)
     if tensor is None or tensor.dtype != dtype or tensor.shape != shape or not tensor.flags.aligned:
-        raise BadInput(f"a file of experts needs a tensor {name!r}: {np.dtype(dtype)}, of shape {shape}")
+        raise BadInput(f"the file needs a tensor {name!r}: {np.dtype(dtype)}, of shape {shape}")
     return tensor
 
 
