@@ -113,6 +113,20 @@ async def test_the_largest_records_fit_and_larger_are_refused(store, key):
         await store.put_if_absent(key + "c", value + b"!")
 
 
+async def test_a_caller_can_be_cancelled_at_any_moment(store, key):
+    async def read_forever():
+        while True:
+            await store.get(key)
+
+    for turns in range(60):
+        reader = asyncio.create_task(read_forever())
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        reader.cancel()
+        await asyncio.wait([reader], timeout=30)
+        assert reader.cancelled()
+
+
 async def test_the_ledger_runs_on_it(stores):
     writer, claimer, balances = CreditWriter(stores[0]), CreditWriter(stores[1]), Balances(stores[2])
     run, first = writer.issue("device", 8)

@@ -57,9 +57,6 @@ class CreditWriter:
         else:
             intervals.add(edges, first, first + pieces)
 
-    def void(self, device: str, run: bytes, first: int, pieces: int) -> None:
-        """A declined call needs no record: it stays a hole, like one that is never answered."""
-
     def refuse(self, device: str, pieces: int) -> None:
         """Count wrong pieces. They are numbered too, so that a repeated write does not double them."""
         first = self._refused.get(device, 0)

@@ -52,6 +52,14 @@ async def run_member(settings: MemberSettings) -> None:
     await Member(settings).run()
 
 
+async def _pause(seconds: float) -> None:
+    """Also delivers a cancellation that the driver swallowed, as it can on Python 3.11."""
+    task = asyncio.current_task()
+    if task and task.cancelling():
+        raise asyncio.CancelledError
+    await asyncio.sleep(seconds)
+
+
 class MongodFailed(Exception):
     """It exited, or never answered."""
 
@@ -81,7 +89,7 @@ class Member:
             await self._mongod.end_orphan()
             async with serve_gate(self._settings, lambda: self._report, self._force):
                 while True:
-                    await asyncio.sleep(await self._tick())
+                    await _pause(await self._tick())
         finally:
             await self._mongod.stop()
             await asyncio.gather(self._gates.aclose(), self._own.aclose(), self._set.aclose())
@@ -236,7 +244,7 @@ class Member:
                 return await command()
             except PyMongoError as error:
                 self._note(f"mongod is starting: {brief(error)}")
-                await asyncio.sleep(TICK_S)
+                await _pause(TICK_S)
         raise MongodFailed(f"mongod did not start; see {self._mongod.log_file}")
 
     @property

@@ -140,7 +140,8 @@ async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
         try:
             # The driver's own timeout also tells the server when to give up.
             with pymongo.timeout(ATTEMPT_S if spent_s < FAILOVER_S else max(ATTEMPT_S, PATIENCE_S - spent_s)):
-                return await attempt()
+                # On Python 3.11 the driver can swallow a cancellation, so it never gets to see one.
+                return await asyncio.shield(attempt())
         except (PyMongoError, Overtaken) as error:
             if time.monotonic() - began + ATTEMPT_S > PATIENCE_S:
                 raise StoreAway(f"the store is away: {brief(error)}") from error
