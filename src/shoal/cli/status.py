@@ -25,6 +25,9 @@ def command(url: str, ca: Path | None, as_json: bool, top: int) -> None:
         click.echo(json.dumps(status))
         return
     _show_coverage(status)
+    for each in status["coordinators"] + status["joining"]:
+        if each["live"] and (missing_gb := each["missing_disk_bytes"] / 1e9):
+            click.secho(f"{each['name']} needs {missing_gb:.2f} GB more disk to copy the model.", fg="red")
     dearest = heapq.nlargest(top, status["slices"], key=lambda each: (not each["holders"], each["price"]))
     tables: dict[tuple[str, ...], list[list[object]]] = {
         ("dearest slices", "cell", "holders", "coming", "price", "why"): [

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import math
 import os
 import shutil
 import time
@@ -24,6 +25,13 @@ CHUNK_PATIENCE_S = 20.0
 
 class Interrupted(Exception):
     """The transfer cannot go on from here. Ask how much has arrived, and resume."""
+
+
+class ShortOfDisk(BadInput):
+    def __init__(self, folder: Path, needed_bytes: float, free_bytes: int) -> None:
+        needed_gb, free_gb = needed_bytes / 1e9, free_bytes / 1e9
+        super().__init__(f"not enough disk: {folder} needs {needed_gb:.2f} GB, and {free_gb:.2f} GB is free")
+        self.missing_bytes = math.ceil(needed_bytes - free_bytes)
 
 
 def hash_file(path: Path) -> str:
@@ -69,10 +77,7 @@ class Depot:
         needed = sum(sizes[name] * (1 + KEYS_SHARE) - self.received_bytes(name) for name in lacking)
         free = shutil.disk_usage(self.library.root).free
         if lacking and needed + SPARE_BYTES > free:
-            raise BadInput(
-                f"not enough disk: {self.library.root} needs {(needed + SPARE_BYTES) / 1e9:.2f} GB, "
-                f"and {free / 1e9:.2f} GB is free"
-            )
+            raise ShortOfDisk(self.library.root, needed + SPARE_BYTES, free)
 
     async def receive(
         self, file_hash: str, offset: int, limit_bytes: int, chunks: AsyncIterable[bytes]

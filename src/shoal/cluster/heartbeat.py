@@ -33,10 +33,11 @@ class Heartbeat:
             for index, engine in enumerate(self._processes("engine"))
         ]
 
-    async def beat(self, state: State | None) -> None:
-        await overwrite(self._store, self._key, msgspec.msgpack.encode(self._member(state)))
+    async def beat(self, state: State | None, missing_disk_bytes: int) -> None:
+        member = self._member(state, missing_disk_bytes)
+        await overwrite(self._store, self._key, msgspec.msgpack.encode(member))
 
-    def _member(self, state: State | None) -> Member:
+    def _member(self, state: State | None, missing_disk_bytes: int) -> Member:
         settings = self._role.settings
         with contextlib.suppress(BadInput):  # The file may be in the middle of an edit.
             self._origin_gbit = load_settings(self._role.config).origin_gbit
@@ -57,6 +58,7 @@ class Heartbeat:
             origin_gbit=self._origin_gbit,
             ready=self._role.library.ready_versions(),
             busy=sorted(busy),
+            missing_disk_bytes=missing_disk_bytes,
         )
 
     def _processes(self, kind: Kind) -> list[Process]:

@@ -46,6 +46,11 @@ class Hub:
         for audience in ("state", "view"):
             self._tell(audience, Uncovered(names))
 
+    def metrics(self) -> dict[str, dict[str, float]]:
+        """The latest of each of this coordinator's processes that runs."""
+        oldest = time.monotonic() - METRICS_KEPT_S
+        return {name: values for name, (at, values) in self._metrics.items() if at > oldest}
+
     def dial_peers(self, state: State | None) -> None:
         """Keep links to the leader and to the store's members, which are known even to an empty disk."""
         settings = self._role.settings
@@ -98,10 +103,7 @@ class Hub:
     async def _answer(self, link: Link, question: Ask) -> None:
         answer = None
         if question.what == "metrics":
-            oldest = time.monotonic() - METRICS_KEPT_S
-            answer = msgspec.json.encode(
-                {name: values for name, (at, values) in self._metrics.items() if at > oldest}
-            )
+            answer = msgspec.json.encode(self.metrics())
         elif (status := self._own_status()) is not None:
             answer = msgspec.json.encode(status)
         elif self._leader and self._followers.get(link) == "view":  # A peer's question goes no further.

@@ -8,10 +8,10 @@ import time
 
 import aiohttp
 
-from shoal.cluster.depot import CHUNK_BYTES, DAY_S, Depot, Interrupted
+from shoal.cluster.depot import CHUNK_BYTES, DAY_S, Depot, Interrupted, ShortOfDisk
 from shoal.cluster.role import Role
 from shoal.cluster.settings import ORIGIN_PEERS, make_url
-from shoal.cluster.state import State
+from shoal.cluster.state import MISSING_DISK_METRIC, State
 from shoal.cluster.steward_link import News
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Manifest, SliceInfo
@@ -36,6 +36,8 @@ class Keeper:
         self._installing = asyncio.Lock()
         self._complaints: dict[str, str] = {}
         self._failed_at: dict[str, float] = {}
+        self._missing_bytes: dict[str, int] = {}  # Of disk, for each needed version that does not fit.
+        role.report_metrics(lambda: {MISSING_DISK_METRIC: max(self._missing_bytes.values(), default=0)})
 
     def hear(self, news: News) -> None:
         if isinstance(news, State):
@@ -74,7 +76,7 @@ class Keeper:
             return
         async with self._installing:
             sizes, slices = manifest.files(), _slices_by_hash(manifest)
-            self._depot.check_room(sizes)
+            self._check_room(version, sizes)
             waiting = iter(sizes)
 
             async def work() -> None:
@@ -91,6 +93,14 @@ class Keeper:
             self._library.mark_ready(version)
             self._complaints.pop(version, None)
             log.info("version %s is ready here", version)
+
+    def _check_room(self, version: str, sizes: dict[str, int]) -> None:
+        self._missing_bytes.pop(version, None)
+        try:
+            self._depot.check_room(sizes)
+        except ShortOfDisk as shortage:
+            self._missing_bytes[version] = shortage.missing_bytes
+            raise
 
     def _has_slice(self, file_hash: str) -> bool:
         return (self._library.files / file_hash).exists() and self._library.keys(file_hash) is not None
@@ -162,6 +172,8 @@ class Keeper:
         for path in self._offers.iterdir():
             if path.name == state.wanted or time.time() - path.stat().st_mtime > DAY_S:
                 path.unlink()
+        for version in self._missing_bytes.keys() - _needed(state):
+            del self._missing_bytes[version]
         versions = {*_needed(state), *(path.name for path in self._offers.iterdir())}
         for version in {*self._library.ready_versions(), *self._slices} - versions:
             self._library.unmark(version)

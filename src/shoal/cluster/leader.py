@@ -64,6 +64,7 @@ class Leader:
                 "publish_url": member.publish_url,
                 "live": name in roster.live,
                 "versions": member.ready,
+                "missing_disk_bytes": member.missing_disk_bytes,
             }
             for name, member in roster.members.items()
         }

@@ -27,10 +27,12 @@ class _Coordinator(msgspec.Struct):
     publish_url: str
     live: bool
     versions: list[str]
+    missing_disk_bytes: int = 0
 
 
 class _Status(msgspec.Struct):
     coordinators: list[_Coordinator]
+    joining: list[_Coordinator]
     versions: list[str]
     serving: str | None
     wanted: str | None
@@ -38,6 +40,15 @@ class _Status(msgspec.Struct):
     @property
     def live(self) -> list[_Coordinator]:
         return [coordinator for coordinator in self.coordinators if coordinator.live]
+
+    def check_disks(self, version: str) -> None:
+        """A version is rolled out only once every live coordinator has it, newcomers too."""
+        for each in (*self.live, *self.joining):
+            if each.missing_disk_bytes and version not in each.versions:
+                raise _Setback(
+                    f"{each.name} needs {each.missing_disk_bytes / 1e9:.2f} GB more disk; "
+                    "the rollout goes on by itself once it has that, or is stopped"
+                )
 
 
 class _Setback(Exception):
@@ -111,6 +122,8 @@ class _Publisher:
         stranded = not holders and self._source not in [coordinator.name for coordinator in status.live]
         if not self._committed or stranded:
             await self._send_while_live(status)
+        else:
+            status.check_disks(version)
         self._on_progress("copying to coordinators", len(holders), len(status.live))
         return False
 

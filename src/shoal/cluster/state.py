@@ -12,6 +12,7 @@ from shoal.wire.peers import Message
 STATE_KEY = "cluster/state"
 WANTED_KEY = "cluster/wanted"
 MEMBERS_PREFIX = "cluster/member/"
+MISSING_DISK_METRIC = "missing_disk_bytes"  # The origin's. A full disk could not take a file that says so.
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -25,6 +26,7 @@ class Member(msgspec.Struct, frozen=True):
     origin_gbit: float
     ready: list[str]  # Versions that are whole on its disk.
     busy: list[str]  # Versions that it runs chats on, or would start one on.
+    missing_disk_bytes: int = 0  # How much more it needs for a version that it should have.
 
 
 class State(Message):

@@ -12,7 +12,7 @@ from shoal.cluster.heartbeat import Heartbeat
 from shoal.cluster.hub import Hub
 from shoal.cluster.leader import Leader
 from shoal.cluster.role import Role, run_role
-from shoal.cluster.state import STATE_KEY, State, round_s
+from shoal.cluster.state import MISSING_DISK_METRIC, STATE_KEY, State, round_s
 from shoal.market.market import Market
 from shoal.market.service import MarketService
 from shoal.store.base import StoreAway
@@ -49,7 +49,7 @@ class Steward:
     async def _visit_store(self) -> None:
         while True:
             try:
-                await self._heartbeat.beat(self._state)
+                await self._heartbeat.beat(self._state, self._missing_disk_bytes())
                 known, record = self._state, await self._store.get(STATE_KEY)
             except StoreAway as error:
                 if self._store_answers:
@@ -62,6 +62,9 @@ class Steward:
                 if record and self._state is known:  # Otherwise something newer came during the read.
                     self._adopt(msgspec.msgpack.decode(record.value, type=State))
             await asyncio.sleep(round_s(self._state))
+
+    def _missing_disk_bytes(self) -> int:
+        return int(sum(values.get(MISSING_DISK_METRIC, 0) for values in self._hub.metrics().values()))
 
     def _hear_rumour(self, state: State) -> None:
         """A peer's word counts only without the store's, whose serial goes back after a restore."""
