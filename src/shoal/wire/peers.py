@@ -23,6 +23,8 @@ log = logging.getLogger(__name__)
 TICK_S = 0.2
 MAX_FRAME_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
+# Every chat waits this long, and up to a tick more, when a coordinator freezes or is cut off.
+DIALER_PATIENCE_S = 0.8
 SERVER_PATIENCE_S = 10.0
 DIAL_TIMEOUT_S = 2.0
 REDIAL_S = (0.1, 0.4)
@@ -77,7 +79,7 @@ class Link(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._inbox = bytearray()
         self._outbox: list[Message] = []
-        self._flush_due = self._wrote = False
+        self._flush_due = False
         self._silent_ticks = 0
 
     def send(self, message: Message) -> None:
@@ -95,7 +97,6 @@ class Link(asyncio.Protocol):
         body = _encode(self._outbox)
         self._outbox.clear()
         if not self._transport.is_closing():
-            self._wrote = True
             self._transport.write(_LENGTH.pack(len(body)) + body)
 
     def close(self) -> None:
@@ -164,9 +165,7 @@ class Link(asyncio.Protocol):
         if self._silent_ticks > self._patience_ticks or self.unsent_bytes > MAX_UNSENT_BYTES:
             self.close()
             return
-        if self._outbox or not self._wrote:
-            self.flush()
-        self._wrote = False
+        self.flush()
         self._timer = self._loop.call_later(TICK_S, self._tick)
 
 
@@ -193,7 +192,7 @@ class Dialer:
         on_message: OnMessage,
         on_open: OnLink = _ignore,
         on_close: OnLink = _ignore,
-        patience_s: float = 1.0,
+        patience_s: float = DIALER_PATIENCE_S,
     ) -> None:
         self.link: Link | None = None
 
