@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import struct
 
 import pytest
@@ -135,3 +136,14 @@ async def test_dialling_raises_oserror_if_the_server_fails_the_handshake(answer)
     async with await asyncio.start_server(fail, "127.0.0.1", 0) as server:
         with pytest.raises(OSError):
             await sockets.dial(f"ws://127.0.0.1:{server.sockets[0].getsockname()[1]}", Recorder())
+
+
+async def test_writing_to_a_connection_that_has_just_broken_logs_nothing(server, caplog):
+    address, accepted = server
+    with socket.create_connection(address) as peer:
+        peer.sendall(UPGRADE)
+        await eventually(lambda: accepted)
+    for _ in range(100):
+        accepted[0].connection.send(b"call")
+    await eventually(lambda: accepted[0].closes)
+    assert not caplog.records

@@ -107,7 +107,7 @@ class Checkpoints:
         """The replies that this front's last process left must outlast the first write."""
         record = await self._store.get(self._key)
         self._written = _decode(record.value).replies if record else {}
-        for key, raw in self._written.items():
+        for key, raw in reversed(self._written.items()):
             self._stopped.setdefault(key, (time.monotonic() + STOPPED_KEPT_S, raw))
 
     async def _read_all(self) -> list[Checkpoint]:
