@@ -120,7 +120,7 @@ class Service:
             if self._market:
                 self._market.send(report)
             for link in self._clients:
-                link.send_lazily(health)
+                link.send(health)
             self.keep_ticking()
 
     async def commit_forever(self) -> None:

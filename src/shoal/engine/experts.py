@@ -95,6 +95,12 @@ class Experts:
                 else:
                     self._stuck.add(job.id)
 
+    def on_quiet(self, peer: Peer) -> None:
+        """Hedges its jobs to the standby, well before its link would be given up."""
+        for job in self._jobs.values():
+            if job.peers == [peer] and (route := self._routes.best(job.layer)) and route[0] is not peer:
+                self._send(job, route, False)
+
     def offer_stuck(self) -> None:
         """A job that is stuck goes to every dispatcher of its layer, since any may have the holder."""
         for job_id in self._stuck:

@@ -9,6 +9,8 @@ from shoal.wire.row_messages import CellHealth
 
 # A primary that has just started has few of its devices, and takes over once it has most.
 ENOUGH_STRENGTH = 0.85
+# A dispatcher reports about every other tick. One that misses its turn is passed over until it reports.
+QUIET_TICKS = 4
 
 
 class Peer:
@@ -17,6 +19,7 @@ class Peer:
     def __init__(self, send: Callable[[Message], None]) -> None:
         self.send = send
         self.cells: dict[int, CellHealth] = {}
+        self.quiet_ticks = 0
 
     def strength(self, cell: int) -> int:
         return self.cells[cell].strength if cell in self.cells else 0
@@ -34,7 +37,20 @@ class Routes:
     def changed(self) -> None:
         self._best.clear()
 
+    def tick(self) -> list[Peer]:
+        """Ten times a second. Returns the dispatchers that have just fallen quiet."""
+        for peer in self.peers.values():
+            peer.quiet_ticks += 1
+        quiet = [peer for peer in self.peers.values() if peer.quiet_ticks == QUIET_TICKS]
+        for peer in quiet:
+            self._take(peer, [])
+        return quiet
+
     def update(self, peer: Peer, cells: list[CellHealth]) -> None:
+        peer.quiet_ticks = 0
+        self._take(peer, cells)
+
+    def _take(self, peer: Peer, cells: list[CellHealth]) -> None:
         before, peer.cells = peer.cells, {health.cell: health for health in cells}
         for cell in before.keys() | peer.cells.keys():
             was = before[cell].strength if cell in before else 0

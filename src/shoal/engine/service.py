@@ -1,6 +1,7 @@
 """The engine's process: links and timers around the `Engine`."""
 
 import asyncio
+import logging
 import math
 from collections.abc import Callable
 from time import monotonic
@@ -16,7 +17,9 @@ from shoal.wire.chat_messages import Start, Stop, ToEngine
 from shoal.wire.cluster_map import ClusterMap, Process
 from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Verdict
 
-REVIEW_EVERY_S = 0.2
+log = logging.getLogger(__name__)
+
+TICK_S, TICKS_A_REVIEW = 0.1, 2
 MIRROR_PATIENCE_S = 3.0
 TIMER_RESOLUTION_S = 0.001
 
@@ -74,7 +77,10 @@ class Service:
 
     async def review_forever(self) -> None:
         while True:
-            await asyncio.sleep(REVIEW_EVERY_S)
+            for _ in range(TICKS_A_REVIEW):
+                await asyncio.sleep(TICK_S)
+                for peer in self.engine.routes.tick():
+                    self._experts.on_quiet(peer)
             self.engine.review(monotonic())
             load = self.engine.load()
             for link in self._watchers:
@@ -132,6 +138,7 @@ class Service:
                 self._step_soon()
 
         def on_close(link: peers.Link) -> None:
+            log.warning("lost dispatcher %s", process.name)
             if routes.peers.get(process.name) is peer:
                 del routes.peers[process.name]
             routes.changed()
