@@ -105,7 +105,7 @@ class Script:
     async def _file(self, request):
         name, start = request.match_info["hash"], request.http_range.start
         self.fetches.append((name, start))
-        rest = self.files[name][start:]
+        rest = self.files[name][request.http_range]
         body = self.mishaps.pop(0)(rest) if self.mishaps else rest
         response = web.StreamResponse(status=206, headers={"Content-Length": str(len(rest))})
         await response.prepare(request)

@@ -115,7 +115,7 @@ async def test_a_download_resumes_after_a_reload_and_a_damaged_one_is_fetched_ag
     script.mishaps = [lambda rest: rest[:20_000], lambda rest: bytes(len(rest))]
     page, peer = await join(phone, script.url), await script.welcome()
     script.grant(peer, file)
-    await shows(page, "#loaded", "20 kB of")
+    await shows(page, "#loaded", "20 kB of a slice")
     await page.reload()
     peer = await script.welcome()
     assert peer.hello.holdings.cached == []
@@ -157,6 +157,28 @@ async def test_a_second_tab_waits_its_turn_and_takes_over(phone, script, rng):
     await first.close()
     successor = await script.welcome()
     assert (successor.hello.secret, successor.hello.holdings.cached) == (peer.hello.secret, [*script.files])
+
+
+async def test_the_screen_stays_awake_until_stop(phone, script):
+    await phone.add_init_script(
+        """const request = navigator.wakeLock.request.bind(navigator.wakeLock);
+        navigator.wakeLock.request = async (type) => (window.lock = await request(type));"""
+    )
+    page = await join(phone, script.url)
+    await script.welcome()
+    assert await page.evaluate("() => [lock.type, lock.released]") == ["screen", False]
+    await page.tap("#stop")
+    await shows(page, "#state", "Stopped")
+    assert await page.evaluate(
+        "() => new Promise((done) => lock.released ? done(true) : lock.onrelease = done)"
+    )
+
+
+async def test_a_large_slice_comes_in_ranges(phone, script, rng):
+    files = make_files(rng, 1, 2048, 1024)
+    _, peer = await serving(phone, script, files)
+    assert [start for _, start in script.fetches] == [0, 16 << 20]
+    await assert_computes(peer, files, random_work(rng, load(files), 2, 4))
 
 
 async def test_it_shows_why_it_is_idle_or_refused_as_text(phone, script):

@@ -49,13 +49,13 @@ async function start() {
   }
   setLending(false);
   showLending(false);
-  showState("Stopped", "", "The slices stay stored for next time.");
+  showState("Stopped", "", "Stored slices are kept for next time.");
 }
 
 async function importIdentity({ target }) {
   try {
     const secret = await readSecret(target.files[0]);
-    const question = "Replace this device's identity? Its credit stays under the old one, so export that first.";
+    const question = "Replace this device's identity? Its credit stays with the old one: export that first.";
     if (secret !== loadSecret() && confirm(question)) saveSecret(secret);
     await showIdentity();
   } catch (error) {
@@ -65,7 +65,7 @@ async function importIdentity({ target }) {
 }
 
 function obstacle() {
-  if (!isSecureContext) return "This page needs https://. Without it, a browser can't store slices or stay awake.";
+  if (!isSecureContext) return "This page needs https://. Without it, a browser can't store slices.";
   return navigator.locks ? "" : "This browser is too old to volunteer.";
 }
 

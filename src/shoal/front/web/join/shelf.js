@@ -3,10 +3,9 @@
 
 import { sleep } from "../page.js";
 import { aligned } from "./kernels.js";
+import { receive } from "./transfer.js";
 
 const READ_STEP_BYTES = 8 << 20;
-const STALL_MS = 30_000;
-const PARTIAL_CONTENT = 206;
 
 export class Shelf {
   slices = new Map(); // Those that are whole and checked, by hash, in the order of their addresses.
@@ -99,7 +98,7 @@ class Sink {
         this.#advance(room.length);
         await sleep(0); // Calls go on meanwhile.
       }
-      if (this.loadedBytes < this.size_bytes) await fetchRest(this);
+      await fetchRest(this);
       if (this.#hasher.finish(this.loadedBytes) !== this.hash) {
         file.empty();
         throw new Error("the slice does not match its hash");
@@ -128,29 +127,5 @@ class Sink {
   #advance(size) {
     this.loadedBytes += size;
     this.#hasher.advance(this.loadedBytes);
-  }
-}
-
-async function receive(url, sink, signal) {
-  const transfer = new AbortController();
-  signal.addEventListener("abort", () => transfer.abort(), { signal: transfer.signal });
-  const watch = () => setTimeout(() => transfer.abort(new Error("the origin is silent")), STALL_MS);
-  let stall = watch();
-  try {
-    signal.throwIfAborted();
-    // The HTTP cache would keep a second copy on disk.
-    const headers = { Range: `bytes=${sink.loadedBytes}-` };
-    const response = await fetch(url, { headers, cache: "no-store", signal: transfer.signal });
-    if (!response.ok) throw new Error(`the origin answered ${response.status}`);
-    if (response.status !== PARTIAL_CONTENT) sink.rewind();
-    const reader = response.body.getReader();
-    for (let chunk; (chunk = (await reader.read()).value); ) {
-      clearTimeout(stall);
-      stall = watch();
-      sink.append(chunk);
-    }
-  } finally {
-    clearTimeout(stall);
-    transfer.abort();
   }
 }

@@ -39,9 +39,9 @@ export function showLending(lending) {
 
 function describe({ ready, leaving, connected, leased, stock, idleReason, trouble, unsettled }) {
   if (leaving) return ["Stopping", "warn", `Settling the credit for ${plural(unsettled, "call")}.`];
-  if (!ready) return ["Starting", "warn", stock.loading ? "Checking the stored slices." : "Testing the arithmetic."];
+  if (!ready) return ["Starting", "warn", stock.loading ? "Checking stored slices." : "Testing itself."];
   if (!connected) return ["Connecting", "warn", sentence(trouble)];
-  if (leased.size) return [`Serving ${plural(leased.size, "slice")}`, "good", "Keep this tab open and in front."];
+  if (leased.size) return [`Serving ${plural(leased.size, "slice")}`, "good", "Keep this tab in front."];
   if (stock.loading) return ["Downloading", "warn", "It serves as soon as a slice is here."];
   return ["Idle", "", sentence(idleReason || "waiting for a lease")];
 }
@@ -64,11 +64,12 @@ function showStock({ slices, loading, trouble }, leased, budgetBytes) {
   if (slices.length > rows.length) rows.push(element("li", `and ${slices.length - rows.length} more`, "muted"));
   if (!slices.length && !loading) rows.push(element("li", "None yet.", "muted"));
   byId("slices").replaceChildren(...rows);
-  setText("used", `${size(slices.reduce((sum, each) => sum + each.sizeBytes, 0))} of ${size(budgetBytes)}`);
+  const usedBytes = slices.reduce((sum, each) => sum + each.sizeBytes, loading?.loadedBytes ?? 0);
+  setText("used", `${size(usedBytes)} of ${size(budgetBytes)}`);
   byId("loading").hidden = !loading;
   if (loading) {
     byId("progress").value = loading.loadedBytes / loading.sizeBytes;
-    setText("loaded", `Loading: ${size(loading.loadedBytes)} of ${size(loading.sizeBytes)}`);
+    setText("loaded", `${size(loading.loadedBytes)} of a slice of ${size(loading.sizeBytes)}`);
   }
   showNotice("storage-notice", trouble);
 }

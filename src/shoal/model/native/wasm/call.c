@@ -11,7 +11,8 @@ static ShoalCall call;
 
 /* Returns the bytes of scratch that the call needs, or 0 if it is malformed. */
 size_t EXPORT(open_call)(const ShoalHolder *const *holders, size_t count, const uint8_t *work, size_t size) {
-    return shoal_read_header(&call, holders, count, work, size) == SHOAL_OK ? shoal_scratch_bytes(&call, 1) : 0;
+    if (shoal_read_header(&call, holders, count, work, size) != SHOAL_OK) return 0;
+    return shoal_scratch_bytes(&call, 1);
 }
 
 bool EXPORT(run_call)(void *scratch) {

@@ -1,0 +1,51 @@
+// A slice's bytes from an origin, with little memory beyond the slice's own.
+
+const RANGE_BYTES = 16 << 20; // Bounds what a browser buffers when the network outruns the disk.
+const CHUNK_BYTES = 512 << 10;
+const STALL_MS = 30_000;
+const PARTIAL_CONTENT = 206;
+
+/** Fills the rest of `sink`, which has `size_bytes`, `loadedBytes`, `append(chunk)` and `rewind()`. */
+export async function receive(url, sink, signal) {
+  while (sink.loadedBytes < sink.size_bytes) {
+    signal.throwIfAborted();
+    const start = sink.loadedBytes;
+    await receiveRange(url, sink, signal);
+    if (sink.loadedBytes <= start) throw new Error("the slice is shorter than granted");
+  }
+}
+
+async function receiveRange(url, sink, signal) {
+  const transfer = new AbortController();
+  signal.addEventListener("abort", () => transfer.abort(), { signal: transfer.signal });
+  const watch = () => setTimeout(() => transfer.abort(new Error("the origin is silent")), STALL_MS);
+  let stall = watch();
+  try {
+    const end = Math.min(sink.loadedBytes + RANGE_BYTES, sink.size_bytes);
+    const headers = { Range: `bytes=${sink.loadedBytes}-${end - 1}` };
+    // The HTTP cache would keep a second copy on disk.
+    const response = await fetch(url, { headers, cache: "no-store", signal: transfer.signal });
+    if (!response.ok) throw new Error(`the origin answered ${response.status}`);
+    if (response.status !== PARTIAL_CONTENT) sink.rewind();
+    const reader = readerOf(response.body);
+    for (let chunk = new Uint8Array(CHUNK_BYTES); ; ) {
+      const { done, value } = await reader.read(new Uint8Array(chunk.buffer));
+      if (done) return;
+      clearTimeout(stall);
+      stall = watch();
+      sink.append((chunk = value));
+    }
+  } finally {
+    clearTimeout(stall);
+    transfer.abort();
+  }
+}
+
+/** One that reuses the buffer it is given leaves no garbage. Not every browser's `fetch` has one. */
+function readerOf(body) {
+  try {
+    return body.getReader({ mode: "byob" });
+  } catch {
+    return body.getReader();
+  }
+}
