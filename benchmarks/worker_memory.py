@@ -1,0 +1,45 @@
+"""The memory of `shoal worker` above its slices, idle after a chat. Fails above the limit.
+
+    python -m benchmarks.worker_memory [--model FOLDER]
+
+It holds one real-size slice. Linux only: the slice's own pages are told apart by their mapping.
+"""
+
+import argparse
+import asyncio
+import sys
+import tempfile
+from pathlib import Path
+
+import psutil
+
+from benchmarks.browser import real_size_model
+from tests.clusters import Cluster, chat, chat_body
+
+LIMIT_MB = 100
+IDLE_S = 10
+
+
+async def idle_memory_mb(cluster: Cluster) -> tuple[float, float]:
+    """Resident: its slices, and all else."""
+    await chat(cluster.url, chat_body(1))
+    await asyncio.sleep(IDLE_S)
+    maps = psutil.Process(cluster.workers[0]["pgid"]).memory_maps()
+    slices_bytes = sum(each.rss for each in maps if each.path.endswith(".slice"))
+    return slices_bytes / 1e6, (sum(each.rss for each in maps) - slices_bytes) / 1e6
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--model", type=Path, help="where to make the model, or find it made")
+    with tempfile.TemporaryDirectory() as scratch:
+        model_dir = parser.parse_args().model or Path(scratch, "model")
+        real_size_model(model_dir)
+        with Cluster(Path(scratch, "up"), "--workers", 1, "--model", model_dir, engine_threads=1) as cluster:
+            slices_mb, rest_mb = asyncio.run(idle_memory_mb(cluster))
+    print(f"{slices_mb:.0f} MB of slices, and {rest_mb:.0f} MB above them (limit {LIMIT_MB})")
+    sys.exit(rest_mb > LIMIT_MB)
+
+
+if __name__ == "__main__":
+    main()

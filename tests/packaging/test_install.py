@@ -1,0 +1,104 @@
+"""Shoal as its users get it: built, and installed in clean environments outside the checkout."""
+
+import os
+import shutil
+import subprocess
+import sys
+import zipfile
+from pathlib import Path
+
+import pytest
+
+from shoal.cluster.local import ProcessGroup
+from shoal.front.pages import WEB
+from tests import clusters
+from tests.clusters import chat, chat_body, status_when
+
+pytestmark = pytest.mark.cluster
+
+CHECKOUT = Path(__file__).parents[2]
+UV = (sys.executable, "-m", "uv")
+
+
+def run(*command, cwd, input="", **environment):
+    done = subprocess.run(
+        list(map(str, command)),
+        cwd=cwd,
+        env=os.environ | environment,
+        input=input,
+        capture_output=True,
+        text=True,
+    )
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+@pytest.fixture
+def source(tmp_path, monkeypatch):
+    """A repository of what git would take from the checkout, so no build product of it can help."""
+    folder = tmp_path / "source"
+    for name in run("git", "ls-files", "-z", "-co", "--exclude-standard", cwd=CHECKOUT).split("\0"):
+        if (CHECKOUT / name).is_file():
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(CHECKOUT / name, folder / name)
+    author = ("-c", "user.name=test", "-c", "user.email=test@example.invalid")
+    for words in (["init"], ["add", "."], [*author, "commit", "--no-gpg-sign", "-m", "All"]):
+        run("git", *words, cwd=folder)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    return folder
+
+
+def install(folder, requirement, **environment):
+    """Returns the new environment's folder of commands."""
+    run(*UV, "venv", "--python", sys.executable, "venv", cwd=folder)
+    run(*UV, "pip", "install", "--python", "venv/bin/python", requirement, cwd=folder, **environment)
+    return folder / "venv" / "bin"
+
+
+def importable(commands, *modules):
+    check = f"import importlib.util as util; print(*filter(util.find_spec, {modules}))"
+    return set(run(commands / "python", "-c", check, cwd=commands).split())
+
+
+def assert_runs_a_cluster(commands, up, monkeypatch):
+    kernels = {"shoal.model._expert_kernels", "shoal.model._trunk_kernels"}
+    assert importable(commands, *kernels) == kernels
+    monkeypatch.setattr(clusters, "SHOAL", [str(commands / "shoal")])
+    cluster = up("--workers", 2, cores=2)
+    assert Path(cluster.workers[0]["command"][0]).parent == commands
+    options = ["--url", cluster.url, "--seed", 1, "--max-tokens", 8]
+    reply = run(commands / "shoal", "chat", *options, cwd=commands, input="the deep blue sea\n")
+    assert reply.splitlines() == [cluster.expected(chat_body(1)).text]
+
+
+def test_a_wheel_holds_the_kernels_and_the_pages_and_runs(source, tmp_path, up, monkeypatch):
+    run(*UV, "build", "--out-dir", "dist", source, cwd=tmp_path)  # By way of the source distribution.
+    (wheel,) = (tmp_path / "dist").glob("*.whl")
+    pages = {f"shoal/front/web/{path.relative_to(WEB).as_posix()}" for path in WEB.rglob("*.*")}
+    with zipfile.ZipFile(wheel) as archive:
+        assert set(archive.namelist()) >= {*pages, "shoal/front/web/join/kernels.wasm"}
+    assert_runs_a_cluster(install(tmp_path, f"{wheel}[coordinator]"), up, monkeypatch)
+
+
+def test_an_install_from_git_runs(source, tmp_path, up, monkeypatch):
+    commands = install(tmp_path, f"shoal-moe[coordinator] @ git+{source.as_uri()}")
+    assert_runs_a_cluster(commands, up, monkeypatch)
+
+
+async def test_a_volunteer_needs_no_compiler_and_no_coordinators_libraries(source, tmp_path, up):
+    commands = install(tmp_path, f"shoal-moe @ git+{source.as_uri()}", CC="false")
+    assert not importable(
+        commands, "shoal.model._expert_kernels", "picows", "pymongo", "tokenizers", "uvloop"
+    )
+    cluster = up("--workers", 0, cores=2)
+    command = [str(commands / "shoal"), "worker", cluster.url, "--budget", "1GB", "--dir", "worker"]
+    worker = ProcessGroup(command, tmp_path / "worker.log")
+    worker.start()
+    try:
+        await status_when(
+            cluster.url, lambda status: not status["uncovered_slices"], watched=[worker], ready=True
+        )
+        assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+    finally:
+        await worker.stop()
