@@ -5,6 +5,7 @@ import pytest
 from shoal.engine import mirror
 from shoal.engine.cadence import LONGEST_DELAY_S
 from shoal.engine.prefixes import IDLE_S
+from shoal.wire.row_messages import Priority
 from tests.engine.fleet import Fleet
 from tests.promises.toys import Reply
 
@@ -90,3 +91,13 @@ def test_a_reply_that_has_moved_is_not_held_back_for_the_slow_checks_of_the_faul
     heir.start(reply)
     heir.run_until(lambda: len(reply.tokens) > before)
     assert heir.now < LONGEST_DELAY_S
+
+
+@pytest.mark.parametrize(("prompt_tokens", "priority"), [(10, Priority.REPLY), (100, Priority.CATCH_UP)])
+def test_one_pass_of_catching_up_is_as_urgent_as_a_reply(prompt_tokens, priority):
+    pair = Pair()
+    reply = pair.fleet.start(Reply(range(prompt_tokens), max_tokens=30))
+    pair.fleet.run_until(lambda: reply.tokens)
+    pair.heir.start(reply)
+    pair.heir.run_until(lambda: pair.heir.owed)
+    assert {rows.priority for rows in pair.heir.owed.values()} == {priority}

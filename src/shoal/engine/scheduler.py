@@ -173,11 +173,9 @@ def tell(chat: Chat) -> None:
 
 
 def _priority(chat: Chat, start: int, end: int) -> Priority:
-    if (
-        end == chat.length
-        and end - start <= REPLY_TOKENS
-        and not any(run.finished_at is None for run in chat.passes)
-    ):
+    # A reply that is under way may be a whole pass behind after a takeover, and its reader is waiting.
+    short = end - start <= REPLY_TOKENS or bool(chat.sequence.digests)
+    if end == chat.length and short and not any(run.finished_at is None for run in chat.passes):
         return Priority.REPLY
     if chat.sequence.digests:
         return Priority.CATCH_UP
