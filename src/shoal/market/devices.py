@@ -73,6 +73,7 @@ class Device:
     share: float = 0.0  # The capacity that each holding is booked with.
     idle_reason: str = ""
     told: bool = False  # Whether this market has sent it a grant.
+    inherited: bool = False  # It is where an earlier leader put it.
 
     # Its record.
     trusted: bool = False

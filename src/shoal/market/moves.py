@@ -139,7 +139,7 @@ class Moves:
         assert home is not None
         if abs(distance_class(device.rtt_s) - device.distance) >= DISTANCE_DRIFT:
             holdings.settle(device, home.cell, home)
-        shelf = holdings.spread.better(home, device.distance)
+        shelf = holdings.spread.better(home, device.distance, device.inherited)
         if shelf is None or not self._origin_takes(
             holdings.rules.urgent_price if shelf.cell == home.cell else 0
         ):
@@ -152,6 +152,7 @@ class Moves:
         if lost > sum(prices.item(slot.index) for slot in gained):
             return False
         holdings.settle(device, shelf.cell, shelf)
+        device.inherited = False
         if gained:
             self._move(device, dropped, gained[0], now)
         return True

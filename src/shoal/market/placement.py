@@ -19,6 +19,7 @@ def recall(holdings: Holdings, device: Device, now: float) -> None:
     if not device.told:  # Only an earlier leader's grant is news.
         granted = next((r.granted for r in reversed(device.reports.values()) if r.granted), [])
         if slots := [slot for key in granted if (slot := catalogue.by_key.get(key))]:
+            device.inherited = True
             _settle_among(holdings, device, slots)
             _add_all(holdings, device, slots, now)
             return

@@ -16,6 +16,8 @@ CLASS_RATIO = 1.15
 CLASSES = 40
 DRAINING_WEIGHT = 0.05  # At least; a draining version keeps more while its chats still run.
 MOVE_RATIO, MOVE_MARGIN = 1.1, 0.5
+# A new leader classes every round trip afresh, so an even layout looks a little uneven to it.
+INHERITED_MARGIN = 2.0
 
 _CLASSES = np.arange(CLASSES)
 # [a device's class, a holder's class]: the square of the ratio of their round trips, at most 1.
@@ -50,15 +52,17 @@ class Spread:
         crowding: NDArray[np.float64] = (self._rivals[distance] + 1) / self._weights
         return crowding
 
-    def better(self, home: Shelf, distance: int) -> Shelf | None:
+    def better(self, home: Shelf, distance: int, inherited: bool) -> Shelf | None:
         """A shelf that is clearly less crowded than the device's own. In a rollout, one of its own cell."""
         catalogue = self._catalogue
         crowding = self.crowding(distance)
+        margin = MOVE_MARGIN
         if len(catalogue.shelves) > len(catalogue.by_cell):
             best = min(catalogue.shelves_by_cell[home.cell], key=lambda shelf: crowding[shelf.index])
         else:
             best = catalogue.shelves[crowding.argmin()]
-        staying = (self._rivals[distance, home.index] - MOVE_MARGIN) / self._weights[home.index]
+            margin = INHERITED_MARGIN if inherited else margin
+        staying = (self._rivals[distance, home.index] - margin) / self._weights[home.index]
         return best if staying > MOVE_RATIO * crowding[best.index] else None
 
 
