@@ -90,9 +90,8 @@ class Dispatcher:
             strength = planner.pool.strength()
             if strength > strengths[cell] and math.isfinite(planner.reply_s):
                 strengths[cell] = strength
-                strongest[cell] = CellHealth(
-                    cell, strength, planner.reply_s, planner.backlogs[Priority.PROMPT].waited_s(now)
-                )
+                waited_s = planner.backlogs[Priority.PROMPT].waited_s(now)
+                strongest[cell] = CellHealth(cell, strength, planner.reply_s, waited_s, planner.sharing)
         return Health(list(strongest.values()))
 
     def _look_after(self, session: Session, now: float) -> None:

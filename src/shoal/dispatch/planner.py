@@ -10,6 +10,7 @@ from shoal.dispatch.device import Device
 from shoal.dispatch.jobs import Call, Item, Job, by_slice
 from shoal.dispatch.pool import Holding, Pool
 from shoal.dispatch.proofs import Proofs, SendBatch
+from shoal.dispatch.sharing import is_worth_sharing
 from shoal.dispatch.spread import CALL_COST_S, Plan, spread
 from shoal.model.work import BOTH, SUMS
 from shoal.wire.row_messages import Priority
@@ -47,6 +48,8 @@ class Planner:
         self.backlogs = {priority: Backlog(pool, send, call_s) for priority, call_s in CALL_S.items()}
         self.parked: list[Order] = []  # No holder could take them.
         self.splitting = False  # Whether replies get their sums ahead of their proofs.
+        self.sharing = False  # Whether replies wait, until `place_gathered`, to share their calls.
+        self.gathered: list[Item] = []
         self.reply_s = 0.0  # What a reply's row would take if nothing queued.
         self._by_urgency = list(self.backlogs.values())
         self._worth_splitting = False
@@ -60,6 +63,9 @@ class Planner:
         """Returns whether some of it waits to be served."""
         all_picks = self.pool.layer.all_picks
         if job.priority is Priority.REPLY:
+            if self.sharing:
+                self.gathered += [(row, all_picks) for row in job.rows]
+                return False
             for row in job.rows:
                 self._place_reply([(row, all_picks)], None, now, now)
             return self.splitting
@@ -67,11 +73,17 @@ class Planner:
         backlog.add([(row, all_picks) for row in job.rows], now)
         return job.priority is Priority.BACKGROUND or backlog.serve(now)
 
+    def place_gathered(self, now: float) -> None:
+        items, self.gathered = [item for item in self.gathered if item[0].unsummed], []
+        most_rows = self.pool.layer.max_pieces // self.pool.layer.top_k
+        for start in range(0, len(items), most_rows):
+            self.place_again(Order(items[start : start + most_rows], None, now), now)
+
     def place_again(self, order: Order, now: float) -> None:
-        """For picks whose call is overdue or has failed: at once, wherever they finish first."""
+        """For gathered rows, and picks whose call is overdue or has failed: wherever they finish first."""
         row, picks = order.items[0]
         spare = row.job.priority is not Priority.REPLY
-        if not spare and picks == self.pool.layer.all_picks:
+        if not spare and len(order.items) == 1 and picks == self.pool.layer.all_picks:
             self._place_reply(*order, now)
             return
         rows, pieces = len(order.items), sum(picks.bit_count() for _, picks in order.items)
@@ -106,6 +118,7 @@ class Planner:
         pool, top_k = self.pool, self.pool.layer.top_k
         pool.sort()
         self.splitting = self._worth_splitting = self.is_worth_splitting()
+        self.sharing = not self.splitting and is_worth_sharing(pool)
         proved = 0 if self.splitting else top_k
         self._reserve(proved, now)
         calls_s = CALL_COST_S * min(top_k, len(pool.lanes))

@@ -25,6 +25,7 @@ class Layer:
         self.slices, self.floor = manifest.slices[index], manifest.floors[index]
         self.checker, self.keys = checker, keys
         self.hidden, self.top_k = shape.hidden, shape.top_k
+        self.expert_weights = 3 * shape.hidden * shape.intermediate
         self.slice_of = [at for at, info in enumerate(self.slices) for _ in range(info.experts)]
         self.input_bytes = work.input_bytes(shape.hidden)
         self.picks_at = work.row_bytes(shape.hidden, 0)

@@ -23,6 +23,7 @@ class Router:
         self.planners: dict[PoolKey, Planner] = {}
         self.hedging = Hedging()
         self.backlogged: set[Planner] = set()
+        self.gathering: set[Planner] = set()  # They await `place_gathered`, once what has arrived is read.
         self._credit, self._gatherer = credit, gatherer
 
     def submit(self, client: Client, request: Rows, now: float) -> None:
@@ -40,6 +41,12 @@ class Router:
         client.jobs[job.id] = job
         if planner.place(job, now):
             self.backlogged.add(planner)
+        elif planner.gathered:
+            self.gathering.add(planner)
+
+    def place_gathered(self, now: float) -> None:
+        while self.gathering:
+            self.gathering.pop().place_gathered(now)
 
     def send(self, holding: Holding, wants: int, items: list[Item], attempt: int, now: float) -> None:
         layer = holding.layer

@@ -48,10 +48,19 @@ class Chat:
         return self.sequence.tokens[start:end] + [token for token, _ in ahead]
 
 
+class Convoy:
+    """Passes that went to the experts together, and will go on together if they come back in time."""
+
+    def __init__(self, size: int) -> None:
+        self.missing = size
+        self.arrived: list[Pass] = []
+
+
 class Pass:
     __slots__ = (
         "attended",
         "chat",
+        "convoy",
         "end",
         "finished_at",
         "following",
@@ -76,6 +85,7 @@ class Pass:
         self.finished_at: float | None = None
         self.release_at = 0.0
         self.live = True
+        self.convoy: Convoy | None = None
         # A pass may attend at a layer only after the one before it has.
         self.previous: Pass | None = None
         self.following: Pass | None = None

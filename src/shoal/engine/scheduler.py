@@ -1,4 +1,4 @@
-"""Moves chats through the layers. Rows that are ready go as one batch, and no chat waits for another.
+"""Moves chats through the layers. Rows that are ready go as one batch, and no chat waits long for another.
 
 Nothing leaves here, as a token or as a cached prefix, until every result under it is checked.
 """
@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from shoal.engine.cadence import Cadence
 from shoal.engine.chat import Chat, Pass
+from shoal.engine.convoys import Convoys
 from shoal.engine.experts import Experts
 from shoal.engine.prefixes import Prefixes
 from shoal.engine.routes import Routes
@@ -27,7 +28,7 @@ class Scheduler:
     def __init__(self, routes: Routes, prefixes: Prefixes, on_end: Callable[[Chat, float], None]) -> None:
         self.experts = Experts(routes, self)
         self.ready: list[Pass] = []
-        self.cadence = Cadence()
+        self.cadence, self.convoys = Cadence(), Convoys()
         self.held: list[tuple[float, int, Pass]] = []  # A heap of checked passes, by time of release.
         self.released_tokens = self.rollbacks = 0
         self._prefixes, self._on_end = prefixes, on_end
@@ -54,8 +55,14 @@ class Scheduler:
         while self.held and self.held[0][0] <= now:
             if (run := heapq.heappop(self.held)[2]).live:
                 self.release(run.chat, now)
-        while self.ready:
+        convoys = self.convoys
+        leaving = convoys.wanted or convoys.due_at <= now
+        while self.ready or leaving:
             ready, self.ready = self.ready, []
+            if convoys.wanted:
+                ready = convoys.board(ready, now)
+            if leaving:
+                ready, leaving = ready + convoys.next_leaving(now), False
             attending: dict[Trunk, list[Pass]] = {}
             sampling: dict[Trunk, list[Pass]] = {}
             for run in ready:

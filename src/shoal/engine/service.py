@@ -157,9 +157,16 @@ class Service:
         self._step_due = False
         scheduler, now = self.engine.scheduler, monotonic()
         scheduler.step(now)
-        if scheduler.held and scheduler.held[0][0] < self._alarm_at:
-            self._alarm_at = scheduler.held[0][0]
-            self._loop.call_later(self._alarm_at - now + TIMER_RESOLUTION_S, self._on_alarm)
+        scheduler.convoys.busy_s += monotonic() - now
+        due_at = scheduler.convoys.due_at
+        if due_at <= now:
+            self._step_soon()
+            return
+        if scheduler.held and scheduler.held[0][0] < due_at:
+            due_at = scheduler.held[0][0]
+        if due_at < self._alarm_at:
+            self._alarm_at = due_at
+            self._loop.call_later(due_at - now + TIMER_RESOLUTION_S, self._on_alarm)
 
     def _on_alarm(self) -> None:
         self._alarm_at = math.inf

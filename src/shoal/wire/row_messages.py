@@ -59,6 +59,7 @@ class CellHealth(msgspec.Struct, array_like=True):
     strength: int  # Leases that can take calls; 0 unless they cover a version's layer.
     reply_s: float  # What a reply's row would take if nothing queued.
     prompt_wait_s: float  # How long the oldest short prompt has waited for a free holder.
+    shares_calls: bool = False  # Reply rows that arrive together go in the same calls.
 
 
 class Health(Message):
