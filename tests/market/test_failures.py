@@ -32,13 +32,13 @@ def test_a_new_leader_keeps_the_layout():
     assert bazaar.market.settled
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(12))
 def test_a_new_leader_moves_no_layer_for_the_noise_in_round_trips(seed):
     rng, bazaar = random.Random(seed), Bazaar(layers(6, 2))
     devices = [(device, 0.015 * rng.lognormvariate(0, 0.5)) for device in bazaar.join("gpu", 54, slices=2)]
     for _ in range(2):
         for device, rtt_s in devices:
-            device.speed = Speed(rtt_s * rng.uniform(0.7, 1.4), 0.0, 0.0)
+            device.speed = Speed(rtt_s * rng.uniform(0.5, 2), 0.0, 0.0)
         bazaar.downloads = 0
         bazaar.elect()
         bazaar.run(25)
@@ -56,7 +56,7 @@ def test_a_new_leader_still_evens_out_layers_that_lose_most_holders():
         bazaar.run(0.25)
         bazaar.leave(device)
     bazaar.run(25)
-    assert min(bazaar.holders()) >= 4
+    assert min(bazaar.holders()) >= 5
 
 
 def test_a_restarted_cluster_leases_caches_again_without_downloads():

@@ -16,8 +16,6 @@ CLASS_RATIO = 1.15
 CLASSES = 40
 DRAINING_WEIGHT = 0.05  # At least; a draining version keeps more while its chats still run.
 MOVE_RATIO, MOVE_MARGIN = 1.1, 0.5
-# A new leader classes every round trip afresh, so an even layout looks a little uneven to it.
-INHERITED_MARGIN = 2.0
 
 _CLASSES = np.arange(CLASSES)
 # [a device's class, a holder's class]: the square of the ratio of their round trips, at most 1.
@@ -56,14 +54,19 @@ class Spread:
         """A shelf that is clearly less crowded than the device's own. In a rollout, one of its own cell."""
         catalogue = self._catalogue
         crowding = self.crowding(distance)
-        margin = MOVE_MARGIN
         if len(catalogue.shelves) > len(catalogue.by_cell):
             best = min(catalogue.shelves_by_cell[home.cell], key=lambda shelf: crowding[shelf.index])
         else:
             best = catalogue.shelves[crowding.argmin()]
-            margin = INHERITED_MARGIN if inherited else margin
-        staying = (self._rivals[distance, home.index] - margin) / self._weights[home.index]
-        return best if staying > MOVE_RATIO * crowding[best.index] else None
+            # A new leader classes every round trip afresh, so an even layout looks uneven to it. It
+            # undoes its predecessor's choices only where the numbers are uneven too: those have no noise.
+            if inherited and not self._is_clearly_better(best, home, CLASSES - 1):
+                return None
+        return best if self._is_clearly_better(best, home, distance) else None
+
+    def _is_clearly_better(self, shelf: Shelf, home: Shelf, distance: int) -> bool:
+        staying = (self._rivals[distance, home.index] - MOVE_MARGIN) / self._weights[home.index]
+        return bool(staying > MOVE_RATIO * self.crowding(distance)[shelf.index])
 
 
 def _weight(shelf: Shelf) -> float:
