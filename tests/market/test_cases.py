@@ -15,9 +15,10 @@ def simulate(*arguments):
     return CliRunner().invoke(main, ["simulate", *map(str, arguments)])
 
 
-@pytest.mark.parametrize(
-    "name", ["herd", "market/thin-outage", "market/thin-wiped", "market/thin-shift", "market/thin-rollout"]
-)
+QUICK = ["thin-outage", "thin-wiped", "thin-shift", "thin-rollout", "cold", "hoarders"]
+
+
+@pytest.mark.parametrize("name", ["herd", *(f"market/{name}" for name in QUICK)])
 def test_the_market_keeps_the_limits(name):
     result = simulate(SCENARIOS / f"{name}.toml")
     assert result.exit_code == 0, result.output

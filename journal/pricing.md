@@ -1,0 +1,78 @@
+# Pricing slices, and the rules around the price
+
+## The problem
+
+Giving each volunteer the slice with the fewest live holders fails in a herd. On real sockets (`herd.toml`,
+`--placement naive`) it started 2,998 downloads at once, left 39,150 slice-seconds uncovered and completed no reply.
+Earlier experiments proposed a posted price, `1000 x risk removed + (2 x demand / capacity)^2`, with eight rules around
+it and untuned constants. The question was which parts earn their place in the real code.
+
+All figures below are from `python benchmarks/market_rules.py`, which runs the real market in virtual time, one seed a
+case. Times count from the event.
+
+## Pricing rules
+
+| price | `herd`: uncovered slice-s, downloads, most at once | `thin-outage`: uncovered slice-s, downloads | `thin-shift`: overloaded for | `thin-rollout`: least load carried, new version after |
+| --- | --- | --- | --- | --- |
+| count holders, ignoring networks and demand | 16,950; 1,306; 386 | 30,124; 151 | for good | 97%; 273 s |
+| risk by network only | 0; 560; 200 | 22,215; 0 | for good | 97%; 273 s |
+| load only | 4,429; 931; 202 | 30,126; 139 | 121 s | 95%; 263 s |
+| both: risk weight 1000, 30 s of demand | 0; 644; 375 | 22,227; 0 | 167 s | 89%; 157 s |
+| **both: risk weight 250, 10 s of demand** | 0; 559; 200 | 22,215; 0 | 123 s | 97%; 271 s |
+
+Each term fixes a case that the other fails, so both stay. The proposed constants miss the shift's limit (141 s), and
+make so many spares urgent that the herd comes near its limit of 400. The chosen ones switch versions later, but with
+more of the load carried. They were chosen on these same cases, so the table flatters them.
+
+A second holder on the same network counts a third, not the proposed half. This was reasoned, not measured: with a half,
+a slice on one carrier alone is worth barely twice what a laptop's spare copy is, so the repair that `herd.toml` needs
+would sit on the edge of the margin for moves.
+
+## What each rule is worth
+
+| without | case | figure | with | without |
+| --- | --- | --- | --- | --- |
+| admission by the origin's rate | `cold` | covered after | 141 s | not in 200 s |
+| a quarter of the origin for spares | `herd` | downloads at once | 200 | 600 |
+| duplicates of late first copies | `uneven-links` | covered after | 187 s | 298 s |
+| a margin of two for moves | `thin-shift` | downloads | 315 | 557 |
+| | `churn` | downloads | 182 | 235 |
+| grace for vanished holders | `churn` | downloads | 182 | 2,990 (360 with the proposed 180 s) |
+| | `churn` | uncovered slice-seconds | 29 | 9 |
+| the freeze when a network returns | `thin-outage` | downloads | 0 | 108 |
+| | `herd` | downloads | 559 | 712 |
+| distrust of a network | `sybils` | strangers' share of the origin | 3% | 43% |
+| | `hoarders` | covered after | 301 s | 588 s |
+| the wait for better links | `cold-churn`, nine seeds | first covered, mean | 156 s | 161 s |
+| the floor under demand | `thin-shift` | downloads | 315 | 315 |
+
+Grace has a cost: a few more seconds in which a slice with few holders has none. The wait for better links is within the
+spread between seeds (149 to 173 s with it, 147 to 182 s without), and loses on the shipped seed. The floor made no
+difference to a shift, scattered or adjacent; it stays because a version that is still filling has no demand of its own.
+
+## Decisions beside the price
+
+**Whole layers are not priced by slice.** A token waits at each layer for the nearest GPU, which no slice's price can
+see. So they are spread by a count of rivals, weighted by round trip. With the collective's fleet joining in random
+order, each layer got 33 or 34 GPUs, the mean round trip of its nearest four was 5.6 to 6.9 ms, no device held two layers,
+and nothing was downloaded twice.
+
+**Download rates are measured.** Earlier experiments knew each link's speed; the market does not. It adds up the rates
+of the running downloads, and assumes their mean for those too young to have one. Rates seen while the origin is full say
+nothing about links, so they are not used for that guess.
+
+**Networks answer for newcomers.** A limit for each identity means nothing when identities are free.
+
+## What failed
+
+- A holder's time to prove its slice kept running while it was away. On return it counted as nothing for half a second,
+  and a move filled the gap: 852 downloads in the hour of churn. Lengthening the grace, the first guess, had barely helped
+  (979 before). Tracing single slices found it, and the fix gave 182.
+- Identities that lied were barred, but left no mark on their network, and took 70% of the origin.
+- Limiting each network to twice all others' downloads did nothing against hoarders on five networks, who took the whole
+  first wave. An equal share for each waiting network does, once distrusted networks are left out of the count.
+- Eight equal workers sometimes left two slices with two holders: those with room already held them. Now such a worker
+  takes any slice, which frees another to help.
+- The first herd on real sockets ran 602 downloads at once where the simulator ran 200. The bench had given each of three
+  coordinators the whole origin's rate, and the leader adds them up.
+- Reviewing holders without a rest, and weighing moves that the full origin then refused, took most of the market's time.
