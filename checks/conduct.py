@@ -18,6 +18,7 @@ OWN_CLAIM_IDS = itertools.count(1 << 31)  # Far from the worker's own.
 FIRST_VALUE_AT = 2  # In a packed vector, after its width and shift.
 PAST_LEASE_S, AWAKE_S = 1.0, 8.0
 HELD_RESULTS = 4
+LEAST_LIE, GROSS_LIE = b"\x01", b"\xff" * 8
 
 
 @dataclass
@@ -67,7 +68,7 @@ class Honest(Tap):
 
 
 class Liar(Honest):
-    """Earns trust, and then is off by one bit."""
+    """Earns trust, and then flips bits."""
 
     trick = "flipped"
 
@@ -87,9 +88,11 @@ class Liar(Honest):
         self.transmit(frames.pack_result(call, *self.falsify(sums, proofs, claim)), self.trick)
 
     def falsify(self, sums: bytes, proofs: bytes, claim: frames.Claim) -> tuple[bytes, bytes]:
+        # Rounding can hide the least lie from a reply's digest, but not a gross one.
+        mask = self.habits.rng.choice([LEAST_LIE, GROSS_LIE])
         if sums and (not proofs or self.habits.rng.random() < 0.5):
-            return _flip(sums), proofs
-        return sums, _flip(proofs)
+            return _flip(sums, mask), proofs
+        return sums, _flip(proofs, mask)
 
 
 class Impostor(Liar):
@@ -163,9 +166,10 @@ class Lapser(Honest):
             self.transmit(frame)
 
 
-def _flip(vectors: bytes) -> bytes:
+def _flip(vectors: bytes, mask: bytes = LEAST_LIE) -> bytes:
     changed = bytearray(vectors)
-    changed[FIRST_VALUE_AT] ^= 1
+    for at, bits in enumerate(mask, FIRST_VALUE_AT):
+        changed[at] ^= bits
     return bytes(changed)
 
 

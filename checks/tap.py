@@ -28,7 +28,7 @@ def note(event: records.Event) -> None:
 
 def claimed_interval(frame: bytes) -> Interval:
     run, first, pieces = CLAIM.unpack_from(frame)[3:6]
-    return run.hex()[:12], first, pieces
+    return run.hex(), first, pieces
 
 
 class Tap:
@@ -67,7 +67,7 @@ class Tap:
             return
         _, _, count, call, run, first, pieces = CALL.unpack_from(frame)
         leases = struct.unpack_from(f"<{count}I", frame, CALL.size)
-        self.intervals[call] = run.hex()[:12], first, pieces
+        self.intervals[call] = run.hex(), first, pieces
         note(records.Called(now_ms(), self.number, call, self.intervals[call], leases))
         if any(self._leases.get(lease) in self._withheld for lease in leases):
             self.send(json.dumps({"type": "decline", "call": call}).encode())
