@@ -125,6 +125,20 @@ async def test_it_waits_as_long_as_a_refusal_asks(volunteer):
     await volunteer.play(until=lambda: volunteer.wires["d0"] is not refused)
 
 
+async def test_a_refusal_may_come_before_the_hello(volunteer):
+    async def dial_a_full_one(url, listener):
+        listener.on_frame(messages.encode(messages.Refusal("this dispatcher is full", 5.0)))
+        return await dial(url, listener)
+
+    dial, volunteer.dial = volunteer.dial, dial_a_full_one
+    volunteer.worker.redial()
+    await volunteer.play(1)
+    assert volunteer.worker.trouble == "this dispatcher is full"
+    assert not any(wire.open for wire in volunteer.wires.values())
+    volunteer.dial = dial
+    await volunteer.serve_a_chat()
+
+
 async def test_a_refusal_for_good_ends_it_with_the_reason(volunteer):
     volunteer.wire.session.refuse("please upgrade", None, volunteer.rig.now)
     await volunteer.play(until=volunteer.running.done)

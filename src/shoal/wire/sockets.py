@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+import sys
 from collections.abc import Callable, Mapping
 
 import picows
@@ -101,7 +102,7 @@ class Socket(picows.WSListener):
 async def dial(
     url: str, listener: Listener, headers: Mapping[str, str] | None = None, tls: ssl.SSLContext | None = None
 ) -> Connection:
-    """Raises OSError. A dispatcher is silent until the hello, so the listener hears nothing early."""
+    """Raises OSError. Before this returns, the listener may hear a refusal, but nothing else."""
     connection = Socket(lambda _: listener)
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
@@ -133,6 +134,9 @@ async def serve(
 
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     listening = socket.create_server((host, port), family=family)
+    if sys.platform == "linux":
+        # Otherwise a herd is accepted while it is still silent, and its handshakes then come all at once.
+        listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HANDSHAKE_TIMEOUT_S))
     # The backlog is also how many connections a loop turn accepts. One at a time keeps a herd's
     # TLS handshakes from holding up calls; the kernel's queue is then made deep again.
     server = await picows.ws_create_server(

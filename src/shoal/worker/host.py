@@ -33,7 +33,7 @@ class Host(Protocol):
         """Ask a coordinator where to dial. Raises OSError."""
 
     async def dial(self, url: str, listener: Listener) -> Connection:
-        """Raises OSError. The listener hears nothing before this returns."""
+        """Raises OSError. Before this returns, the listener may hear a refusal, but nothing else."""
 
     def compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
         """Call `done` with the sums and the proofs, now or later. Calls are computed in order."""

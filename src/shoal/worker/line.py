@@ -33,6 +33,7 @@ class Line:
         self.closed = asyncio.Event()
         self.caught_up = asyncio.Event()  # The dispatcher has read all that was sent before.
         self._host, self._receipts, self._on_assignment = host, receipts, on_assignment
+        self._connection: Connection | None = None
         self._leased: dict[bytes, tuple[tuple[Slice, ...], bytes]] = {}
 
     @property
@@ -42,12 +43,14 @@ class Line:
     def open(self, connection: Connection, hello: messages.Hello) -> None:
         self._connection = connection
         self.say(hello)
+        if self.closed.is_set():
+            connection.close()
 
     def say(self, message: messages.Control) -> None:
         self.send(messages.encode(message))
 
     def send(self, frame: bytes) -> None:
-        if not self.closed.is_set():
+        if self._connection and not self.closed.is_set():
             self._connection.send(frame)
 
     def heartbeat(self) -> None:
@@ -59,7 +62,8 @@ class Line:
     def close(self) -> None:
         if not self.closed.is_set():
             self.on_close()
-            self._connection.close()
+            if self._connection:  # A dispatcher that is full refuses before the line is open.
+                self._connection.close()
 
     def on_close(self) -> None:
         self.closed.set()
@@ -96,7 +100,7 @@ class Line:
                 self._receipts.orphan(self.awaiting)
             else:
                 wanted_proofs = proofs if work[WANTS_AT] & PROOFS else b""
-                self._connection.send(frames.pack_result(call, sums, wanted_proofs))
+                self.send(frames.pack_result(call, sums, wanted_proofs))
 
         try:
             self._host.compute(slices, work, done)
