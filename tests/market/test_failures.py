@@ -45,6 +45,16 @@ def test_a_new_leader_moves_no_layer_for_the_noise_in_round_trips(seed):
     assert bazaar.downloads == 0
 
 
+def test_a_new_leader_does_not_undo_a_move_that_only_the_device_heard_of():
+    bazaar = settled_bazaar()
+    phone = bazaar.devices["phone0"]
+    other = next(device.granted for device in bazaar.devices.values() if device.granted != phone.granted)
+    phone.cached, phone.proven, phone.loading = [], [], other[0][1]
+    bazaar.elect()
+    bazaar.run(0.25)
+    assert phone.granted == other
+
+
 def test_a_new_leader_still_evens_out_layers_that_lose_most_holders():
     bazaar = Bazaar(layers(2, 2))
     devices = bazaar.join("gpu", 20, slices=2)

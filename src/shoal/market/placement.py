@@ -18,8 +18,11 @@ def recall(holdings: Holdings, device: Device, now: float) -> None:
     catalogue = holdings.catalogue
     if not device.told:  # Only an earlier leader's grant is news.
         granted = next((r.granted for r in reversed(device.reports.values()) if r.granted), [])
-        if slots := [slot for key in granted if (slot := catalogue.by_key.get(key))]:
-            device.inherited = True
+        device.inherited = bool(device.cached)
+        # A leader that was cut off may have reached the device last, through its own dispatchers alone.
+        lacking = {digest for _, digest in granted if digest not in device.cached}
+        followed = not lacking or device.loading in lacking
+        if followed and (slots := [slot for key in granted if (slot := catalogue.by_key.get(key))]):
             _settle_among(holdings, device, slots)
             _add_all(holdings, device, slots, now)
             return
