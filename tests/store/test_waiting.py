@@ -1,12 +1,14 @@
-"""What a member logs while the others are not there."""
+"""Members and clients, while the rest of the store is not there."""
 
 import asyncio
+import gc
 import logging
 
 import pytest
 
-from shoal.store import member
-from tests.store.members import Members
+from shoal.store import member, mongo
+from shoal.store.base import StoreAway
+from tests.store.members import PATIENCE_S, Members
 
 
 @pytest.mark.parametrize(("usual_wait_s", "warnings"), [(3600, 0), (0, 1)])
@@ -23,3 +25,25 @@ async def test_only_an_unusual_wait_is_warned_of_and_only_once(
     await asyncio.wait([running])
     logged = [record.getMessage() for record in caplog.records if record.levelno >= logging.WARNING]
     assert len(logged) == warnings and all("force-start" in message for message in logged)
+
+
+async def test_callers_that_give_up_on_an_absent_store_neither_jam_the_driver_nor_log(
+    tmp_path, monkeypatch, caplog
+):
+    for name in "ATTEMPT_S", "PATIENCE_S":
+        monkeypatch.setattr(mongo, name, 0.2)
+    store = member.connect(Members(tmp_path).settings())
+    callers = [asyncio.create_task(store.get("key")) for _ in range(50)]
+    await asyncio.sleep(0.05)
+    for _ in range(2):
+        for caller in callers:
+            caller.cancel()
+        await asyncio.sleep(0)
+    await asyncio.wait(callers)
+    assert all(caller.cancelled() for caller in callers)
+    with pytest.raises(StoreAway):
+        await asyncio.wait_for(store.get("key"), PATIENCE_S)
+    await store.close()
+    del callers, caller
+    gc.collect()
+    assert not caplog.records

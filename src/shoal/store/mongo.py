@@ -141,7 +141,10 @@ async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
             # The driver's own timeout also tells the server when to give up.
             with pymongo.timeout(ATTEMPT_S if spent_s < FAILOVER_S else max(ATTEMPT_S, PATIENCE_S - spent_s)):
                 # On Python 3.11 the driver can swallow a cancellation, so it never gets to see one.
-                return await asyncio.shield(attempt())
+                running = asyncio.ensure_future(attempt())
+            # If its caller is cancelled, nobody else sees it fail, and asyncio would log that.
+            running.add_done_callback(lambda done: done.cancelled() or done.exception())
+            return await asyncio.shield(running)
         except (PyMongoError, Overtaken) as error:
             if time.monotonic() - began + ATTEMPT_S > PATIENCE_S:
                 raise StoreAway(f"the store is away: {brief(error)}") from error
