@@ -133,9 +133,8 @@ async def measure(url, folder, devices):
     during = [gap for at, gap in gaps if began_at < at and at - gap < ended_at]
     print(f"{devices} devices were back in {ended_at - began_at:.2f} s, with {dials} dials")
     for name, sample in ("usually", usual), ("meanwhile", during):
-        print(
-            f"gaps {name}: median {statistics.median(sample) * 1000:.1f} ms, longest {max(sample) * 1000:.0f} ms"
-        )
+        median_ms, longest_ms = statistics.median(sample) * 1000, max(sample) * 1000
+        print(f"gaps {name}: median {median_ms:.1f} ms, longest {longest_ms:.0f} ms")
     assert leases_kept, "a healthy device lost a lease"
     assert max(during) < STALL_S, "a chat stalled"
 
