@@ -16,6 +16,7 @@ WORDS = ("water", "light", "stone", "river", "night", "fish", "deep", "small", "
 PROMPT_WORDS = 24  # So many that every prompt needs every slice of the first layer.
 PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
 SLOW_HEALTH_MS = 150
+TICK_S, STALL_MS = 0.01, 30
 RECOVERY_S = 90.0
 RETRIES, LAST_REVISITS = 5, 60
 
@@ -32,10 +33,12 @@ class Clients:
         self._run = secrets.token_hex(4)
         self._ids = (f"{self._run}-{number}" for number in itertools.count())
         self._accepted: dict[str, Content] = {}
+        self._stalled_ms, self._awake_at = 0, now_ms()
 
     async def run(self, users: int, seconds: float, health: aiohttp.ClientSession) -> None:
         until = now_ms() + int(seconds * 1000)
         watchers = [asyncio.create_task(self._watch(health, url)) for url in self._urls]
+        watchers.append(asyncio.create_task(self._watch_self()))
         async with asyncio.TaskGroup() as group:
             for _ in range(users):
                 group.create_task(self._use(until))
@@ -131,6 +134,7 @@ class Clients:
         stream = purpose == "probe" or self._rng.random() < 0.8
         url = url or self._rng.choice(self._urls)
         attempt = Attempt(request, url, content, stream, deadline_s, now_ms(), purpose)
+        stalled_before_ms = self._count_stalls()
         try:
             await exchange.send(self._session, attempt, "" if purpose == "keyless" else self._key, hang_up_s)
         except asyncio.CancelledError:
@@ -138,6 +142,7 @@ class Clients:
                 attempt.outcome, attempt.ended = "hung_up", now_ms()
             raise
         finally:
+            attempt.stalled_ms = self._count_stalls() - stalled_before_ms
             self._journal.add(attempt)
         if attempt.status == 200:
             self._accepted.setdefault(request, content)
@@ -155,6 +160,18 @@ class Clients:
             if away:
                 self._journal.add(Outage(url, began, now_ms()))
             await asyncio.sleep(HEALTH_GAP_S)
+
+    async def _watch_self(self) -> None:
+        while True:
+            self._count_stalls()
+            await asyncio.sleep(TICK_S)
+
+    def _count_stalls(self) -> int:
+        """A front can't be blamed for the time in which this process was not running."""
+        at = now_ms()
+        self._stalled_ms += max(0, at - self._awake_at - STALL_MS)
+        self._awake_at = at
+        return self._stalled_ms
 
     def _message(self) -> dict[str, str]:
         words = " ".join(self._rng.choices(WORDS, k=PROMPT_WORDS))

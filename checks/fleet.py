@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import random
 import signal
 import sys
@@ -17,6 +18,7 @@ from checks.records import Drought, Ended, Journal, Reading, now_ms
 from checks.web import NETWORK_ERRORS
 
 ROOT = Path(__file__).parent.parent
+DEVICE_ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 FIRST_DROUGHT_MS, DROUGHT_MS, DROUGHT_EVERY_MS = 14_000, 7_000, 100_000
 LIAR_LIFE_MS = 15_000  # A liar is soon barred, so another identity takes its place.
 CALM_END_MS = 10_000
@@ -67,8 +69,11 @@ class Fleet:
         folder, seed = str(Path(self._plan.folder, name)), self._rng.getrandbits(32)
         plan = msgspec.structs.replace(self._plan, role=role, folder=folder, seed=seed, until=until)
         with Journal(self._out / f"{next(self._lives):03}-{name}.life.gz") as journal:
+            # In a group of its own, a frozen device is safe from the hang-up when its shell exits.
             command = sys.executable, "-m", "checks.device"
-            process = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE, cwd=ROOT)
+            process = await asyncio.create_subprocess_exec(
+                *command, stdin=PIPE, stdout=PIPE, cwd=ROOT, env=DEVICE_ENVIRONMENT, process_group=0
+            )
             assert process.stdin and process.stdout
             process.stdin.write(msgspec.json.encode(plan))
             process.stdin.close()
@@ -80,7 +85,8 @@ class Fleet:
                     journal.file.write(lines + newline)
                     await asyncio.sleep(0.02)
                 if status := await process.wait():
-                    journal.add(Ended(now_ms(), 0, "killed" if status == -signal.SIGKILL else "crashed"))
+                    killed = status == -signal.SIGKILL
+                    journal.add(Ended(now_ms(), 0, "killed" if killed else "crashed", status))
             finally:
                 _signal([self._running.pop(name)], signal.SIGKILL)
 

@@ -164,7 +164,7 @@ def _judge_life(life: list[DeviceEvent], name: str, account: Account, out: Findi
             lines[event.line] = Conversation(f"{name} line {event.line}", account, out)
         lines[event.line].follow(event)
     how = next((each.how for each in reversed(life) if isinstance(each, records.Ended)), "crashed")
-    out.expect("workers survive", how in ("settled", "killed"), name, how)
+    out.expect("workers survive", how in ("settled", "killed"), name, life[-1])
     account.killed |= how != "settled"
     if how == "killed":
         return

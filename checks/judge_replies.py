@@ -82,7 +82,9 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
     if attempt.purpose == "keyless":
         out.expect("keys", attempt.status == 401, attempt)
     if not _front_was_away(attempt, record):
-        in_time = attempt.ended <= attempt.sent + attempt.deadline_s * 1000 + DEADLINE_SLACK_MS
+        in_time = (
+            attempt.ended - attempt.stalled_ms <= attempt.sent + attempt.deadline_s * 1000 + DEADLINE_SLACK_MS
+        )
         out.expect("ends: in time", in_time and attempt.outcome in ("done", "error", "hung_up"), attempt)
 
 

@@ -28,6 +28,7 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     purpose: str = "chat"
     outcome: Outcome = "unreachable"
     ended: int = 0
+    stalled_ms: int = 0  # For how long the recorder itself did not run meanwhile.
     status: int = 0  # Of the HTTP response.
     first_token: int = 0
     text: str = ""
@@ -90,6 +91,7 @@ class Started(Event):
 
 class Ended(Event):
     how: Literal["settled", "unsettled", "killed", "crashed"]
+    status: int = 0  # Negative for a signal.
 
 
 class Dialled(Event):
