@@ -16,15 +16,21 @@ from shoal.model.work import BOTH
 Send = Callable[[Holding, int, list[Item], int, float], None]  # Wants, items, attempt, now.
 Waiting = deque[tuple[float, Item]]  # Since when.
 
-# Rows wait this share of a call for a holder of the whole layer: split, they take many more frames.
-WHOLE_WAIT = 0.4
+# Split by slice, a row takes many more frames. So rows first wait this long for a holder of the whole
+# layer, are split only as fast as the slices' holders take them, and get larger calls the later they are.
+WHOLE_WAIT_S = 0.06
+MOST_SPLIT_ITEMS = 32
+LONGEST_CALL_S = 0.4
 
 
 class Backlog:
-    """The rows of one priority. A call is sized to be answered within `call_s`, where its holder can."""
+    """The rows of one priority. A call is sized to be answered within `call_s`, where its holder can.
 
-    def __init__(self, pool: Pool, send: Send, call_s: float) -> None:
-        self._pool, self._send, self._call_s = pool, send, call_s
+    Patient rows go to the farthest holders first, which no others want.
+    """
+
+    def __init__(self, pool: Pool, send: Send, call_s: float, patient: bool) -> None:
+        self._pool, self._send, self._call_s, self._patient = pool, send, call_s, patient
         self._rows: Waiting = deque()  # Not yet split by slice.
         self._by_slice: list[Waiting] = [deque() for _ in pool.lanes]
 
@@ -62,22 +68,29 @@ class Backlog:
         pool = self._pool
         while self._rows and self._offer(self._rows, pool.whole, now):
             pass
-        split_by = now
-        if any(holding.device.benched_at is None for holding in pool.whole):
-            split_by = now - self._call_s * WHOLE_WAIT if all(pool.lanes) else -math.inf
-        while self._rows and self._rows[0][0] <= split_by:
+        has_whole = any(holding.device.benched_at is None for holding in pool.whole)
+        while self._rows and (not has_whole or self._may_split(now)):
             since, item = self._rows.popleft()
             for slice_at, items in by_slice([item], pool.layer).items():
                 self._by_slice[slice_at].append((since, items[0]))
 
-    def _offer(self, queue: Waiting, lane: list[Holding], now: float) -> bool:
-        holding = lanes.free(lane, self._call_s, now - queue[0][0], now)
-        if holding and (items := self._take(queue, holding)):
-            self._send(holding, BOTH, items, 1, now)
-        return holding is not None
+    def _may_split(self, now: float) -> bool:
+        if self._pool.frames_are_scarce or now - self._rows[0][0] < WHOLE_WAIT_S:
+            return False
+        return all(self._pool.lanes) and max(map(len, self._by_slice)) < MOST_SPLIT_ITEMS
 
-    def _take(self, queue: Waiting, holding: Holding) -> list[Item]:
-        pace, most, busy_s = holding.pace, self._pool.layer.max_pieces, lanes.busy_s(holding, self._call_s)
+    def _offer(self, queue: Waiting, lane: list[Holding], now: float) -> bool:
+        waited_s = math.inf if self._patient else now - queue[0][0]
+        holding = lanes.free(lane[::-1] if self._patient else lane, self._call_s, waited_s, now)
+        if holding is None:
+            return False
+        call_s = self._call_s if lane is self._pool.whole else min(self._call_s + waited_s, LONGEST_CALL_S)
+        if items := self._take(queue, holding, lanes.busy_s(holding, call_s)):
+            self._send(holding, BOTH, items, 1, now)
+        return True
+
+    def _take(self, queue: Waiting, holding: Holding, busy_s: float) -> list[Item]:
+        pace, most = holding.pace, self._pool.layer.max_pieces
         items: list[Item] = []
         while queue:
             row, picks = item = queue[0][1]

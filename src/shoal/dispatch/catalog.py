@@ -13,7 +13,7 @@ from shoal.wire.messages import Assignment, Offer
 class Catalog:
     def __init__(self, name: str, cluster: ClusterMap, manifest_of: Callable[[str], Manifest]) -> None:
         self.cells = {cell for cell, place in enumerate(cluster.cells) if name in place.dispatchers}
-        self._cluster = cluster
+        self.epoch, self._cluster = cluster.epoch, cluster
         self._manifests = {version: manifest_of(version) for version in cluster.versions}
         self._offers = {
             info.hash: Offer(info.hash, info.size_bytes)

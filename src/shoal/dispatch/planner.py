@@ -15,7 +15,7 @@ from shoal.dispatch.spread import CALL_COST_S, Plan, spread
 from shoal.model.work import BOTH, SUMS
 from shoal.wire.row_messages import Priority
 
-CALL_S = {Priority.CATCH_UP: 0.07, Priority.PROMPT: 0.13, Priority.BACKGROUND: 0.35}
+CALL_S = {Priority.CATCH_UP: 0.07, Priority.PROMPT: 0.1, Priority.BACKGROUND: 0.1}
 STARVED_S = 2.0
 # Splitting computes two thirds of each expert twice. It has to save a reply this much, needs
 # provers this near, and stops while proofs wait this long.
@@ -45,7 +45,10 @@ class Planner:
     def __init__(self, pool: Pool, send: Send, send_batch: SendBatch) -> None:
         self.pool, self._send = pool, send
         self.proofs = Proofs(pool, send_batch)
-        self.backlogs = {priority: Backlog(pool, send, call_s) for priority, call_s in CALL_S.items()}
+        self.backlogs = {
+            priority: Backlog(pool, send, call_s, priority is Priority.BACKGROUND)
+            for priority, call_s in CALL_S.items()
+        }
         self.parked: list[Order] = []  # No holder could take them.
         self.splitting = False  # Whether replies get their sums ahead of their proofs.
         self.sharing = False  # Whether replies wait, until `place_gathered`, to share their calls.
@@ -156,7 +159,7 @@ class Planner:
         row, pool, avoid = items[0][0], self.pool, after.owed_by if after else None
         alone = row.pledge or (self.splitting and row.job.may_run_ahead)
         whole, whole_s = lanes.earliest(pool.whole, 1, 0 if alone else pool.layer.top_k, now, avoid)
-        if whole is None or whole_s > self._grouped_s:
+        if whole is None or (whole_s > self._grouped_s and not pool.frames_are_scarce):
             plan = spread(pool, items, avoid, False, now)
             if whole is None or plan.takes_s < whole_s:
                 self._grouped_rows += 1

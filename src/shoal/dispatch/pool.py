@@ -79,6 +79,7 @@ class Pool:
         self.whole: list[Holding] = []
         self.lanes: list[list[Holding]] = [[] for _ in layer.slices]
         self.asked: list[int] = []  # The expert of each piece since the last report.
+        self.frames_are_scarce = False  # The dispatcher is short of CPU, so it keeps rows whole if it can.
         self._sorts = 0
 
     def add(self, holding: Holding) -> None:

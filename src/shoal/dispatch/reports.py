@@ -17,16 +17,21 @@ class Reports:
         self.market: object = None  # Whichever link last showed the newest epoch.
         self._roster, self._router = roster, router
 
+    @property
+    def _map_epoch(self) -> int:
+        """A dispatcher that has just started has met no market, but its map shows who was deposed."""
+        return self._roster.catalog.epoch if self._roster.catalog else 0
+
     def follow(self, market: object, epoch: int) -> bool:
         """A market has dialled. Returns False if it is a deposed one."""
-        if epoch < self.epoch:
+        if epoch < max(self.epoch, self._map_epoch):
             return False
         self.market, self.epoch = market, epoch
         self._roster.changed = set(self._roster.devices)
         return True
 
     def take_grants(self, market: object, grants: Grants, now: float) -> None:
-        if market is self.market:
+        if market is self.market and self.epoch >= self._map_epoch:
             for grant in grants.grants:
                 self._roster.grant(grant, (self.epoch, grants.serial), now)
 

@@ -14,6 +14,7 @@ from shoal.wire.row_messages import Rows, Stuck
 CALL_TIMEOUT_S = 60.0
 MAX_FORGOTTEN_CALLS = 4096
 STUCK_S = 0.5
+BUSY_CPU_SHARE = 0.8
 
 PoolKey = tuple[int, str]  # A cell and a version.
 
@@ -114,10 +115,12 @@ class Router:
             for order in parked:
                 self._place_again(planner, order, now)
 
-    def review(self, now: float) -> None:
+    def review(self, now: float, cpu_share: float = 0.0) -> None:
+        """A few times a second, with the share of the time that this process has been computing."""
         self.hedging.review()
         self._gatherer.give_up_old_sums(now)
         for planner in self.planners.values():
+            planner.pool.frames_are_scarce = cpu_share > BUSY_CPU_SHARE
             planner.review(now)
         self.unpark(now)
         for planner in self.planners.values():

@@ -1,9 +1,11 @@
 """The dispatcher's process: sockets and timers around the `Dispatcher`."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import resource
+import time
 from collections import Counter
 from collections.abc import Callable
 
@@ -33,6 +35,7 @@ STALL_S = 0.003
 REVIEW_EVERY_S = 0.2
 VISITS_A_REVIEW, ROUND_OF_VISITS_S = 5, 1.0
 COMMIT_EVERY_S = 1.0
+LAST_COMMIT_S = 2.0
 MAX_CONNECTIONS_AN_ADDRESS = 256
 SPARE_DESCRIPTORS = 500
 FULL_RETRY_S = 30.0
@@ -114,11 +117,12 @@ class Service:
 
     async def review_forever(self) -> None:
         while True:
+            began_at, began_cpu_s = clock.now(), time.process_time()
             for _ in range(VISITS_A_REVIEW):
                 self._dispatcher.visit_some(REVIEW_EVERY_S / VISITS_A_REVIEW / ROUND_OF_VISITS_S, clock.now())
                 await asyncio.sleep(REVIEW_EVERY_S / VISITS_A_REVIEW)
             now = clock.now()
-            self._router.review(now)
+            self._router.review(now, (time.process_time() - began_cpu_s) / (now - began_at))
             report, health = self._dispatcher.reports.next_report(now), self._dispatcher.health(now)
             if self._market:
                 self._market.send(report)
@@ -133,6 +137,14 @@ class Service:
             except StoreAway as error:
                 log.warning("credit waits for the store: %s", error)
             await asyncio.sleep(COMMIT_EVERY_S * random.uniform(0.8, 1.2))
+
+    async def settle(self) -> None:
+        """Before stopping, so that devices need not claim what was checked here."""
+        with contextlib.suppress(StoreAway, TimeoutError):
+            async with asyncio.timeout(LAST_COMMIT_S):
+                await self._dispatcher.credit.commit()
+        for device in self._dispatcher.roster.devices.values():
+            self._dispatcher.credit.flush(device)
 
     def metrics(self) -> dict[str, float]:
         pieces = self._dispatcher.gatherer.pieces
@@ -183,4 +195,8 @@ async def main(role: Role, planner: Callable[..., Planner] = Planner) -> None:
         service.on_peer_close,
     )
     await sockets.serve(settings.listen, role.public_port, role.public_tls, service.on_device)
-    await asyncio.gather(service.review_forever(), service.commit_forever())
+    try:
+        await asyncio.gather(service.review_forever(), service.commit_forever())
+    except asyncio.CancelledError:
+        await service.settle()
+        raise

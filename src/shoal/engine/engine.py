@@ -72,7 +72,7 @@ class Engine:
         experts.offer_stuck()
         routes = [self.routes.best(layer) for layer in {cell.layer for cell in self.routes.cells}]
         cells = [peer.cells[cell] for peer, cell in filter(None, routes) if cell in peer.cells]
-        self.admission.observe(experts.replies, experts.replies_s, cells)
+        self.admission.observe(len(self.chats), experts.replies, experts.replies_s, cells)
         self.scheduler.convoys.review(2 * sum(cell.shares_calls for cell in cells) > len(cells), now)
         experts.replies, experts.replies_s = 0, 0.0
 

@@ -24,11 +24,11 @@ class Outcomes(Protocol):
 
 
 class Job:
-    __slots__ = ("id", "layer", "peers", "priority", "rows", "run", "sent_at", "source", "unchecked")
+    __slots__ = ("cell", "id", "layer", "peers", "priority", "rows", "run", "sent_at", "source", "unchecked")
 
     def __init__(self, job: int, run: Pass, layer: int, rows: bytes, priority: Priority, now: float) -> None:
         self.id, self.run, self.layer, self.rows, self.priority = job, run, layer, rows, priority
-        self.sent_at = now
+        self.sent_at, self.cell = now, 0
         self.peers: list[Peer] = []  # Those that work on it.
         self.unchecked: bytes | None = None  # The answer that the engine has gone ahead with.
         self.source: Peer | None = None  # Whose verdict on that answer counts.
@@ -105,15 +105,21 @@ class Experts:
         """A job that is stuck goes to every dispatcher of its layer, since any may have the holder."""
         for job_id in self._stuck:
             job = self._jobs[job_id]
+            peer, cell = self._routes.best(job.layer) or (None, job.cell)
+            if peer and peer in job.peers and cell != job.cell and not peer.strength(job.cell):
+                # A dispatcher has a job in one cell only, and here another of its cells is the covered one.
+                peer.send(Drop(job.id))
+                self._leave(job, peer)
+                self._send(job, (peer, cell), False)
             for route in self._routes.every(job.layer):
                 if route[0] not in job.peers:
                     self._send(job, route, False)
 
     def _send(self, job: Job, route: Route, may_run_ahead: bool) -> None:
-        peer, cell = route
+        peer, job.cell = route
         job.peers.append(peer)
         priority = job.priority if job.unchecked is None else Priority.CATCH_UP
-        peer.send(Rows(job.id, job.run.chat.sequence.version, cell, priority, may_run_ahead, job.rows))
+        peer.send(Rows(job.id, job.run.chat.sequence.version, job.cell, priority, may_run_ahead, job.rows))
 
     def _leave(self, job: Job, peer: Peer) -> None:
         job.peers.remove(peer)

@@ -18,7 +18,7 @@ from shoal.wire.chat_messages import Failed, Token, Waiting
 from shoal.wire.row_messages import Priority
 
 PASS_TOKENS = 16
-PASSES_A_LAYER = 8  # The most that one chat has at the first layer's experts.
+PASSES_A_LAYER = 24  # The most that one chat has at the first layer's experts.
 REPLY_TOKENS = 4  # A pass this short that yields a token is as urgent as a reply.
 SHORT_PROMPT_TOKENS = 128
 MOST_AHEAD = 16
