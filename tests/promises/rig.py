@@ -141,6 +141,8 @@ class Station(Actor):
             return
         if isinstance(message, Rows):
             self.dispatcher.router.submit(client, message, self.rig.now)
+            if self.dispatcher.router.gathering:
+                self.rig.after(0, self.act, self.dispatcher.router.place_gathered, self.rig.now)
         elif job := client.jobs.get(message.job):
             job.close()
 

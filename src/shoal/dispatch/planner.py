@@ -95,8 +95,10 @@ class Planner:
             whole, whole_s = lanes.earliest(self.pool.whole, rows, pieces, now, order.avoid)
         plan = spread(self.pool, order.items, order.avoid, spare, now)
         if whole and whole_s <= plan.takes_s:
+            self._whole_rows += 0 if spare else rows
             self._send(whole, BOTH, order.items, order.attempt, now)
         else:
+            self._grouped_rows += 0 if spare else rows
             self._carry_out(order, plan, now)
 
     def serve(self, now: float) -> bool:
