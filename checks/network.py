@@ -12,7 +12,7 @@ HOLD = "import sys; print(flush=True); sys.stdin.read()"
 
 class Host:
     def __init__(self, number: int) -> None:
-        self.address, gateway, link = f"10.77.{number}.2", f"10.77.{number}.1", f"host{number}"
+        self.address, gateway, link = f"10.213.{number}.2", f"10.213.{number}.1", f"host{number}"
         command = ["unshare", "--net", sys.executable, "-c", HOLD]
         self._holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert self._holder.stdout
