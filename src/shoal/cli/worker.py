@@ -109,7 +109,8 @@ async def _serve_until_stopped(worker: Worker) -> None:
 
     async def drain() -> None:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(worker.drain(), 0 if len(draining) > 1 else DRAIN_S)
+            async with asyncio.timeout(0 if len(draining) > 1 else DRAIN_S):
+                await worker.drain()
         serving.cancel()
 
     def stop(*_: object) -> None:

@@ -8,7 +8,7 @@ import math
 import os
 import shutil
 import time
-from collections.abc import AsyncIterable, Collection, Mapping
+from collections.abc import AsyncIterable, AsyncIterator, Collection, Mapping
 from pathlib import Path
 
 from shoal.cluster.library import Library
@@ -120,11 +120,16 @@ class Depot:
         return stat.st_size, stat.st_mtime_ns
 
 
+async def _next_chunk(stream: AsyncIterator[bytes]) -> bytes:
+    async with asyncio.timeout(CHUNK_PATIENCE_S):
+        return await anext(stream, b"")
+
+
 async def _append(path: Path, offset: int, limit_bytes: int, chunks: AsyncIterable[bytes]) -> None:
     with path.open("ab") as file:
         file.truncate(offset)
         stream = aiter(chunks)
-        while chunk := await asyncio.wait_for(anext(stream, b""), CHUNK_PATIENCE_S):
+        while chunk := await _next_chunk(stream):
             offset += len(chunk)
             if offset > limit_bytes:
                 raise BadInput(f"the file {path.name} is longer than {limit_bytes} bytes")

@@ -54,7 +54,8 @@ class Keeper:
     async def run(self) -> None:
         while True:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._changed.wait(), ROUND_S)
+                async with asyncio.timeout(ROUND_S):
+                    await self._changed.wait()
             self._changed.clear()
             if self._state is None or self._state.wanted is None:
                 continue

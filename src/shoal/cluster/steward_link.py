@@ -43,7 +43,8 @@ class StewardLink:
         answer = self._asked[question.id] = asyncio.Future[bytes | None]()
         self.send(question)
         try:
-            return await asyncio.wait_for(answer, ANSWER_TIMEOUT_S)
+            async with asyncio.timeout(ANSWER_TIMEOUT_S):
+                return await answer
         except TimeoutError:
             return None
         finally:

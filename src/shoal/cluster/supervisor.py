@@ -68,7 +68,8 @@ class Child:
             return
         self._process.terminate()
         try:
-            await asyncio.wait_for(self._process.wait(), grace_s)
+            async with asyncio.timeout(grace_s):
+                await self._process.wait()
         except TimeoutError:
             log.warning("%s did not stop within %g s", self._name, grace_s)
         finally:
