@@ -5,12 +5,13 @@ import secrets
 
 import pytest
 import pytest_asyncio
+from filelock import FileLock
 
 from shoal.errors import BadInput
 from shoal.ledger.balances import Balances
 from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
-from shoal.store.base import MAX_VALUE_BYTES, scan_all
+from shoal.store.base import MAX_VALUE_BYTES, StoreAway, scan_all
 from shoal.store.member import connect
 from shoal.store.sqlite import SqliteStore
 from tests.store.members import founded
@@ -137,3 +138,14 @@ async def test_the_ledger_runs_on_it(stores):
     claimer.credit("device", run, 8, 3)
     await claimer.commit()
     assert await balances.page() == {"device": 11}
+
+
+async def test_an_sqlite_write_waits_for_another_process_s_turn_and_a_read_does_not(tmp_path, monkeypatch):
+    monkeypatch.setattr("shoal.store.sqlite.BUSY_TIMEOUT_S", 0.05)
+    store = SqliteStore(tmp_path / "store")
+    with FileLock(tmp_path / "store-turn"):
+        with pytest.raises(StoreAway):
+            await store.put_if_absent("key", b"first")
+        assert await store.get("key") is None
+    assert (await store.put_if_absent("key", b"second")).value == b"second"
+    await store.close()
