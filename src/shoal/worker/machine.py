@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 DIAL_TIMEOUT_S = 10.0
 MAX_UNSENT_FRAMES = 4096
 # Below this many weights read, a call costs less than the trip to a thread would add to it.
-INLINE_WEIGHTS = 100_000_000
+INLINE_WEIGHTS = 250_000_000
 
 
 class WebSocket:
@@ -104,7 +104,8 @@ class Machine:
     async def dial(self, url: str, listener: Listener) -> Connection:
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
-                socket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES)
+                # aiohttp refuses a message that reaches its limit.
+                socket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES + 1)
         except aiohttp.ClientError as error:
             raise ConnectionError(str(error)) from error
         connection = WebSocket(socket, listener, self._uplink)
