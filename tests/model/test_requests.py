@@ -186,3 +186,11 @@ def test_the_objects_fit_openais_schemas():
     chunks = [ChatCompletionChunk.model_validate(chunk) for chunk in stream]
     assert [choice.delta.content for chunk in chunks for choice in chunk.choices] == ["", "hi", None]
     assert PlainCompletion.model_validate(plain.whole("hi", "stop", b"", usage)).choices[0].text == "hi"
+
+
+def test_a_stream_that_ends_with_usage_has_a_null_one_until_then():
+    common = {"kind": "chat", "request_id": "r", "created": 1, "model_name": "m", "version": "v", "seed": 3}
+    counted = Completion(**common, include_usage=True)
+    assert counted.chunk("hi")["usage"] is counted.last_chunk("stop", b"")["usage"] is None
+    assert counted.usage_chunk(Usage(5, 2))["usage"]["total_tokens"] == 7
+    assert "usage" not in Completion(**common).chunk("hi")

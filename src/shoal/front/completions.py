@@ -172,6 +172,7 @@ class Completions:
             model_name=binding.model_name,
             version=binding.version,
             seed=binding.seed,
+            include_usage=asked.request.include_usage,
         )
 
         async def run(on_text: Callable[[str], None]) -> tuple[Answer, Usage]:

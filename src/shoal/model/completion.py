@@ -37,6 +37,7 @@ class Completion:
     model_name: str
     version: str
     seed: int
+    include_usage: bool = False  # Then every chunk has `usage`, which is null until the last.
 
     def whole(self, text: str, finish_reason: FinishReason, digest: bytes, usage: Usage) -> Json:
         message = {"role": "assistant", "content": text, "refusal": None}
@@ -63,9 +64,10 @@ class Completion:
         return {"index": 0, **content, "logprobs": None, "finish_reason": finish_reason}
 
     def _chunk(self, choices: list[Json], **more: Json) -> Json:
-        return self._object("chat.completion.chunk", choices, **more)
+        usage = {"usage": None} if self.include_usage else {}
+        return self._object("chat.completion.chunk", choices, **usage | more)
 
-    def _object(self, chat_object: str, choices: list[Json], **more: Json) -> Json:
+    def _object(self, chat_object: str, choices: list[Json], **more: Json | None) -> Json:
         is_chat = self.kind == "chat"
         return {
             "id": f"{'chatcmpl' if is_chat else 'cmpl'}-{self.request_id}",

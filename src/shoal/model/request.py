@@ -62,6 +62,7 @@ _IGNORED = {
     "parallel_tool_calls",
     "prediction",
     "prompt_cache_key",
+    "prompt_cache_options",
     "prompt_cache_retention",
     "safety_identifier",
     "service_tier",
@@ -80,11 +81,13 @@ _NEUTRAL_VALUES: dict[str, list[Any]] = {
     "modalities": [["text"]],
     "n": [1],
     "presence_penalty": [0],
+    "reasoning_effort": ["none"],
     "response_format": [{"type": "text"}],
     "suffix": [""],
     "tool_choice": ["none", "auto"],
     "tools": [[]],
     "top_logprobs": [0],
+    "verbosity": ["medium"],
 }
 
 
