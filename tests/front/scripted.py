@@ -218,8 +218,8 @@ class Rig:
         settings.secret_file.parent.mkdir()
         secrets.write_private(settings.secret_file, "s" * 64)
 
-        async def status() -> dict[str, Any]:
-            return self.status
+        async def status() -> bytes:
+            return json.dumps(self.status).encode()
 
         async def metrics() -> dict[str, dict[str, float]]:
             return {f"{name}/front-0": role.read_metrics()}

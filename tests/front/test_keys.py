@@ -39,6 +39,12 @@ async def test_a_chat_needs_a_valid_key_and_the_store_never_holds_one(rig: Rig):
     assert not any(good[-48:].encode() in record.value for _, record in await rig.store.real.scan(""))
 
 
+async def test_a_made_up_key_is_refused_without_asking_the_store(rig: Rig):
+    good = (await bearer(rig, "create", "ada"))["Authorization"]
+    rig.store.away = True
+    assert (await rig.ask(chat(), Authorization=good.replace("_ada_", "_bob_")))[0] == 401
+
+
 async def test_request_ids_belong_to_the_account_and_outlive_its_key(rig: Rig):
     ada, bob = await bearer(rig, "create", "ada"), await bearer(rig, "create", "bob")
     _, first = await rig.ask(chat(), "id", **ada)

@@ -246,3 +246,14 @@ async def test_pages_and_rankings_join_folded_and_recent_credit(store, folder):
     assert await balances.top(2) == [Volunteer("b", 5, "<b>", ""), Volunteer("c", 4, "<c>", "Ann")]
     assert await balances.owners(5) == [Owner("Ann", 7, 2)]
     assert (await balances.of("idle")).name == ""
+
+
+async def test_readers_that_wait_out_a_rest_share_one_read_and_see_what_came_before(store, monkeypatch):
+    balances, writer = Balances(store.client(), cpu_share=0.1), CreditWriter(store.client())
+    assert await balances.page() == {}
+    writer.credit("a", *writer.issue("a", 3), 3)
+    await writer.commit()
+    reads, read = [], balances._read
+    monkeypatch.setattr(balances, "_read", lambda: reads.append(None) or read())
+    assert await asyncio.gather(*(balances.page() for _ in range(20))) == [{"a": 3}] * 20
+    assert len(reads) == 1

@@ -20,6 +20,7 @@ log = logging.getLogger(__name__)
 
 # A round that took longer was held up by the store or by a pause, and so were the heartbeats.
 MAX_COUNTED_ROUND_S = 1.0
+MARKET_STATUS_KEPT_S = 0.25  # Every front asks for it, and it lists every slice.
 
 
 class Leader:
@@ -32,6 +33,7 @@ class Leader:
         self._state = FIRST_STATE
         self._followed = FIRST_STATE.map
         self._market_rebuilt = False
+        self._kept_status: tuple[float, dict[str, Any]] | None = None  # And when it was made.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -68,7 +70,7 @@ class Leader:
             }
             for name, member in roster.members.items()
         }
-        return self._market.status() | {
+        return self._market_status() | {
             "leader": state.map.leader,
             "epoch": self.epoch,
             "coordinators": [each for name, each in coordinators.items() if name in state.members],
@@ -80,6 +82,11 @@ class Leader:
             "serving": state.map.serving,
             "wanted": state.wanted,
         }
+
+    def _market_status(self) -> dict[str, Any]:
+        if self._kept_status is None or time.monotonic() - self._kept_status[0] > MARKET_STATUS_KEPT_S:
+            self._kept_status = time.monotonic(), self._market.status()
+        return self._kept_status[1]
 
     async def _round(self, elapsed_s: float) -> None:
         record = await self._store.get(STATE_KEY)
@@ -120,7 +127,7 @@ class Leader:
                 return
             manifests[version] = manifest
         self._market.follow(cluster_map, manifests)
-        self._followed = cluster_map
+        self._followed, self._kept_status = cluster_map, None
 
     def _layers_of(self, version: str) -> int | None:
         manifest = self._role.library.manifest(version)

@@ -13,7 +13,6 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import cached_property
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import psutil
@@ -77,12 +76,12 @@ class Role:
         if self.map is not None:
             callback(self.map)
 
-    async def status(self) -> dict[str, Any]:
-        """The leader's account of the cluster. Raises StoreAway if none can be reached."""
+    async def status(self) -> bytes:
+        """The leader's account of the cluster, as JSON. Raises StoreAway if none can be reached."""
         answer = await self._steward.ask("status")
         if answer is None:
             raise StoreAway("no leader can be reached")
-        return msgspec.json.decode(answer, type=dict[str, Any])
+        return answer
 
     def report_metrics(self, read: Callable[[], dict[str, float]]) -> None:
         self._metric_readers.append(read)

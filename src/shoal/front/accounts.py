@@ -1,4 +1,7 @@
-"""Accounts and their API keys. A key names its account, and the store has only the key's hash."""
+"""Accounts and their API keys. A key names its account, and the store has only the key's hash.
+
+A key ends in a seal, made with the cluster's secret, so that a made-up one costs the store nothing.
+"""
 
 import hashlib
 import hmac
@@ -20,7 +23,7 @@ MAX_CACHED_KEYS = 50_000
 MAX_TRIES = 5
 
 _NAME = r"[a-z0-9][a-z0-9.-]{0,47}"
-_KEY = re.compile(rf"{KEY_PREFIX}({_NAME})_[0-9a-f]{{48}}")
+_KEY = re.compile(rf"(?P<body>{KEY_PREFIX}(?P<name>{_NAME})_[0-9a-f]{{48}})(?P<seal>[0-9a-f]{{16}})")
 _Limit = Annotated[int, Meta(ge=0, le=1_000_000)]
 
 
@@ -53,18 +56,15 @@ def _hash(key: str) -> str:
     return hashlib.sha256(key.encode()).hexdigest()
 
 
-def _new_key(name: str) -> str:
-    return f"{KEY_PREFIX}{name}_{secrets.token_hex(24)}"
-
-
 def _read(record: Record) -> _Stored:
     return msgspec.json.decode(record.value, type=_Stored)
 
 
 class Accounts:
-    def __init__(self, store: Store, needs_keys: bool) -> None:
+    def __init__(self, store: Store, needs_keys: bool, secret: bytes) -> None:
         self._store = store
         self._needs_keys = needs_keys
+        self._secret = secret
         self._by_key: Cache[Account | None] = Cache(KEY_TRUSTED_S, MAX_CACHED_KEYS)
 
     async def authenticate(self, key: str) -> Account:
@@ -72,13 +72,17 @@ class Accounts:
         if not self._needs_keys and not key.startswith(KEY_PREFIX):
             return ANONYMOUS
         match = _KEY.fullmatch(key)
-        if match and (account := await self._by_key.get(lambda: self._look_up(match[1], key), key)):
+        if (
+            match
+            and hmac.compare_digest(match["seal"], self._seal(match["body"]))
+            and (account := await self._by_key.get(lambda: self._look_up(match["name"], key), key))
+        ):
             return account
         cause = "The API key is wrong or revoked." if key else "Send an API key: 'Authorization: Bearer KEY'."
         raise ApiError(401, "invalid_api_key", cause)
 
     async def create(self, account: Account) -> str:
-        key = _new_key(account.name)
+        key = self._new_key(account.name)
         value = msgspec.json.encode(_Stored(account, _hash(key)))
         record = await patiently(lambda: self._store.put_if_absent(f"account/{account.name}", value))
         if record.value != value:
@@ -86,7 +90,7 @@ class Accounts:
         return key
 
     async def rotate(self, name: str, limits: Limits) -> str:
-        key = _new_key(name)
+        key = self._new_key(name)
         await self._update(name, _hash(key), limits)
         return key
 
@@ -96,6 +100,13 @@ class Accounts:
     async def describe_all(self) -> list[dict[str, object]]:
         stored = [_read(record) async for _, record in scan_all(self._store, "account/")]
         return [{**msgspec.structs.asdict(each.account), "revoked": not each.key_hash} for each in stored]
+
+    def _new_key(self, name: str) -> str:
+        body = f"{KEY_PREFIX}{name}_{secrets.token_hex(24)}"
+        return body + self._seal(body)
+
+    def _seal(self, body: str) -> str:
+        return hmac.digest(self._secret, body.encode(), "sha256")[:8].hex()
 
     async def _get(self, name: str) -> Record | None:
         return await patiently(lambda: self._store.get(f"account/{name}"))

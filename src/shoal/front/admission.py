@@ -127,7 +127,7 @@ class Admission:
             return
         # This coordinator's map leaves out what it is still copying, so only the leader can say "gone".
         with contextlib.suppress(StoreAway):
-            if version not in (await self._role.status())["versions"]:
+            if version not in msgspec.json.decode(await self._role.status())["versions"]:
                 raise errors.version_gone(version)
         raise errors.unavailable(f"it does not have version {version} yet")
 

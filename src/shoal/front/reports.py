@@ -1,10 +1,7 @@
-"""The routes that only read: models, status, credit, the directory, metrics and probes."""
+"""The routes that only read: models, status, the directory, metrics and probes."""
 
-import asyncio
 import contextlib
 import random
-import re
-from collections.abc import AsyncIterator
 from typing import Any
 
 import msgspec
@@ -12,7 +9,6 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from shoal.cluster.role import Role
-from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.accounts import Accounts
 from shoal.front.cache import Cache
@@ -23,62 +19,11 @@ from shoal.front.http import bearer_key, json_response
 from shoal.front.metrics import Sample
 from shoal.front.prompts import Prompts
 from shoal.front.traffic import Traffic
-from shoal.ledger.balances import Balances
 from shoal.store.base import StoreAway
 from shoal.wire.messages import Directory
 
 STATUS_FRESH_S = 0.25
 DIRECTORY_DISPATCHERS = 8
-MAX_PAGE = 10_000
-TOP_VOLUNTEERS = 20
-MAX_CREDIT_READERS = 256
-CREDIT_TIMEOUT_S = 20.0
-
-_DEVICE_ID = re.compile(r"[0-9a-f]{24}")
-
-
-class Credits:
-    def __init__(self, balances: Balances) -> None:
-        self._balances = balances
-        self._readers = asyncio.Semaphore(MAX_CREDIT_READERS)
-
-    def routes(self) -> list[web.RouteDef]:
-        return [
-            web.get("/v1/credits", self._page),
-            web.get("/v1/credits/{device}", self._one),
-            web.get("/v1/volunteers", self._top),
-        ]
-
-    @contextlib.asynccontextmanager
-    async def _reading(self) -> AsyncIterator[None]:
-        if self._readers.locked():
-            raise ApiError(429, "overloaded", "Too many are reading the ledger. Try again shortly.")
-        try:
-            async with self._readers, asyncio.timeout(CREDIT_TIMEOUT_S):
-                yield
-        except TimeoutError:
-            raise StoreAway("reading the ledger took too long") from None
-
-    async def _page(self, request: web.Request) -> web.Response:
-        given = request.query.get("limit", str(MAX_PAGE))
-        if not re.fullmatch(r"[0-9]{1,9}", given) or not 1 <= (limit := int(given)) <= MAX_PAGE:
-            raise BadInput(f"'limit' must be from 1 to {MAX_PAGE}")
-        async with self._reading():
-            page = await self._balances.page(request.query.get("after", ""), limit)
-        return json_response({"credits": page, "next": max(page) if len(page) == limit else None})
-
-    async def _one(self, request: web.Request) -> web.Response:
-        device = request.match_info["device"]
-        if not _DEVICE_ID.fullmatch(device):
-            raise BadInput("a device's id is 24 hexadecimal digits")
-        async with self._reading():
-            credit = await self._balances.of(device)
-        return json_response({"credits": {device: credit.total}, **msgspec.structs.asdict(credit)})
-
-    async def _top(self, request: web.Request) -> web.Response:
-        async with self._reading():
-            devices = await self._balances.top(TOP_VOLUNTEERS)
-            return json_response({"devices": devices, "owners": await self._balances.owners(TOP_VOLUNTEERS)})
 
 
 class Reports:
@@ -93,7 +38,7 @@ class Reports:
     ) -> None:
         self._role, self._accounts, self._prompts = role, accounts, prompts
         self._completions, self._engines, self._traffic = completions, engines, traffic
-        self._statuses: Cache[dict[str, Any]] = Cache(STATUS_FRESH_S)
+        self._statuses: Cache[bytes] = Cache(STATUS_FRESH_S)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -125,7 +70,7 @@ class Reports:
         raise ApiError(404, "model_not_found", "No such model is served: see /v1/models.", param="model")
 
     async def _status(self, request: web.Request) -> web.Response:
-        return json_response(await self._statuses.get(self._role.status))
+        return web.Response(body=await self._statuses.get(self._role.status), content_type="application/json")
 
     async def _recent_traffic(self, request: web.Request) -> web.Response:
         about = {"chats": len(self._completions.open), "needs_key": self._role.settings.needs_keys}
@@ -141,7 +86,7 @@ class Reports:
     async def _metrics(self, request: web.Request) -> web.Response:
         status: dict[str, Any] = {}
         with contextlib.suppress(StoreAway):
-            status = await self._statuses.get(self._role.status)
+            status = msgspec.json.decode(await self._statuses.get(self._role.status))
         text = generate_latest(Sample(await self._role.metrics(), status, self._traffic))
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 

@@ -15,13 +15,13 @@ from shoal.front.admin import Admin
 from shoal.front.admission import Admission
 from shoal.front.checkpoints import Checkpoints
 from shoal.front.completions import Completions
+from shoal.front.credits import Credits
 from shoal.front.engines import Engines
 from shoal.front.http import add_common_headers, openai_errors
 from shoal.front.prompts import Prompts
 from shoal.front.records import Records
-from shoal.front.reports import Credits, Reports
+from shoal.front.reports import Reports
 from shoal.front.traffic import Traffic
-from shoal.ledger.balances import Balances
 from shoal.model.request import MAX_BODY_BYTES
 from shoal.store.base import StoreAway
 
@@ -43,7 +43,8 @@ class Front:
         self._engines = engines = Engines(role.settings.name, role.security)
         self._records = records = Records(store)
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
-        accounts, prompts = Accounts(store, role.settings.needs_keys), Prompts(role.library)
+        accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"))
+        prompts = Prompts(role.library)
         admission = Admission(role, engines, records, checkpoints, prompts, traffic)
         self._completions = Completions(role, accounts, admission, records, checkpoints, engines, traffic)
 
@@ -51,7 +52,7 @@ class Front:
         app.on_response_prepare.append(add_common_headers)
         app.add_routes(self._completions.routes())
         app.add_routes(Reports(role, accounts, prompts, self._completions, engines, traffic).routes())
-        app.add_routes(Credits(Balances(store)).routes())
+        app.add_routes(Credits(store).routes())
         app.add_routes(Admin(accounts, admin_key(role.settings)).routes())
         app.add_routes(pages.routes())
         self._runner = web.AppRunner(

@@ -1,10 +1,14 @@
 """Reads credit: the folded totals, plus what the open batches add to them."""
 
 import asyncio
+import contextlib
 import heapq
 import time
+from bisect import bisect_right
 from collections import Counter
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 
 import msgspec
 
@@ -18,6 +22,7 @@ RANKING_FRESH_S = 5.0
 RANKING_LENGTH = 1000
 HISTORY_DAYS = 92
 MAX_ATTEMPTS = 10
+MAX_REST_S = 2.0
 
 
 class Volunteer(msgspec.Struct):
@@ -60,8 +65,9 @@ class View:
     folded: Folded
     recent: Batch
 
-    def devices(self) -> set[str]:
-        return set(self.folded.totals).union(*self.recent.runs.values())
+    @cached_property
+    def devices(self) -> list[str]:
+        return sorted(set(self.folded.totals).union(*self.recent.runs.values()))
 
     def label(self, device: str) -> Label:
         return self.recent.labels.get(device) or self.folded.labels.get(device) or Label()
@@ -81,10 +87,14 @@ class View:
 
 
 class Balances:
-    """`page` and `of` show all that was acknowledged before the call. Rankings may be seconds old."""
+    """`page` and `of` show all that was acknowledged before the call. Rankings may be seconds old.
 
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    Callers take turns, with rests in between, so that together they use about `cpu_share` of a core.
+    """
+
+    def __init__(self, store: Store, cpu_share: float = 1.0) -> None:
+        self._store, self._cpu_share = store, cpu_share
+        self._rested_at = 0.0
         self._reading, self._ranking = asyncio.Lock(), asyncio.Lock()
         self._reads_begun = 0
         self._view: View | None = None
@@ -95,16 +105,17 @@ class Balances:
 
     async def page(self, after: str = "", limit: int = 1000) -> dict[str, int]:
         """Credited pieces by device, in order of id."""
-        view = await self._fresh_view()
-        devices = heapq.nsmallest(limit, (device for device in view.devices() if device > after))
-        totals = await view.totals(set(devices))
+        async with self._turn() as view:
+            first = bisect_right(view.devices, after)
+            devices = view.devices[first : first + limit]
+            totals = await view.totals(set(devices))
         return {device: totals[device] for device in devices}
 
     async def of(self, device: str) -> DeviceCredit:
         """A device that has done no work has a total of 0 and no days."""
-        view = await self._fresh_view()
-        days = await self._folded_days(view.folded, device)
-        recent = (await view.recent_counts({device})).get(device, Count())
+        async with self._turn() as view:
+            days = await self._folded_days(view.folded, device)
+            recent = (await view.recent_counts({device})).get(device, Count())
         days.setdefault(records.day_of(time.time()), Count()).add(recent)
         total, label = view.folded.totals.get(device, 0) + recent.credited, view.label(device)
         history = [DayCredit(day, n.credited, n.refused) for day, n in sorted(days.items()) if n != Count()]
@@ -122,8 +133,8 @@ class Balances:
         async with self._ranking:
             if self._ranked_at is not None and time.monotonic() - self._ranked_at < RANKING_FRESH_S:
                 return
-            view = await self._fresh_view()
-            totals = Counter(await view.totals(view.devices()))
+            async with self._turn() as view:
+                totals = Counter(await view.totals(set(view.devices)))
             self._top = [
                 Volunteer(device, total, view.label(device).name, view.label(device).owner)
                 for device, total in totals.most_common(RANKING_LENGTH)
@@ -151,15 +162,22 @@ class Balances:
                 days.setdefault(day, Count()).add(decode(record, dict[str, Count]).get(device, Count()))
         return days
 
-    async def _fresh_view(self) -> View:
+    @contextlib.asynccontextmanager
+    async def _turn(self) -> AsyncIterator[View]:
         """Callers that wait together share one read, which begins after all of them have called."""
         called_at = self._reads_begun
         async with self._reading:
-            if self._view is None or self._view_number <= called_at:
-                self._reads_begun += 1
-                self._view = await self._read()
-                self._view_number = self._reads_begun
-            return self._view
+            await asyncio.sleep(self._rested_at - time.monotonic())
+            began_s = time.thread_time()  # Other tasks count too, so a busy process rests longer.
+            try:
+                if self._view is None or self._view_number <= called_at:
+                    self._reads_begun += 1
+                    self._view = await self._read()
+                    self._view_number = self._reads_begun
+                yield self._view
+            finally:
+                rest_s = (time.thread_time() - began_s) * (1 / self._cpu_share - 1)
+                self._rested_at = time.monotonic() + min(rest_s, MAX_REST_S)
 
     async def _read(self) -> View:
         """If the head is the same afterwards, no fold moved pieces between the records read."""
