@@ -7,7 +7,6 @@ import logging
 import signal
 import sys
 import tempfile
-import tomllib
 from collections.abc import Coroutine, Sequence
 from pathlib import Path
 from typing import Any
@@ -119,7 +118,7 @@ def _settings(changes: Sequence[str], dispatch: str | None, placement: str | Non
         for role, name, suffix in baselines
         if name
     ]
-    settings = parse_assignments(map(_quoted, [*chosen, *changes]))
+    settings = parse_assignments([*chosen, *changes])
     modules = settings.get("modules")
     for module in map(str, modules.values()) if isinstance(modules, dict) else ():
         try:
@@ -129,16 +128,6 @@ def _settings(changes: Sequence[str], dispatch: str | None, placement: str | Non
         if found is None:
             raise BadInput(f"there is no module {module}")
     return settings
-
-
-def _quoted(assignment: str) -> str:
-    """A value that is not TOML is a string, so that modules and paths need no quotes."""
-    key, equals, value = assignment.partition("=")
-    try:
-        tomllib.loads(assignment)
-    except tomllib.TOMLDecodeError:
-        return f"{key}={json.dumps(value)}" if equals else assignment
-    return assignment
 
 
 def _make_folder(path: Path) -> Path:

@@ -8,15 +8,23 @@ from typing import Any
 
 import click
 
-from shoal.cli.remote import ca_option, call, open_session, printable, url_option
+from shoal.cli.remote import ca_option, call, open_session, pasted_key, url_option
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
+from shoal.terminal import printable
 
 
 @click.command("chat")
 @click.argument("prompt", required=False)
 @url_option
 @ca_option
-@click.option("--key", envvar="SHOAL_API_KEY", show_envvar=True, help="An API key, where one is needed.")
+@click.option(
+    "--key",
+    envvar="SHOAL_API_KEY",
+    show_envvar=True,
+    type=pasted_key,
+    metavar="KEY",
+    help="An API key, where one is needed.",
+)
 @click.option("--system", help="A system prompt.")
 @click.option("--max-tokens", type=int, help="Longest reply.")
 @click.option("--temperature", type=float, help="From 0 to 2.  [default: 1]")
@@ -40,7 +48,7 @@ def command(
     **sampling: float | None,
 ) -> None:
     """Answer PROMPT, or chat line by line until Ctrl-D. A reply survives the loss of its coordinator."""
-    others = call("GET", f"{url}/v1/directory", ca)["coordinators"]
+    others = call("GET", f"{url}/v1/directory", ca, "coordinators")["coordinators"]
     urls = [url, *(other for other in others if other != url)]
     messages = [{"role": "system", "content": system}] if system else []
 
@@ -62,7 +70,7 @@ def command(
         try:
             done = asyncio.run(answer({"messages": messages, **sampling}))
         except (RequestFailed, SecondAnswer) as error:
-            raise click.ClickException(printable(str(error))) from None
+            raise click.ClickException(str(error)) from None
         click.echo()
         if verbose and done.receipt:
             receipt = f"version {done.version}\nseed {done.receipt.seed}\ndigest {done.receipt.logits_digest}"

@@ -4,7 +4,9 @@ from pathlib import Path
 
 import click
 
+from shoal.cluster.settings import load_settings
 from shoal.cluster.supervisor import supervise
+from shoal.dispatch.domains import Domains
 
 
 @click.command()
@@ -17,4 +19,7 @@ def command(config: Path, bootstrap: bool) -> None:
 
     SIGTERM or Ctrl-C lets open replies finish and then stops it. A second one cuts them off.
     """
+    settings = load_settings(config)
+    if settings.count("dispatcher"):  # A bad table would otherwise crash each of them, over and over.
+        Domains(settings.trusted_proxies, settings.prefix_table)
     supervise(config, bootstrap)

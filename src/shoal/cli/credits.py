@@ -6,7 +6,8 @@ from urllib.parse import quote
 
 import click
 
-from shoal.cli.remote import ca_option, call, echo_table, json_option, printable, url_option
+from shoal.cli.remote import ca_option, call, echo_table, json_option, url_option
+from shoal.terminal import printable
 
 
 @click.command("credits")
@@ -19,7 +20,7 @@ def command(device: str | None, url: str, ca: Path | None, as_json: bool) -> Non
     if device is None:
         _show_all(url, ca, as_json)
         return
-    credit = call("GET", f"{url}/v1/credits/{quote(device, safe='')}", ca)
+    credit = call("GET", f"{url}/v1/credits/{quote(device, safe='')}", ca, "days")
     if as_json:
         click.echo(json.dumps(credit))
         return
@@ -33,13 +34,13 @@ def _show_all(url: str, ca: Path | None, as_json: bool) -> None:
     totals: dict[str, int] = {}
     after: str | None = ""
     while after is not None:
-        page = call("GET", f"{url}/v1/credits?after={after}", ca)
+        page = call("GET", f"{url}/v1/credits?after={after}", ca, "credits")
         totals |= page["credits"]
         after = page["next"]
     if as_json:
         click.echo(json.dumps({"credits": totals}))
         return
-    top = call("GET", f"{url}/v1/volunteers", ca)
+    top = call("GET", f"{url}/v1/volunteers", ca, "owners")
     names = {each["device"]: each["name"] for each in top["devices"]}
     ranked = sorted(totals, key=totals.__getitem__, reverse=True)
     echo_table(["device", "pieces", "name"], [[each, totals[each], names.get(each, "")] for each in ranked])

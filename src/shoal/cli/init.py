@@ -6,7 +6,6 @@ import click
 
 from shoal.cluster.deployment import add_coordinators
 from shoal.cluster.settings import parse_assignments
-from shoal.errors import BadInput
 
 
 @click.command()
@@ -21,10 +20,7 @@ def command(folder: Path, hosts: tuple[str, ...], assignments: tuple[str, ...]) 
     Write PRIVATE,PUBLIC for a host that other coordinators dial under another name than users do.
     Run it again on the same DIR to add coordinators.
     """
-    try:
-        coordinators = add_coordinators(folder, hosts, parse_assignments(assignments))
-    except OSError as error:
-        raise BadInput(f"cannot write to {folder}: {error}") from None
+    coordinators = add_coordinators(folder, hosts, parse_assignments(assignments))
     for settings in coordinators:
         first_start = " --bootstrap" if settings.count("store") else ""
         click.echo(f"Copy {folder / settings.name} to {settings.peer_host}, which will serve {settings.url}.")

@@ -9,11 +9,11 @@ from urllib.parse import quote
 
 import click
 
-from shoal.cli.remote import ca_option, call, echo_table, json_option, url_option
+from shoal.cli.remote import admin_key_option, ca_option, call, echo_table, json_option, url_option
 
 
 class Send(Protocol):
-    def __call__(self, method: str, path: str, body: object = None) -> Any: ...
+    def __call__(self, method: str, path: str, field: str, body: object = None) -> Any: ...
 
 
 def as_admin(action: Callable[..., None]) -> Callable[..., None]:
@@ -21,7 +21,7 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
 
     @url_option
     @ca_option
-    @click.option("--admin-key", envvar="SHOAL_ADMIN_KEY", show_envvar=True, help="From `shoal init`.")
+    @admin_key_option
     @click.option(
         "--config",
         type=click.Path(exists=True, dir_okay=False, path_type=Path),
@@ -39,8 +39,8 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
         if not admin_key:
             raise click.UsageError("set SHOAL_ADMIN_KEY, or give a coordinator's settings with --config")
 
-        def send(method: str, path: str, body: object = None) -> Any:
-            return call(method, f"{url}/v1/accounts{path}", ca, admin_key, body)
+        def send(method: str, path: str, field: str, body: object = None) -> Any:
+            return call(method, f"{url}/v1/accounts{path}", ca, field, admin_key, body)
 
         action(send, **rest)
 
@@ -67,7 +67,7 @@ def command() -> None:
 @as_admin
 def create(send: Send, account: str, **limits: int | None) -> None:
     """Create ACCOUNT, and print its key. By default it gets 16 chats and 120 requests a minute."""
-    click.echo(send("POST", "", {"name": account, **_given(limits)})["key"])
+    click.echo(send("POST", "", "key", {"name": account, **_given(limits)})["key"])
 
 
 @command.command("list")
@@ -75,7 +75,7 @@ def create(send: Send, account: str, **limits: int | None) -> None:
 @as_admin
 def list_accounts(send: Send, as_json: bool) -> None:
     """List the accounts and their limits."""
-    answer = send("GET", "")
+    answer = send("GET", "", "accounts")
     if as_json:
         click.echo(json.dumps(answer))
         return
@@ -93,7 +93,7 @@ def list_accounts(send: Send, as_json: bool) -> None:
 @as_admin
 def rotate(send: Send, account: str, **limits: int | None) -> None:
     """Replace ACCOUNT's key, and any limits given. Its request ids stay valid."""
-    click.echo(send("POST", f"/{quote(account, safe='')}/key", _given(limits))["key"])
+    click.echo(send("POST", f"/{quote(account, safe='')}/key", "key", _given(limits))["key"])
 
 
 @command.command()
@@ -101,4 +101,4 @@ def rotate(send: Send, account: str, **limits: int | None) -> None:
 @as_admin
 def revoke(send: Send, account: str) -> None:
     """End ACCOUNT's key, within seconds everywhere. `rotate` gives it a new one."""
-    send("DELETE", f"/{quote(account, safe='')}/key")
+    send("DELETE", f"/{quote(account, safe='')}/key", "revoked")

@@ -6,6 +6,7 @@ from typing import Any
 import click
 
 from shoal.errors import BadInput
+from shoal.terminal import printable
 
 COMMANDS = {
     "up": "Start a whole cluster on this machine.",
@@ -29,6 +30,11 @@ class Refusal(click.ClickException):
     exit_code = 2
 
 
+def _harmless(message: str) -> str:
+    """It may quote a server."""
+    return printable(message, keep="\n")
+
+
 class Commands(click.Group):
     """Each command is the `command` of the module that has its name."""
 
@@ -49,7 +55,15 @@ class Commands(click.Group):
         try:
             return super().invoke(ctx)
         except BadInput as error:
-            raise Refusal(str(error)) from None
+            raise Refusal(_harmless(str(error))) from None
+        except click.UsageError:
+            raise
+        except click.ClickException as error:
+            raise click.ClickException(_harmless(error.message)) from None
+        except OSError as error:
+            if error.filename is None:
+                raise
+            raise Refusal(f"cannot use {error.filename}: {error.strerror}") from None
         except ModuleNotFoundError as error:
             raise Refusal(
                 f"this command needs '{error.name}': install shoal-moe with the extra 'coordinator'"

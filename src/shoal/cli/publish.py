@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 from tqdm import tqdm
 
-from shoal.cli.remote import ca_option, url_option
+from shoal.cli.remote import admin_key_option, ca_option, url_option
 from shoal.cluster.publishing import publish
 
 
@@ -14,7 +14,7 @@ from shoal.cluster.publishing import publish
 @click.argument("folder", metavar="DIR", type=click.Path(path_type=Path))
 @url_option
 @ca_option
-@click.option("--admin-key", envvar="SHOAL_ADMIN_KEY", show_envvar=True, help="Needed off loopback.")
+@admin_key_option
 @click.option("--no-wait", is_flag=True, help="Return once the coordinators have it, before it serves.")
 def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_wait: bool) -> None:
     """Roll the model in DIR out. If this is stopped, run it again: it resumes.

@@ -1,5 +1,6 @@
 """`shoal reference`"""
 
+import codecs
 import sys
 import time
 from pathlib import Path
@@ -27,10 +28,11 @@ def command(model_dir: Path, plain: bool) -> None:
     reference = Reference(model)
     lines = iter(lambda: sys.stdin.buffer.readline(MAX_BODY_BYTES + 2), b"")
     for number, line in enumerate(lines, 1):
-        if line.isspace():
+        body = line.removeprefix(codecs.BOM_UTF8).rstrip(b"\n")
+        if not body.strip():
             continue
         try:
-            answer = _answer(model, reference, line.rstrip(b"\n"), "completion" if plain else "chat", number)
+            answer = _answer(model, reference, body, "completion" if plain else "chat", number)
         except BadInput as error:
             raise BadInput(f"line {number}: {error}") from None
         click.echo(msgspec.json.encode(answer))

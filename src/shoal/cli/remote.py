@@ -1,23 +1,40 @@
 """What the commands that talk to a running cluster share: their options, and the calls."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 import aiohttp
 import click
+import msgspec
 
 from shoal.client import DEFAULT_URL, bearer, refusal
+from shoal.terminal import printable
 from shoal.wire.tls import client_context
 
 CALL_TIMEOUT_S = 30.0
 
 
-def _check_url(ctx: click.Context, param: click.Parameter, url: str) -> str:
-    if urlsplit(url).scheme not in ("http", "https"):
-        raise click.BadParameter(f"{url!r} must begin with https:// or http://")
-    return url.rstrip("/").removesuffix("/v1")
+def coordinator_url(text: str) -> str:
+    """People also paste the base URL of OpenAI's clients, or the link to the join page."""
+    url = text.strip().rstrip("/").removesuffix("/v1").removesuffix("/join")
+    try:
+        parts = urlsplit(url)
+        usable = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+    except ValueError:
+        usable = False
+    if not usable:
+        raise click.BadParameter(f"{text!r} must be https:// or http://, a host and maybe a port")
+    return url
+
+
+def pasted_key(text: str) -> str:
+    key = text.strip()
+    if not (key.isascii() and key.isprintable()):
+        raise click.BadParameter("a key is one line of ASCII characters")
+    return key
 
 
 url_option = click.option(
@@ -26,7 +43,8 @@ url_option = click.option(
     envvar="SHOAL_URL",
     show_default=True,
     show_envvar=True,
-    callback=_check_url,
+    type=coordinator_url,
+    metavar="URL",
     help="Any coordinator of the cluster.",
 )
 ca_option = click.option(
@@ -36,6 +54,14 @@ ca_option = click.option(
     show_envvar=True,
     help="The cluster's own certificate authority, if it has one.",
 )
+admin_key_option = click.option(
+    "--admin-key",
+    envvar="SHOAL_ADMIN_KEY",
+    show_envvar=True,
+    type=pasted_key,
+    metavar="KEY",
+    help="As in the file admin.key, from `shoal init` or `shoal up`.",
+)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 
@@ -44,30 +70,32 @@ def open_session(ca: Path | None) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(CALL_TIMEOUT_S))
 
 
-def call(method: str, url: str, ca: Path | None, key: str | None = None, body: object = None) -> Any:
-    """One request, whose answer is JSON. Any failure ends the command with a message."""
+def call(
+    method: str, url: str, ca: Path | None, field: str, key: str | None = None, body: object = None
+) -> dict[str, Any]:
+    """One request, whose answer is a JSON object with `field`. Any failure ends the command."""
 
-    async def fetch() -> Any:
+    async def fetch() -> dict[str, Any]:
         async with (
             open_session(ca) as session,
             session.request(method, url, json=body, headers=bearer(key)) as response,
         ):
             if response.status != 200:
                 raise click.ClickException(str(await refusal(response)))
-            return await response.json()
+            with contextlib.suppress(ValueError):
+                if field in (answer := msgspec.json.decode(await response.read(), type=dict[str, Any])):
+                    return answer
+            raise click.ClickException(f"what answers at {url} is not a Shoal coordinator")
 
     try:
         return asyncio.run(fetch())
-    except aiohttp.ClientSSLError as error:
+    except aiohttp.ClientConnectorCertificateError as error:
         raise click.ClickException(f"cannot trust {url}; it may need --ca: {error}") from None
+    except (aiohttp.ClientSSLError, aiohttp.ServerDisconnectedError) as error:
+        raise click.ClickException(f"cannot talk to {url}; check http:// or https://: {error}") from None
     except (aiohttp.ClientError, TimeoutError) as error:
         cause = str(error) or "it did not answer in time"
         raise click.ClickException(f"no coordinator answers at {url}: {cause}") from None
-
-
-def printable(text: str, keep: str = "") -> str:
-    """Strangers choose some of what we print, and must not get to control the terminal."""
-    return "".join(c if c.isprintable() or c in keep else "\ufffd" for c in text)
 
 
 def echo_table(headings: list[str], rows: list[list[object]]) -> None:

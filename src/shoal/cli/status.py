@@ -20,7 +20,7 @@ SHORT_VERSION = 12
 @click.option("--top", type=click.IntRange(min=0), default=10, help="How many slices and networks to list.")
 def command(url: str, ca: Path | None, as_json: bool, top: int) -> None:
     """Show coverage, the dearest slices, devices by network, coordinators and versions."""
-    status = call("GET", f"{url}/v1/status", ca)
+    status = call("GET", f"{url}/v1/status", ca, "uncovered_slices")
     if as_json:
         click.echo(json.dumps(status))
         return

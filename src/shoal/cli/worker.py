@@ -5,13 +5,13 @@ import contextlib
 import logging
 import signal
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import aiohttp
 import click
 from filelock import FileLock, Timeout
 
 from shoal.cli.identity import folder_option
+from shoal.cli.remote import ca_option, coordinator_url
 from shoal.cli.sizes import ByteSize
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
@@ -30,18 +30,6 @@ BYTES_PER_MBIT = 125_000
 _megabits = click.FloatRange(min=0, min_open=True)
 
 
-def _check_urls(ctx: click.Context, param: click.Parameter, urls: tuple[str, ...]) -> tuple[str, ...]:
-    for url in urls:
-        try:
-            parts = urlsplit(url)
-            usable = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
-        except ValueError:
-            usable = False
-        if not usable:
-            raise click.BadParameter(f"{url!r} must be https:// or http://, a host and maybe a port")
-    return urls
-
-
 def _check_name(ctx: click.Context, param: click.Parameter, name: str) -> str:
     if len(name) > MAX_NAME_CHARS or name.encode(errors="ignore").decode() != name:
         raise click.BadParameter(f"at most {MAX_NAME_CHARS} characters of valid text")
@@ -49,7 +37,7 @@ def _check_name(ctx: click.Context, param: click.Parameter, name: str) -> str:
 
 
 @click.command("worker")
-@click.argument("urls", metavar="URL...", nargs=-1, required=True, callback=_check_urls)
+@click.argument("urls", metavar="URL...", nargs=-1, required=True, type=coordinator_url)
 @click.option("--budget", type=ByteSize(), required=True, help="Most memory and disk for slices: 1GB.")
 @folder_option
 @click.option("--name", default="", callback=_check_name, help="Shown beside this device's credit.")
@@ -58,12 +46,7 @@ def _check_name(ctx: click.Context, param: click.Parameter, name: str) -> str:
 @click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
 @click.option("--up-mbit", type=_megabits, help="Limit on results sent, in Mbit/s.")
 @click.option("--down-mbit", type=_megabits, help="Limit on downloads, in Mbit/s.")
-@click.option(
-    "--ca",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    envvar="SHOAL_CA",
-    help="The cluster's own certificate authority, if it has one.",
-)
+@ca_option
 def command(
     urls: tuple[str, ...],
     budget: int,

@@ -130,12 +130,13 @@ class _Publisher:
     async def _status(self) -> _Status:
         self._urls.append(self._urls.pop(0))
         async with self._session.get(f"{self._urls[0]}/v1/status", timeout=STATUS_TIMEOUT) as response:
-            self._contacted = True
+            self._contacted |= response.status == 503  # A coordinator that has no leader yet.
             body = await _read(response)
         try:
             status = msgspec.json.decode(body, type=_Status)
         except msgspec.DecodeError as error:
-            raise _Setback(f"its status is incomplete: {error}") from None
+            raise _Setback(f"its status is not a coordinator's: {error}") from None
+        self._contacted = True
         self._urls += [each.url for each in status.coordinators if each.url and each.url not in self._urls]
         return status
 

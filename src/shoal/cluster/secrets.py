@@ -18,7 +18,7 @@ def new_secret() -> str:
 
 def write_private(path: Path, text: str) -> None:
     path.unlink(missing_ok=True)
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w", encoding="utf-8") as file:
         file.write(text)
 
 
@@ -26,9 +26,11 @@ def read_private(path: Path) -> str:
     try:
         if path.stat().st_mode & 0o077:
             raise BadInput(f"others can read the secret {path}: run `chmod 600` on it")
-        return path.read_text().strip()
+        return path.read_text("utf-8-sig").strip()
     except OSError as error:
         raise BadInput(f"cannot read the secret {path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise BadInput(f"the secret {path} must be text, in UTF-8") from None
 
 
 def derive(secret_file: Path, purpose: str) -> bytes:

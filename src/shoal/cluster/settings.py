@@ -1,6 +1,7 @@
 """One coordinator's settings: a TOML file, whose relative paths count from the file's folder."""
 
 import ipaddress
+import json
 import tomllib
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -184,14 +185,24 @@ def parse_settings(values: dict[str, Any], folder: Path) -> Settings:
 def parse_assignments(assignments: Iterable[str]) -> dict[str, Any]:
     """Settings from the command line, each as a line of TOML."""
     try:
-        return tomllib.loads("\n".join(assignments))
+        return tomllib.loads("\n".join(map(_quoted, assignments)))
     except tomllib.TOMLDecodeError as error:
-        raise BadInput(f"""--set takes TOML, such as lease_s=10 or 'dir="data"': {error}""") from None
+        raise BadInput(f"--set takes KEY=VALUE, such as lease_s=10 or dir=data: {error}") from None
+
+
+def _quoted(assignment: str) -> str:
+    """A value that is not TOML is a string, so that modules and paths need no quotes."""
+    key, equals, value = assignment.partition("=")
+    try:
+        tomllib.loads(assignment)
+    except tomllib.TOMLDecodeError:
+        return f"{key}={json.dumps(value, ensure_ascii=False)}" if equals else assignment
+    return assignment
 
 
 def load_settings(path: Path) -> Settings:
     try:
-        return parse_settings(tomllib.loads(path.read_text()), path.absolute().parent)
+        return parse_settings(tomllib.loads(path.read_text("utf-8-sig")), path.absolute().parent)
     except (OSError, ValueError) as error:
         raise BadInput(f"{path}: {error}") from None
 
@@ -205,5 +216,6 @@ def save_settings(settings: Settings, path: Path) -> None:
 
     values = msgspec.to_builtins(settings, enc_hook=write_path)
     draft = path.with_suffix(".draft")
-    draft.write_text(tomli_w.dumps(values))
+    draft.touch(0o600)  # A store's URI may hold a password.
+    draft.write_text(tomli_w.dumps(values), "utf-8")
     draft.replace(path)

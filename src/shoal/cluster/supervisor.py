@@ -17,6 +17,7 @@ from shoal.cluster.library import Library
 from shoal.cluster.logs import start_logging
 from shoal.cluster.ports import check_free
 from shoal.cluster.settings import Kind, Settings, load_settings
+from shoal.cluster.stores import open_store
 from shoal.errors import BadInput
 from shoal.store.mongod import find_mongod
 
@@ -103,6 +104,8 @@ def supervise(config: Path, bootstrap: bool) -> None:
     secrets.public_tls(settings)
     if settings.count("store"):
         find_mongod()
+    if settings.store_uri:
+        open_store(settings)  # It reads the URI, and dials nothing.
     with own_folder(settings.dir):
         check_free(settings.listen, [settings.port] * settings.count("front") + list(settings.ports))
         start_logging(f"{settings.name}/supervisor", settings.log_level)

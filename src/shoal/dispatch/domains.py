@@ -15,7 +15,8 @@ class Domains:
         # For each IP version and prefix length, the networks by their leading bits.
         self._table: dict[int, dict[int, dict[int, str]]] = {4: {}, 6: {}}
         if prefix_table:
-            for number, line in enumerate(prefix_table.read_text("utf-8-sig").splitlines(), 1):
+            text = prefix_table.read_text("utf-8-sig", errors="replace")
+            for number, line in enumerate(text.splitlines(), 1):
                 try:
                     self._add(line.partition("#")[0].split())
                 except ValueError as error:

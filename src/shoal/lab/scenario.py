@@ -290,7 +290,7 @@ def load_scenario(path: Path, *, seed: int | None = None, coordinators: int | No
 
 def _read(path: Path, depth_left: int) -> dict[str, Any]:
     try:
-        tables = tomllib.loads(path.read_text(encoding="utf-8"))
+        tables = tomllib.loads(path.read_text("utf-8-sig"))
     except (OSError, ValueError) as error:
         raise BadInput(f"cannot read the scenario {path}: {error}") from None
     if "extends" not in tables:

@@ -5,6 +5,7 @@ import sys
 
 from tqdm import tqdm
 
+from shoal.terminal import printable
 from shoal.worker.core import Worker
 from shoal.worker.host import Shelf
 
@@ -42,7 +43,7 @@ async def show(worker: Worker, shelf: Shelf) -> None:
     with tqdm(bar_format="{desc}", disable=None, dynamic_ncols=True) as terminal:
         while True:
             state, now = describe_state(worker, shelf), asyncio.get_running_loop().time()
-            line = f"{state} | {describe_progress(worker)}"
+            line = printable(f"{state} | {describe_progress(worker)}")
             terminal.set_description_str(line)
             if terminal.disable and (state != last_state or now > logged_at + LOG_EVERY_S):
                 print(line, file=sys.stderr, flush=True)

@@ -43,7 +43,7 @@ class Hosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def load_hosts(path: Path, coordinators: int) -> Hosts:
     try:
-        hosts = msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8")), Hosts)
+        hosts = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), Hosts)
     except (OSError, ValueError, msgspec.ValidationError) as error:
         raise BadInput(f"{path}: {error}") from None
     if len(set(hosts.coordinators[:coordinators])) < coordinators:
