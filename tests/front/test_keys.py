@@ -45,6 +45,11 @@ async def test_a_made_up_key_is_refused_without_asking_the_store(rig: Rig):
     assert (await rig.ask(chat(), Authorization=good.replace("_ada_", "_bob_")))[0] == 401
 
 
+async def test_the_terminal_chat_says_how_to_give_a_key(rig: Rig):
+    result = await asyncio.to_thread(CliRunner().invoke, main, ["chat", "--url", rig.urls[0], "hi"])
+    assert "SHOAL_API_KEY" in result.output
+
+
 async def test_request_ids_belong_to_the_account_and_outlive_its_key(rig: Rig):
     ada, bob = await bearer(rig, "create", "ada"), await bearer(rig, "create", "bob")
     _, first = await rig.ask(chat(), "id", **ada)

@@ -5,10 +5,12 @@ import contextlib
 import socket
 import struct
 
+import aiohttp
 import pytest
 
 from shoal.wire import sockets
 from shoal.wire.frames import MAX_FRAME_BYTES
+from shoal.worker.machine import Machine, Uplink
 from tests.clusters import eventually
 
 CONTINUATION, TEXT, BINARY, CLOSE, PING = 0, 1, 2, 8, 9
@@ -147,3 +149,21 @@ async def test_writing_to_a_connection_that_has_just_broken_logs_nothing(server,
         accepted[0].connection.send(b"call")
     await eventually(lambda: accepted[0].closes)
     assert not caplog.records
+
+
+async def test_a_volunteer_takes_the_largest_message():
+    def accept(connection, *addresses):
+        connection.send(bytes(MAX_FRAME_BYTES))
+        return Recorder()
+
+    heard = Recorder()
+    async with (
+        await sockets.serve("127.0.0.1", 0, None, accept) as server,
+        aiohttp.ClientSession() as session,
+    ):
+        url = f"ws://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        connection = await Machine([], session, None, None, Uplink(None)).dial(url, heard)
+        await eventually(lambda: heard.frames or heard.closes)
+        connection.close()
+        await asyncio.wait([connection.task])
+    assert list(map(len, heard.frames)) == [MAX_FRAME_BYTES]

@@ -70,7 +70,9 @@ def command(
         try:
             done = asyncio.run(answer({"messages": messages, **sampling}))
         except (RequestFailed, SecondAnswer) as error:
-            raise click.ClickException(str(error)) from None
+            lacks_key = isinstance(error, RequestFailed) and error.status == 401 and not key
+            message = "this cluster needs an API key: give --key, or set SHOAL_API_KEY"
+            raise click.ClickException(message if lacks_key else str(error)) from None
         click.echo()
         if verbose and done.receipt:
             receipt = f"version {done.version}\nseed {done.receipt.seed}\ndigest {done.receipt.logits_digest}"
