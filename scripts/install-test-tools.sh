@@ -8,11 +8,12 @@ if ! has mongod; then
     has micromamba || lacks "MongoDB 8's mongod" "Put it on PATH, or install micromamba and run this again."
     micromamba create --quiet --yes --prefix "$PWD/.tools/mongo" --channel conda-forge mongodb=8.0
 fi
-for program in chromium npm; do
+for pair in chromium:chromium npm:npm ip:iproute2 nsenter:util-linux; do
+    program=${pair%:*} package=${pair#*:}
     if ! has $program; then
-        has apt-get && [ "$(id -u)" = 0 ] || lacks $program "On Debian: sudo apt-get install $program"
+        has apt-get && [ "$(id -u)" = 0 ] || lacks $program "On Debian: sudo apt-get install $package"
         apt-get update -qq
-        DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes $program >/dev/null
+        DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes $package >/dev/null
     fi
 done
 npm install --silent --prefix tests/js --no-package-lock

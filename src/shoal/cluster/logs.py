@@ -2,6 +2,7 @@
 
 import json
 import logging
+import traceback
 from datetime import UTC, datetime
 
 
@@ -18,8 +19,8 @@ class JsonFormatter(logging.Formatter):
             "logger": record.name,
             "message": record.getMessage(),
         }
-        if record.exc_info:
-            line["traceback"] = self.formatException(record.exc_info)
+        if record.exc_info and isinstance(error := record.exc_info[1], BaseException):
+            line["traceback"] = "".join(traceback.format_exception(error))
         return json.dumps(line)
 
 
@@ -27,6 +28,8 @@ def start_logging(process: str, level: str) -> None:
     """Libraries log only their warnings, whatever the level."""
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(process))
+    # Anyone can fail a handshake on a public port, so that must not fill the log.
+    handler.addFilter(lambda record: not str(record.msg).startswith("SSL handshake failed"))
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
     logging.captureWarnings(True)
     for name in ("shoal", "__main__"):

@@ -14,7 +14,6 @@ from shoal.wire.row_messages import Rows, Stuck
 CALL_TIMEOUT_S = 60.0
 MAX_FORGOTTEN_CALLS = 4096
 STUCK_S = 0.5
-BUSY_CPU_SHARE = 0.8
 
 PoolKey = tuple[int, str]  # A cell and a version.
 
@@ -115,12 +114,12 @@ class Router:
             for order in parked:
                 self._place_again(planner, order, now)
 
-    def review(self, now: float, cpu_share: float = 0.0) -> None:
-        """A few times a second, with the share of the time that this process has been computing."""
+    def review(self, now: float, busy: bool = False) -> None:
+        """A few times a second, with whether this process is short of CPU."""
         self.hedging.review()
         self._gatherer.give_up_old_sums(now)
         for planner in self.planners.values():
-            planner.pool.frames_are_scarce = cpu_share > BUSY_CPU_SHARE
+            planner.pool.frames_are_scarce = busy
             planner.review(now)
         self.unpark(now)
         for planner in self.planners.values():

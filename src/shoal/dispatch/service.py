@@ -34,6 +34,8 @@ BACKLOG_EVERY_S = 0.004
 STALL_S = 0.003
 REVIEW_EVERY_S = 0.2
 VISITS_A_REVIEW, ROUND_OF_VISITS_S = 5, 1.0
+# The process is short of CPU if it uses this share of a core, or if its timers run this late.
+BUSY_CPU_SHARE, BUSY_STRETCH = 0.8, 1.15
 COMMIT_EVERY_S = 1.0
 LAST_COMMIT_S = 2.0
 MAX_CONNECTIONS_AN_ADDRESS = 256
@@ -122,7 +124,10 @@ class Service:
                 self._dispatcher.visit_some(REVIEW_EVERY_S / VISITS_A_REVIEW / ROUND_OF_VISITS_S, clock.now())
                 await asyncio.sleep(REVIEW_EVERY_S / VISITS_A_REVIEW)
             now = clock.now()
-            self._router.review(now, (time.process_time() - began_cpu_s) / (now - began_at))
+            took_s, cpu_s = now - began_at, time.process_time() - began_cpu_s
+            self._router.review(
+                now, cpu_s > BUSY_CPU_SHARE * took_s or took_s > BUSY_STRETCH * REVIEW_EVERY_S
+            )
             report, health = self._dispatcher.reports.next_report(now), self._dispatcher.health(now)
             if self._market:
                 self._market.send(report)

@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from shoal.allowance import Allowance
 from shoal.dispatch.device import MAX_STRIKES, Device
 from shoal.dispatch.leases import Leases
 from shoal.errors import BadInput
@@ -33,7 +34,7 @@ class Session:
         self.device: Device | None = None
         self.opened_at = now
         self._dispatcher, self._connection, self._domain = dispatcher, connection, domain
-        self._allowance, self._allowed_at = ALLOWANCE, now
+        self._allowance = Allowance(ALLOWANCE, ALLOWANCE_PER_S, now)
         self._closed = False
 
     def on_frame(self, frame: bytes, now: float) -> None:
@@ -132,9 +133,7 @@ class Session:
             self._dispatcher.roster.reconcile(device, now)
 
     def _spend(self, units: float, now: float) -> None:
-        refilled = min(ALLOWANCE, self._allowance + ALLOWANCE_PER_S * (now - self._allowed_at))
-        self._allowance, self._allowed_at = refilled - 1 - units, now
-        if self._allowance < 0:
+        if not self._allowance.spend(1 + units, now):
             raise BadInput("too many messages that nobody asked for")
 
 

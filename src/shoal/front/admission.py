@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from shoal.allowance import Allowance
 from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.chat import Chat
@@ -26,6 +27,8 @@ from shoal.wire.chat_messages import Start
 MIN_WAIT_S = 5.0  # With a shorter deadline, a request can't hope for an uncovered slice to be held.
 OPENING_LENGTH = 1024  # Of a plain prompt, in characters or tokens.
 SEED_BITS = 53  # JavaScript holds no larger integer.
+# Were every refused id looked up, a surge of refusals would overload the store too.
+OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S = 300, 10
 
 _pack = msgspec.json.encode  # Unlike MessagePack, it takes any integer that a client may send.
 
@@ -64,6 +67,7 @@ class Admission:
         self._role, self._engines, self._records = role, engines, records
         self._checkpoints, self._prompts, self._traffic = checkpoints, prompts, traffic
         self._content_secret = role.secret("content")
+        self._overload_lookups = Allowance(OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
 
     async def admit(self, asked: Asked) -> tuple[Binding, Chat | Answer]:
         """Most requests are new, so each is tried as new first, which costs one call to the store."""
@@ -118,7 +122,12 @@ class Admission:
     async def _earlier_binding(self, asked: Asked, refusal: ApiError | RequestError) -> Binding:
         """What refuses a new request does not refuse one that was accepted before."""
         store_failed = isinstance(refusal, ApiError) and refusal.code == "store_away"
-        if asked.may_be_retry and not store_failed and (binding := await self._records.binding(asked.key)):
+        if not asked.may_be_retry or store_failed:
+            raise refusal
+        overloaded = isinstance(refusal, ApiError) and refusal.status == 429
+        if overloaded and not self._overload_lookups.spend(1, time.monotonic()):
+            raise refusal
+        if binding := await self._records.binding(asked.key):
             return binding
         raise refusal
 
