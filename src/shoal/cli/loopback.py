@@ -34,6 +34,8 @@ DEFAULT_WORKERS = 8
 COPIES = 3
 TOY_HIDDEN = 256  # Up to this width, a second thread costs more than it gains.
 MAX_THREADS = 8
+# From here a real model gets two engines and two dispatchers. More would only run from colder caches.
+CORES_FOR_TWO = 8
 DRAIN_S = 2.0
 WATCH_S = 0.2
 
@@ -141,7 +143,7 @@ class LoopbackCluster:
         count = self._choices.coordinators
         if count > 1 and "store_uri" not in self._wishes.settings:
             find_mongod()
-        common = {"drain_s": DRAIN_S, "engine_threads": self._threads(count)} | self._wishes.settings
+        common = self._defaults() | self._wishes.settings
         overrides = [dict(common) for _ in range(count)]
         if self._wishes.port != 0:
             overrides[0]["port"] = self._wishes.port or DEFAULT_PORT
@@ -164,18 +166,26 @@ class LoopbackCluster:
     def _plan_worker(self, worker_dir: Path) -> ProcessGroup:
         worker_dir.mkdir(parents=True, exist_ok=True)
         budget = worker_budget_bytes(self._model, len(self._worker_dirs))
-        options = {"--budget": budget, "--dir": worker_dir, "--cores": self._threads(len(self._worker_dirs))}
+        options = {"--budget": budget, "--dir": worker_dir, "--cores": self._threads()}
         urls = [coordinator.url for coordinator in self.coordinators]
         words = [str(word) for option in options.items() for word in option]
         return ProcessGroup(
             [*SHOAL, "worker", *urls, *words, "--name", f"local-{worker_dir.name}"], worker_dir / "log"
         )
 
-    def _threads(self, processes: int) -> int:
-        """Engines and workers take turns, so each kind may use half of the machine."""
-        if self._model.manifest.architecture.hidden <= TOY_HIDDEN:
-            return 1
-        return max(1, min(MAX_THREADS, usable_cores() // 2 // processes))
+    def _is_toy(self) -> bool:
+        return self._model.manifest.architecture.hidden <= TOY_HIDDEN
+
+    def _threads(self) -> int:
+        """Few engines and workers compute at any one moment, so each may use half of the machine."""
+        return 1 if self._is_toy() else max(1, min(MAX_THREADS, usable_cores() // 2))
+
+    def _defaults(self) -> dict[str, Any]:
+        defaults = {"drain_s": DRAIN_S, "engine_threads": self._threads()}
+        if not self._is_toy() and "cores" not in self._wishes.settings:
+            count = 2 if usable_cores() >= CORES_FOR_TWO * self._choices.coordinators else 1
+            defaults |= {"engines": count, "dispatchers": count}
+        return defaults
 
     def _write_index(self) -> None:
         index = {

@@ -1,6 +1,6 @@
 """The single-machine answer, which every reply of a cluster must equal. Its trunk is the NumPy one."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +15,7 @@ from shoal.model.request import RequestError, Resolved
 from shoal.model.sampling import FIRST_DIGEST, chain, sample_numpy
 from shoal.model.text import FinishReason, Text
 from shoal.model.trunk_check import check_known_answer
+from shoal.model.trunk_native import NativeTrunk
 from shoal.model.trunk_numpy import NumpyTrunk
 from shoal.model.weights import Weights
 from shoal.model.work import HEADER, SUMS, row_bytes
@@ -35,14 +36,14 @@ class Reference:
     So give it a conversation's turns one after the other. Sorting requests by prompt does that.
     """
 
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: Model, kernels: Callable[[Weights], NumpyTrunk | NativeTrunk] = NumpyTrunk):
         expert.self_test()
-        check_known_answer(NumpyTrunk, sample_numpy)
+        check_known_answer(kernels, sample_numpy)
         self.text = Text(model)
         self._floors = model.manifest.floors
         self._weights = Weights.load(model)
         self._shape = self._weights.architecture
-        self._trunk = NumpyTrunk(self._weights)
+        self._trunk = kernels(self._weights)
         self._slices = [
             tuple(expert.Slice.load(model.path(info.hash)) for info in layer)
             for layer in model.manifest.slices

@@ -1,11 +1,13 @@
 /* A pool of threads, on Python's portable locks. Include it in one file of a module.
- * Threads sleep between jobs: the cores are shared with other processes. */
+ * Threads soon sleep between jobs: the cores are shared with other processes. */
 #pragma once
 #include <Python.h>
 #include <stdatomic.h>
 #include <stdbool.h>
+#include <time.h>
 
 #define POOL_MAX_THREADS 64
+#define POOL_SPIN_NS 100000 /* about what it takes to wake a thread */
 
 /* `thread` is below the number of threads asked for, so it can index scratch memory. */
 typedef void (*PoolWork)(const void *job, size_t part, size_t thread);
@@ -31,9 +33,23 @@ static void pool_take_parts(size_t thread) {
     }
 }
 
+static unsigned long long pool_now_ns(void) {
+    struct timespec now;
+    timespec_get(&now, TIME_UTC);
+    return now.tv_sec * 1000000000ull + now.tv_nsec;
+}
+
+/* The phases of a call follow each other within microseconds, so a thread spins a moment before it sleeps. */
+static bool pool_await(PyThread_type_lock signal) {
+    for (const unsigned long long start = pool_now_ns(); pool_now_ns() - start < POOL_SPIN_NS;) {
+        if (PyThread_acquire_lock(signal, NOWAIT_LOCK)) return true;
+    }
+    return PyThread_acquire_lock(signal, WAIT_LOCK);
+}
+
 static void pool_help(void *argument) {
     const PoolHelper *helper = argument;
-    while (PyThread_acquire_lock(helper->start, WAIT_LOCK)) {
+    while (pool_await(helper->start)) {
         pool_take_parts(1 + (size_t)(helper - pool.helpers));
         PyThread_release_lock(helper->done);
     }
@@ -69,9 +85,7 @@ static void pool_run(PoolWork work, const void *job, size_t parts, size_t thread
     pool_take_parts(0);
     /* A helper that has not woken is not waited for: its core may be busy, or it was lost in a fork. */
     for (size_t i = 0; i < helpers; i++) {
-        if (!PyThread_acquire_lock(pool.helpers[i].start, NOWAIT_LOCK)) {
-            PyThread_acquire_lock(pool.helpers[i].done, WAIT_LOCK);
-        }
+        if (!PyThread_acquire_lock(pool.helpers[i].start, NOWAIT_LOCK)) pool_await(pool.helpers[i].done);
     }
     atomic_flag_clear(&pool.in_use);
 }
