@@ -154,11 +154,11 @@ class Clients:
             try:
                 async with asyncio.timeout(HEALTH_TIMEOUT_S), session.get(f"{url}/healthz") as response:
                     await response.read()
-                away = now_ms() - began > SLOW_HEALTH_MS
+                failed = False
             except NETWORK_ERRORS:
-                away = True
-            if away:
-                self._journal.add(Outage(url, began, now_ms()))
+                failed = True
+            if failed or now_ms() - began > SLOW_HEALTH_MS:
+                self._journal.add(Outage(url, began, now_ms(), failed))
             await asyncio.sleep(HEALTH_GAP_S)
 
     async def _watch_self(self) -> None:

@@ -14,7 +14,7 @@ CHECKS = {
     "retry: after": "a later attempt has the same version and seed, and so the same answer",
     "retry: other content": "an id is accepted with one content only",
     "retry: no false conflict": "409 is given only to an id that was sent with other content",
-    "retry: answer kept": "a completed answer is never gone within a day",
+    "retry: answer kept": "a completed answer lasts a day, unless its front died while saving it",
     "recovers": "once the faults are over, each front completes a new request",
     "keys": "a request without a key is refused",
     "waits": "no token comes while a needed slice has no holder",

@@ -11,6 +11,7 @@ from checks.records import Attempt, Drought, Record
 
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 PROBE_SLACK_MS = 2000
+SAVING_MS = 30_000  # For how long a front keeps trying to store a finished answer.
 ERRORS = {
     401: {"invalid_api_key"},
     409: {"id_reused"},
@@ -45,7 +46,7 @@ def judge_replies(
         _judge_ending(attempt, record, out)
     for attempts in by_id.values():
         _judge_retries(attempts, out)
-        _judge_refusals(attempts, out)
+        _judge_refusals(attempts, record, out)
     served = {each.versions[0] for each in record.attempts if each.outcome == "done"}
     for version in versions:
         out.expect("exact: after publishing", version in served, version)
@@ -113,15 +114,25 @@ def _judge_retries(attempts: list[Attempt], out: Findings) -> None:
         out.expect("retry: during" if overlap else "retry: after", same, first, second)
 
 
-def _judge_refusals(attempts: list[Attempt], out: Findings) -> None:
+def _judge_refusals(attempts: list[Attempt], record: Record, out: Findings) -> None:
     for attempt in attempts:
         if attempt.status == 409:
             rivals = [each for each in attempts if each.content != attempt.content]
             owns_id = any(each.status == 200 and each.content == attempt.content for each in attempts)
             out.expect("retry: no false conflict", rivals and not owns_id, attempt)
             out.expect("retry: other content", True)
-        if any(each.outcome == "done" and each.ended < attempt.sent for each in attempts):
-            out.expect("retry: answer kept", attempt.error.get("status") != 410, attempt)
+        finished = [each for each in attempts if each.outcome == "done" and each.ended < attempt.sent]
+        if any(not _front_died_saving(each, record) for each in finished):
+            out.expect("retry: answer kept", attempt.error.get("status") != 410, attempt, *finished)
+
+
+def _front_died_saving(finished: Attempt, record: Record) -> bool:
+    """An answer is stored just after its reply ends, so it can die with its front."""
+    until = finished.ended + SAVING_MS
+    return any(
+        each.failed and each.url == finished.url and finished.ended <= each.ended and each.began <= until
+        for each in record.outages
+    )
 
 
 def _common_droughts(record: Record) -> list[Drought]:

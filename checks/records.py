@@ -49,6 +49,7 @@ class Outage(msgspec.Struct, tag=True):
     url: str
     began: int
     ended: int
+    failed: bool = False  # And was not merely slow.
 
 
 class Fault(msgspec.Struct, tag=True):

@@ -36,6 +36,10 @@ def done(attempt):
     return attempt.outcome == "done"
 
 
+def recovered(attempt):
+    return attempt.purpose == "recovery" and done(attempt)
+
+
 def code(name):
     return lambda attempt: attempt.error.get("code") == name
 
@@ -138,7 +142,7 @@ DOCTORS = [
     ("retry: after", repeat_attempt(done, 1, digest="0" * 64)),
     ("retry: other content", repeat_attempt(done, 1, content={"messages": []})),
     ("retry: no false conflict", repeat_attempt(done, 1, status=409)),
-    ("retry: answer kept", repeat_attempt(done, 1, error={"status": 410})),
+    ("retry: answer kept", repeat_attempt(recovered, 1, error={"status": 410})),
     ("recovers", drop_attempts(lambda _: lambda each: each.purpose == "recovery" and done(each))),
     ("keys", change_attempt(lambda each: each.purpose == "keyless", status=200)),
     ("waits", token_in_drought),

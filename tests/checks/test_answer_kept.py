@@ -1,0 +1,35 @@
+import pytest
+
+from checks.findings import Findings
+from checks.judge_replies import SAVING_MS, judge_replies
+from checks.records import Attempt, Outage, Record
+
+ENDED = 5000
+
+
+def died(url, after_ms, failed=True):
+    return Outage(url, ENDED + after_ms, ENDED + after_ms + 200, failed)
+
+
+@pytest.mark.parametrize(
+    ("finishers", "outages", "excused"),
+    [
+        ("a", [], False),
+        ("a", [died("a", 10)], True),
+        ("a", [died("a", SAVING_MS)], True),
+        ("a", [died("a", SAVING_MS + 1)], False),
+        ("a", [died("a", -1000)], False),
+        ("a", [died("a", 10, failed=False)], False),
+        ("a", [died("b", 10)], False),
+        ("ab", [died("a", 10)], False),
+        ("ab", [died("a", 10), died("b", 10)], True),
+    ],
+)
+def test_a_lost_answer_is_excused_only_if_its_fronts_died_while_saving(finishers, outages, excused):
+    attempts = [Attempt("id", url, {}, True, 15, 0, outcome="done", ended=ENDED) for url in finishers]
+    for attempt in attempts:
+        attempt.versions = ["old"]
+    attempts.append(Attempt("id", "c", {}, True, 15, 100_000, outcome="error", error={"status": 410}))
+    findings = Findings()
+    judge_replies(Record(attempts, outages), {}, {"old"}, 0, findings)
+    assert ("retry: answer kept" not in findings.broken) == excused
