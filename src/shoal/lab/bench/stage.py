@@ -134,7 +134,7 @@ def _frozen(coordinator: LocalCoordinator) -> Iterator[None]:
 
 async def _copy(source: Path, target: Path) -> None:
     """Most of a store member's folder is zeros set aside for its journal, which cp need not write."""
-    await asyncio.to_thread(subprocess.run, ["cp", "-aT", "--sparse=always", source, target], check=True)
+    await asyncio.to_thread(lambda: subprocess.check_call(["cp", "-aT", "--sparse=always", source, target]))
 
 
 async def _restart(coordinator: GuardedCoordinator, event: KillCoordinator) -> None:
