@@ -16,7 +16,8 @@ from shoal.model.work import BOTH, SUMS
 from shoal.wire.row_messages import Priority
 
 CALL_S = {Priority.CATCH_UP: 0.07, Priority.PROMPT: 0.1, Priority.BACKGROUND: 0.1}
-STARVED_S = 2.0
+# Long prompts that have waited this long go before short ones for one review in so many.
+STARVED_S, STARVED_TURN = 2.0, 4
 # Splitting computes two thirds of each expert twice. It has to save a reply this much, needs
 # provers this near, and stops while proofs wait this long.
 LEAST_SAVING_S, FARTHEST_PROVER_S, PROOF_WAIT_S = 0.003, 0.4, 0.08
@@ -58,7 +59,7 @@ class Planner:
         self._worth_splitting = False
         self._reserved: list[Holding] = []
         self._grouped_s = math.inf  # What a row takes when spread over holders of single slices.
-        self._whole_rows = self._grouped_rows = 0
+        self._reviews = self._whole_rows = self._grouped_rows = 0
         self._whole_rows_per_s = self._grouped_rows_per_s = 0.0
         self._reviewed_at = -math.inf
 
@@ -130,8 +131,9 @@ class Planner:
         self._grouped_s = max(lanes.unloaded_s(lane, 1) for lane in pool.lanes) + calls_s
         self.reply_s = min(self._grouped_s, lanes.unloaded_s(pool.whole, proved))
         self._by_urgency = list(self.backlogs.values())
-        if self.backlogs[Priority.BACKGROUND].waited_s(now) > STARVED_S:
-            self._by_urgency.reverse()
+        self._reviews += 1
+        if self._reviews % STARVED_TURN == 0 and self._by_urgency[-1].waited_s(now) > STARVED_S:
+            self._by_urgency[-2:] = reversed(self._by_urgency[-2:])
 
     def is_worth_splitting(self) -> bool:
         """Proofs cost the nearest holders of the whole layer real time, and others can give them all."""

@@ -33,6 +33,11 @@ class RandomPlanner(Planner):
         if unplaced:
             self.parked.append(order._replace(items=unplaced))
 
+    def review(self, now: float) -> None:
+        """Engines refuse chats while rows take far longer than `reply_s`. This carries them all."""
+        super().review(now)
+        self.reply_s = GIVE_UP_S
+
     def is_worth_splitting(self) -> bool:
         return False
 
