@@ -20,6 +20,7 @@ import aiohttp
 import click
 
 from shoal.cores import usable_cores
+from shoal.model import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.request import Resolved
@@ -48,7 +49,7 @@ def make_prompts(model_dir: Path) -> Prompts:
 @functools.cache
 def load_reference(model_dir: Path) -> Reference:
     """With the C trunk, which the tests hold to NumPy's bits. NumPy's would take half a second a token."""
-    return Reference(Model.open(model_dir), functools.partial(NativeTrunk, build=BEST_BUILD))
+    return Reference(Model.open(model_dir), functools.partial(NativeTrunk, build=BEST_BUILD), expert.compute)
 
 
 def right_answer(model_dir: Path, prompt: Prompt) -> tuple[str, str]:

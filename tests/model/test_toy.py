@@ -52,7 +52,7 @@ def count_picks(model, monkeypatch):
     shape, rng = model.manifest.architecture, random.Random(0)
     counts = np.zeros((shape.layers, shape.experts))
 
-    def counting(slices, floor, rows, top_k):
+    def counting(slices, floor, rows, top_k, compute):
         for row in read_rows(rows, shape.hidden):
             counts[slices[0].layer, [expert for expert, _ in row.picks]] += 1
         return run_experts(slices, floor, rows, top_k)
@@ -115,7 +115,7 @@ def test_a_reply_depends_on_early_context_and_on_every_expert(toy, monkeypatch):
     for layer in range(shape.layers):
         for pick in range(shape.top_k):
 
-            def muting(slices, floor, rows, top_k, layer=layer, gate_end=-6 * pick):
+            def muting(slices, floor, rows, top_k, compute, layer=layer, gate_end=-6 * pick):
                 muted = bytearray(rows)
                 if slices[0].layer == layer:
                     muted[gate_end - 4 : gate_end or None] = bytes(4)

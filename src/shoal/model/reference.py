@@ -1,4 +1,4 @@
-"""The single-machine answer, which every reply of a cluster must equal. Its trunk is the NumPy one."""
+"""The single-machine answer, which every reply of a cluster must equal. It runs the NumPy specification."""
 
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
-from shoal.model import expert, proof
+from shoal.model import expert, expert_numpy, proof
 from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
 from shoal.model.kv_cache import KVCache
@@ -36,8 +36,15 @@ class Reference:
     So give it a conversation's turns one after the other. Sorting requests by prompt does that.
     """
 
-    def __init__(self, model: Model, kernels: Callable[[Weights], NumpyTrunk | NativeTrunk] = NumpyTrunk):
-        expert.self_test()
+    def __init__(
+        self,
+        model: Model,
+        kernels: Callable[[Weights], NumpyTrunk | NativeTrunk] = NumpyTrunk,
+        compute: expert.Compute = expert_numpy.compute,
+    ) -> None:
+        """Benchmarks, which check millions of rows, pass C kernels in place of the specification."""
+        expert.self_test(compute)
+        self._compute = compute
         check_known_answer(kernels, sample_numpy)
         self.text = Text(model)
         self._floors = model.manifest.floors
@@ -92,7 +99,7 @@ class Reference:
         hidden, mixed = self._weights.ends.embedding.take(tokens, axis=0), b""
         for layer, slices in enumerate(self._slices):
             (rows,) = self._trunk.advance([(self._cache, hidden, len(self._tokens), layer, mixed or None)])
-            mixed = run_experts(slices, self._floors[layer], rows, self._shape.top_k)
+            mixed = run_experts(slices, self._floors[layer], rows, self._shape.top_k, self._compute)
         self._tokens += tokens
         mixed_rows = np.frombuffer(mixed, np.float32).reshape(hidden.shape)
         wanted = range(first, len(tokens))
@@ -107,11 +114,17 @@ class Reference:
             self._cache = larger
 
 
-def run_experts(slices: tuple[expert.Slice, ...], floor: int, rows: bytes, top_k: int) -> bytes:
+def run_experts(
+    slices: tuple[expert.Slice, ...],
+    floor: int,
+    rows: bytes,
+    top_k: int,
+    compute: expert.Compute = expert.compute,
+) -> bytes:
     """What the fleet does for one step: from the trunk's rows to `mixed`."""
     hidden = slices[0].hidden
     count = len(rows) // row_bytes(hidden, top_k)
-    sums, _ = expert.compute(slices, HEADER.pack(count, count * top_k, floor, SUMS) + rows)
+    sums, _ = compute(slices, HEADER.pack(count, count * top_k, floor, SUMS) + rows)
     return proof.mix([[packed] for packed in _split(sums, hidden)], hidden)
 
 

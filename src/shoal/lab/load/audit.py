@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from shoal.lab.load.records import Conversation, Findings, Stream, Turn
+from shoal.model import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.request import Request, parse_request
@@ -39,7 +40,7 @@ def combine(findings: Sequence[Findings]) -> Findings:
 
 @functools.lru_cache(maxsize=1)
 def _load_references(versions: tuple[Path, ...]) -> dict[str, Reference]:
-    return {model.version: Reference(model) for model in map(Model.open, versions)}
+    return {model.version: Reference(model, compute=expert.compute) for model in map(Model.open, versions)}
 
 
 @functools.cache
