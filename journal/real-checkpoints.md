@@ -37,7 +37,7 @@ It now limits BLAS to one thread.
 
 ## A target missed
 
-The aim was twice the speed of `transformers` on the same 8 cores.
+The aim was twice the speed of `transformers` on the same 8 cores. The first cluster gave:
 
 | tokens/s | Shoal | float32 | bfloat16 |
 | --- | --- | --- | --- |
@@ -49,6 +49,37 @@ the 24 layers, and nearly every call has one row. A token then cost 29 ms of CPU
 8 in the dispatchers. One engine and one dispatcher gave 110 tokens/s, and so did two large workers.
 
 The kernels do gain from batches. A row's experts take 449 µs alone, 185 µs among 8 rows and 98 µs among 32, and its
-trunk takes 171 µs alone and 48 µs among 32. To get that, engines would have to hold chats back until they meet at a
-layer, and dispatchers would have to send their rows in one call. That pays when all roles share a few cores. In a
-fleet, where the round trip is the cost, it would lengthen the gap between tokens, so it was not built.
+trunk takes 171 µs alone and 48 µs among 32. So we built convoys and shared calls. In a fleet the round trip is the
+cost, and waiting for other rows would only lengthen it. So a dispatcher decides from its pings and the experts' size,
+and tells the engines.
+
+Old, new and `transformers` then took turns six times, with every reply of Shoal's checked. The machine was shared:
+other work took from none to 6.7 of the eight cores.
+
+| tokens/s, median and range | before | after | bfloat16 |
+| --- | --- | --- | --- |
+| 1 chat | 23 (18 to 30) | 27 (23 to 35) | 14 (7.5 to 17) |
+| 32 chats | 131 (103 to 140) | 235 (215 to 274) | 138 (98 to 157) |
+| ms of CPU a token, at 32 chats | 47 to 66 | 19 to 26 | 51 to 76 |
+
+That is 1.9 and 1.7 times bfloat16 in the same turns, and 1.5 and 1.3 times its best figures above. **The target is
+still missed.** The gain at one chat is within the noise: the old code won one turn of the six.
+
+Toy fleets did not change. `benchmarks/one_layer.py scenarios/fifth.toml` gave the same gaps (0.166 s and 0.196 s) and
+41 to 64 µs a row before, 47 to 64 after. The smoke scenario's median gap stayed at 0.144 s.
+
+### What else was tried
+
+| change | result | kept |
+| --- | --- | --- |
+| Four threads in each worker | Nothing at first: one row's experts went from 508 to 402 µs, because threads slept between a call's phases. Spinning for 0.1 ms made it 296 µs, and 757 µs for 8 rows instead of 1,022. It costs about a third more CPU in the workers. | Yes |
+| Fewer dispatchers | Four cost 15 ms of CPU a token at one chat, two 12 and one 10: a process that is seldom woken runs from cold caches. One gave 170 to 185 tokens/s at 32 chats, and two about 200. | Two |
+| Twice as many convoys; one, three or four engines | 200 to 250 tokens/s, like the default. Smaller convoys are quicker, but dearer. | No |
+| Huge pages for the weights | 540 µs a row against 499. | No |
+| Pinning processes, with one chat | All on one core, with helper threads on the others: 27 and 34 tokens/s, against 26 and 25. Each on its own core: 22 and 26. The first would ruin 32 chats. | No |
+| Fewer hedges | They were about 1% of the pieces at 32 chats, and less at one. | Not needed |
+
+What remains is latency. In a trace of one chat, before the workers had threads, a layer took 2.05 ms: 0.65 in the
+experts, 0.22 in the trunk, 0.28 in the dispatcher, and 0.9 in four hops between processes. A profile showed no hot
+spot in the hops, only cold Python and wake-ups. At 32 chats a layer takes 3.9 ms, of which 1.7 are hops and queues.
+The steady rate is then about 310 tokens/s; the prompts and the last convoy's tail bring it down to 250.
