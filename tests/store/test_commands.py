@@ -30,14 +30,16 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
     asyncio.run(put(SqliteStore(tmp_path / "backup"), "request/1"))
     config = ("--config", tmp_path / "a.toml")
     serve = [sys.executable, "-m", "shoal", "store", "serve", "--bootstrap", "--config"]
-    first, second = (subprocess.Popen([*serve, tmp_path / f"{name}.toml"]) for name in "ab")
+    as_a_scripts_background_job = ["sh", "-c", 'trap "" INT; exec "$@"', "sh"]
+    first = subprocess.Popen([*serve, tmp_path / "a.toml"])
+    second = subprocess.Popen([*as_a_scripts_background_job, *serve, tmp_path / "b.toml"])
     try:
         assert shoal_store("status", *config, "--wait", 180).exit_code == 0
         assert "Restored 1 records" in shoal_store("restore", tmp_path / "backup", *config, "--yes").output
         assert "nothing to force" in shoal_store("force-start", *config, "--yes").output
         assert "already" in shoal_store("replace", *config).output
         second.terminate()
-        assert second.wait() == 0
+        assert second.wait(120) == 0
         status = shoal_store("status", *config)
         assert status.exit_code == 1 and "waiting for b" in status.output
         declined = shoal_store("force-start", *config, input="n\n")

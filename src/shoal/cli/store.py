@@ -112,13 +112,19 @@ def restore(file: Path, config: Settings, yes: bool) -> None:
 @config_option
 @click.option("--bootstrap", is_flag=True, help="Make a new store, if every member is empty.")
 def serve(config: Settings, bootstrap: bool) -> None:
-    """Run this coordinator's store member and nothing else, until Ctrl-C."""
+    """Run this coordinator's store member and nothing else, until Ctrl-C or SIGTERM."""
     if not config.count("store"):
         raise BadInput(f"{config.name} is not in `store_members`")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
-    with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(run_member(replace(member_settings(config), bootstrap=bootstrap)))
+    asyncio.run(_serve_until_stopped(replace(member_settings(config), bootstrap=bootstrap)))
+
+
+async def _serve_until_stopped(settings: MemberSettings) -> None:
+    member = asyncio.create_task(run_member(settings))
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, member.cancel)
+    with contextlib.suppress(asyncio.CancelledError):
+        await member
 
 
 def _members(config: Settings) -> MemberSettings:
