@@ -47,6 +47,7 @@ class World:
     def __init__(self, scenario):
         self.now, self.rng, self.charges = 0.0, scenario.stream("one layer"), Charges(scenario.model)
         self.counts, self.cpu_s = Counter(), 0.0
+        self.stall = 0.0, 0.0  # No result gets through between these times.
         self._events, self._order = [], itertools.count()
 
     def at(self, due, action, *arguments):
@@ -99,7 +100,10 @@ class Holder:
         size_bytes = charges.result_bytes(rows, pieces, wants, sums, proofs)
         due = self.timeline.answer(charges.expert_times(work, rows, pieces), size_bytes)
         result = frames.pack_result(call, sums, proofs if wants & PROOFS else b"")
-        world.at(due + world.rng.expovariate(1 / LOOP_LATENESS_S), world.timed, self.session.on_frame, result)
+        due += world.rng.expovariate(1 / LOOP_LATENESS_S)
+        if world.stall[0] <= due < world.stall[1]:
+            due = world.stall[1] + world.rng.uniform(0, 0.05)
+        world.at(due, world.timed, self.session.on_frame, result)
         kind = f"{self.profile.group.name}, wants {wants}"
         world.counts.update({f"calls: {kind}": 1, f"pieces: {kind}": pieces, "Mbit": size_bytes * 8e-6})
         world.counts.update({"pieces": pieces, "hedged": pieces * (flags & frames.HEDGE)})
@@ -172,6 +176,7 @@ def main():
     parser.add_argument("--replies", type=float, default=4000, help="reply rows a second")
     parser.add_argument("--prompts", type=float, default=1500, help="prompt rows a second")
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--stall", type=float, default=0, help="seconds for which results are held up, once")
     parser.add_argument("--planner", default="shoal.dispatch.planner:Planner")
     options = parser.parse_args()
     scenario, (module, name) = load_scenario(options.scenario), options.planner.split(":")
@@ -186,6 +191,7 @@ def main():
     )
     world.run(world.now + 3)
     world.counts, world.cpu_s, load.took = Counter(), 0.0, defaultdict(list)
+    world.stall = world.now + 1, world.now + 1 + options.stall
     world.run(world.now + options.seconds)
     report(world, load, scenario.model.layers, options.seconds)
 

@@ -1,8 +1,11 @@
 """When a call is overdue: a little after its own expected answer, and later if hedges grow common."""
 
 import heapq
+from collections import deque
 
+from shoal.allowance import Allowance
 from shoal.dispatch.jobs import Call
+from shoal.model.work import SUMS
 
 SPREADS_OF_SLACK = 4.0
 LEAST_SLACK_S = 0.002
@@ -11,6 +14,9 @@ LONGEST_SLACK_S = 5.0
 BUDGET = 0.08  # Of all pieces.
 MOST_PATIENCE = 8.0
 BUDGET_PIECES = 500  # The fewest on which the share of hedges is judged.
+# When a network stalls, every call is overdue at once, and hedging them all would jam the devices for far
+# longer than the stall. So pieces are hedged only so fast, and the rest wait their turn or their answer.
+BURST_PIECES, PIECES_PER_S = 600, 5000
 
 
 class Hedging:
@@ -19,12 +25,16 @@ class Hedging:
         self._watched = 0
         self._pieces = self._hedged_pieces = 0
         self._patience = 1.0
+        # One queue for single rows, which a reply waits for, and one for larger calls.
+        self._turns = [(deque[Call](), Allowance(BURST_PIECES, PIECES_PER_S, 0.0)) for _ in range(2)]
 
     @property
     def next_at(self) -> float | None:
         alarms = self._alarms
         while alarms and alarms[0][2].passed_on:
             heapq.heappop(alarms)
+        if any(queue for queue, _ in self._turns):
+            return 0.0
         return alarms[0][0] if alarms else None
 
     def watch(self, call: Call) -> None:
@@ -50,6 +60,14 @@ class Hedging:
                 heapq.heappush(alarms, (at + slipped_s, order, call))
             else:
                 calls.append(call)
+                self._turns[not (call.wants & SUMS and len(call.items) == 1)][0].append(call)
+        return calls
+
+    def next_hedges(self, now: float) -> list[Call]:
+        calls = []
+        for queue, allowance in self._turns:
+            while queue and (queue[0].passed_on or allowance.spend(min(queue[0].pieces, BURST_PIECES), now)):
+                calls.append(queue.popleft())
         return calls
 
     def review(self) -> None:

@@ -8,6 +8,8 @@ from shoal.dispatch.pool import Holding
 # A hedge goes to another network unless that is this much slower.
 SAME_NETWORK_PENALTY = 1.25
 MOST_RESERVED = 0.75
+# Past this, work waits at the dispatcher. After a stall, the first holder to answer would get it all.
+LONGEST_QUEUE_S = 0.25
 # A call may be sent this long before its device is free, so that the device never idles.
 OVERLAP_S = 0.01
 
@@ -23,6 +25,8 @@ def earliest(
             break
         wait_s = pace.free_at - now
         takes_s = (wait_s if wait_s > pace.rtt_s else pace.rtt_s) + rows * pace.row_s + pieces * pace.piece_s
+        if wait_s > pace.rtt_s + LONGEST_QUEUE_S:
+            continue
         if takes_s < best_s and holding.device.benched_at is None and not (spare and holding.reserved):
             if avoid is not None and holding.device.domain == avoid.domain:
                 takes_s *= SAME_NETWORK_PENALTY

@@ -117,7 +117,8 @@ class Planner:
         for order in self.parked:
             if order.since < since:
                 for slice_at, items in by_slice(order.items, self.pool.layer).items():
-                    yield from ((row.job, slice_at) for row, _ in items)
+                    if not self.pool.has_live_holder(slice_at, order.avoid):
+                        yield from ((row.job, slice_at) for row, _ in items)
 
     def review(self, now: float) -> None:
         """A few times a second: ranks the holders, and reserves the nearest for replies."""

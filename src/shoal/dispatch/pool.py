@@ -96,8 +96,9 @@ class Pool:
         for lane in (self.whole, *self.lanes[self._sorts % SORTS_A_ROUND :: SORTS_A_ROUND]):
             lane.sort(key=_quickest_call_s)
 
-    def has_live_holder(self, slice_at: int) -> bool:
-        return any(holding.device.benched_at is None for holding in chain(self.lanes[slice_at], self.whole))
+    def has_live_holder(self, slice_at: int, besides: Device | None = None) -> bool:
+        devices = (holding.device for holding in chain(self.lanes[slice_at], self.whole))
+        return any(device.benched_at is None and device is not besides for device in devices)
 
     def strength(self) -> int:
         if not self.whole and not all(self.lanes):

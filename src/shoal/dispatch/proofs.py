@@ -71,8 +71,11 @@ class Proofs:
 
     def stuck(self, since: float) -> Iterator[tuple[Job, int]]:
         """Jobs that have waited since then for a slice with no holder. Forgets the unwanted ones."""
-        for batch, _ in self._unplaced:
-            yield from ((pledge.job, batch.slice_at) for pledge in batch.pledges if pledge.asked_at < since)
+        for batch, after in self._unplaced:
+            if not self._pool.has_live_holder(batch.slice_at, after.owed_by):
+                yield from (
+                    (pledge.job, batch.slice_at) for pledge in batch.pledges if pledge.asked_at < since
+                )
         for slice_at, pledges in enumerate(self._pledges):
             if pledges and pledges[0].asked_at < since and not self._pool.has_live_holder(slice_at):
                 self._take(slice_at, next((at for at, p in enumerate(pledges) if p.job.wanted), len(pledges)))

@@ -102,6 +102,7 @@ class Router:
             device = call.holding.device
             if device.answered_at < call.expected_at:
                 device.strike(now)
+        for call in self.hedging.next_hedges(now):
             self._pass_on(call, now)
 
     def serve_backlogs(self, now: float) -> None:
