@@ -13,7 +13,7 @@ import pytest
 from shoal.cluster.certificates import make_authority, make_certificate
 from shoal.cluster.ports import reserve_ports
 from shoal.errors import BadInput
-from shoal.store import repairs
+from shoal.store import mongod, repairs
 from shoal.store.base import StoreAway
 from shoal.store.gate_http import Gates
 from shoal.store.member import Address, TlsFiles, connect, run_member
@@ -209,3 +209,26 @@ async def test_a_missing_mongod_says_how_to_get_it(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(BadInput, match="conda-forge"):
         await run_member(Members(tmp_path).settings())
+
+
+async def test_mongod_restarts_when_the_clock_goes_back_although_a_member_is_dead(tmp_path, monkeypatch):
+    offset_s = 0
+    monkeypatch.setattr(mongod, "_clock_offset_s", lambda: offset_s)
+    lock = tmp_path / "a" / "data" / "mongod.lock"
+    async with founded(tmp_path) as members, members.store() as store:
+        await members.stop("a")
+        running = asyncio.create_task(run_member(members.settings("a")))
+        try:
+            await members.whole()
+            members.kill("c")
+            keys = await write(store, "before")
+            first_pid, offset_s = lock.read_text(), -5 * 3600
+
+            async def restarted():
+                return lock.read_text() not in ("", first_pid)
+
+            await until(restarted)
+            await assert_kept(members, keys + await write(store, "after"))
+        finally:
+            running.cancel()
+            await asyncio.wait([running])

@@ -200,6 +200,11 @@ class Member:
 
     async def _tend(self, reports: Reports) -> None:
         self._check_alive()
+        if self._mongod.clock_went_back():
+            log.warning("the clock was set back, which stalls mongod's timers, so mongod restarts")
+            # Its disk cannot have been swapped meanwhile, so it keeps its vote and waits for nobody.
+            await self._mongod.stop()
+            await self._start_mongod()
         self._mongod.trim_log()
         self._report.forced &= not gate.may_commit(reports)
         self._report.voters = await self._own.voters()

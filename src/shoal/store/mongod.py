@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import socket
+import time
 
 import psutil
 
@@ -18,6 +19,7 @@ log = logging.getLogger(__name__)
 MIN_FREE_BYTES = 512 << 20
 MAX_LOG_BYTES = 64 << 20
 STOP_PATIENCE_S = 10.0
+MAX_CLOCK_STEP_S = 3.0
 # Exits that say nothing about the data: asked to stop, killed, bad options, port in use.
 BLAMELESS_EXITS = {0, -signal.SIGTERM, -signal.SIGINT, -signal.SIGKILL, 1, 2, 48}
 PARAMETERS = {
@@ -43,6 +45,10 @@ def find_mongod() -> str:
     return program
 
 
+def _clock_offset_s() -> float:
+    return time.time() - time.monotonic()
+
+
 class Mongod:
     """The process stays in the caller's process group, so it is killed and paused along with it."""
 
@@ -51,6 +57,7 @@ class Mongod:
         self._data, self._key_file = settings.dir / "data", settings.dir / "key"
         self.log_file = settings.dir / "mongod.log"
         self._process: asyncio.subprocess.Process | None = None
+        self._highest_offset_s = _clock_offset_s()
 
     @property
     def exit_code(self) -> int | None:
@@ -63,6 +70,12 @@ class Mongod:
     @property
     def has_room(self) -> bool:
         return shutil.disk_usage(self._settings.dir).free >= MIN_FREE_BYTES
+
+    def clock_went_back(self) -> bool:
+        """Its timers go by the wall clock, so its heartbeats and elections then stop for as long."""
+        offset_s = _clock_offset_s()
+        self._highest_offset_s = max(self._highest_offset_s, offset_s)
+        return self._highest_offset_s - offset_s > MAX_CLOCK_STEP_S
 
     async def end_orphan(self) -> None:
         """If the gate alone was killed, its mongod still runs, and votes."""
@@ -78,6 +91,7 @@ class Mongod:
         self._key_file.touch()
         self._key_file.chmod(0o600)
         self._key_file.write_text(self._settings.password("members"))
+        self._highest_offset_s = _clock_offset_s()
         with self.log_file.open("ab") as output:
             self._process = await asyncio.create_subprocess_exec(
                 self._program, *self._options(port), stdout=output, stderr=output
