@@ -5,6 +5,7 @@ import gc
 import logging
 
 import pytest
+from pymongo.asynchronous.collection import AsyncCollection
 
 from shoal.store import member, mongo
 from shoal.store.base import StoreAway
@@ -47,3 +48,15 @@ async def test_callers_that_give_up_on_an_absent_store_neither_jam_the_driver_no
     del callers, caller
     gc.collect()
     assert not caplog.records
+
+
+async def test_a_call_gives_up_although_the_driver_hangs_past_its_timeout(tmp_path, monkeypatch):
+    for name in "ATTEMPT_S", "PATIENCE_S":
+        monkeypatch.setattr(mongo, name, 0.2)
+    handshake = asyncio.Event()
+    monkeypatch.setattr(AsyncCollection, "find_one", lambda *_: handshake.wait())
+    store = member.connect(Members(tmp_path).settings())
+    with pytest.raises(StoreAway):
+        await asyncio.wait_for(store.get("key"), PATIENCE_S)
+    handshake.set()
+    await store.close()

@@ -20,6 +20,7 @@ ATTEMPT_S = 1.0
 FAILOVER_S = 4.0
 PATIENCE_S = 7.0
 RETRY_PAUSE_S = 0.1
+DRIVER_GRACE_S = 0.25
 
 T = TypeVar("T")
 Document = dict[str, Any]
@@ -137,15 +138,18 @@ async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
     began = time.monotonic()
     while True:
         spent_s = time.monotonic() - began
+        allowed_s = ATTEMPT_S if spent_s < FAILOVER_S else max(ATTEMPT_S, PATIENCE_S - spent_s)
         try:
             # The driver's own timeout also tells the server when to give up.
-            with pymongo.timeout(ATTEMPT_S if spent_s < FAILOVER_S else max(ATTEMPT_S, PATIENCE_S - spent_s)):
+            with pymongo.timeout(allowed_s):
                 # On Python 3.11 the driver can swallow a cancellation, so it never gets to see one.
                 running = asyncio.ensure_future(attempt())
             # If its caller is cancelled, nobody else sees it fail, and asyncio would log that.
             running.add_done_callback(lambda done: done.cancelled() or done.exception())
-            return await asyncio.shield(running)
-        except (PyMongoError, Overtaken) as error:
+            # That timeout leaves out the TLS handshake, which a frozen server holds for a minute.
+            async with asyncio.timeout(allowed_s + DRIVER_GRACE_S):
+                return await asyncio.shield(running)
+        except (PyMongoError, Overtaken, TimeoutError) as error:
             if time.monotonic() - began + ATTEMPT_S > PATIENCE_S:
                 raise StoreAway(f"the store is away: {brief(error)}") from error
         await asyncio.sleep(RETRY_PAUSE_S)
