@@ -11,7 +11,7 @@ from checks.records import Attempt, Drought, Record
 
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 PROBE_SLACK_MS = 2000
-SAVING_MS = 30_000  # For how long a front keeps trying to store a finished answer.
+SAVING_MS = 30_000  # An answer that is unsaved for longer is not excused, although its front tries on.
 ERRORS = {
     401: {"invalid_api_key"},
     409: {"id_reused"},

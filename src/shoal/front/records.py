@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 
 STORE_PATIENCE_S = 5.0
 STORE_RETRY_S = 0.25
-SAVE_TRIES = 6
+SAVE_TRIES = 720  # An hour. Few answers pile up, as no request is accepted while the store is away.
 MAX_UNSAVED = 10_000
 ANSWER_KEPT_S = 86_400
 
