@@ -6,6 +6,7 @@ ready/<version>   empty; says that the version was whole when it was checked
 """
 
 import hashlib
+import os
 from functools import lru_cache
 from pathlib import Path
 
@@ -43,9 +44,12 @@ class Library:
         return keys if hashlib.sha256(keys).digest() == stored[:CHECKSUM_BYTES] else None
 
     def save_keys(self, slice_hash: str, keys: bytes) -> None:
+        """Durably: they outlive their slice, for late claims, and cannot be made again then."""
         draft = self.keys_dir / f"{slice_hash}.draft"
         draft.write_bytes(hashlib.sha256(keys).digest() + keys)
+        _sync(draft)
         draft.replace(self.keys_dir / slice_hash)
+        _sync(self.keys_dir)
 
     def ready_versions(self) -> list[str]:
         return sorted(path.name for path in self.ready.iterdir())
@@ -55,6 +59,14 @@ class Library:
 
     def unmark(self, version: str) -> None:
         (self.ready / version).unlink(missing_ok=True)
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 @lru_cache(CACHED_MODELS)
