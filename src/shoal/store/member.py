@@ -135,8 +135,8 @@ class Member:
     async def _join(self) -> None:
         await self._set.probe()
         await self._set.set_own_vote(False)
-        log.info("the others commit without this member, so it joins them without a vote")
         await self._start_behind_others()
+        log.info("the others commit without this member, so it joins them without a vote")
 
     async def _inspect(self) -> Disk:
         """On a port that the replica set does not know, mongod recovers its log but cannot vote."""
