@@ -150,7 +150,7 @@ def assemble(scenario, folder, planner):
         held = neediest[: scale.budget_bytes(profile.group.budget_gb)]
         holders.update(held if len(held) < len(infos) else ())
         Holder(world, dispatcher, profile, {infos[at].hash: slices[infos[at].hash] for at in held})
-    world.every(lambda: 0.001, lambda: world.timed(dispatcher.router.hedge, world.now))
+    world.every(lambda: 0.001, lambda: world.timed(dispatcher.router.tick, world.now))
     world.every(lambda: 0.004, lambda: world.timed(dispatcher.router.serve_backlogs))
     world.every(lambda: 0.2, lambda: world.timed(dispatcher.router.review))
     world.every(lambda: 0.04, lambda: world.timed(dispatcher.visit_some, 0.04))

@@ -147,7 +147,7 @@ class Station(Actor):
             job.close()
 
     def _tick(self):
-        self.dispatcher.router.hedge(self.rig.now, self.rig.now)
+        self.dispatcher.router.tick(self.rig.now, self.rig.now)
         self.dispatcher.router.serve_backlogs(self.rig.now)
 
     def _review(self):

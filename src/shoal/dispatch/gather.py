@@ -6,7 +6,7 @@ from itertools import takewhile
 
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
-from shoal.dispatch.jobs import Batch, Call, Item, Job, Pledge
+from shoal.dispatch.jobs import Batch, Call, Item, Job, Pledge, Unproved
 from shoal.dispatch.pool import Holding
 from shoal.model.proof import P, mix
 from shoal.model.work import BOTH, PROOFS, SUMS
@@ -26,7 +26,7 @@ class Gatherer:
     ) -> None:
         self.pieces: Counter[str] = Counter()  # By fate.
         self._credit, self._on_proven, self._on_wrong = credit, on_proven, on_wrong
-        self._awaiting_proofs: dict[Call, Pledge] = {}
+        self._awaiting_proofs: dict[Unproved, None] = {}
 
     def take(self, call: Call, sums: bytes, proofs: bytes, now: float) -> bool:
         """Returns whether that is the end of the call's picks. If not, another holder must do them."""
@@ -54,13 +54,11 @@ class Gatherer:
 
     def give_up_old_sums(self, now: float) -> None:
         """A sum whose proofs never came can still be claimed by its device, with its own."""
-        for call in list(
-            takewhile(lambda call: call.sent_at < now - PROOFS_TIMEOUT_S, self._awaiting_proofs)
-        ):
-            if not (pledge := self._awaiting_proofs[call]).job.wanted:
-                del self._awaiting_proofs[call]
-                pledge.sums = tuple(entry for entry in pledge.sums if entry[0] is not call)
-                self._credit.tell(call.holding.device, "unchecked", call.id)
+        since = now - PROOFS_TIMEOUT_S
+        for result in list(takewhile(lambda result: result.call.sent_at < since, self._awaiting_proofs)):
+            if not any(pledge.job.wanted for pledge in result.pledges):
+                self._forget(result)
+                self._credit.tell(result.call.holding.device, "unchecked", result.call.id)
 
     def _take_sums(self, call: Call, vectors: Vectors) -> int:
         taken = 0
@@ -96,26 +94,33 @@ class Gatherer:
         if call.wants != SUMS:
             self._accept(call, fate)
             return
-        pledge = call.items[0][0].pledge
-        assert pledge, "a sum is asked for alone only with a pledge"
-        pledge.sums += ((call, vectors[0][1], fate),)
-        self._awaiting_proofs[call] = pledge
-        if not pledge.unproved:
-            self._judge_sums(pledge, now)
+        result = Unproved(call, fate)
+        self._awaiting_proofs[result] = None
+        for (row, _), (vector, fingerprint), pledge in zip(call.items, vectors, result.pledges, strict=True):
+            pledge.sums += ((result, fingerprint, bool(row.parts) and row.parts[-1][1] is vector),)
+            if not pledge.unproved:
+                self._judge_sums(pledge, now)
 
     def _judge_sums(self, pledge: Pledge, now: float) -> None:
         """Each proof was checked alone, so a sum that disagrees with them is its own device's fault."""
         sums, pledge.sums, job = pledge.sums, (), pledge.job
-        for call, fingerprint, fate in sums:
-            del self._awaiting_proofs[call]
+        for result, fingerprint, used in sums:
             right = fingerprint == pledge.term_sum % P
-            if fate == "used" and job.wanted:
+            if used and job.wanted:
                 job.close()
                 job.client.send_lazily(Verdict(job.id, right))
+            result.unjudged -= 1
+            if (right and result.unjudged) or result not in self._awaiting_proofs:
+                continue
+            self._forget(result)
             if right:
-                self._accept(call, fate)
+                self._accept(result.call, result.fate)
             else:
-                self._refuse(call, now)
+                self._refuse(result.call, now)
+
+    def _forget(self, result: Unproved) -> None:
+        del self._awaiting_proofs[result]
+        result.pledges = []
 
     def _accept(self, call: Call, fate: str) -> None:
         self.pieces[fate] += call.pieces

@@ -25,7 +25,7 @@ class Hedging:
         self._watched = 0
         self._pieces = self._hedged_pieces = 0
         self._patience = 1.0
-        # One queue for single rows, which a reply waits for, and one for larger calls.
+        # One queue for sums and single rows, which replies wait for, and one for larger calls.
         self._turns = [(deque[Call](), Allowance(BURST_PIECES, PIECES_PER_S, 0.0)) for _ in range(2)]
 
     @property
@@ -60,7 +60,7 @@ class Hedging:
                 heapq.heappush(alarms, (at + slipped_s, order, call))
             else:
                 calls.append(call)
-                self._turns[not (call.wants & SUMS and len(call.items) == 1)][0].append(call)
+                self._turns[not (call.wants == SUMS or len(call.items) == 1)][0].append(call)
         return calls
 
     def next_hedges(self, now: float) -> list[Call]:

@@ -92,8 +92,19 @@ class Pledge:
     def __init__(self, job: Job, pieces: int, now: float) -> None:
         self.job, self.unproved, self.asked_at = job, pieces, now
         self.term_sum = 0
-        # The calls that gave the sum, each with its fingerprint, and its fate if it is right.
-        self.sums: tuple[tuple[Call, int, str], ...] = ()
+        # The results that gave the sum, each with its fingerprint, and whether the engine went on with it.
+        self.sums: tuple[tuple[Unproved, int, bool], ...] = ()
+
+
+class Unproved:
+    """A result of sums alone. It has its fate once all are right, or one is wrong."""
+
+    __slots__ = ("call", "fate", "pledges", "unjudged")
+
+    def __init__(self, call: "Call", fate: str) -> None:
+        self.call, self.fate = call, fate
+        self.pledges = [row.pledge for row, _ in call.items if row.pledge]
+        self.unjudged = len(call.items)
 
 
 class Batch:

@@ -22,8 +22,10 @@ STARVED_S, STARVED_TURN = 2.0, 4
 # provers this near, and stops while proofs wait this long.
 LEAST_SAVING_S, FARTHEST_PROVER_S, PROOF_WAIT_S = 0.003, 0.4, 0.08
 # Holders with this many times the replies' load are kept free of other work.
-RESERVE_FACTOR = 2.0
+RESERVE_FACTOR = 1.5
 RATE_WEIGHT = 0.3
+# When sums are asked for this often, a few wait for each other, a tick at most, and go as one call.
+BUNDLE_ROWS, BUNDLING_ROWS_PER_S = 3, 1500
 
 
 class Order(NamedTuple):
@@ -54,6 +56,7 @@ class Planner:
         self.splitting = False  # Whether replies get their sums ahead of their proofs.
         self.sharing = False  # Whether replies wait, until `place_gathered`, to share their calls.
         self.gathered: list[Item] = []
+        self.bundle: list[Item] = []
         self.reply_s = 0.0  # What a reply's row would take if nothing queued.
         self._by_urgency = list(self.backlogs.values())
         self._worth_splitting = False
@@ -70,12 +73,22 @@ class Planner:
             if self.sharing:
                 self.gathered += [(row, all_picks) for row in job.rows]
                 return False
+            if self.splitting and job.may_run_ahead and self._whole_rows_per_s > BUNDLING_ROWS_PER_S:
+                self.bundle.append((job.rows[0], all_picks))
+                if len(self.bundle) == BUNDLE_ROWS:
+                    self.place_bundle(now)
+                return True
             for row in job.rows:
                 self._place_reply([(row, all_picks)], None, now, now)
             return self.splitting
         backlog = self.backlogs[job.priority]
         backlog.add([(row, all_picks) for row in job.rows], now)
         return job.priority is Priority.BACKGROUND or backlog.serve(now)
+
+    def place_bundle(self, now: float) -> None:
+        items, self.bundle = [item for item in self.bundle if item[0].unsummed], []
+        if items:
+            self._place_sums(items, None, now, now)
 
     def place_gathered(self, now: float) -> None:
         items, self.gathered = [item for item in self.gathered if item[0].unsummed], []
@@ -87,6 +100,9 @@ class Planner:
         """For gathered rows, and picks whose call is overdue or has failed: wherever they finish first."""
         row, picks = order.items[0]
         spare = row.job.priority is not Priority.REPLY
+        if len(order.items) > 1 and order.after and order.after.wants == SUMS:
+            self._place_sums(*order, now)
+            return
         if not spare and len(order.items) == 1 and picks == self.pool.layer.all_picks:
             self._place_reply(*order, now)
             return
@@ -107,7 +123,7 @@ class Planner:
         proofs_waited_s = self.proofs.serve(now)
         self.splitting = self._worth_splitting and (proofs_waited_s or 0.0) < PROOF_WAIT_S
         waiting = [backlog.serve(now) for backlog in self._by_urgency]
-        return proofs_waited_s is not None or any(waiting)
+        return proofs_waited_s is not None or any(waiting) or bool(self.bundle)
 
     def stuck(self, since: float) -> Iterator[tuple[Job, int]]:
         """The jobs that have waited since then for a holder, each with the slice that it needs."""
@@ -172,10 +188,24 @@ class Planner:
                 return
             # Planning a spread is dear, so it is not tried again until the whole layer takes as long.
             self._grouped_s = plan.takes_s
-        self._whole_rows += 1
-        self._send(whole, SUMS if alone else BOTH, items, after.attempt + 1 if after else 1, now)
-        if alone and not row.pledge:
-            row.pledge = self.proofs.ask(row, now)
+        self._send_whole(whole, SUMS if alone else BOTH, items, after, now)
+
+    def _place_sums(self, items: list[Item], after: Call | None, since: float, now: float) -> None:
+        whole, _ = lanes.earliest(self.pool.whole, len(items), 0, now, after.owed_by if after else None)
+        if whole:
+            self._send_whole(whole, SUMS, items, after, now)
+        else:
+            for item in items:
+                self.place_again(Order([item], after, since), now)
+
+    def _send_whole(
+        self, whole: Holding, wants: int, items: list[Item], after: Call | None, now: float
+    ) -> None:
+        self._whole_rows += len(items)
+        self._send(whole, wants, items, after.attempt + 1 if after else 1, now)
+        for row, _ in items:
+            if wants == SUMS and not row.pledge:
+                row.pledge = self.proofs.ask(row, now)
 
     def _carry_out(self, order: Order, plan: Plan, now: float) -> None:
         for holding, items in plan.calls.items():

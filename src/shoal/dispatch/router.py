@@ -97,7 +97,11 @@ class Router:
                 device.forgotten.add(call.id)
             self._pass_on(call, now)
 
-    def hedge(self, due_by: float, now: float) -> None:
+    def tick(self, due_by: float, now: float) -> None:
+        """Every millisecond or so: sends the bundles that did not fill, and hedges overdue calls."""
+        for planner in self.backlogged:
+            if planner.bundle:
+                planner.place_bundle(now)
         for call in self.hedging.overdue(due_by):
             device = call.holding.device
             if device.answered_at < call.expected_at:

@@ -173,7 +173,7 @@ class Service:
     def _tick(self) -> None:
         now, router = clock.now(), self._router
         # After a stall of this process, results lie unread in the sockets, and their calls are not late.
-        router.hedge(now if now - self._ticked_at < STALL_S else self._ticked_at, now)
+        router.tick(now if now - self._ticked_at < STALL_S else self._ticked_at, now)
         if router.backlogged and now - self._served_at >= BACKLOG_EVERY_S:
             self._served_at = now
             router.serve_backlogs(now)

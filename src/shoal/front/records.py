@@ -7,6 +7,7 @@ from ever getting another. The stored answer only saves the work. Prompts are ne
 import asyncio
 import hashlib
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -20,6 +21,7 @@ log = logging.getLogger(__name__)
 
 STORE_PATIENCE_S = 5.0
 STORE_RETRY_S = 0.25
+SAVE_EVERY_S = 0.5
 SAVE_TRIES = 720  # An hour. Few answers pile up, as no request is accepted while the store is away.
 MAX_UNSAVED = 10_000
 ANSWER_KEPT_S = 86_400
@@ -108,6 +110,8 @@ class Records:
                 await self._store.delete(store_key)
 
     async def _save(self, store_key: str, value: bytes) -> None:
+        # Writes that come together share the store's flush to disk, which is most of their cost.
+        await asyncio.sleep(-time.time() % SAVE_EVERY_S)
         for _ in range(SAVE_TRIES):
             try:
                 await patiently(lambda: self._store.put_if_absent(store_key, value))
