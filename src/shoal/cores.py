@@ -1,9 +1,26 @@
-"""How many cores this process may use."""
+"""Which cores this process may use."""
 
 import os
 import sys
 
+from shoal.errors import BadInput
+
+
+def core_numbers() -> list[int]:
+    """Only Linux can confine a process to some of them, as `taskset` does, and tell it so."""
+    return sorted(os.sched_getaffinity(0)) if sys.platform == "linux" else list(range(os.cpu_count() or 1))
+
 
 def usable_cores() -> int:
-    """Only Linux can confine a process to some of them, as `taskset` does, and tell it so."""
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    return len(core_numbers())
+
+
+def check_pinnable(cores: list[int]) -> None:
+    if missing := sorted(set(cores) - set(core_numbers())):
+        raise BadInput(f"`pinned_cores` has {missing}, which this process may not use")
+
+
+def pin_to(core: int) -> None:
+    """A thread that moves between cores leaves its caches behind. Only Linux can keep it on one."""
+    if sys.platform == "linux":
+        os.sched_setaffinity(0, {core})

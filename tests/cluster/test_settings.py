@@ -9,6 +9,7 @@ from shoal.cli.main import main
 from shoal.cluster.local import LocalCoordinator, plan_cluster
 from shoal.cluster.secrets import new_secret
 from shoal.cluster.settings import Settings, load_settings
+from shoal.cores import check_pinnable
 from shoal.errors import BadInput
 
 LEAST = 'name = "a"\ndir = "data"\nsecret_file = "secret"\n'
@@ -94,3 +95,12 @@ def test_init_refuses_what_would_not_work(tmp_path):
     assert list(tmp_path.iterdir()) == []
     assert CliRunner().invoke(main, ["init", str(tmp_path), "a.example"]).exit_code == 0
     assert "embedded store" in refusal("init", tmp_path, "b.example")
+
+
+def test_pinned_cores_go_to_dispatchers_and_then_to_engines_without_threads(tmp_path):
+    text = LEAST + "dispatchers = 2\nengines = 2\npinned_cores = [5, 6, 7]\n"
+    roles = [("dispatcher", 0), ("dispatcher", 1), ("engine", 0), ("engine", 1), ("front", 0)]
+    assert [load(tmp_path, text).pinned_core(*role) for role in roles] == [5, 6, 7, None, None]
+    assert load(tmp_path, text + "engine_threads = 2\n").pinned_core("engine", 0) is None
+    with pytest.raises(BadInput, match="pinned_cores"):
+        check_pinnable([100_000])

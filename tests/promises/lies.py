@@ -1,6 +1,6 @@
 """Ways to corrupt a result."""
 
-from shoal.model.packing import SUM_BITS, pack, unpack
+from shoal.model.packing import SUM_BITS, pack, packed_bytes, unpack
 from shoal.model.work import HEADER, SUMS
 from tests.promises.toys import HIDDEN
 
@@ -10,12 +10,16 @@ def flip_bit(data, bit):
     return data[: bit // 8] + bytes([data[bit // 8] ^ 1 << bit % 8]) + data[bit // 8 + 1 :]
 
 
-def add_to_sums(amount):
-    """A well-formed lie in each sum that is sent without its proofs, so that the engine goes on with it."""
+def add_to_sums(amount, least_rows=1):
+    """A well-formed lie in the last sum of a call without proofs, so that the engine goes on with it."""
 
     def lie(work, sums, proofs):
-        if HEADER.unpack_from(work)[3] != SUMS:
+        rows, _, _, wants = HEADER.unpack_from(work)
+        if wants != SUMS or rows < least_rows:
             return sums, proofs
-        return pack(unpack(sums, HIDDEN, SUM_BITS) + amount), proofs
+        last = 0
+        for _ in range(rows - 1):
+            last += packed_bytes(HIDDEN, sums[last])
+        return sums[:last] + pack(unpack(sums[last:], HIDDEN, SUM_BITS) + amount), proofs
 
     return lie

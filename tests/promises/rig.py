@@ -51,6 +51,10 @@ class SplitProofs(Planner):
         return True
 
 
+class BundledSums(SplitProofs):
+    bundling_rows_per_s = -1
+
+
 @cache
 def _keys(slice_hash):
     held = (weights(toy()) | weights(toy(1))).get(slice_hash)

@@ -18,8 +18,8 @@ LONGEST_FAULT_S = 1.5 * LEASE_S
 
 
 class Simulation:
-    def __init__(self, seed):
-        self.rig = rig = Rig(3, SplitProofs if seed % 3 else WholeProofs, seed)
+    def __init__(self, seed, planner=None):
+        self.rig = rig = Rig(3, planner or (SplitProofs if seed % 3 else WholeProofs), seed)
         self.rng, self.cancelled, self.pieces = rig.rng, [], Counter()
         self.honest = [rig.device(delay_s=0.002), rig.device([0, 1], 0.005), *rig.phones()]
         self.liars = [rig.device(), rig.device(), rig.device(self.rng.sample(range(SLICES), 2))]

@@ -5,7 +5,7 @@ import pytest
 from shoal.model.work import BOTH, PROOFS
 from shoal.wire.row_messages import Verdict
 from tests.promises.lies import add_to_sums, flip_bit
-from tests.promises.rig import FAR_S, Rig, SplitProofs
+from tests.promises.rig import FAR_S, BundledSums, Rig, SplitProofs
 from tests.promises.toys import SLICES, toy, weights
 
 
@@ -66,6 +66,18 @@ def test_two_versions_run_side_by_side_each_on_its_own_holders():
     rig.device(model=toy(1))
     rig.finish(new)
     assert new.digest != old.digest
+
+
+def test_a_lie_in_one_sum_of_a_bundle_is_rolled_back_and_earns_the_whole_call_nothing():
+    rig = Rig(planner=BundledSums)
+    gpu, provers = rig.device(), rig.phones(copies=2)
+    rig.warm_up()
+    gpu.lie = add_to_sums(1, least_rows=2)
+    rig.finish(*(rig.chat(seed=seed) for seed in range(6)))
+    assert rig.engine.scheduler.rollbacks
+    assert rig.station.barred_s(gpu) and not any(map(rig.station.barred_s, provers))
+    rig.settle()
+    assert gpu.receipts.refused_pieces
 
 
 @pytest.mark.parametrize("amount", [1, 1 << 54])

@@ -1,8 +1,12 @@
 from collections import Counter
 
+import pytest
+
+from tests.promises.rig import BundledSums
 from tests.promises.simulation import Simulation
 
 
-def test_every_promise_holds_under_random_faults():
-    met = sum((Simulation(seed).play() for seed in range(12)), Counter())
+@pytest.mark.parametrize("planner", [None, BundledSums])
+def test_every_promise_holds_under_random_faults(planner):
+    met = sum((Simulation(seed, planner).play() for seed in range(12)), Counter())
     assert met.keys() >= {"used", "late", "stale", "wrong", "rollbacks"}

@@ -25,6 +25,7 @@ from shoal.cluster.settings import Kind, load_settings
 from shoal.cluster.state import Follow, Metrics, Uncovered, View
 from shoal.cluster.steward_link import News, StewardLink
 from shoal.cluster.stores import open_store
+from shoal.cores import pin_to
 from shoal.store.base import Store, StoreAway
 from shoal.wire.cluster_map import ClusterMap
 
@@ -117,6 +118,8 @@ def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
     async def run() -> None:
         role = Role(config, kind, index)
         start_logging(role.name, role.settings.log_level)
+        if (core := role.settings.pinned_core(kind, index)) is not None:
+            pin_to(core)
         work = asyncio.ensure_future(main(role))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, work.cancel)
         async with asyncio.TaskGroup() as tasks:

@@ -73,6 +73,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     origin_url: str | None = None
     kv_cache_gb: Positive = 2.0
     engine_threads: Count = 1
+    pinned_cores: list[Annotated[int, Meta(ge=0)]] = []
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
     def __post_init__(self) -> None:
@@ -144,6 +145,13 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             "engine": self.engines or max(1, self.cores // 4),
             "dispatcher": self.dispatchers or max(1, self.cores // 2),
         }[kind]
+
+    def pinned_core(self, kind: Kind, index: int) -> int | None:
+        """Dispatchers take `pinned_cores` in order, and then engines, unless those have threads."""
+        first = {"dispatcher": 0, "engine": self.count("dispatcher")}.get(kind)
+        if first is None or (kind == "engine" and self.engine_threads > 1):
+            return None
+        return next(iter(self.pinned_cores[first + index :]), None)
 
     def process_name(self, kind: Kind, index: int) -> str:
         return f"{self.name}/{kind}-{index}"

@@ -18,6 +18,7 @@ from shoal.cluster.logs import start_logging
 from shoal.cluster.ports import check_free
 from shoal.cluster.settings import Kind, Settings, load_settings
 from shoal.cluster.stores import open_store
+from shoal.cores import check_pinnable
 from shoal.errors import BadInput
 from shoal.store.mongod import find_mongod
 
@@ -102,6 +103,7 @@ def supervise(config: Path, bootstrap: bool) -> None:
     settings = load_settings(config)
     secrets.peer_security(settings)
     secrets.public_tls(settings)
+    check_pinnable(settings.pinned_cores)
     if settings.count("store"):
         find_mongod()
     if settings.store_uri:

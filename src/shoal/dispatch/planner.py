@@ -24,8 +24,7 @@ LEAST_SAVING_S, FARTHEST_PROVER_S, PROOF_WAIT_S = 0.003, 0.4, 0.08
 # Holders with this many times the replies' load are kept free of other work.
 RESERVE_FACTOR = 1.5
 RATE_WEIGHT = 0.3
-# When sums are asked for this often, a few wait for each other, a tick at most, and go as one call.
-BUNDLE_ROWS, BUNDLING_ROWS_PER_S = 3, 1500
+BUNDLE_ROWS = 3
 
 
 class Order(NamedTuple):
@@ -45,6 +44,9 @@ class Order(NamedTuple):
 
 
 class Planner:
+    # When sums are asked for this often, a few wait for each other, a tick at most, and go as one call.
+    bundling_rows_per_s = 1500
+
     def __init__(self, pool: Pool, send: Send, send_batch: SendBatch) -> None:
         self.pool, self._send = pool, send
         self.proofs = Proofs(pool, send_batch)
@@ -73,7 +75,7 @@ class Planner:
             if self.sharing:
                 self.gathered += [(row, all_picks) for row in job.rows]
                 return False
-            if self.splitting and job.may_run_ahead and self._whole_rows_per_s > BUNDLING_ROWS_PER_S:
+            if self.splitting and job.may_run_ahead and self._whole_rows_per_s > self.bundling_rows_per_s:
                 self.bundle.append((job.rows[0], all_picks))
                 if len(self.bundle) == BUNDLE_ROWS:
                     self.place_bundle(now)

@@ -8,7 +8,7 @@ from shoal.model.trunk import Trunk
 from shoal.wire.peers import Link, Message
 
 MOST_BYTES_A_COPY = 4 << 20
-TOKENS_WORTH_A_COPY = 2  # A takeover computes the few that are missing in about a token's time.
+TOKENS_WORTH_A_COPY = 3  # A takeover computes the few that are missing in about a token's time.
 MOST_UNSENT_BYTES = 16 << 20
 FLUSHED_COPY_BYTES = 16 << 10
 MOST_COPIES_AGAIN = 4  # A mirror that is short of memory would ask for ever.

@@ -9,7 +9,7 @@ from pathlib import Path
 from shoal.cluster.local import plan_cluster, wait_for_status, wait_until_ready
 from shoal.cluster.secrets import new_secret
 from shoal.cluster.settings import Settings
-from shoal.cores import usable_cores
+from shoal.cores import core_numbers, usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.journal import Journal
@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 
 # They add up to more than the machine, because no process is busy all the time.
 COORDINATORS_SHARE, FLEET_SHARE = 3 / 4, 3 / 8
+PINNING_CORES = 16  # A run that gives its coordinators so many has the machine to itself.
 SESSIONS_PER_CORE, DEVICES_PER_CORE = 10, 500  # A small scenario gets no more cores than this.
 START_PATIENCE_S = 240.0
 JOINS_PER_S = 50  # The slowest pace at which a warm-up still counts as under way.
@@ -69,7 +70,13 @@ def _plan(scenario: Scenario, options: Options, folder: Path, proxied: bool) -> 
     cores = options.cores or min(needed, int(usable_cores() * COORDINATORS_SHARE))
     common = parts.common_settings(scenario, folder)
     common |= {"cores": max(2, cores // scenario.coordinators), "trusted_proxies": ["127.0.0.0/8"]}
-    hosts = (proxied_hosts(index) if proxied else {} for index in range(scenario.coordinators))
+    hosts: list[Json] = [proxied_hosts(index) if proxied else {} for index in range(scenario.coordinators)]
+    if cores >= PINNING_CORES:
+        each = cores // scenario.coordinators
+        hosts = [
+            own | {"pinned_cores": core_numbers()[at * each : (at + 1) * each]}
+            for at, own in enumerate(hosts)
+        ]
     return plan_cluster(folder, [common | own | options.settings for own in hosts])
 
 
