@@ -1,0 +1,89 @@
+# Real machines
+
+Until now every fault had been played on one machine, where a killed process keeps its page cache and all share a
+clock. So the deployment guide and the black-box check were run on four VMs: three coordinators of 4 cores, with TLS
+and API keys, and a load machine of 8. Models were toys. The VMs' network is tunnelled, so times are rough.
+
+## The guide
+
+Departures from [the guide](../docs/deployment.md):
+
+- The VMs reach no registry and no `ssh`. A wheel built from the commit, its libraries and `mongod` were copied to the
+  guide's paths, and each loop's body ran on its host. So **the `apt-get`, `micromamba` and online `pip` lines are untried.**
+- systemd is not their init. The unit passed `systemd-analyze verify`, and its `ExecStart` ran by hand with its user and
+  PATH. So **its sandbox options and automatic restart are untried.**
+- `/var/lib/shoal` was a link to a disk that drops unsynced writes at a power loss.
+
+Steps 3 to 5 worked as written.
+
+**Rolling restart,** with a reinstall, under 24 chats at once and six `shoal worker` processes, for 103 s:
+
+| | |
+| --- | --- |
+| Requests completed; failed | 1,717; 0 |
+| Streams broken | 0 |
+| Attempts refused, and then served elsewhere | 65: 33 by a stopping coordinator, 29 at a closed port, 3 by one just started |
+| Longest wait for a token, retries included | 0.42 s |
+| Downloads started | 0, by the status and by the workers' files |
+
+**Backup and restore.** After 3,473 records were restored, an old request id gave its old seed and digest at all three
+fronts, the API key worked, and no device had less credit. But the steps did not work as written:
+
+- `shoal store serve`, run as root like the guide's other commands, found no `mongod`, and left a `store` folder that
+  only root could open. The guide now gives the commands in full.
+- In a script's background it ignored SIGTERM, which it turned into a SIGINT that such jobs ignore. Fixed.
+
+## The check
+
+As in [its README](../checks/README.md#on-several-machines), with a new cluster and seed for each run. Every run
+includes a rollout, liars and frozen devices.
+
+| Schedule | Faults, in order |
+| --- | --- |
+| A | Power loss of one. One cut from its peers. One unheard by its peers. One deaf to everybody. A clock 5 h ahead, during which a version is published and all three lose power. That clock put right, and another set 5 h behind. A pause of 36 s. A full disk for 45 s. All three cut from each other |
+| B | Two clocks 5 h behind, and then the third machine, primary and leader, paused for 20 s. A full disk for 86 s, with a power loss and a publish meanwhile. Power loss of all three just after the rollout. A machine destroyed, and a new one installed. One unheard by everybody. Power loss of the leader |
+
+| Seed | Schedule | Replies completed | Verdict |
+| --- | --- | --- | --- |
+| 31 | A | 4,190 | **Failed:** `credit: claimed` (64 of 756 claims) and `workers survive` (2 of 84) |
+| 32 | B, after the fixes below | 4,906 | Passed |
+| 33 | A again, after the fixes | 4,648 | Passed |
+
+B's last two faults came half a minute later than planned, and so ended after the 370 s that the README allows.
+
+### What seed 31 found
+
+1. **Check keys were not synced.** After the power loss they were empty files on all three. The serving version's
+   were made again from its slices. The other version had just retired, so its slices were gone, and claims for its work
+   were deferred for ever. Keys are now synced, with their folder. Killing processes could never have shown this.
+2. **A clock that is set back stops MongoDB's elections.** Both secondaries had had their clocks set back. When the
+   primary froze they marked it down, but neither stood, and no new request was served for 35 s, until it woke. A member
+   now restarts its mongod when the clock goes back by over 3 s. It keeps its vote: going through the start gate would
+   take the store down if another member were dead. In B the same pair of faults cost 3.4 s.
+3. **Store calls hung for that whole pause,** where 7 s is promised. The driver's source shows a TLS handshake outside
+   its timeout, and a frozen server still accepts connections. Each attempt now has a limit of ours as well.
+4. **Living fronts dropped finished answers** after trying for 30 s. They now try for an hour.
+
+The judge saw only the first. The others came from the logs: the check accepts any explicit error in time, and the
+dropped answers' version was still serving.
+
+Seed 33 did not meet the same timing: its old version retired only after the power loss, and the paused machine was not
+the leader. So B is the evidence for the first two fixes.
+
+### Seen in B
+
+- On the full disk, mongod aborted after 56 s, as it did with seed 33; with seed 31 it rode out the 45 s. The coordinator served on,
+  also after a restart, `publish` named the shortage, and the member voted 2 s after there was room.
+- The new machine had the model and its vote 3 s after its coordinator started.
+- After all three lost power for 5 s, new requests were served again 14 s from the cut.
+
+### Changes to the check
+
+`retry: answer kept` asked for more than the API promises. It now excuses an answer only if each front that finished it
+failed a health probe in the next 30 s. A slow probe is no excuse. The README wrongly said that a cluster can be
+used for a second run.
+
+## Still open
+
+A replaced machine gets no check keys of retired versions, so it defers claims for their work. They are paid when the
+device claims at another coordinator, which takes a connection to one.
