@@ -83,6 +83,19 @@ the leader. So B is the evidence for the first two fixes.
 failed a health probe in the next 30 s. A slow probe is no excuse. The README wrongly said that a cluster can be
 used for a second run.
 
+## Again on the final code (2b9a2e1)
+
+| Run | Faults | Replies completed | Verdict |
+| --- | --- | --- | --- |
+| The check on the VMs, seed 41 | Power loss of the leader. One cut from its peers; one unheard by them. A clock 3 h ahead, during which a version is published and all three lose power. A pause of 35 s. One deaf to everybody. Power loss of one | 4,815 | Passed |
+| `faults-short.toml` in parts, on the VMs | Its kill and pause, and a power loss from outside, after which that part was started again | 186 | Every promise kept, and every limit met |
+| The check on one machine, seed 42, leases of 8 s | All twelve kinds | 2,084 | Passed |
+| The same, seed 43, on a copy changed to always split and bundle | All twelve kinds | 1,683 | Passed |
+
+**As shipped, the check does not reach split proofs.** With liars present, seed 41's engines showed no rollback and no
+release delay. Its README now says so. Hence seed 43, whose copy also held a bundle for up to 12 ms: of 25,731 results of
+sums alone, 16,968 had three rows. Only four of them were lies, one in a bundle, and each was rolled back and refused.
+
 ## Still open
 
 A replaced machine gets no check keys of retired versions, so it defers claims for their work. They are paid when the
