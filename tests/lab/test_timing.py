@@ -60,6 +60,12 @@ def test_only_a_fault_of_its_own_front_excuses_an_attempt():
     assert fields == {"missed_deadlines": 2, "deadlines_excused": 1}
 
 
+def test_a_cut_may_precede_its_kill_only_by_the_skew_of_two_clocks():
+    tries = [Try(0, 1, 1, 9.986, "cut"), Try(0, 1, 1, 9.9, "cut"), Try(1, 1, 1, 9.986, "cut")]
+    fields = deadline_fields([reply([], ended_s=30, tries=tries)], [Absence(0, 10, 20)])
+    assert fields == {"missed_deadlines": 2, "deadlines_excused": 1}
+
+
 def test_a_fault_tells_the_victims_chats_from_the_others():
     moved = [Try(0, 8, 8, 10, "cut"), Try(1, 11, 11, 18, "finished")]
     waited = [Try(1, 12, None, 13, "error", 503), Try(2, 16, 17, 19, "finished")]

@@ -14,6 +14,7 @@ WINDOW_S = 30.0
 STALL_S = 10.0
 SHORT_PROMPT_TOKENS = 64
 AFTERMATH_S = 15.0  # How long after it has healed a coordinator's fault still counts.
+CLOCK_SKEW_S = 0.05  # A fault is timed on its coordinator's machine, and the cut on a client's.
 
 Times = NDArray[np.float64]
 
@@ -26,7 +27,7 @@ class Absence(NamedTuple):
     until_s: float
 
     def overlaps(self, attempt: Try) -> bool:
-        touches = attempt.sent_s <= self.until_s and attempt.ended_s >= self.from_s
+        touches = attempt.sent_s <= self.until_s and attempt.ended_s >= self.from_s - CLOCK_SKEW_S
         return touches and attempt.front == self.coordinator
 
 
