@@ -74,7 +74,7 @@ On one machine that also ran the fleet, the same code made only 30,600 pieces a 
 
 ## The hedge storm
 
-The runs of `collective.toml` gave a p99 gap of 3.04, 10.2, 3.55 and then, on the final code, 2.07 and 2.86 s. We blamed the 10.2 s on machines
+The runs of `collective.toml` gave a p99 gap of 3.04, 10.2, 3.55 and then, on the final code, 2.07, 2.86 and 5.65 s. We blamed the 10.2 s on machines
 that lost their CPU, which was only the trigger. After a stall every call is late at once, all are hedged, the hedges
 queue on the few fast devices, and so they are late too. In `benchmarks/one_layer.py`, a stall of 0.6 s made a
 reply's p99.9 5.8 s. Pieces are now hedged only so fast, and no device is given more than 0.25 s of
@@ -83,6 +83,10 @@ queue. The same stall now costs 0.63 s.
 The run of 3.55 s had machines with up to 53% of their CPU stolen. We tried 32 coordinators of 4 cores, to spread the
 packets. That was worse, because the machine that held the store's primary saturated. Overload had its own loop:
 each refusal read the store, so retries slowed the admitted chats.
+
+The variants of `fifth.toml` vary with the VMs more than with the code. Before sums were bundled, on quieter VMs, the
+usual gap was 0.318 s, and against it slow calls gave 1.54 x, fast devices turning slow 1.44 x, adjacent hot experts
+1.07 x, long prompts 1.26 x and far devices 1.14 x. A prompt of 4,000 tokens took 6.9 s there.
 
 Not built: cancelling a hedge's loser. The losers are slow calls that were already computed, about 1% of the
 work, and a cancel is a frame of its own.

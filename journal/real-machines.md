@@ -96,7 +96,20 @@ used for a second run.
 release delay. Its README now says so. Hence seed 43, whose copy also held a bundle for up to 12 ms: of 25,731 results of
 sums alone, 16,968 had three rows. Only four of them were lies, one in a bundle, and each was rolled back and refused.
 
+## Liars under full load
+
+The check saw few lies in bundles, so `speed/liars.toml` adds them to `fifth.toml` with a killed leader. Seeds 62 to 64 ran
+on six VMs each: 721,000 tokens exact, 250 lies refused, none used, and no credit lost or doubled.
+
+Two of the runs reported 112 and 100 missed deadlines, and the audit was at fault. All were streams on the killed
+front, which a client's clock had stamped up to 14 ms before the coordinator's clock stamped the kill. The audit now
+allows the clocks 50 ms, and the same records show none.
+
 ## Still open
+
+Seed 62 of those runs paused the killed front's chats for up to 40 s, against a limit of 15 s. The surviving fronts' CPU
+tripled, `mongod` was not busy, and about 1,060 attempts ended with 503 after the 5 s that a front waits for the store. Our guess
+is that calls which time out close their connections, and that opening new ones keeps the calls slow. It is not reproduced or fixed.
 
 A replaced machine gets no check keys of retired versions, so it defers claims for their work. They are paid when the
 device claims at another coordinator, which takes a connection to one.
