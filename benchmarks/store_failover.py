@@ -10,7 +10,6 @@ import signal
 import statistics
 import tempfile
 import time
-from collections import Counter
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -19,7 +18,6 @@ from tests.store.members import Members, founded
 
 TRIALS = 3
 WRITERS = 20
-CROWD = 400
 WATCH_S = 10
 
 
@@ -67,34 +65,6 @@ async def fail_primary(members: Members, store: Store, how: str) -> str:
     return f"pause {pause_s:.1f} s, then {after_ms:.0f} ms a write; votes {back_s:.1f} s after its restart"
 
 
-async def crowd_on_a_slow_store(members: Members, store: Store) -> str:
-    """Retries arrive all at once, while one member is dead and another mostly without its CPU."""
-    primary = await members.primary()
-    dead, slow = (name for name in "abc" if name != primary)
-    await store.put_if_absent("crowd", b"first")
-    members.kill(dead)
-    until, outcomes = time.monotonic() + WATCH_S, Counter[str]()
-
-    async def retry() -> None:
-        while time.monotonic() < until:
-            try:
-                await store.put_if_absent("crowd", b"again")
-                outcomes["answered"] += 1
-            except StoreAway:
-                outcomes["failed"] += 1
-
-    crowd = asyncio.gather(*(retry() for _ in range(CROWD)))
-    while not crowd.done():
-        members.signal(slow, signal.SIGSTOP)
-        await asyncio.sleep(0.06)
-        members.signal(slow, signal.SIGCONT)
-        await asyncio.sleep(0.01)
-    members.start(dead)
-    await members.whole()
-    assert not outcomes["failed"], outcomes
-    return f"{outcomes['answered']} calls answered"
-
-
 async def return_with_old_disk(members: Members) -> str:
     members.save_disk("a")
     members.kill("c")
@@ -120,7 +90,6 @@ async def main() -> None:
             for how in "SIGKILL", "SIGSTOP", "cut off", "SIGTERM":
                 for _ in range(TRIALS):
                     print(f"{how}: {await fail_primary(members, store, how)}", flush=True)
-            print(f"crowd: {await crowd_on_a_slow_store(members, store)}", flush=True)
             for _ in range(TRIALS):
                 print(f"old disk: {await return_with_old_disk(members)}", flush=True)
 

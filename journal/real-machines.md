@@ -105,21 +105,15 @@ Two of the runs reported 112 and 100 missed deadlines, and the audit was at faul
 front, which a client's clock had stamped up to 14 ms before the coordinator's clock stamped the kill. The audit now
 allows the clocks 50 ms, and the same records show none.
 
-Seed 62 of those runs paused the killed front's chats for up to 40 s, against a limit of 15 s. The surviving fronts' CPU
-tripled, `mongod` was not busy, and about 1,060 attempts ended with 503 after the 5 s that a front waits for the store. A call
-waited for one of the driver's 32 connections inside its own 1 s, so in a crowd it timed out and closed the connection. Calls
-now take their turn first. `benchmarks/store_failover.py` has the case: 400 callers for 10 s, with one member dead and
-another stopped six sevenths of the time.
-
-| three trials | answered | failed |
-| --- | --- | --- |
-| Waiting in the driver | 1,974; 2,048; 2,010 | 5; 4; 2 |
-| **Taking turns first** | 3,531; 3,609; 3,340 | 0; 0; 0 |
-
-In a trial straight after the store was founded, both versions failed about 370 calls, which we did not explain. The
-run on VMs has not been repeated, so this may not be its whole cause.
-
 ## Still open
+
+Seed 62 of those runs paused the killed front's chats for up to 40 s, against a limit of 15 s. The surviving fronts' CPU
+tripled, `mongod` was not busy, and about 1,060 attempts ended with 503 after the 5 s that a front waits for the store. Our guess
+is that calls which time out close their connections, and that opening new ones keeps the calls slow.
+
+Commit `3e186d2` made calls take a turn at the connections before their second starts. With 400 callers, one member dead and
+one slow, it answered 3,340 to 3,609 calls in 10 s and failed none, against 1,974 to 2,048 and 2 to 5. Straight after
+founding, both versions failed about 370. It was reverted, because the test of a cut-off primary then hung, for a reason not found.
 
 A replaced machine gets no check keys of retired versions, so it defers claims for their work. They are paid when the
 device claims at another coordinator, which takes a connection to one.

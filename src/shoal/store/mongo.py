@@ -21,7 +21,6 @@ FAILOVER_S = 4.0
 PATIENCE_S = 7.0
 RETRY_PAUSE_S = 0.1
 DRIVER_GRACE_S = 0.25
-CONNECTIONS = 32
 
 T = TypeVar("T")
 Document = dict[str, Any]
@@ -49,7 +48,7 @@ class MongoStore:
                 retryReads=False,
                 connectTimeoutMS=2000,
                 heartbeatFrequencyMS=2500,
-                maxPoolSize=CONNECTIONS,
+                maxPoolSize=32,
                 **options,
             )
         except (ConfigurationError, ValueError, OSError) as error:
@@ -58,10 +57,9 @@ class MongoStore:
         self._records = database.get_collection("records", read_concern=ReadConcern("majority"))
         self._latest = self._records.with_options(read_concern=ReadConcern("linearizable"))
         self._barriers = database["barriers"]
-        self._turns = asyncio.Semaphore(CONNECTIONS)
 
     async def get(self, key: str) -> Record | None:
-        found = await self._persist(lambda: self._latest.find_one({"_id": key}))
+        found = await _persist(lambda: self._latest.find_one({"_id": key}))
         return _record(found) if found else None
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
@@ -77,7 +75,7 @@ class MongoStore:
                 raise Overtaken from None
             return _record(document)
 
-        return await self._persist(attempt)
+        return await _persist(attempt)
 
     async def cas(self, key: str, revision: int, value: bytes) -> bool:
         check_size(key, value)
@@ -97,7 +95,7 @@ class MongoStore:
                 raise StoreAway(f"a write to {key!r} timed out, and others have written since")
             return found.get("tag") == tag
 
-        return await self._persist(attempt)
+        return await _persist(attempt)
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
         keys = {"$gte": prefix, "$gt": after, "$lt": prefix_end(prefix)}
@@ -110,7 +108,7 @@ class MongoStore:
                 found = await cursor.sort("_id").limit(limit).to_list()
             return [(document["_id"], _record(document)) for document in found]
 
-        return await self._persist(attempt) if limit else []
+        return await _persist(attempt) if limit else []
 
     async def delete(self, key: str) -> None:
         async def attempt() -> None:
@@ -119,29 +117,11 @@ class MongoStore:
             if found and not (await self._records.delete_one(found)).deleted_count:
                 raise Overtaken
 
-        await self._persist(attempt)
+        await _persist(attempt)
 
     async def close(self) -> None:
         with pymongo.timeout(ATTEMPT_S):
             await self._client.close()
-
-    async def _persist(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        began = time.monotonic()
-        last_start = began + PATIENCE_S - ATTEMPT_S
-        while True:
-            try:
-                # Waiting in the driver's pool would use up the attempt's time. In a crowd, each attempt
-                # would then time out and close its connection, and the crowd would never clear.
-                async with asyncio.timeout(last_start - time.monotonic()):
-                    await self._turns.acquire()
-                try:
-                    return await _in_time(attempt, time.monotonic() - began)
-                finally:
-                    self._turns.release()
-            except (PyMongoError, Overtaken, TimeoutError) as error:
-                if time.monotonic() >= last_start:
-                    raise StoreAway(f"the store is away: {brief(error)}") from error
-            await asyncio.sleep(RETRY_PAUSE_S)
 
 
 def brief(error: Exception) -> str:
@@ -154,14 +134,22 @@ def _record(document: Document) -> Record:
     return Record(document["value"], int(document["revision"]))
 
 
-async def _in_time(attempt: Callable[[], Awaitable[T]], spent_s: float) -> T:
-    allowed_s = ATTEMPT_S if spent_s < FAILOVER_S else max(ATTEMPT_S, PATIENCE_S - spent_s)
-    # The driver's own timeout also tells the server when to give up.
-    with pymongo.timeout(allowed_s):
-        # On Python 3.11 the driver can swallow a cancellation, so it never gets to see one.
-        running = asyncio.ensure_future(attempt())
-    # If its caller is cancelled, nobody else sees it fail, and asyncio would log that.
-    running.add_done_callback(lambda done: done.cancelled() or done.exception())
-    # That timeout leaves out the TLS handshake, which a frozen server holds for a minute.
-    async with asyncio.timeout(allowed_s + DRIVER_GRACE_S):
-        return await asyncio.shield(running)
+async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
+    began = time.monotonic()
+    while True:
+        spent_s = time.monotonic() - began
+        allowed_s = ATTEMPT_S if spent_s < FAILOVER_S else max(ATTEMPT_S, PATIENCE_S - spent_s)
+        try:
+            # The driver's own timeout also tells the server when to give up.
+            with pymongo.timeout(allowed_s):
+                # On Python 3.11 the driver can swallow a cancellation, so it never gets to see one.
+                running = asyncio.ensure_future(attempt())
+            # If its caller is cancelled, nobody else sees it fail, and asyncio would log that.
+            running.add_done_callback(lambda done: done.cancelled() or done.exception())
+            # That timeout leaves out the TLS handshake, which a frozen server holds for a minute.
+            async with asyncio.timeout(allowed_s + DRIVER_GRACE_S):
+                return await asyncio.shield(running)
+        except (PyMongoError, Overtaken, TimeoutError) as error:
+            if time.monotonic() - began + ATTEMPT_S > PATIENCE_S:
+                raise StoreAway(f"the store is away: {brief(error)}") from error
+        await asyncio.sleep(RETRY_PAUSE_S)
