@@ -113,7 +113,8 @@ is that calls which time out close their connections, and that opening new ones 
 
 Commit `3e186d2` made calls take a turn at the connections before their second starts. With 400 callers, one member dead and
 one slow, it answered 3,340 to 3,609 calls in 10 s and failed none, against 1,974 to 2,048 and 2 to 5. Straight after
-founding, both versions failed about 370. It was reverted, because the test of a cut-off primary then hung, for a reason not found.
+founding, both versions failed about 370. It was reverted, because the test of a cut-off primary then hung, for a reason not found,
+and a test in `tests/store/test_waiting.py` failed.
 
 A replaced machine gets no check keys of retired versions, so it defers claims for their work. They are paid when the
 device claims at another coordinator, which takes a connection to one.
