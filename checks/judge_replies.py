@@ -80,6 +80,8 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
         advised = attempt.retry_after or attempt.status not in (429, 503)
         keyed = (status == 401) <= (attempt.purpose == "keyless")
         out.expect("ends: explicit errors", known and advised and keyed, attempt)
+    if attempt.error.get("code") == "slice_uncovered":
+        out.expect("waits: named", re.search(r"layer \d+, experts \d+", attempt.error["message"]), attempt)
     if attempt.purpose == "keyless":
         out.expect("keys", attempt.status == 401, attempt)
     if not _front_was_away(attempt, record):
@@ -148,9 +150,5 @@ def _judge_drought(first_attempts: list[Attempt], drought: Drought, skew_ms: int
     # A sleeping device learns of the drought when it wakes, but answers only calls from before it.
     began, ended = drought.began + skew_ms + 500, drought.ended - skew_ms
     for attempt in first_attempts:
-        if attempt.error.get("code") == "slice_uncovered":
-            out.expect(
-                "waits: named", re.search(r"layer \d+, experts \d+", attempt.error["message"]), attempt
-            )
         if began < attempt.sent < ended and attempt.status:
             out.expect("waits", not 0 < attempt.first_token < ended, attempt, drought)
