@@ -22,10 +22,7 @@ async def test_it_serves_stops_whole_and_resumes(up):
     first = up("--port", port)
     assert first.url == f"http://127.0.0.1:{port}"
     status = await status_when(first.url)
-    holders = [each["holders"] for each in status["slices"]]
-    # Workers that join one by one can leave a slice a holder short of the average.
-    assert (status["devices"], sum(holders)) == (8, 3 * len(holders))
-    assert min(holders) >= 2
+    assert (status["devices"], {each["holders"] for each in status["slices"]}) == (8, {3})
     unseeded = chat_body(seed=None)
     answer = await chat(first.url, unseeded, {"Idempotency-Key": "kept"})
     assert await chat(first.url, chat_body(1)) == first.expected(chat_body(1))

@@ -30,6 +30,30 @@ def test_eight_workers_hold_each_slice_three_times(shape, gap_s):
     assert bazaar.market.settled
 
 
+def join_raggedly(bazaar, rng, slices):
+    """As on a loaded machine: workers start late, pause in their downloads, and are measured with noise."""
+    for number in range(8):
+        (worker,) = bazaar.join(f"worker{number}-", 1, slices)
+        worker.speed = Speed(0.001 * rng.lognormvariate(0, 1.5), 1e-4 * rng.lognormvariate(0, 1.5), 1e-4)
+        for _ in range(rng.choice([0, 0, 1, 2, 8, 20])):
+            bazaar.stalled = {name for name in bazaar.devices if rng.random() < 0.3}
+            bazaar.run(0.25)
+    bazaar.stalled = set()
+
+
+@pytest.mark.parametrize("shape", [(4, 4), (4, 2), (6, 4)])
+def test_eight_workers_have_three_of_each_slice_when_settled_however_they_join(shape):
+    for seed in range(100):
+        bazaar = Bazaar(layers(*shape))
+        join_raggedly(bazaar, random.Random(seed), slices=shape[0] * shape[1] * 3 // 8)
+        joined_at = bazaar.now
+        bazaar.run(0.25)
+        while not bazaar.market.settled:
+            assert bazaar.now < joined_at + 60, seed
+            bazaar.run(0.25)
+        assert set(bazaar.holders()) == {3}, seed
+
+
 def test_memory_that_barely_suffices_covers_the_model():
     bazaar = Bazaar(layers(5, 4))
     for number, slices in enumerate([7, 3, 5, 3, 2]):

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from shoal.market import placement
-from shoal.market.book import is_first_copy
+from shoal.market.book import ENOUGH_HOLDERS, is_first_copy
 from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Holding, Network, Standing
 from shoal.market.holdings import Holdings
@@ -13,6 +13,7 @@ from shoal.market.volunteers import Volunteers
 
 REVIEWS_PER_ROUND = 500
 MAX_MOVES_PER_ROUND = 100
+MAX_LEVELLED = 8
 REST_S, CALM_REST_S = 1.0, 3.0
 DISTANCE_DRIFT = 3
 
@@ -52,6 +53,8 @@ class Moves:
         del self._unreviewed[-REVIEWS_PER_ROUND:]
         self._review([device for device in batch if _steady(device)], now)
         if not self._unreviewed:
+            if holdings.edits == self._edits_at_start and not self._unfinished:
+                self._level(now)
             self._idle_since = now if self.count == self._count_at_start else -math.inf
             if not self._unfinished:
                 self._calm_edits = self._edits_at_start
@@ -82,6 +85,33 @@ class Moves:
             if self.count >= limit or not self._origin_takes(holdings.book.ceiling):
                 break
             self._trade(device, now)
+
+    def _level(self, now: float) -> None:
+        """The last resort, when no other move is left: a slot that is short of holders takes one from the
+        cheapest slot that can spare one, even if that breaks up a layer.
+
+        The richer slot has more holders, so one of them always lacks the poorer.
+        """
+        holdings, book, slots = self._holdings, self._holdings.book, self._holdings.catalogue.slots
+        posted = book.posted()
+        short = sorted(book.few.nonzero()[0].tolist(), key=posted.item, reverse=True)
+        for slot in [slots[index] for index in short[:MAX_LEVELLED]]:
+            rich = [each for each in slots if len(each.live) > ENOUGH_HOLDERS]
+            if not rich:
+                return
+            source = min(rich, key=lambda each: book.risk.item(each.index) + book.load.item(each.index))
+            for device in sorted(filter(_steady, source.live), key=lambda d: _in_whole_layer(d, source)):
+                holding = device.holdings[source.info.hash]
+                prices = placement.offers(holdings, device, device.free_bytes + source.info.size_bytes)
+                if self._pays(prices.item(slot.index), book.staying(device, holding)):
+                    self._move(device, [holding], slot, now)
+                    break
+            else:
+                return
+
+    def _pays(self, price: float, staying: float) -> bool:
+        rules = self._holdings.rules
+        return price >= rules.urgent_price and price > rules.move_gain * staying and self._origin_takes(price)
 
     def _staying(self, device: Device) -> list[float]:
         return [self._holdings.book.staying(device, holding) for holding in device.holdings.values()]
@@ -124,13 +154,12 @@ class Moves:
             self._relocate(device, sum(values) / len(values), now)
 
     def _relocate(self, device: Device, staying: float, now: float) -> None:
-        holdings, rules = self._holdings, self._holdings.rules
+        holdings = self._holdings
         prices = placement.offers(holdings, device, device.budget_bytes)
         cell, _ = placement.best_home(holdings, device, prices)
         slots = placement.ranked(holdings.catalogue.by_cell[cell], device, prices)[: len(device.holdings)]
         price = sum(prices.item(slot.index) for slot in slots) / len(device.holdings)
-        gains = price >= rules.urgent_price and price > rules.move_gain * staying
-        if cell != device.cell and gains and self._origin_takes(price):
+        if cell != device.cell and self._pays(price, staying):
             self._move(device, list(device.holdings.values()), slots[0], now)
 
     def _respread(self, device: Device, now: float) -> bool:
@@ -176,6 +205,10 @@ class Moves:
 
 def _steady(device: Device) -> bool:
     return bool(device.holdings) and all(h.standing is Standing.LIVE for h in device.holdings.values())
+
+
+def _in_whole_layer(device: Device, slot: Slot) -> bool:
+    return device.shelf is not None and slot in device.shelf.slots
 
 
 def _abroad(device: Device) -> list[Holding]:
