@@ -152,7 +152,7 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
             apart = one[0] != following[0] or one[1] + one[2] <= following[1]
             out.expect("credit: distinct pieces", apart, device, one, following)
         _judge_readings(device, account, record.readings, skew_ms, out)
-    for url in {each.url for each in record.readings}:
+    for url in {each.url for each in record.readings} | {each.url for each in record.attempts}:
         if not any(each.final and each.url == url for each in record.readings):
             out.expect("credit: final", False, url, "gave no last reading")
 

@@ -54,7 +54,8 @@ def judge_replies(
         tries = [each for each in record.attempts if each.url == url and each.purpose == "recovery"]
         out.expect("recovers", tries and tries[-1].outcome == "done", url, *tries[-1:])
     for drought in _common_droughts(record):
-        _judge_drought([attempts[0] for attempts in by_id.values()], drought, skew_ms, out)
+        for attempts in by_id.values():
+            _judge_drought(attempts, drought, skew_ms, out)
 
 
 def _judge_text(attempt: Attempt, reference: Reference, versions: set[str], out: Findings) -> None:
@@ -92,14 +93,16 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
 
 
 def _front_was_away(attempt: Attempt, record: Record) -> bool:
-    """By the health probes. If the faults are on record, one of them must explain it too."""
     began, ended = attempt.sent - PROBE_SLACK_MS, attempt.ended + PROBE_SLACK_MS
-    if record.faults:
-        faults = [each for each in record.faults if attempt.url in each.fronts]
-        if not any(each.began <= attempt.ended and attempt.sent <= each.ended for each in faults):
-            return False
-    return any(
+    return _is_explained(attempt.url, attempt.sent, attempt.ended, record) and any(
         each.url == attempt.url and each.began < ended and began < each.ended for each in record.outages
+    )
+
+
+def _is_explained(url: str, began: int, ended: int, record: Record) -> bool:
+    """If the faults are on record, one must have taken this front away. It may not go by itself."""
+    return not record.faults or any(
+        url in each.fronts and each.began <= ended and began <= each.ended for each in record.faults
     )
 
 
@@ -131,7 +134,7 @@ def _judge_refusals(attempts: list[Attempt], record: Record, out: Findings) -> N
 def _front_died_saving(finished: Attempt, record: Record) -> bool:
     """An answer is stored just after its reply ends, so it can die with its front."""
     until = finished.ended + SAVING_MS
-    return any(
+    return _is_explained(finished.url, finished.ended, until, record) and any(
         each.failed and each.url == finished.url and finished.ended <= each.ended and each.began <= until
         for each in record.outages
     )
@@ -146,9 +149,15 @@ def _common_droughts(record: Record) -> list[Drought]:
     return [each for each in overlaps if each.began < each.ended]
 
 
-def _judge_drought(first_attempts: list[Attempt], drought: Drought, skew_ms: int, out: Findings) -> None:
+def _judge_drought(attempts: list[Attempt], drought: Drought, skew_ms: int, out: Findings) -> None:
+    """One id's attempts. If the first came before the drought, a retry may get tokens from then."""
     # A sleeping device learns of the drought when it wakes, but answers only calls from before it.
     began, ended = drought.began + skew_ms + 500, drought.ended - skew_ms
-    for attempt in first_attempts:
-        if began < attempt.sent < ended and attempt.status:
-            out.expect("waits", not 0 < attempt.first_token < ended, attempt, drought)
+    if attempts[0].sent <= began:
+        return
+    for attempt in attempts:
+        # A refusal for any other reason shows nothing, and must not keep the check from being idle.
+        needed_slice = attempt.status == 200 or attempt.error.get("code") == "slice_uncovered"
+        if attempt.sent < ended and (needed_slice or attempt.first_token):
+            served_at = attempt.first_token or (attempt.ended if attempt.outcome == "done" else ended)
+            out.expect("waits", served_at >= ended, attempt, drought)

@@ -1,33 +1,36 @@
-"""For each check, a change to a good record that must break it."""
+"""For each check, a change to a good record that must break it.
+
+A doctor offers `pick` every item that it could change, and the judge must notice whichever is chosen.
+"""
 
 from msgspec.structs import replace
 
 from checks import records
 from checks.findings import Findings
-from checks.judge_devices import Account, Conversation
+from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation
+from checks.judge_replies import DEADLINE_SLACK_MS, PROBE_SLACK_MS
 from checks.records import Answered, Claimed, Leased, Told
 
 
+def doctored(record, doctor, pick):
+    lists = {"attempts": list(record.attempts), "readings": list(record.readings)}
+    copy = replace(record, lives=[list(life) for life in record.lives], **lists)
+    doctor(copy, pick)
+    return copy
+
+
 def change_attempt(where, **changes):
-    def doctor(record):
-        index = next(index for index, each in enumerate(record.attempts) if where(each))
+    def doctor(record, pick):
+        index = pick([index for index, each in enumerate(record.attempts) if where(each)])
         record.attempts[index] = replace(record.attempts[index], **changes)
 
     return doctor
 
 
-def repeat_attempt(where, after_ms, **changes):
-    def doctor(record):
-        first = next(filter(where, record.attempts))
+def repeat_attempt(after_ms, **changes):
+    def doctor(record, pick):
+        first = pick(list(filter(done, record.attempts)))
         record.attempts.append(replace(first, sent=first.ended + after_ms, url="elsewhere", **changes))
-
-    return doctor
-
-
-def drop_attempts(where):
-    def doctor(record):
-        doomed = where(record)
-        record.attempts = [each for each in record.attempts if not doomed(each)]
 
     return doctor
 
@@ -36,60 +39,86 @@ def done(attempt):
     return attempt.outcome == "done"
 
 
-def recovered(attempt):
-    return attempt.purpose == "recovery" and done(attempt)
+def keyless(attempt):
+    return attempt.purpose == "keyless"
 
 
-def code(name):
-    return lambda attempt: attempt.error.get("code") == name
+def drop_version(record, pick):
+    version = pick(sorted({each.versions[0] for each in record.attempts if done(each)}))
+    record.attempts = [each for each in record.attempts if each.versions != [version]]
 
 
-def last_version(record):
-    version = [each for each in record.attempts if each.purpose == "recovery" and done(each)][-1].versions
-    return lambda attempt: attempt.versions == version
+def drop_recovery(record, pick):
+    url = pick(sorted({each.url for each in record.attempts}))
+    record.attempts = [
+        each
+        for each in record.attempts
+        if not (each.url == url and each.purpose == "recovery" and done(each))
+    ]
 
 
-def late_on_a_healthy_front(record):
-    first = next(each for each in record.attempts if each.purpose == "keyless")
-    record.attempts.append(replace(first, ended=first.sent + int(first.deadline_s * 1000) + 300))
+def in_calm(record, pick):
+    """A finished attempt, as if made after the last outage. Any real one may have an excuse."""
+    attempt = pick(list(filter(done, record.attempts)))
+    sent = max(each.ended for each in (*record.attempts, *record.outages)) + PROBE_SLACK_MS
+    return replace(attempt, id="new", sent=sent, ended=sent + 1, stalled_ms=0)
 
 
-def token_in_drought(record):
-    at = record.droughts[0][0].began + 2000
-    record.attempts.append(
-        replace(next(filter(done, record.attempts)), id="new", sent=at, first_token=at + 1)
-    )
+def end_late(record, pick):
+    attempt = in_calm(record, pick)
+    allowed_ms = int(attempt.deadline_s * 1000) + DEADLINE_SLACK_MS
+    record.attempts.append(replace(attempt, ended=attempt.sent + allowed_ms + 1))
+
+
+def break_stream(record, pick):
+    record.attempts.append(replace(in_calm(record, pick), outcome="broken"))
+
+
+def lose_answer(record, pick):
+    attempt = in_calm(record, pick)
+    record.attempts += [attempt, replace(attempt, sent=attempt.ended + 1, error={"status": 410})]
+
+
+def serve_in_drought(retried=False, text=True):
+    def doctor(record, pick):
+        at = pick(record.droughts[0]).began + 2000
+        attempt = replace(pick(list(filter(done, record.attempts))), id="new", sent=at, ended=at + 2)
+        if retried:
+            record.attempts.append(replace(attempt, outcome="unreachable", status=0, first_token=0))
+        record.attempts.append(replace(attempt, first_token=at + 1 if text else 0))
+
+    return doctor
+
+
+def fates(record):
+    """Each fate of a result or claim: its life, its place there, its id, and what had been sent."""
+    for life in record.lives:
+        lines = {}
+        for index, event in enumerate(life):
+            if event.line not in lines:
+                lines[event.line] = Conversation("", Account(), Findings())
+            if isinstance(event, Told):
+                waiting = lines[event.line].awaiting(event.fate)
+                yield from ((life, index, number, waiting[number]) for number in event.ids)
+            lines[event.line].follow(event)
 
 
 def retell(where, fate):
-    """Gives another fate to the first result or claim for which `where(sent)` holds."""
+    """Gives another fate to a result or claim for which `where(sent)` holds."""
 
-    def doctor(record):
-        for life in record.lives:
-            lines = {}
-            for index, event in enumerate(life):
-                if event.line not in lines:
-                    lines[event.line] = Conversation("", Account(), Findings())
-                line = lines[event.line]
-                if isinstance(event, Told):
-                    waiting = line.awaiting(event.fate)
-                    if found := [each for each in event.ids if where(waiting[each])][:1]:
-                        others = [each for each in event.ids if each not in found]
-                        life[index : index + 1] = (
-                            replace(event, ids=others),
-                            replace(event, fate=fate, ids=found),
-                        )
-                        return
-                line.follow(event)
-        raise LookupError(fate)
+    def doctor(record, pick):
+        life, index, number, _ = pick([each for each in fates(record) if where(each[-1])])
+        event = life[index]
+        others = [each for each in event.ids if each != number]
+        life[index : index + 1] = replace(event, ids=others), replace(event, fate=fate, ids=[number])
 
     return doctor
 
 
 def insert_after(where, make):
-    def doctor(record):
-        life, index = next(
-            (life, index) for life in record.lives for index, event in enumerate(life) if where(event)
+    def doctor(record, pick):
+        life, index = pick(
+            [(life, index) for life in record.lives for index, event in enumerate(life) if where(event)]
         )
         life[index + 1 : index + 1] = make(life[index])
 
@@ -100,52 +129,88 @@ def revive(event):
     return [replace(event, leases=[]), event]
 
 
-def forget_fates(fates):
-    def doctor(record):
-        record.lives = [
-            [each for each in life if not (isinstance(each, Told) and each.fate in fates)]
-            for life in record.lives
-        ]
+def lease_while_barred(record, pick):
+    offences = (
+        (life, next((index for index, event in enumerate(life) if of(Told, fate="wrong")(event)), None))
+        for life in record.lives
+    )
+    life, index = pick([(life, index) for life, index in offences if index])
+    life.insert(index + 1, Leased(life[index].at + BARRED_MS - 1, life[index].line, [10**6]))
+
+
+def forget_fates(fate):
+    def doctor(record, pick):
+        record.lives = [[each for each in life if not of(Told, fate=fate)(each)] for life in record.lives]
 
     return doctor
 
 
-def misread(change, final):
-    def doctor(record):
-        readings = [each for each in record.readings if each.final == final]
-        reading = readings[len(readings) // 2]
+def misread(change, readings):
+    def doctor(record, pick):
+        reading = pick(readings(record))
         credits = {device: change(pieces) for device, pieces in reading.credits.items()}
         record.readings.append(replace(reading, credits=credits))
 
     return doctor
 
 
+def last_readings(record):
+    return [each for each in record.readings if each.final]
+
+
+def readings_after_credit(record):
+    events = (event for life in record.lives for event in life)
+    first = min(each.at for each in events if isinstance(each, Told) and each.fate in CREDITED)
+    return [each for each in record.readings if not each.final and each.began > first]
+
+
+def readings_past_half(record):
+    """In which some device that was never killed has over half of all the credit that it will earn."""
+    killed = {life[0].device for life in record.lives if not any(map(of(records.Ended, how="settled"), life))}
+    totals = {
+        device: total for device, total in last_readings(record)[0].credits.items() if device not in killed
+    }
+    return [
+        each
+        for each in record.readings
+        if not each.final and any(2 * each.credits.get(device, 0) > total for device, total in totals.items())
+    ]
+
+
+def drop_readings(record, pick):
+    url = pick(last_readings(record)).url
+    record.readings = [each for each in record.readings if each.url != url]
+
+
 def of(kind, **fields):
     return lambda event: isinstance(event, kind) and all(getattr(event, k) == v for k, v in fields.items())
 
 
-def crash(record):
-    record.lives[0].append(records.Ended(record.lives[0][-1].at, 0, "crashed"))
+def crash(record, pick):
+    life = pick(record.lives)
+    life.append(records.Ended(life[-1].at, 0, "crashed"))
 
 
 DOCTORS = [
-    ("exact", change_attempt(done, text="other")),
+    ("exact", change_attempt(done, text="?")),
     ("exact", change_attempt(done, digest="0" * 64)),
-    ("exact: partial", change_attempt(lambda each: each.text and not done(each), text="other")),
+    ("exact: partial", change_attempt(lambda each: each.text and not done(each), text="?")),
     ("exact: one version", change_attempt(done, versions=["one", "another"])),
-    ("exact: after publishing", drop_attempts(last_version)),
-    ("ends: in time", late_on_a_healthy_front),
-    ("ends: in time", change_attempt(lambda each: each.purpose == "keyless", outcome="broken")),
+    ("exact: after publishing", drop_version),
+    ("ends: in time", end_late),
+    ("ends: in time", break_stream),
     ("ends: once", change_attempt(done, endings=2)),
-    ("ends: explicit errors", change_attempt(code("id_reused"), status=500, error={"status": 500})),
-    ("retry: during", repeat_attempt(done, -1, seed=0)),
-    ("retry: after", repeat_attempt(done, 1, digest="0" * 64)),
-    ("retry: other content", repeat_attempt(done, 1, content={"messages": []})),
-    ("retry: no false conflict", repeat_attempt(done, 1, status=409)),
-    ("retry: answer kept", repeat_attempt(recovered, 1, error={"status": 410})),
-    ("recovers", drop_attempts(lambda _: lambda each: each.purpose == "recovery" and done(each))),
-    ("keys", change_attempt(lambda each: each.purpose == "keyless", status=200)),
-    ("waits", token_in_drought),
+    ("ends: explicit errors", change_attempt(lambda each: each.error, status=500, error={"status": 500})),
+    ("retry: during", repeat_attempt(-1, seed=0)),
+    ("retry: after", repeat_attempt(1, digest="0" * 64)),
+    ("retry: other content", repeat_attempt(1, content={"messages": []})),
+    ("retry: no false conflict", repeat_attempt(1, status=409)),
+    ("retry: answer kept", lose_answer),
+    ("recovers", drop_recovery),
+    ("keys", change_attempt(keyless, status=200)),
+    ("waits", serve_in_drought()),
+    ("waits", serve_in_drought(retried=True)),
+    ("waits", serve_in_drought(text=False)),
     ("waits: named", change_attempt(done, error={"code": "slice_uncovered", "message": "Sorry."})),
     ("fenced: expired", retell(lambda sent: sent.fence == "fenced: expired", "used")),
     ("fenced: revoked", retell(lambda sent: sent.fence == "fenced: revoked", "used")),
@@ -155,7 +220,7 @@ DOCTORS = [
         insert_after(of(Answered, trick="flipped"), lambda e: [Told(e.at, e.line, "late", [e.call])]),
     ),
     ("lies: other version", retell(lambda sent: sent.trick == "other_version", "used")),
-    ("lies: barred", insert_after(of(Told, fate="wrong"), lambda e: [Leased(e.at, e.line, [10**6])])),
+    ("lies: barred", lease_while_barred),
     (
         "honest: never refused",
         insert_after(of(Answered, trick=""), lambda e: [Told(e.at, e.line, "wrong", [e.call])]),
@@ -169,12 +234,13 @@ DOCTORS = [
             of(Claimed, trick="stolen"), lambda e: [Told(e.at, e.line, "claims_credited", [e.claim])]
         ),
     ),
-    ("credit: replays", misread(lambda pieces: pieces + 1, final=True)),
-    ("credit: durable", misread(lambda pieces: 0, final=False)),
-    ("credit: durable", misread(lambda pieces: pieces - 1, final=True)),
-    ("credit: at most once", misread(lambda pieces: pieces * 2, final=False)),
-    ("credit: all work", forget_fates({"late"})),
-    ("credit: claimed", forget_fates({"claims_credited"})),
-    ("credit: final", misread(lambda pieces: pieces + 1, final=True)),
+    ("credit: replays", misread(lambda pieces: pieces + 1, last_readings)),
+    ("credit: durable", misread(lambda pieces: 0, readings_after_credit)),
+    ("credit: durable", misread(lambda pieces: pieces - 1, last_readings)),
+    ("credit: at most once", misread(lambda pieces: pieces * 2, readings_past_half)),
+    ("credit: all work", forget_fates("late")),
+    ("credit: claimed", forget_fates("claims_credited")),
+    ("credit: final", misread(lambda pieces: pieces + 1, last_readings)),
+    ("credit: final", drop_readings),
     ("workers survive", crash),
 ]

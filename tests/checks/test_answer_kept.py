@@ -2,13 +2,23 @@ import pytest
 
 from checks.findings import Findings
 from checks.judge_replies import SAVING_MS, judge_replies
-from checks.records import Attempt, Outage, Record
+from checks.records import Attempt, Fault, Outage, Record
 
 ENDED = 5000
 
 
 def died(url, after_ms, failed=True):
     return Outage(url, ENDED + after_ms, ENDED + after_ms + 200, failed)
+
+
+def is_excused(finishers, outages, faults=()):
+    attempts = [Attempt("id", url, {}, True, 15, 0, outcome="done", ended=ENDED) for url in finishers]
+    for attempt in attempts:
+        attempt.versions = ["old"]
+    attempts.append(Attempt("id", "c", {}, True, 15, 100_000, outcome="error", error={"status": 410}))
+    findings = Findings()
+    judge_replies(Record(attempts, outages, list(faults)), {}, {"old"}, 0, findings)
+    return "retry: answer kept" not in findings.broken
 
 
 @pytest.mark.parametrize(
@@ -26,10 +36,12 @@ def died(url, after_ms, failed=True):
     ],
 )
 def test_a_lost_answer_is_excused_only_if_its_fronts_died_while_saving(finishers, outages, excused):
-    attempts = [Attempt("id", url, {}, True, 15, 0, outcome="done", ended=ENDED) for url in finishers]
-    for attempt in attempts:
-        attempt.versions = ["old"]
-    attempts.append(Attempt("id", "c", {}, True, 15, 100_000, outcome="error", error={"status": 410}))
-    findings = Findings()
-    judge_replies(Record(attempts, outages), {}, {"old"}, 0, findings)
-    assert ("retry: answer kept" not in findings.broken) == excused
+    assert is_excused(finishers, outages) == excused
+
+
+@pytest.mark.parametrize(
+    ("front", "after_ms", "excused"), [("a", 5, True), ("b", 5, False), ("a", -900, False)]
+)
+def test_a_front_may_not_die_by_itself_if_the_faults_are_on_record(front, after_ms, excused):
+    fault = Fault("kill", [front], ENDED + after_ms, ENDED + after_ms + 500)
+    assert is_excused("a", [died("a", 10)], [fault]) == excused

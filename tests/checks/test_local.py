@@ -1,7 +1,7 @@
 import subprocess
+from operator import itemgetter
 
 import pytest
-from msgspec.structs import replace
 
 from checks import records, verdict
 from checks.findings import CHECKS
@@ -9,6 +9,7 @@ from checks.fleet import ROOT
 from checks.local import CHECKS as COMMAND
 from checks.local import model_folders
 from tests.checks.doctoring import DOCTORS
+from tests.checks.sweep import unnoticed
 
 
 @pytest.mark.cluster
@@ -21,11 +22,7 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
     findings = verdict.judge(record, truth)
     assert findings.passed, f"The record is in {out}.\n{verdict.describe(record, findings)}"
 
-    for check, doctor in DOCTORS:
-        lists = {"attempts": list(record.attempts), "readings": list(record.readings)}
-        doctored = replace(record, lives=[list(life) for life in record.lives], **lists)
-        doctor(doctored)
-        assert check in verdict.judge(doctored, truth).broken
+    assert not list(unnoticed(record, truth, [itemgetter(0)])), f"The record is in {out}."
 
 
 def test_every_check_has_a_doctored_record():
