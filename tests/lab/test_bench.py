@@ -86,7 +86,7 @@ def test_nothing_outlives_the_bench(start, tmp_path, number):
 
 
 @pytest.mark.cluster
-def test_parts_merge_although_a_coordinator_was_restarted_and_left_no_record(start, tmp_path):
+def test_parts_merge_and_only_its_own_record_excuses_a_restarted_coordinator(start, tmp_path):
     scenario, hosts = tmp_path / "scenario.toml", tmp_path / "hosts.toml"
     scenario.write_text(f'extends = "{SMOKE}"\nduration_s = 30\n[expect.min]\nreplies_completed = 5')
     hosts.write_text(
@@ -108,8 +108,14 @@ def test_parts_merge_although_a_coordinator_was_restarted_and_left_no_record(sta
     for part in others:
         finish(part)
     assert "clients part" in finish(start(scenario, "--merge", tmp_path / "fleet"), 2)
-    finish(start(scenario, "--merge", tmp_path / "fleet", tmp_path / "clients", "--out", tmp_path))
-    report = json.loads((tmp_path / "report.json").read_text())
+
+    def merge(*kinds, status):
+        finish(start(scenario, "--merge", *(tmp_path / kind for kind in kinds), "--out", tmp_path), status)
+        return json.loads((tmp_path / "report.json").read_text())
+
+    cut = merge("fleet", "clients", "coordinator", status=0)["deadlines_excused"]
+    report = merge("fleet", "clients", status=3 if cut else 0)
+    assert (report["missed_deadlines"], report["deadlines_excused"]) == (cut, 0)
     assert report["faults"][0].startswith("unreachable c0")
     assert report["pieces_per_core_s"] is None
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 from collections.abc import Iterable
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -36,6 +37,14 @@ class Healed(Entry):
     at_s: float
 
 
+class Restarted(Entry):
+    """A coordinator's part was started again, so something outside the bench had killed it."""
+
+    coordinator: int
+    alive_s: float | None  # Its last sign of life before, or None if its journal was lost.
+    at_s: float
+
+
 class Sighting(Entry):
     """One reading of `/v1/status`."""
 
@@ -52,8 +61,10 @@ class Unreachable(Entry):
     until_s: float
 
 
-AnyEntry = Usage | Struck | Healed | Sighting | Unreachable
+AnyEntry = Usage | Struck | Healed | Restarted | Sighting | Unreachable
 _decode = msgspec.json.Decoder(AnyEntry).decode
+
+E = TypeVar("E")
 
 
 class Journal:
@@ -77,3 +88,7 @@ def read_journals(folders: Iterable[Path]) -> list[AnyEntry]:
             with contextlib.suppress(msgspec.DecodeError):
                 entries.append(_decode(line))
     return entries
+
+
+def only(kind: type[E], entries: Iterable[AnyEntry]) -> list[E]:
+    return [entry for entry in entries if isinstance(entry, kind)]

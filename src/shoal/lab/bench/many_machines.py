@@ -11,7 +11,7 @@ from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.hosts import Hosts, Part
-from shoal.lab.bench.journal import Journal, Struck, read_journals
+from shoal.lab.bench.journal import Journal, Restarted, Struck, Usage, only, read_journals
 from shoal.lab.bench.models import make_versions
 from shoal.lab.bench.observer import newest_status, probe_front, watch_status
 from shoal.lab.bench.parts import Clients, Options, Run, meanwhile
@@ -75,7 +75,11 @@ async def _run_coordinator(
     """Started again, as after a power cut, it neither founds a second store nor repeats a fault."""
     # A machine that replaces another in mid-run has an empty disk too, but comes after the start.
     first_start = not plan[index].dir.exists() and clock.now_s() < -scenario.ramp_s
-    played = {entry.event for entry in read_journals([out]) if isinstance(entry, Struck)}
+    earlier = read_journals([out])
+    played = {entry.event for entry in only(Struck, earlier)}
+    if not first_start:
+        alive_s = max((entry.until_s for entry in only(Usage, earlier)), default=None)
+        Journal(out).add(Restarted(index, alive_s, clock.now_s()), durable=True)
     stage = Stage(scenario, plan, [index], secret, out)
     async with stage.running(bootstrap=first_start), meanwhile(Meter([plan[index]]).run(clock, Journal(out))):
         run = await _prepare(scenario, plan, out, folder)

@@ -3,13 +3,14 @@
 import math
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
 from shoal.errors import BadInput
-from shoal.lab.bench.journal import AnyEntry, Healed, Sighting, Struck, Unreachable, Usage, read_journals
+from shoal.lab.bench.faults import Fault, excuses, seen_faults
+from shoal.lab.bench.journal import Sighting, Usage, only, read_journals
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, load_records
 from shoal.lab.bench.usage import usage_fields
 from shoal.lab.fleet.records import read_records
@@ -17,17 +18,10 @@ from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.load import timing
 from shoal.lab.load.audit import combine
 from shoal.lab.load.records import Timing
-from shoal.lab.load.timing import Absence, Gaps
-from shoal.lab.scenario import CoordinatorEvent, Scenario
+from shoal.lab.load.timing import Gaps
+from shoal.lab.scenario import Scenario
 
 PLAYED_KEYS = set(Scenario.__struct_fields__) - {"seed", "coordinators", "expect"}
-
-E = TypeVar("E")
-
-
-class Fault(NamedTuple):
-    do: str
-    absence: Absence
 
 
 class Merged(NamedTuple):
@@ -46,17 +40,16 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
     entries, duration_s = read_journals(folders), scenario.duration_s
     timings = [each for record in clients for each in record.timings]
     findings = combine([record.findings for record in clients])
-    gaps, faults = Gaps(timings), _faults(scenario, entries)
-    fleet = _fleet_fields(scenario, folders, serving_spans(_only(Sighting, entries), clients[0].slices))
-    usage = usage_fields(scenario, _only(Usage, entries), fleet["pieces_used"])
+    gaps, faults = Gaps(timings), seen_faults(scenario, entries)
+    fleet = _fleet_fields(scenario, folders, serving_spans(only(Sighting, entries), clients[0].slices))
+    usage = usage_fields(scenario, only(Usage, entries), fleet["pieces_used"])
     series = fleet.pop("series") | usage.pop("series")
-    excuses = [fault.absence for fault in faults if fault.do != "isolate_coordinator"]
     timed_faults = [fault for fault in faults if fault.do != "copy_disk"]
-    before = [each.settled for each in _only(Sighting, entries) if each.at_s < -scenario.ramp_s]
+    before = [each.settled for each in only(Sighting, entries) if each.at_s < -scenario.ramp_s]
     report = {
         "wrong_answers": findings.wrong_answers,
         "second_answers": findings.second_answers,
-        **timing.deadline_fields(timings, excuses),
+        **timing.deadline_fields(timings, excuses(scenario, entries)),
         "tokens_checked": findings.tokens_checked,
         **timing.gap_fields(gaps, duration_s),
         **timing.request_fields(timings, duration_s),
@@ -72,10 +65,6 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
     return Merged(scenario, report, timings, timed_faults, series)
 
 
-def _only(kind: type[E], entries: list[AnyEntry]) -> list[E]:
-    return [entry for entry in entries if isinstance(entry, kind)]
-
-
 def _as_played(scenario: Scenario, clients: list[ClientsRecord]) -> Scenario:
     """With the seed and the number of coordinators that the parts were given."""
     if not clients:
@@ -88,29 +77,6 @@ def _as_played(scenario: Scenario, clients: list[ClientsRecord]) -> Scenario:
     if any(getattr(played, key) != getattr(scenario, key) for key in PLAYED_KEYS):
         raise BadInput("these records are of another scenario")
     return replace(played, expect=scenario.expect)
-
-
-def _faults(scenario: Scenario, entries: list[AnyEntry]) -> list[Fault]:
-    """Those that the bench played, and then those that only the clients' probes saw."""
-    healed_s = {(each.event, each.coordinator): each.at_s for each in _only(Healed, entries)}
-    faults = []
-    for struck in _only(Struck, entries):
-        event = None if struck.event is None else scenario.events[struck.event]
-        planned_s = struck.at_s + (event.for_s if isinstance(event, CoordinatorEvent) else 0)
-        until_s = healed_s.get((struck.event, struck.coordinator), planned_s)
-        faults.append(Fault(struck.do, Absence(struck.coordinator, struck.at_s, until_s)))
-    for lost in sorted(_only(Unreachable, entries), key=lambda each: each.from_s):
-        if lost.until_s >= 0:
-            _widen_or_add(faults, Absence(lost.coordinator, lost.from_s, lost.until_s))
-    return sorted(faults, key=lambda fault: fault.absence.from_s)
-
-
-def _widen_or_add(faults: list[Fault], lost: Absence) -> None:
-    for place, (do, (coordinator, from_s, until_s)) in enumerate(faults):
-        if coordinator == lost.coordinator and from_s <= lost.until_s and lost.from_s <= until_s:
-            faults[place] = Fault(do, Absence(coordinator, from_s, max(until_s, lost.until_s)))
-            return
-    faults.append(Fault("unreachable", lost))
 
 
 def serving_spans(sightings: list[Sighting], slices: dict[str, list[str]]) -> list[Serving]:

@@ -49,17 +49,18 @@ async def watch_status(urls: Sequence[str], clock: Clock, journal: Journal) -> N
 
 
 async def probe_front(index: int, url: str, clock: Clock, journal: Journal) -> None:
-    """Notes when a front was out of reach. Faults from outside leave no other record."""
+    """Notes when a front was out of reach, which dates the faults from outside. It excuses nothing."""
     reached_s, missed = clock.now_s(), False
     try:
         while True:
+            sent_s = clock.now_s()
             try:
                 async with aiohttp.request(
                     "GET", f"{url}/healthz", timeout=aiohttp.ClientTimeout(PATIENCE_S)
                 ):
                     if missed:
                         journal.add(Unreachable(index, reached_s, clock.now_s()))
-                    reached_s, missed = clock.now_s(), False
+                    reached_s, missed = sent_s, False
             except (aiohttp.ClientError, TimeoutError):
                 missed = True
             await asyncio.sleep(POLL_S)
