@@ -1,10 +1,13 @@
 """Three coordinators on a real replica set."""
 
 import asyncio
+import contextlib
+import re
 import shutil
 import signal
 from pathlib import Path
 
+import aiohttp
 import pytest
 
 from shoal.cluster.depot import hash_file
@@ -101,3 +104,32 @@ async def test_a_coordinator_joins_takes_cells_and_leaves_and_the_map_outlasts_t
         await eventually(lambda: any((settings.library_dir / "ready").glob("*")))
     finally:
         newcomer.kill()
+
+
+async def until_devices_work_for(coordinator):
+    """The status needs a leader, and a chat the store. The dispatcher's own counters need neither."""
+    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as session:
+        while True:
+            with contextlib.suppress(aiohttp.ClientError):
+                async with session.get(f"{coordinator['url']}/metrics") as response:
+                    counts = re.findall(r"shoal_pieces_(?:used|late)_total{.*} (.+)", await response.text())
+                if any(map(float, counts)):
+                    return
+            await asyncio.sleep(0.2)
+
+
+async def test_a_coordinator_that_restarts_without_store_or_leader_leases_again(up):
+    cluster = up("--coordinators", 3, "--workers", 4, away_s=600)
+    leader, _ = await leader_and_survivor(cluster)
+    follower, third = (each for each in cluster.coordinators if each is not leader)
+    for coordinator in (follower, third, leader):
+        await cluster.kill(coordinator)
+    for alone in (follower, leader):
+        cluster.restart(alone)
+        await until_devices_work_for(alone)
+        await cluster.kill(alone)
+
+    for coordinator in cluster.coordinators:
+        cluster.restart(coordinator)
+    await status_when(cluster.url, lambda status: not status["uncovered_slices"], ready=True)
+    assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))

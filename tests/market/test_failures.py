@@ -236,3 +236,18 @@ def test_identities_that_come_and_go_while_the_origin_is_full_do_not_pile_up():
         bazaar.run(1.5)
     assert bazaar.market.status()["waiting_devices"] == 0
     assert len(bazaar.market.roster.devices) == 1
+
+
+def test_a_new_leader_replaces_a_lost_holder_as_soon_as_the_old_one_would():
+    def steps_until_covered(elect):
+        bazaar = Bazaar(layers(1, 4))
+        phones = bazaar.join("phone", 12, slices=1)
+        bazaar.run(8)
+        if elect:
+            bazaar.elect()
+        bazaar.run(1)
+        for phone in [phone for phone in phones if phone.granted == [(0, "a/0/2")]]:
+            bazaar.leave(phone)
+        return next(step for step in range(100) if bazaar.run(0.25) or min(bazaar.holders()))
+
+    assert steps_until_covered(elect=True) <= steps_until_covered(elect=False)

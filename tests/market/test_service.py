@@ -5,10 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from shoal.market.catalogue import Offering
 from shoal.market.service import MarketService
+from shoal.market.stand_in import StandIn
 from shoal.wire import peers
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
-from shoal.wire.market_messages import FromMarket, Grants, Lead, Report
+from shoal.wire.market_messages import FromMarket, Grant, Grants, Lead, Report
 from tests.market.bazaar import layers, volunteer
 
 SECURITY = peers.Security(b"secret")
@@ -72,3 +74,20 @@ async def test_a_grant_reaches_each_dispatcher_that_shows_another(cluster):
     assert await first.slots() == [(0, "a/0/1")]
     second.link.send(Report([device], [], []))
     assert await second.slots() == [(0, "a/0/1")]
+
+
+async def test_a_stand_in_grants_only_what_a_device_without_a_grant_has():
+    dispatcher = Dispatcher()
+    process = await dispatcher.start("1")
+    cells = [Cell(0, ("0",)), Cell(0, ("0", "1"))]
+    cluster_map = ClusterMap(7, 1, "gone", [], [], [process], cells, ["a"], "a")
+    stand_in = StandIn(cluster_map, Offering([0, 0], {"a": layers(1, 3)}, "a"), [process], SECURITY)
+    assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Lead(7)
+    redialled, granted, empty = (volunteer(name, 3) for name in ("redialled", "granted", "empty"))
+    redialled.cached, redialled.loading = ["retired", "a/0/0"], "a/0/1"
+    granted.cached, granted.granted = ["a/0/0"], []
+    dispatcher.link.send(Report([redialled, granted, empty], [], []))
+    message = await asyncio.wait_for(dispatcher.inbox.get(), 30)
+    assert message == Grants(0, [Grant("redialled", [(1, "a/0/0"), (1, "a/0/1")])])
+    stand_in.close()
+    dispatcher.server.close()

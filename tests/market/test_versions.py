@@ -1,5 +1,6 @@
 import pytest
 
+from shoal.wire.market_messages import Speed
 from tests.market.bazaar import Bazaar, cells, layers
 
 OLD = layers(2, 4)
@@ -61,3 +62,25 @@ def test_a_version_may_have_another_shape():
     bazaar.run(5)
     run_rollout(bazaar, layers(1, 6, "b"))
     assert set(bazaar.holders("b")) == {4}
+
+
+@pytest.mark.parametrize(("count", "slices"), [(120, 1), (40, 3), (30, 4)])
+def test_a_draining_version_keeps_three_holders_however_busy_the_new_one_is(count, slices):
+    bazaar, new = Bazaar(OLD), layers(2, 4, "b")
+    for number in range(count):
+        (device,) = bazaar.join(f"device{number}-", 1, slices, f"network{number % 8}")
+        device.speed = Speed(0.02, 0.05, 0.05)
+    bazaar.run(10)
+    bazaar.offer("a", a=OLD, b=new)
+    bazaar.run(10)
+    bazaar.offer("b", a=OLD, b=new)
+    bazaar.demand = [(info.layer, info.hash, 100) for layer in new for info in layer]
+    for _ in range(120):
+        bazaar.run(0.25)
+        assert min(bazaar.holders("a")) >= 3
+    assert min(bazaar.holders("b")) > max(bazaar.holders("a"))
+
+    for device in [device for device in bazaar.devices.values() if (0, "a/0/0") in device.granted][1:]:
+        bazaar.leave(device)
+    bazaar.run(10)
+    assert min(bazaar.holders("a")) >= 2

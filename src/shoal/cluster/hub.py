@@ -35,6 +35,10 @@ class Hub:
             role.settings.listen, role.peer_port, role.security, ToSteward, self._receive, self._lose
         )
 
+    @property
+    def hears_leader(self) -> bool:
+        return self._leader is not None and self._leader.open
+
     def announce(self, state: State, ready: list[str]) -> None:
         """Pass on the state, and to this coordinator's roles the part of its map that they can run."""
         self._tell("state", state)

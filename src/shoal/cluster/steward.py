@@ -13,14 +13,18 @@ from shoal.cluster.hub import Hub
 from shoal.cluster.leader import Leader
 from shoal.cluster.role import Role, run_role
 from shoal.cluster.state import MISSING_DISK_METRIC, STATE_KEY, State, round_s
+from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.service import MarketService
+from shoal.market.stand_in import StandIn
 from shoal.store.base import StoreAway
 from shoal.store.election import Election
+from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
 
 TICK_S = 0.1
+STAND_IN_AFTER_S = 2.0  # Time to reach the store or the leader, after a start.
 
 
 class Steward:
@@ -45,6 +49,7 @@ class Steward:
                 tasks.create_task(self._visit_store())
                 tasks.create_task(self._spread_news())
                 tasks.create_task(self._lead_when_elected())
+                tasks.create_task(self._stand_in_when_leaderless())
 
     async def _visit_store(self) -> None:
         while True:
@@ -112,6 +117,33 @@ class Steward:
                 await asyncio.sleep(TICK_S)
             self._leader = None
             term.cancel()
+
+    async def _stand_in_when_leaderless(self) -> None:
+        while True:
+            state = self._leaderless_state()
+            await asyncio.sleep(STAND_IN_AFTER_S if state else TICK_S)
+            if state and self._leaderless_state() is state:
+                log.warning("neither the store nor the leader answers, so devices keep what they have")
+                with contextlib.closing(self._stand_in(state.map)):
+                    while self._leaderless_state() is state:
+                        await asyncio.sleep(TICK_S)
+
+    def _leaderless_state(self) -> State | None:
+        """The last state, while its market is gone and no other can be elected."""
+        return None if self._store_answers or self._leader or self._hub.hears_leader else self._state
+
+    def _stand_in(self, cluster_map: ClusterMap) -> StandIn:
+        """A leader that has restarted serves all dispatchers, since the other stewards leave them to it."""
+        role = self._role
+        dispatchers = [
+            process
+            for process in cluster_map.dispatchers
+            if role.settings.name in (process.coordinator, cluster_map.leader)
+        ]
+        manifests = {
+            name: manifest for name in cluster_map.versions if (manifest := role.library.manifest(name))
+        }
+        return StandIn(cluster_map, Offering.of(cluster_map, manifests), dispatchers, role.security)
 
     def _sure_leader(self) -> Leader | None:
         return self._leader if self._leader and self._election.epoch == self._leader.epoch else None

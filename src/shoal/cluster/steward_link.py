@@ -31,6 +31,10 @@ class StewardLink:
             patience_s=PATIENCE_S,
         )
 
+    @property
+    def open(self) -> bool:
+        return self._dialer.link is not None
+
     def send(self, message: ToSteward) -> None:
         if self._dialer.link:
             self._dialer.link.send(message)

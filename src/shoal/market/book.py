@@ -3,9 +3,11 @@
     price = risk_weight x (risk now - risk with this device) + load_weight x (demand / capacity)^2
     risk  = 10^-independent holders
 
-A slot with no holder, and none on the way, outranks every price.
+A slot with no holder, and none on the way, outranks every price. Next comes one that lacks its
+reserve: the holders that each slot keeps, in a fleet with room to spare, however busy the others are.
 """
 
+import math
 from collections import Counter
 
 import numpy as np
@@ -16,6 +18,7 @@ from shoal.market.devices import Device, Holding, Network, Standing
 from shoal.market.rules import Rules
 
 FIRST_COPY = 1e9
+RESERVE_WEIGHT = 1e8  # Takes the place of `risk_weight`, to outbid any load.
 ENOUGH_HOLDERS = 3  # With fewer, a hedge and its hedge have nowhere to go.
 MAX_UTILISATION = 1000.0
 IDLE_DEMAND = 0.01  # Keeps capacity even before the first chat.
@@ -32,6 +35,7 @@ class Book:
         self.risk: Prices = np.full(size, FIRST_COPY)
         self.load: Prices = np.zeros(size)
         self.coming = 0
+        self._reserve = 0
         self.unsupplied = size
         self.few = np.ones(size, dtype=bool)
         self._one_network = np.zeros(size, dtype=bool)
@@ -60,6 +64,8 @@ class Book:
         seen = self._slice_capacity + self._layer_capacity
         total = self._slice_capacity + self._layer_capacity / self._rules.layer_holder_share
         visible = seen / total if seen > IDLE_DEMAND else 1.0
+        mean_holders = sum(slot.present for slot in slots) / max(1, len(slots))
+        self._reserve = min(ENOUGH_HOLDERS, int(self._rules.reserve_share * mean_holders))
         for slot in slots:
             slot.demand = visible * max(slot.measured_demand, 0.0 if slot.draining else floor)
             self._post(slot)
@@ -110,7 +116,7 @@ class Book:
                 depth = others[device.network]
                 independence = sum([self._independence[min(n, MAX_DEPTH)] for n in others.values()])
             relief = self._relief.item(min(depth, MAX_DEPTH))
-            value += self._rules.risk_weight * 10.0**-independence * relief
+            value += self._risk_price(len(slot.live) - 1, independence) * relief
         return value
 
     def _count(self, device: Device, holding: Holding, sign: int) -> None:
@@ -156,10 +162,14 @@ class Book:
             networks += 1
             capacity += slot.away_capacity
         index = slot.index
-        self.risk[index] = self._rules.risk_weight * 10.0**-independence if holders else FIRST_COPY
+        self.risk[index] = self._risk_price(holders, independence) if holders else FIRST_COPY
         self.load[index] = self._load_price(slot.demand, capacity)
         self.few[index] = holders < ENOUGH_HOLDERS
         self._one_network[index] = networks == 1
+
+    def _risk_price(self, holders: int, independence: float) -> float:
+        weight = RESERVE_WEIGHT if holders < self._reserve else self._rules.risk_weight
+        return weight * math.pow(10, -independence)
 
     def _load_price(self, demand: float, capacity: float) -> float:
         utilisation = demand / capacity if demand < capacity * MAX_UTILISATION else MAX_UTILISATION

@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from shoal.model.format import SliceInfo
+from shoal.model.format import Manifest, SliceInfo
+from shoal.wire.cluster_map import ClusterMap
 
 if TYPE_CHECKING:
     from shoal.market.devices import Device
@@ -21,6 +22,11 @@ class Offering(NamedTuple):
     cell_layers: list[int]
     versions: dict[str, Layers]  # Oldest first: those before `serving` drain, those after it fill.
     serving: str | None
+
+    @classmethod
+    def of(cls, cluster_map: ClusterMap, manifests: dict[str, Manifest]) -> Offering:
+        versions = {name: manifests[name].slices for name in cluster_map.versions if name in manifests}
+        return cls([cell.layer for cell in cluster_map.cells], versions, cluster_map.serving)
 
 
 @dataclass(eq=False, slots=True)

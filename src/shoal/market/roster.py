@@ -106,7 +106,11 @@ class Roster:
 
     def _arrive(self, device: Device, now: float) -> None:
         rules = self._rules
-        if device.cached and (device.absent_since is None or now - device.absent_since > rules.silence_s):
+        # A device that a new leader finds at work has not been away.
+        was_away = (
+            not device.proven if device.absent_since is None else now - device.absent_since > rules.silence_s
+        )
+        if device.cached and was_away:
             self._returns += 1
             # A thaw as long as the freeze follows it, so that flapping devices cannot stop moves for good.
             many = self._returns >= max(2, RETURNING_SHARE * len(self.devices))

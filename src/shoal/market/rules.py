@@ -9,6 +9,7 @@ class Rules:
     risk_weight: float = 250.0
     load_weight: float = 4.0
     same_network: float = 1 / 3  # Each further holder on one network counts this much of the one before.
+    reserve_share: float = 0.5  # Of the mean number of holders: what no load takes from a slice, up to three.
     demand_window_s: float = 10.0
     demand_floor: float = 1.0  # Times the mean demand, so that cold slices are ready to become hot.
     layer_holder_share: float = 0.1  # How much of a whole-layer holder's capacity a slice's price sees.

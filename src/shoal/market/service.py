@@ -46,14 +46,12 @@ class MarketService:
         self._market.origin_bytes_per_s = rate
 
     def follow(self, cluster_map: ClusterMap, manifests: dict[str, Manifest]) -> None:
-        known = [version for version in cluster_map.versions if version in manifests]
+        offering = Offering.of(cluster_map, manifests)
         # A leader that lacks a manifest would revoke the grants of that version.
-        if not self._following and known != cluster_map.versions:
+        if not self._following and list(offering.versions) != cluster_map.versions:
             return
         self._following = True
-        versions = {version: manifests[version].slices for version in known}
-        cell_layers = [cell.layer for cell in cluster_map.cells]
-        self._market.follow(Offering(cell_layers, versions, cluster_map.serving), time.monotonic())
+        self._market.follow(offering, time.monotonic())
         self._dial({(process.name, process.host, process.port) for process in cluster_map.dispatchers})
 
     async def run(self) -> None:
