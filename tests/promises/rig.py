@@ -52,7 +52,7 @@ class SplitProofs(Planner):
 
 
 class BundledSums(SplitProofs):
-    bundling_rows_per_s = -1
+    crowded_rows_per_s = -1
 
 
 @cache
@@ -132,7 +132,7 @@ class Station(Actor):
             engine.routes.update(peer, message.cells)
         else:
             engine.scheduler.experts.on_stuck(peer, message)
-        engine.scheduler.step(now)
+        self.rig.step_engine()
 
     def pieces(self, fate):
         return self.dispatcher.gatherer.pieces[fate]
@@ -145,8 +145,6 @@ class Station(Actor):
             return
         if isinstance(message, Rows):
             self.dispatcher.router.submit(client, message, self.rig.now)
-            if self.dispatcher.router.gathering:
-                self.rig.after(0, self.act, self.dispatcher.router.place_gathered, self.rig.now)
         elif job := client.jobs.get(message.job):
             job.close()
 
@@ -174,7 +172,7 @@ class Device(Actor):
         self.lie = None  # From the work and its right sums and proofs, to those that are told.
         self.withholds, self.withheld = lambda wants: False, []
         self.right_pieces = self.lies_told = 0
-        self.sent = []
+        self.sent, self.works = [], []
 
     @property
     def wire(self):
@@ -185,6 +183,7 @@ class Device(Actor):
 
     def compute(self, slices, work, done):
         _, pieces, _, wants = HEADER.unpack_from(work)
+        self.works.append(work)
         right = compute(slices, work)
         sums, proofs = self.lie(work, *right) if self.lie else right
         told = sums, proofs if wants & PROOFS else right[1]
@@ -237,12 +236,17 @@ class Rig:
         self.engine.models = {model.version: (model.manifest, Trunk(model)) for model in self.models}
         self.engine.routes.cells = self.cells
         self.stations = {name: Station(self, name) for name in self.names}
-        Actor(self).every(TICK_S, lambda: self.engine.scheduler.step(self.now))
+        Actor(self).every(TICK_S, self.step_engine)
         Actor(self).every(0.2, lambda: self.engine.review(self.now))
 
     @property
     def station(self):
         return self.stations["d0"]
+
+    def step_engine(self):
+        self.engine.scheduler.step(self.now)
+        while self.engine.scheduler.due_at <= self.now:
+            self.engine.scheduler.step(self.now)
 
     def after(self, delay_s, action, *arguments):
         heapq.heappush(self._events, (self.now + delay_s, next(self._serial), action, arguments))

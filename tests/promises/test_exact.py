@@ -73,7 +73,7 @@ def test_a_lie_in_one_sum_of_a_bundle_is_rolled_back_and_earns_the_whole_call_no
     gpu, provers = rig.device(), rig.phones(copies=2)
     rig.warm_up()
     gpu.lie = add_to_sums(1, least_rows=2)
-    rig.finish(*(rig.chat(seed=seed) for seed in range(6)))
+    rig.finish(*(rig.chat(max_tokens=40, seed=seed) for seed in range(6)))
     assert rig.engine.scheduler.rollbacks
     assert rig.station.barred_s(gpu) and not any(map(rig.station.barred_s, provers))
     rig.settle()

@@ -91,7 +91,9 @@ class Dispatcher:
             if strength > strengths[cell] and math.isfinite(planner.reply_s):
                 strengths[cell] = strength
                 waited_s = planner.backlogs[Priority.PROMPT].waited_s(now)
-                strongest[cell] = CellHealth(cell, strength, planner.reply_s, waited_s, planner.sharing)
+                strongest[cell] = CellHealth(
+                    cell, strength, planner.reply_s, waited_s, planner.sharing, planner.crowded
+                )
         return Health(list(strongest.values()))
 
     def _look_after(self, session: Session, now: float) -> None:

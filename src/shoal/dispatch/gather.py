@@ -65,20 +65,22 @@ class Gatherer:
         for (row, picks), (vector, _) in zip(call.items, vectors, strict=True):
             if row.add_sum(picks, vector):
                 taken += 1
+                row.job.unjudged += call.wants == SUMS
                 if not row.unsummed:
                     row.job.missing -= 1
                     if not row.job.missing:
-                        self._answer(row.job, call)
+                        self._answer(row.job, call.holding.layer.hidden)
         return taken
 
-    def _answer(self, job: Job, last: Call) -> None:
-        # A sum alone is always for a whole job of one row, so only the last call can be unchecked.
-        checked = last.wants == BOTH
-        mixed = mix([[vector for _, vector in row.parts] for row in job.rows], last.holding.layer.hidden)
+    def _answer(self, job: Job, hidden: int) -> None:
+        checked = not (job.unjudged or job.wrong)
+        mixed = mix([[vector for _, vector in row.parts] for row in job.rows], hidden)
         job.client.send(Mixed(job.id, checked, mixed))
         job.rows = []
         if checked:
             job.close()
+        else:
+            _give_verdict_if_due(job)
 
     def _take_proofs(self, batch: Batch, terms: list[int], now: float) -> None:
         if not batch.proved:
@@ -106,9 +108,10 @@ class Gatherer:
         sums, pledge.sums, job = pledge.sums, (), pledge.job
         for result, fingerprint, used in sums:
             right = fingerprint == pledge.term_sum % P
-            if used and job.wanted:
-                job.close()
-                job.client.send_lazily(Verdict(job.id, right))
+            if used:
+                job.unjudged -= 1
+                job.wrong |= not right
+                _give_verdict_if_due(job)
             result.unjudged -= 1
             if (right and result.unjudged) or result not in self._awaiting_proofs:
                 continue
@@ -130,6 +133,12 @@ class Gatherer:
         self.pieces["wrong"] += call.pieces
         self._credit.refuse(call)
         self._on_wrong(call.holding.device, now)
+
+
+def _give_verdict_if_due(job: Job) -> None:
+    if (job.wrong or not job.unjudged) and job.wanted and not job.missing:
+        job.close()
+        job.client.send_lazily(Verdict(job.id, not job.wrong))
 
 
 def _sums_match(items: list[Item], vectors: Vectors, terms: list[int]) -> bool:

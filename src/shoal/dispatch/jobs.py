@@ -31,7 +31,9 @@ class Job:
         "priority",
         "rows",
         "stuck",
+        "unjudged",
         "wanted",
+        "wrong",
     )
 
     def __init__(self, client: Client, request: Rows) -> None:
@@ -40,6 +42,8 @@ class Job:
         self.wanted = True  # The engine waits for its sums, or for their verdict.
         self.rows: list[Row] = []
         self.missing = 0  # Rows that lack a sum.
+        self.unjudged = 0  # Rows whose sum awaits its proofs.
+        self.wrong = False  # One of those has failed its check.
         self.stuck = False  # The engine has been told so.
 
     def close(self) -> None:

@@ -24,7 +24,7 @@ LEAST_SAVING_S, FARTHEST_PROVER_S, PROOF_WAIT_S = 0.003, 0.4, 0.08
 # Holders with this many times the replies' load are kept free of other work.
 RESERVE_FACTOR = 1.5
 RATE_WEIGHT = 0.3
-BUNDLE_ROWS = 3
+SUMS_A_CALL = 2  # Each more saves two frames, and waits for the others on the holder's uplink.
 
 
 class Order(NamedTuple):
@@ -44,8 +44,8 @@ class Order(NamedTuple):
 
 
 class Planner:
-    # When sums are asked for this often, a few wait for each other, a tick at most, and go as one call.
-    bundling_rows_per_s = 1500
+    # When sums are asked for this often, engines are told to send them in convoys.
+    crowded_rows_per_s = 1500
 
     def __init__(self, pool: Pool, send: Send, send_batch: SendBatch) -> None:
         self.pool, self._send = pool, send
@@ -56,9 +56,8 @@ class Planner:
         }
         self.parked: list[Order] = []  # No holder could take them.
         self.splitting = False  # Whether replies get their sums ahead of their proofs.
-        self.sharing = False  # Whether replies wait, until `place_gathered`, to share their calls.
-        self.gathered: list[Item] = []
-        self.bundle: list[Item] = []
+        self.sharing = False  # Whether a job's replies share their calls.
+        self.crowded = False
         self.reply_s = 0.0  # What a reply's row would take if nothing queued.
         self._by_urgency = list(self.backlogs.values())
         self._worth_splitting = False
@@ -70,36 +69,25 @@ class Planner:
 
     def place(self, job: Job, now: float) -> bool:
         """Returns whether some of it waits to be served."""
-        all_picks = self.pool.layer.all_picks
-        if job.priority is Priority.REPLY:
-            if self.sharing:
-                self.gathered += [(row, all_picks) for row in job.rows]
-                return False
-            if self.splitting and job.may_run_ahead and self._whole_rows_per_s > self.bundling_rows_per_s:
-                self.bundle.append((job.rows[0], all_picks))
-                if len(self.bundle) == BUNDLE_ROWS:
-                    self.place_bundle(now)
-                return True
-            for row in job.rows:
-                self._place_reply([(row, all_picks)], None, now, now)
-            return self.splitting
-        backlog = self.backlogs[job.priority]
-        backlog.add([(row, all_picks) for row in job.rows], now)
-        return job.priority is Priority.BACKGROUND or backlog.serve(now)
-
-    def place_bundle(self, now: float) -> None:
-        items, self.bundle = [item for item in self.bundle if item[0].unsummed], []
-        if items:
-            self._place_sums(items, None, now, now)
-
-    def place_gathered(self, now: float) -> None:
-        items, self.gathered = [item for item in self.gathered if item[0].unsummed], []
-        most_rows = self.pool.layer.max_pieces // self.pool.layer.top_k
-        for start in range(0, len(items), most_rows):
-            self.place_again(Order(items[start : start + most_rows], None, now), now)
+        layer = self.pool.layer
+        items = [(row, layer.all_picks) for row in job.rows]
+        if job.priority is not Priority.REPLY:
+            backlog = self.backlogs[job.priority]
+            backlog.add(items, now)
+            return job.priority is Priority.BACKGROUND or backlog.serve(now)
+        if self.sharing:
+            for some in _chunks(items, layer.max_pieces // layer.top_k):
+                self.place_again(Order(some, None, now), now)
+        elif self.splitting and job.may_run_ahead and len(items) > 1:
+            for some in _chunks(items, min(SUMS_A_CALL, layer.max_pieces // layer.top_k)):
+                self._place_sums(some, None, now, now)
+        else:
+            for item in items:
+                self._place_reply([item], None, now, now)
+        return self.splitting
 
     def place_again(self, order: Order, now: float) -> None:
-        """For gathered rows, and picks whose call is overdue or has failed: wherever they finish first."""
+        """Rows that share calls, and picks whose call is late or failed, go where they finish first."""
         row, picks = order.items[0]
         spare = row.job.priority is not Priority.REPLY
         if len(order.items) > 1 and order.after and order.after.wants == SUMS:
@@ -125,7 +113,7 @@ class Planner:
         proofs_waited_s = self.proofs.serve(now)
         self.splitting = self._worth_splitting and (proofs_waited_s or 0.0) < PROOF_WAIT_S
         waiting = [backlog.serve(now) for backlog in self._by_urgency]
-        return proofs_waited_s is not None or any(waiting) or bool(self.bundle)
+        return proofs_waited_s is not None or any(waiting)
 
     def stuck(self, since: float) -> Iterator[tuple[Job, int]]:
         """The jobs that have waited since then for a holder, each with the slice that it needs."""
@@ -146,6 +134,7 @@ class Planner:
         self.sharing = not self.splitting and is_worth_sharing(pool)
         proved = 0 if self.splitting else top_k
         self._reserve(proved, now)
+        self.crowded = self.splitting and self._whole_rows_per_s > self.crowded_rows_per_s
         calls_s = CALL_COST_S * min(top_k, len(pool.lanes))
         self._grouped_s = max(lanes.unloaded_s(lane, 1) for lane in pool.lanes) + calls_s
         self.reply_s = min(self._grouped_s, lanes.unloaded_s(pool.whole, proved))
@@ -214,6 +203,10 @@ class Planner:
             self._send(holding, BOTH, items, order.attempt, now)
         if plan.unplaced:
             self.parked.append(order._replace(items=plan.unplaced))
+
+
+def _chunks(items: list[Item], size: int) -> list[list[Item]]:
+    return [items[start : start + size] for start in range(0, len(items), size)]
 
 
 def _follow(average: float, rate: float) -> float:

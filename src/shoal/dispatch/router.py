@@ -23,7 +23,6 @@ class Router:
         self.planners: dict[PoolKey, Planner] = {}
         self.hedging = Hedging()
         self.backlogged: set[Planner] = set()
-        self.gathering: set[Planner] = set()  # They await `place_gathered`, once what has arrived is read.
         self._credit, self._gatherer = credit, gatherer
 
     def submit(self, client: Client, request: Rows, now: float) -> None:
@@ -41,12 +40,6 @@ class Router:
         client.jobs[job.id] = job
         if planner.place(job, now):
             self.backlogged.add(planner)
-        elif planner.gathered:
-            self.gathering.add(planner)
-
-    def place_gathered(self, now: float) -> None:
-        while self.gathering:
-            self.gathering.pop().place_gathered(now)
 
     def send(self, holding: Holding, wants: int, items: list[Item], attempt: int, now: float) -> None:
         layer = holding.layer
@@ -98,10 +91,7 @@ class Router:
             self._pass_on(call, now)
 
     def tick(self, due_by: float, now: float) -> None:
-        """Every millisecond or so: sends the bundles that did not fill, and hedges overdue calls."""
-        for planner in self.backlogged:
-            if planner.bundle:
-                planner.place_bundle(now)
+        """Every millisecond or so: hedges overdue calls."""
         for call in self.hedging.overdue(due_by):
             device = call.holding.device
             if device.answered_at < call.expected_at:

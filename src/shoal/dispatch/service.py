@@ -67,7 +67,7 @@ class Service:
         self._loop = asyncio.get_running_loop()
         self._clients: dict[peers.Link, Client] = {}
         self._market: peers.Link | None = None
-        self._ticking = self._placing = False
+        self._ticking = False
         self._ticked_at = self._served_at = 0.0
 
     def on_map(self, cluster: ClusterMap) -> None:
@@ -89,9 +89,6 @@ class Service:
     def on_peer_message(self, link: peers.Link, message: ToDispatcher | FromMarket) -> None:
         if isinstance(message, Rows):
             self._router.submit(self._clients[link], message, clock.now())
-            if self._router.gathering and not self._placing:
-                self._placing = True
-                self._loop.call_soon(self._place_gathered)
         elif isinstance(message, Drop):
             if job := self._clients[link].jobs.get(message.job):
                 job.close()
@@ -164,11 +161,6 @@ class Service:
             self._market.close()
         self._market = link
         link.send(self._dispatcher.reports.next_report(clock.now()))
-
-    def _place_gathered(self) -> None:
-        self._placing = False
-        self._router.place_gathered(clock.now())
-        self.keep_ticking()
 
     def _tick(self) -> None:
         now, router = clock.now(), self._router

@@ -1,30 +1,39 @@
-"""Keeps the timing of proofs out of the gaps between tokens.
+"""Keeps the uneven timing of proofs and hedges out of the gaps between tokens.
 
-A token whose sums came ahead of their proofs is checked some time after it is sampled, and that
-time varies. Releasing each token a steady delay after its sampling, long enough for nearly every
-check, costs a reply that delay once. A token is never released before its check, however late.
+A token whose sums came ahead of their proofs has to wait for its check, and that time varies. So each
+is held a steady delay after its sampling, long enough for nearly every check. The delay doubles as a
+buffer: a token that was sampled late leaves sooner, and the following ones make that up. A reply pays
+the delay once. A token is never released before its check, however late.
 """
 
+import math
 from collections import deque
 
 SAMPLES = 1024
 QUANTILE = 0.995
 LONGEST_DELAY_S = 1.0
-STEP_S = 0.005  # A running chat's delay changes by at most this much a token.
+# How much longer than the usual stride a gap may be made, to fill the buffer again.
+STRETCH = 1.08
 
 
 class Cadence:
     def __init__(self) -> None:
         self.delay_s = 0.0
-        self._lags_s: deque[float] = deque(maxlen=SAMPLES)
-
-    def observe(self, lag_s: float) -> None:
-        """From a token's sampling to its last check."""
-        self._lags_s.append(lag_s)
+        self.lags_s: deque[float] = deque(maxlen=SAMPLES)  # From a token's sampling to its last check.
+        self.strides_s: deque[float] = deque(maxlen=SAMPLES)  # From one sampling to a chat's next.
+        self._longest_gap_s = math.inf
 
     def review(self) -> None:
-        if self._lags_s:
-            self.delay_s = min(sorted(self._lags_s)[int(QUANTILE * len(self._lags_s))], LONGEST_DELAY_S)
+        if self.lags_s and self.strides_s:
+            lags_s, strides_s = sorted(self.lags_s), sorted(self.strides_s)
+            lag_s, usual_s = _quantile(lags_s, QUANTILE), _quantile(strides_s, 0.5)
+            # Tokens that need not wait for a check are not held for their own sake.
+            buffer_s = _quantile(strides_s, QUANTILE) - usual_s if lag_s else 0.0
+            self.delay_s, self._longest_gap_s = min(lag_s + buffer_s, LONGEST_DELAY_S), STRETCH * usual_s
 
-    def next_delay_s(self, last_s: float | None) -> float:
-        return self.delay_s if last_s is None else min(max(self.delay_s, last_s - STEP_S), last_s + STEP_S)
+    def release_at(self, sampled_at: float, last_released_at: float) -> float:
+        return min(sampled_at + self.delay_s, last_released_at + self._longest_gap_s)
+
+
+def _quantile(ordered: list[float], share: float) -> float:
+    return ordered[int(share * len(ordered))]

@@ -1,5 +1,6 @@
 """A running chat, and its passes: runs of tokens on their way through the layers."""
 
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -22,9 +23,9 @@ class Chat:
         self.ahead: list[tuple[int, bytes]] = []  # Tokens sampled and not yet released, with digests.
         self.fed = sequence.checked  # Tokens that have a pass.
         self.unheard_since: float | None = None
-        # From its last token's sampling to its release. A reply that has moved here has waited enough,
-        # and the fault that moved it has just made checks look slow.
-        self.delay_s: float | None = 0.0 if sequence.digests else None
+        self.sampled_at: float | None = None
+        # When its last token left. The reader of a reply that has moved here has waited long enough.
+        self.released_at = -math.inf if sequence.digests else math.inf
 
     @property
     def digest(self) -> bytes:
@@ -48,29 +49,20 @@ class Chat:
         return self.sequence.tokens[start:end] + [token for token, _ in ahead]
 
 
-class Convoy:
-    """Passes that went to the experts together, and will go on together if they come back in time."""
-
-    def __init__(self, size: int) -> None:
-        self.missing = size
-        self.arrived: list[Pass] = []
-
-
 class Pass:
     __slots__ = (
         "attended",
         "chat",
-        "convoy",
         "end",
         "finished_at",
         "following",
+        "held",
         "hidden",
         "jobs",
         "live",
         "mixed",
         "previous",
         "priority",
-        "release_at",
         "samples",
         "start",
     )
@@ -83,9 +75,8 @@ class Pass:
         self.mixed: bytes | None = None  # The experts' output for the last of those, once it has come.
         self.jobs: set[int] = set()  # Those that are unanswered or unchecked.
         self.finished_at: float | None = None
-        self.release_at = 0.0
+        self.held = False  # It is checked, and waits for the time of its release.
         self.live = True
-        self.convoy: Convoy | None = None
         # A pass may attend at a layer only after the one before it has.
         self.previous: Pass | None = None
         self.following: Pass | None = None

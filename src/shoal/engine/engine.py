@@ -73,14 +73,17 @@ class Engine:
         routes = [self.routes.best(layer) for layer in {cell.layer for cell in self.routes.cells}]
         cells = [peer.cells[cell] for peer, cell in filter(None, routes) if cell in peer.cells]
         self.admission.observe(len(self.chats), experts.replies, experts.replies_s, cells)
-        self.scheduler.convoys.review(2 * sum(cell.shares_calls for cell in cells) > len(cells), now)
+        self.scheduler.convoys.review(cells, self._replying(), now)
         experts.replies, experts.replies_s = 0, 0.0
 
     def load(self) -> Load:
-        replying = sum(bool(chat.sequence.digests) for chat in self.chats.values())
+        replying = self._replying()
         memory_share = self.prefixes.running_bytes / self.prefixes.budget_bytes
         room = self.admission.room(replying, len(self.chats) - replying, memory_share) if self.models else 0
         return Load(len(self.chats), room, sorted({chat.sequence.version for chat in self.chats.values()}))
+
+    def _replying(self) -> int:
+        return sum(bool(chat.sequence.digests) for chat in self.chats.values())
 
     def _open(self, request: Start) -> Chat:
         """Goes on from the front's tokens or from an earlier attempt here, whichever got further."""

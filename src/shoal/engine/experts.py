@@ -2,6 +2,7 @@
 
 A job may be answered before its check. It then stays open until a verdict comes. If its dispatcher
 is lost first, another computes it again with the check, and the two answers are compared.
+A convoy's job has a row of each of its passes, and is split if one of them finds no holder.
 """
 
 from typing import Protocol
@@ -14,7 +15,7 @@ LONGEST_COUNTED_S = 0.5
 
 
 class Outcomes(Protocol):
-    def on_mixed(self, run: Pass, mixed: bytes) -> None: ...
+    def on_mixed(self, runs: list[Pass], mixed: bytes) -> None: ...
 
     def on_checked(self, run: Pass, now: float) -> None: ...
 
@@ -24,10 +25,32 @@ class Outcomes(Protocol):
 
 
 class Job:
-    __slots__ = ("cell", "id", "layer", "peers", "priority", "rows", "run", "sent_at", "source", "unchecked")
+    __slots__ = (
+        "cell",
+        "id",
+        "layer",
+        "may_run_ahead",
+        "peers",
+        "priority",
+        "rows",
+        "runs",
+        "sent_at",
+        "source",
+        "unchecked",
+    )
 
-    def __init__(self, job: int, run: Pass, layer: int, rows: bytes, priority: Priority, now: float) -> None:
-        self.id, self.run, self.layer, self.rows, self.priority = job, run, layer, rows, priority
+    def __init__(
+        self,
+        job: int,
+        runs: list[Pass],
+        layer: int,
+        rows: bytes,
+        priority: Priority,
+        may_run_ahead: bool,
+        now: float,
+    ) -> None:
+        self.id, self.runs, self.layer, self.rows = job, runs, layer, rows
+        self.priority, self.may_run_ahead = priority, may_run_ahead
         self.sent_at, self.cell = now, 0
         self.peers: list[Peer] = []  # Those that work on it.
         self.unchecked: bytes | None = None  # The answer that the engine has gone ahead with.
@@ -43,18 +66,16 @@ class Experts:
         self._stuck: set[int] = set()
         self._issued = 0
 
-    def ask(self, run: Pass, layer: int, rows: bytes, priority: Priority, one_row: bool, now: float) -> None:
-        self._issued += 1
-        job = self._jobs[self._issued] = Job(self._issued, run, layer, rows, priority, now)
-        run.jobs.add(job.id)
-        if route := self._routes.best(layer):
-            self._send(job, route, one_row and run.samples)
-        else:
-            self._stuck.add(job.id)
+    def ask(
+        self, runs: list[Pass], layer: int, rows: bytes, priority: Priority, may_run_ahead: bool, now: float
+    ) -> None:
+        self._route(self._open(runs, layer, rows, priority, may_run_ahead, now))
 
     def cancel(self, run: Pass) -> None:
-        for job_id in list(run.jobs):
-            self._close(self._jobs[job_id], None)
+        """The pass is no longer live."""
+        for job in [self._jobs[job_id] for job_id in run.jobs]:
+            if not any(other.live for other in job.runs):
+                self._close(job, None)
 
     def on_mixed(self, peer: Peer, answer: Mixed, now: float) -> None:
         job = self._jobs.get(answer.job)
@@ -71,7 +92,13 @@ class Experts:
             self._close(job, peer)
         else:
             job.unchecked, job.source = answer.mixed, peer
-        self._outcomes.on_mixed(job.run, answer.mixed)
+            if len(job.peers) > 1:
+                # Another's verdict would be on its own answer.
+                self._drop_elsewhere(job, peer)
+                job.peers = [peer]
+                if peer.is_quiet:
+                    self._stuck.add(job.id)
+        self._outcomes.on_mixed(job.runs, answer.mixed)
 
     def on_verdict(self, peer: Peer, verdict: Verdict, now: float) -> None:
         job = self._jobs.get(verdict.job)
@@ -83,23 +110,25 @@ class Experts:
             self._stuck.add(job.id)
             if stuck.dropped:
                 self._leave(job, peer)
+            elif len(job.runs) > 1:
+                self._split(job)
             else:
-                self._outcomes.on_stuck(job.run, stuck.slice_name)
+                self._outcomes.on_stuck(job.runs[0], stuck.slice_name)
 
     def on_lost(self, peer: Peer) -> None:
         for job in self._jobs.values():
             if peer in job.peers:
                 self._leave(job, peer)
-                if not job.peers and (route := self._routes.best(job.layer)):
-                    self._send(job, route, False)
-                else:
+                if job.peers:
                     self._stuck.add(job.id)
+                else:
+                    self._route(job)
 
     def on_quiet(self, peer: Peer) -> None:
         """Hedges its jobs to the standby, well before its link would be given up."""
         for job in self._jobs.values():
-            if job.peers == [peer] and (route := self._routes.best(job.layer)) and route[0] is not peer:
-                self._send(job, route, False)
+            if peer in job.peers:
+                self._route(job)
 
     def offer_stuck(self) -> None:
         """A job that is stuck goes to every dispatcher of its layer, since any may have the holder."""
@@ -115,11 +144,38 @@ class Experts:
                 if route[0] not in job.peers:
                     self._send(job, route, False)
 
+    def _open(
+        self, runs: list[Pass], layer: int, rows: bytes, priority: Priority, may_run_ahead: bool, now: float
+    ) -> Job:
+        self._issued += 1
+        job = self._jobs[self._issued] = Job(self._issued, runs, layer, rows, priority, may_run_ahead, now)
+        for run in runs:
+            run.jobs.add(job.id)
+        return job
+
+    def _split(self, job: Job) -> None:
+        self._close(job, None)
+        answers = shares(job.unchecked, len(job.runs)) if job.unchecked else [None] * len(job.runs)
+        for run, rows, answer in zip(job.runs, shares(job.rows, len(job.runs)), answers, strict=True):
+            if run.live:
+                alone = self._open([run], job.layer, rows, job.priority, job.may_run_ahead, job.sent_at)
+                alone.unchecked = answer
+                self._route(alone)
+
+    def _route(self, job: Job) -> None:
+        route = self._routes.best(job.layer)
+        if route and route[0] not in job.peers:
+            self._send(job, route, job.may_run_ahead and job.unchecked is None)
+            if not route[0].is_quiet:
+                return
+        self._stuck.add(job.id)
+
     def _send(self, job: Job, route: Route, may_run_ahead: bool) -> None:
         peer, job.cell = route
         job.peers.append(peer)
         priority = job.priority if job.unchecked is None else Priority.CATCH_UP
-        peer.send(Rows(job.id, job.run.chat.sequence.version, job.cell, priority, may_run_ahead, job.rows))
+        version = job.runs[0].chat.sequence.version
+        peer.send(Rows(job.id, version, job.cell, priority, may_run_ahead, job.rows))
 
     def _leave(self, job: Job, peer: Peer) -> None:
         job.peers.remove(peer)
@@ -128,15 +184,25 @@ class Experts:
 
     def _judge(self, job: Job, peer: Peer, right: bool, now: float) -> None:
         self._close(job, peer)
-        if not right:
-            self._outcomes.on_wrong(job.run)
-        elif not job.run.jobs:
-            self._outcomes.on_checked(job.run, now)
+        for run in job.runs:
+            if run.live and not right:
+                self._outcomes.on_wrong(run)
+            elif run.live and not run.jobs:
+                self._outcomes.on_checked(run, now)
 
     def _close(self, job: Job, answerer: Peer | None) -> None:
         del self._jobs[job.id]
         self._stuck.discard(job.id)
-        job.run.jobs.remove(job.id)
+        for run in job.runs:
+            run.jobs.remove(job.id)
+        self._drop_elsewhere(job, answerer)
+
+    def _drop_elsewhere(self, job: Job, answerer: Peer | None) -> None:
         for peer in job.peers:
             if peer is not answerer:
                 peer.send(Drop(job.id))
+
+
+def shares(data: bytes, count: int) -> list[bytes]:
+    size = len(data) // count
+    return [data[start : start + size] for start in range(0, len(data), size)]

@@ -21,6 +21,10 @@ class Peer:
         self.cells: dict[int, CellHealth] = {}
         self.quiet_ticks = 0
 
+    @property
+    def is_quiet(self) -> bool:
+        return self.quiet_ticks >= QUIET_TICKS
+
     def strength(self, cell: int) -> int:
         return self.cells[cell].strength if cell in self.cells else 0
 

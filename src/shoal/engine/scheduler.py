@@ -4,12 +4,13 @@ Nothing leaves here, as a token or as a cached prefix, until every result under 
 """
 
 import heapq
+import math
 from collections.abc import Callable
 
 from shoal.engine.cadence import Cadence
 from shoal.engine.chat import Chat, Pass
 from shoal.engine.convoys import Convoys
-from shoal.engine.experts import Experts
+from shoal.engine.experts import Experts, shares
 from shoal.engine.prefixes import Prefixes
 from shoal.engine.routes import Routes
 from shoal.model.sampling import chain, sample
@@ -23,13 +24,15 @@ REPLY_TOKENS = 4  # A pass this short that yields a token is as urgent as a repl
 SHORT_PROMPT_TOKENS = 128
 MOST_AHEAD = 16
 
+Stage = Callable[[Trunk, list[Pass], float], None]
+
 
 class Scheduler:
     def __init__(self, routes: Routes, prefixes: Prefixes, on_end: Callable[[Chat, float], None]) -> None:
         self.experts = Experts(routes, self)
         self.ready: list[Pass] = []
         self.cadence, self.convoys = Cadence(), Convoys()
-        self.held: list[tuple[float, int, Pass]] = []  # A heap of checked passes, by time of release.
+        self._held: list[tuple[float, int, Pass]] = []  # A heap of checked passes, by time of release.
         self.released_tokens = self.rollbacks = 0
         self._prefixes, self._on_end = prefixes, on_end
 
@@ -50,43 +53,41 @@ class Scheduler:
             chat.fed, starting = end, starting + 1
             self.ready.append(run)
 
+    @property
+    def due_at(self) -> float:
+        """When `step` has more to do, though no answer has come."""
+        if self.convoys.leaving:
+            return -math.inf
+        return min(self.convoys.start_by, self._held[0][0]) if self._held else self.convoys.start_by
+
     def step(self, now: float) -> None:
-        """Takes every ready pass through the attention of its next layer, or to its next token."""
-        while self.held and self.held[0][0] <= now:
-            if (run := heapq.heappop(self.held)[2]).live:
+        """Takes the ready passes and a convoy through their next attention, or to their next token."""
+        while self._held and self._held[0][0] <= now:
+            if (run := heapq.heappop(self._held)[2]).live:
+                run.held = False
                 self.release(run.chat, now)
-        convoys = self.convoys
-        leaving = convoys.wanted or convoys.due_at <= now
-        while self.ready or leaving:
-            ready, self.ready = self.ready, []
-            if convoys.wanted:
-                ready = convoys.board(ready, now)
-            if leaving:
-                ready, leaving = ready + convoys.next_leaving(now), False
-            attending: dict[Trunk, list[Pass]] = {}
-            sampling: dict[Trunk, list[Pass]] = {}
-            for run in ready:
-                if run.live:
-                    done = run.attended == run.chat.manifest.architecture.layers
-                    (sampling if done else attending).setdefault(run.chat.sequence.trunk, []).append(run)
-            for trunk, runs in attending.items():
-                self._attend(trunk, runs, now)
-            for trunk, runs in sampling.items():
-                self._sample(trunk, runs, now)
+        self._advance_ready(now)
+        if convoy := self.convoys.next_leaving(now):
+            self._advance(convoy, self._attend_together, now)
+            self._advance_ready(now)
 
     def stop(self, chat: Chat) -> None:
         self._abandon_from(chat, 0)
 
-    def on_mixed(self, run: Pass, mixed: bytes) -> None:
+    def on_mixed(self, runs: list[Pass], mixed: bytes) -> None:
+        if len(runs) > 1:
+            for run, share in zip(runs, shares(mixed, len(runs)), strict=True):
+                run.mixed = share
+            self.convoys.leaving.append(runs)
+            return
+        run = runs[0]
         run.mixed = mixed
         if run.previous is None or run.previous.attended > run.attended:
             self.ready.append(run)
 
     def on_checked(self, run: Pass, now: float) -> None:
         if run.finished_at is not None:
-            self.cadence.observe(now - run.finished_at)
-            if run.release_at > now:
-                heapq.heappush(self.held, (run.release_at, id(run), run))
+            self.cadence.lags_s.append(now - run.finished_at)
             self.release(run.chat, now)
 
     def on_wrong(self, run: Pass) -> None:
@@ -102,7 +103,7 @@ class Scheduler:
         """Hands out the tokens that are checked, in order."""
         sequence, passes = chat.sequence, chat.passes
         while passes and passes[0].finished_at is not None and not passes[0].jobs:
-            if passes[0].release_at > now:
+            if passes[0].samples and self._hold(passes[0], passes[0].finished_at, now):
                 break
             run = passes.popleft()
             run.live, sequence.checked = False, run.end
@@ -111,21 +112,50 @@ class Scheduler:
                     self._prefixes.index(sequence)
                 sequence.extend(*chat.ahead.pop(0))
                 self.released_tokens += 1
+                chat.released_at = now
                 tell(chat)
         if chat.sampled_all and not chat.ahead:
             self._on_end(chat, now)
         else:
             self.feed(chat)
 
+    def _hold(self, run: Pass, sampled_at: float, now: float) -> bool:
+        if not run.held and (until := self.cadence.release_at(sampled_at, run.chat.released_at)) > now:
+            run.held = True
+            heapq.heappush(self._held, (until, id(run), run))
+        return run.held
+
+    def _advance_ready(self, now: float) -> None:
+        while self.ready:
+            ready, self.ready = self.ready, []
+            if self.convoys.least_rows > 1:
+                ready = self.convoys.board(ready, now)
+            self._advance(ready, self._attend, now)
+
+    def _advance(self, runs: list[Pass], attend: Stage, now: float) -> None:
+        batches: dict[tuple[Trunk, bool], list[Pass]] = {}
+        for run in runs:
+            if run.live:
+                done = run.attended == run.chat.manifest.architecture.layers
+                batches.setdefault((run.chat.sequence.trunk, done), []).append(run)
+        for (trunk, done), batch in batches.items():
+            (self._sample if done else attend)(trunk, batch, now)
+
+    def _attend_together(self, trunk: Trunk, runs: list[Pass], now: float) -> None:
+        """A convoy's passes are at one layer. Each has one token, its chat's newest."""
+        rows, layer = b"".join(_routed_rows(trunk, runs)), runs[0].attended
+        for run in runs:
+            run.attended, run.mixed = layer + 1, None
+        self.experts.ask(runs, layer, rows, Priority.REPLY, True, now)
+
     def _attend(self, trunk: Trunk, runs: list[Pass], now: float) -> None:
-        steps = [(run.chat.sequence.cache, run.hidden, run.start, run.attended, run.mixed) for run in runs]
-        for run, rows in zip(runs, trunk.advance(steps), strict=True):
+        for run, rows in zip(runs, _routed_rows(trunk, runs), strict=True):
             layer, count, following = run.attended, run.end - run.start, run.following
             run.attended, run.mixed = layer + 1, None
             if following and following.attended == layer and following.mixed is not None:
                 self.ready.append(following)
             if run.attended < run.chat.manifest.architecture.layers:
-                self.experts.ask(run, layer, rows, run.priority, count == 1, now)
+                self.experts.ask([run], layer, rows, run.priority, count == 1 and run.samples, now)
                 if layer == 1 and run.chat.fed < run.chat.length:
                     self.feed(run.chat)
                 continue
@@ -133,7 +163,7 @@ class Scheduler:
                 run.following = following.previous = None
             # The last layer's experts feed nothing but the logits, which only the newest token needs.
             if run.samples:
-                self.experts.ask(run, layer, rows[-(len(rows) // count) :], Priority.REPLY, True, now)
+                self.experts.ask([run], layer, rows[-(len(rows) // count) :], Priority.REPLY, True, now)
             else:
                 run.finished_at = now
                 self.release(run.chat, now)
@@ -144,8 +174,9 @@ class Scheduler:
             chat, request = run.chat, run.chat.request
             token = sample(logits, request.seed, run.end, request.temperature, request.top_p)
             chat.ahead.append((token, chain(chat.digest, logits)))
-            chat.delay_s = self.cadence.next_delay_s(chat.delay_s)
-            run.finished_at, run.release_at = now, now + chat.delay_s
+            if chat.sampled_at is not None:
+                self.cadence.strides_s.append(now - chat.sampled_at)
+            run.finished_at = chat.sampled_at = now
             try:
                 self._prefixes.ensure(chat.sequence, chat.length)
             except MemoryError:
@@ -177,6 +208,12 @@ def tell(chat: Chat) -> None:
         for at in range(has, len(sequence.digests)):
             send(Token(stream, sequence.tokens[sequence.prompt_tokens + at], sequence.digests[at]))
         chat.listeners[send, stream] = max(has, len(sequence.digests))
+
+
+def _routed_rows(trunk: Trunk, runs: list[Pass]) -> list[bytes]:
+    return trunk.advance(
+        [(run.chat.sequence.cache, run.hidden, run.start, run.attended, run.mixed) for run in runs]
+    )
 
 
 def _priority(chat: Chat, start: int, end: int) -> Priority:

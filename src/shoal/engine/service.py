@@ -21,6 +21,8 @@ log = logging.getLogger(__name__)
 
 TICK_S, TICKS_A_REVIEW = 0.1, 2
 MIRROR_PATIENCE_S = 3.0
+# A quiet dispatcher's rows go to its standby long before this. If it only stalled, its link is still there.
+DISPATCHER_PATIENCE_S = 3.0
 TIMER_RESOLUTION_S = 0.001
 
 
@@ -145,7 +147,14 @@ class Service:
             experts.on_lost(peer)
 
         return peers.Dialer(
-            process.host, process.port, self._role.security, FromDispatcher, on_message, on_open, on_close
+            process.host,
+            process.port,
+            self._role.security,
+            FromDispatcher,
+            on_message,
+            on_open,
+            on_close,
+            DISPATCHER_PATIENCE_S,
         )
 
     def _step_soon(self) -> None:
@@ -158,13 +167,10 @@ class Service:
         scheduler, now = self.engine.scheduler, monotonic()
         scheduler.step(now)
         scheduler.convoys.busy_s += monotonic() - now
-        due_at = scheduler.convoys.due_at
+        due_at = scheduler.due_at
         if due_at <= now:
             self._step_soon()
-            return
-        if scheduler.held and scheduler.held[0][0] < due_at:
-            due_at = scheduler.held[0][0]
-        if due_at < self._alarm_at:
+        elif due_at < self._alarm_at:
             self._alarm_at = due_at
             self._loop.call_later(due_at - now + TIMER_RESOLUTION_S, self._on_alarm)
 

@@ -42,6 +42,8 @@ class Mixed(Message, gc=False):
 
 
 class Verdict(Message, gc=False):
+    """Whether every row of the job was right."""
+
     job: int
     right: bool
 
@@ -59,7 +61,8 @@ class CellHealth(msgspec.Struct, array_like=True):
     strength: int  # Leases that can take calls; 0 unless they cover a version's layer.
     reply_s: float  # What a reply's row would take if nothing queued.
     prompt_wait_s: float  # How long the oldest short prompt has waited for a free holder.
-    shares_calls: bool = False  # Reply rows that arrive together go in the same calls.
+    shares_calls: bool = False  # A job's reply rows go in the same calls, and read the weights once.
+    crowded: bool = False  # It gets so many reply rows that it would rather have several in a job.
 
 
 class Health(Message):
