@@ -1,4 +1,4 @@
-"""How long writes pause when the primary of three fails, and how soon the store is back after all stop.
+"""How long writes pause when the primary fails, how a crowd fares on a slow store, and how soon it returns.
 
 Run from the checkout, with mongod on PATH: python -m benchmarks.store_failover
 """
@@ -10,14 +10,18 @@ import signal
 import statistics
 import tempfile
 import time
+from collections import Counter
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 
 from shoal.store.base import Store, StoreAway
-from tests.store.members import Members, founded
+from tests.store.members import Members, founded, starved
 
 TRIALS = 3
 WRITERS = 20
+CROWD = 400
+STARVED_S = 0.06
 WATCH_S = 10
 
 
@@ -65,6 +69,30 @@ async def fail_primary(members: Members, store: Store, how: str) -> str:
     return f"pause {pause_s:.1f} s, then {after_ms:.0f} ms a write; votes {back_s:.1f} s after its restart"
 
 
+async def crowd_on_a_slow_store(members: Members, store: Store) -> str:
+    """Retries arrive all at once, while one member is dead and another mostly without its CPU."""
+    primary = await members.primary()
+    dead, slow = (name for name in "abc" if name != primary)
+    await asyncio.gather(*(store.put_if_absent(f"crowd/{index}", b"first") for index in range(CROWD)))
+    members.kill(dead)
+    end, waits_s, outcomes = time.monotonic() + WATCH_S, [], Counter[str]()
+
+    async def retry(index: int) -> None:
+        while (began := time.monotonic()) < end:
+            try:
+                await store.put_if_absent(f"crowd/{index}", b"again")
+                outcomes["answered"] += 1
+            except StoreAway:
+                outcomes["failed"] += 1
+            waits_s.append(time.monotonic() - began)
+
+    async with starved(partial(members.signal, slow), STARVED_S):
+        await asyncio.gather(*map(retry, range(CROWD)))
+    members.start(dead)
+    await members.whole()
+    return f"{outcomes['answered']} answered, {outcomes['failed']} failed; longest wait {max(waits_s):.1f} s"
+
+
 async def return_with_old_disk(members: Members) -> str:
     members.save_disk("a")
     members.kill("c")
@@ -87,6 +115,8 @@ async def main() -> None:
         began = time.monotonic()
         async with founded(Path(folder), proxied=True) as members, members.store() as store:
             print(f"first start: {time.monotonic() - began:.1f} s")
+            for _ in range(TRIALS):
+                print(f"crowd: {await crowd_on_a_slow_store(members, store)}", flush=True)
             for how in "SIGKILL", "SIGSTOP", "cut off", "SIGTERM":
                 for _ in range(TRIALS):
                     print(f"{how}: {await fail_primary(members, store, how)}", flush=True)

@@ -39,6 +39,27 @@ async def until(condition: Callable[[], Awaitable[Any]]) -> None:
     raise AssertionError("the replica set did not get there; the members' logs are in the test's folder")
 
 
+@contextlib.asynccontextmanager
+async def starved(send_signal: Callable[[int], None], stop_s: float) -> AsyncIterator[None]:
+    """A process gets its CPU for 10 ms at a time, as on a host that is overbooked."""
+
+    async def ration() -> None:
+        while True:
+            send_signal(signal.SIGSTOP)
+            try:
+                await asyncio.sleep(stop_s)
+            finally:
+                send_signal(signal.SIGCONT)
+            await asyncio.sleep(0.01)
+
+    rationing = asyncio.create_task(ration())
+    try:
+        yield
+    finally:
+        rationing.cancel()
+        await asyncio.wait([rationing])
+
+
 class Members:
     """With `proxied`, each member binds one address and is dialled at another, through `switchboard`."""
 

@@ -60,3 +60,24 @@ async def test_a_call_gives_up_although_the_driver_hangs_past_its_timeout(tmp_pa
         await asyncio.wait_for(store.get("key"), PATIENCE_S)
     handshake.set()
     await store.close()
+
+
+async def test_a_call_leaves_a_silent_primary_once_there_is_another(tmp_path, monkeypatch):
+    monkeypatch.setattr(mongo, "PATIENCE_S", 2 * PATIENCE_S)
+    primary, asked, woken = "frozen", asyncio.Event(), asyncio.Event()
+
+    async def find_one(*_):
+        asked.set()
+        if primary == "frozen":
+            await woken.wait()
+        return {"value": primary.encode(), "revision": 1}
+
+    monkeypatch.setattr(AsyncCollection, "find_one", find_one)
+    monkeypatch.setattr(mongo.MongoStore, "_primary", lambda _: primary)
+    store = member.connect(Members(tmp_path).settings())
+    call = asyncio.create_task(store.get("key"))
+    await asked.wait()
+    primary = "next"
+    assert (await asyncio.wait_for(call, PATIENCE_S)).value == b"next"
+    woken.set()
+    await store.close()

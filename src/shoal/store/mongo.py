@@ -1,33 +1,37 @@
-"""The replicated store: a MongoDB replica set, used one document at a time."""
+"""The replicated store: a MongoDB replica set, without transactions."""
 
 import asyncio
+import contextlib
 import re
-import time
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import pymongo
 from bson import ObjectId
-from pymongo.errors import ConfigurationError, DuplicateKeyError, PyMongoError
+from pymongo.errors import BulkWriteError, ConfigurationError, PyMongoError
 from pymongo.read_concern import ReadConcern
 
 from shoal.errors import BadInput
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.store.turns import Turns
 
-# A frozen primary never answers, so attempts are short for as long as a failover takes.
-# The last one is long, for a store that is merely slow.
-ATTEMPT_S = 1.0
-FAILOVER_S = 4.0
 PATIENCE_S = 7.0
+ATTEMPT_S = 1.0  # While no primary is known. With one, an attempt has the whole patience.
 RETRY_PAUSE_S = 0.1
 DRIVER_GRACE_S = 0.25
+WATCH_PRIMARY_S = 0.05
+# Each lane is a connection, so nothing waits in the driver's pool, where its time would be running.
+READ_LANES, INSERT_LANES, OTHER_LANES = 8, 8, 16
+BATCH_RECORDS, BATCH_BYTES = 512, 1 << 20
+DUPLICATE_KEY = 11000
 
+Q = TypeVar("Q")
 T = TypeVar("T")
 Document = dict[str, Any]
 
 
 class Overtaken(Exception):
-    """The record changed between the two steps of one attempt."""
+    """The record or the primary changed during an attempt."""
 
 
 class MongoStore:
@@ -35,6 +39,9 @@ class MongoStore:
 
     A deposed primary can answer a write that changes nothing from stale data. So each "no"
     is confirmed by a linearizable read.
+
+    Every command waits for a majority, which takes as long as the slower of two members if the third
+    is dead. So reads that queue share one command, and so do inserts: a crowd costs a few such waits.
     """
 
     def __init__(self, uri: str, **options: Any) -> None:
@@ -48,7 +55,7 @@ class MongoStore:
                 retryReads=False,
                 connectTimeoutMS=2000,
                 heartbeatFrequencyMS=2500,
-                maxPoolSize=32,
+                maxPoolSize=READ_LANES + INSERT_LANES + OTHER_LANES,
                 **options,
             )
         except (ConfigurationError, ValueError, OSError) as error:
@@ -57,23 +64,23 @@ class MongoStore:
         self._records = database.get_collection("records", read_concern=ReadConcern("majority"))
         self._latest = self._records.with_options(read_concern=ReadConcern("linearizable"))
         self._barriers = database["barriers"]
+        self._reads: Turns[str, Record | None] = self._turns(self._read, READ_LANES)
+        self._inserts: Turns[Document, bool] = self._turns(self._insert, INSERT_LANES)
+        self._others: Turns[Callable[[], Awaitable[Any]], Any] = self._turns(_call_each, OTHER_LANES)
 
     async def get(self, key: str) -> Record | None:
-        found = await _persist(lambda: self._latest.find_one({"_id": key}))
-        return _record(found) if found else None
+        return await _persist(lambda: self._reads.ask(key, _share(key)))
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         check_size(key, value)
 
         async def attempt() -> Record:
             document = {"_id": key, "value": value, "revision": first_revision()}
-            try:
-                await self._records.insert_one(document)
-            except DuplicateKeyError:
-                if found := await self._latest.find_one({"_id": key}):
-                    return _record(found)
-                raise Overtaken from None
-            return _record(document)
+            if await self._inserts.ask(document, _share(key, value)):
+                return _record(document)
+            if found := await self._reads.ask(key, _share(key)):
+                return found
+            raise Overtaken
 
         return await _persist(attempt)
 
@@ -95,20 +102,11 @@ class MongoStore:
                 raise StoreAway(f"a write to {key!r} timed out, and others have written since")
             return found.get("tag") == tag
 
-        return await _persist(attempt)
+        return await self._alone(attempt)
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
         keys = {"$gte": prefix, "$gt": after, "$lt": prefix_end(prefix)}
-
-        async def attempt() -> list[tuple[str, Record]]:
-            # In a causal session, a read sees all that came before the session's own write.
-            async with self._client.start_session(causal_consistency=True) as session:
-                await self._barriers.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True, session=session)
-                cursor = self._records.find({"_id": keys}, session=session, batch_size=limit)
-                found = await cursor.sort("_id").limit(limit).to_list()
-            return [(document["_id"], _record(document)) for document in found]
-
-        return await _persist(attempt) if limit else []
+        return await self._alone(lambda: self._find(keys, limit)) if limit else []
 
     async def delete(self, key: str) -> None:
         async def attempt() -> None:
@@ -117,11 +115,71 @@ class MongoStore:
             if found and not (await self._records.delete_one(found)).deleted_count:
                 raise Overtaken
 
-        await _persist(attempt)
+        await self._alone(attempt)
 
     async def close(self) -> None:
         with pymongo.timeout(ATTEMPT_S):
             await self._client.close()
+
+    async def _read(self, keys: list[str]) -> list[Record | None]:
+        if len(keys) == 1:  # MongoDB's own linearizable read saves a round trip, but is for one document.
+            document = await self._latest.find_one({"_id": keys[0]})
+            return [_record(document) if document else None]
+        found = dict(await self._find({"$in": keys}, len(keys)))
+        return [found.get(key) for key in keys]
+
+    async def _find(self, keys: Document, limit: int) -> list[tuple[str, Record]]:
+        """Each record is committed, and no older than this call."""
+        # In a causal session, a read sees all that came before the session's own write.
+        async with self._client.start_session(causal_consistency=True) as session:
+            await self._barriers.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True, session=session)
+            cursor = self._records.find({"_id": keys}, session=session, batch_size=limit)
+            found = await cursor.sort("_id").limit(limit).to_list()
+        return [(document["_id"], _record(document)) for document in found]
+
+    async def _insert(self, documents: list[Document]) -> list[bool]:
+        """False for each whose key was taken."""
+        taken = set()
+        try:
+            await self._records.insert_many(documents, ordered=False)
+        except BulkWriteError as error:
+            outcome = error.details
+            taken = {each["index"] for each in outcome["writeErrors"] if each["code"] == DUPLICATE_KEY}
+            if outcome["writeConcernErrors"] or outcome["nInserted"] + len(taken) != len(documents):
+                raise
+        return [index not in taken for index in range(len(documents))]
+
+    async def _alone(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        answer: T = await _persist(lambda: self._others.ask(attempt))
+        return answer
+
+    def _turns(self, serve: Callable[[list[Q]], Awaitable[list[T]]], lanes: int) -> Turns[Q, T]:
+        return Turns(lambda questions: self._watch(serve(questions)), lanes)
+
+    async def _watch(self, attempt: Awaitable[T]) -> T:
+        """A frozen primary never answers, so it is left once there is another. A slow one is waited for.
+
+        Giving up on it would close the connection and repeat the work, and so make it slower still.
+        """
+        primary = self._primary()
+        allowed_s = PATIENCE_S if primary else ATTEMPT_S
+        # The driver's own timeout also tells the server when to give up.
+        with pymongo.timeout(allowed_s):
+            # On Python 3.11 the driver can swallow a cancellation, so it never gets to see one.
+            running = asyncio.ensure_future(attempt)
+        # Once it is left, nobody sees it fail, and asyncio would log that.
+        running.add_done_callback(lambda done: done.cancelled() or done.exception())
+        # That timeout leaves out the TLS handshake, which a frozen server holds for a minute.
+        async with asyncio.timeout(allowed_s + DRIVER_GRACE_S):
+            while not running.done():
+                if primary and self._primary() not in (primary, None):
+                    raise Overtaken("another member has become primary")
+                await asyncio.wait([running], timeout=WATCH_PRIMARY_S)
+        return running.result()
+
+    def _primary(self) -> object | None:
+        servers = self._client.topology_description.server_descriptions()
+        return next((address for address, server in servers.items() if server.is_writable), None)
 
 
 def brief(error: Exception) -> str:
@@ -134,22 +192,23 @@ def _record(document: Document) -> Record:
     return Record(document["value"], int(document["revision"]))
 
 
+def _share(key: str, value: bytes = b"") -> float:
+    # A key that can't be encoded fails here, and not with its whole batch.
+    return max(1 / BATCH_RECORDS, (len(key.encode()) + len(value)) / BATCH_BYTES)
+
+
+async def _call_each(calls: list[Callable[[], Awaitable[T]]]) -> list[T]:
+    return [await call() for call in calls]
+
+
 async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
-    began = time.monotonic()
-    while True:
-        spent_s = time.monotonic() - began
-        allowed_s = ATTEMPT_S if spent_s < FAILOVER_S else max(ATTEMPT_S, PATIENCE_S - spent_s)
-        try:
-            # The driver's own timeout also tells the server when to give up.
-            with pymongo.timeout(allowed_s):
-                # On Python 3.11 the driver can swallow a cancellation, so it never gets to see one.
-                running = asyncio.ensure_future(attempt())
-            # If its caller is cancelled, nobody else sees it fail, and asyncio would log that.
-            running.add_done_callback(lambda done: done.cancelled() or done.exception())
-            # That timeout leaves out the TLS handshake, which a frozen server holds for a minute.
-            async with asyncio.timeout(allowed_s + DRIVER_GRACE_S):
-                return await asyncio.shield(running)
-        except (PyMongoError, Overtaken, TimeoutError) as error:
-            if time.monotonic() - began + ATTEMPT_S > PATIENCE_S:
-                raise StoreAway(f"the store is away: {brief(error)}") from error
-        await asyncio.sleep(RETRY_PAUSE_S)
+    cause: Exception = TimeoutError(f"no answer within {PATIENCE_S:g} s")
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                try:
+                    return await attempt()
+                except (PyMongoError, Overtaken, TimeoutError) as error:
+                    cause = error
+                await asyncio.sleep(RETRY_PAUSE_S)
+    raise StoreAway(f"the store is away: {brief(cause)}") from cause
