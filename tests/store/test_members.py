@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import psutil
 import pytest
+from pymongo.errors import OperationFailure
 
 from shoal.cluster.certificates import make_authority, make_certificate
 from shoal.cluster.ports import reserve_ports
@@ -18,6 +19,7 @@ from shoal.store.base import StoreAway
 from shoal.store.gate_http import Gates
 from shoal.store.member import Address, TlsFiles, connect, run_member
 from shoal.store.mongo import MongoStore
+from shoal.store.replica_set import OwnMember
 from tests.store.members import Members, founded, until
 
 pytestmark = pytest.mark.cluster
@@ -232,3 +234,25 @@ async def test_mongod_restarts_when_the_clock_goes_back_although_a_member_is_dea
         finally:
             running.cancel()
             await asyncio.wait([running])
+
+
+async def test_a_member_that_waits_for_the_log_of_a_frozen_one_restarts_and_keeps_its_vote(tmp_path):
+    async with founded(tmp_path) as members, members.store() as store:
+        primary = await members.primary()
+        frozen, follower = (name for name in "abc" if name != primary)
+        settings = members.settings(follower)
+
+        async def misled():
+            # mongod takes the order only until its heartbeats have found the other one to be down.
+            members.signal(frozen, signal.SIGCONT)
+            await members.whole()
+            await own.status()
+            members.signal(frozen, signal.SIGSTOP)
+            with contextlib.suppress(OperationFailure):
+                return await own._client.admin.command("replSetSyncFrom", members.addresses[frozen].mongod)
+
+        async with contextlib.aclosing(OwnMember(settings, settings.address.mongod_port)) as own:
+            await until(misled)
+        keys = await write(store, "id")
+        assert "waits for the log of one that is down" in (tmp_path / f"{follower}.log").read_text()
+        await assert_kept(members, keys)

@@ -29,6 +29,7 @@ START_PATIENCE_S = 900.0  # Recovery after a crash replays the log.
 CRASHES_UNTIL_UNREADABLE = 2
 CRASH_MEMORY_S = 300.0
 MAX_REMOVED_TICKS = 25
+STRANDED_S = 3.0  # Longer than mongod takes to leave a silent member whose log it is reading.
 FORCE_S = 120.0
 REPEAT_NOTE_S = 30.0
 USUAL_WAIT_S = 20.0  # Members never start at the same moment.
@@ -78,6 +79,7 @@ class Member:
         self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
         self._forced_at = 0.0
         self._removed_ticks = 0
+        self._stranded_since: float | None = None
         self._noted = ("", 0.0)
         self._warn_at = time.monotonic() + USUAL_WAIT_S
         self._probe: Timestamp | None = None
@@ -183,7 +185,7 @@ class Member:
         await self._mongod.stop()
         old = self._report
         self._report = Report(secrets.token_hex(8), founding=old.founding, forced=old.forced)
-        self._probe, self._removed_ticks = None, 0
+        self._probe, self._removed_ticks, self._stranded_since = None, 0, None
         self._warn_at = time.monotonic() + USUAL_WAIT_S
         # After a forced start, a client that remembers a later term would shun the new primary.
         await asyncio.gather(self._own.aclose(), self._set.aclose())
@@ -201,14 +203,16 @@ class Member:
     async def _tend(self, reports: Reports) -> None:
         self._check_alive()
         if self._mongod.clock_went_back():
-            log.warning("the clock was set back, which stalls mongod's timers, so mongod restarts")
-            # Its disk cannot have been swapped meanwhile, so it keeps its vote and waits for nobody.
-            await self._mongod.stop()
-            await self._start_mongod()
+            await self._restart("the clock was set back, which stalls mongod's timers")
         self._mongod.trim_log()
         self._report.forced &= not gate.may_commit(reports)
         self._report.voters = await self._own.voters()
-        state, durable = await self._own.standing()
+        state, durable, stranded = await self._own.standing()
+        self._stranded_since = (self._stranded_since or time.monotonic()) if stranded else None
+        if self._stranded_since and time.monotonic() - self._stranded_since > STRANDED_S:
+            # Its greeting to the member whose log it wants has no timeout, and no command interrupts it.
+            await self._restart("this member waits for the log of one that is down")
+            return
         self._removed_ticks = self._removed_ticks + 1 if state == REMOVED else 0
         if self._removed_ticks > MAX_REMOVED_TICKS:
             # It looks for itself only when it starts, and may have been cut off then.
@@ -223,6 +227,13 @@ class Member:
         elif not self._open and gate.may_commit(reports) and await self._set.open_to_clients():
             self._founding_mark.unlink(missing_ok=True)
             self._open, self._report.founding = True, False
+
+    async def _restart(self, cause: str) -> None:
+        """Its disk cannot have been swapped meanwhile, so it keeps its vote and waits for nobody."""
+        log.warning("%s, so mongod restarts", cause)
+        self._stranded_since = None
+        await self._mongod.stop()
+        await self._start_mongod()
 
     async def _regain_vote(self, durable: Timestamp) -> None:
         probe = self._probe = self._probe or await self._set.probe()

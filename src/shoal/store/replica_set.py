@@ -29,6 +29,7 @@ Client = pymongo.AsyncMongoClient[Document]
 class Standing(NamedTuple):
     state: int
     durable: Timestamp  # Where its log ends on disk.
+    stranded: bool = False  # It follows a member that is down, although another is primary.
 
 
 class Admin:
@@ -103,7 +104,7 @@ class OwnMember(Admin):
             if error.code != NOT_IN_CONFIG:
                 raise
             return Standing(REMOVED, Timestamp(0, 0))
-        return Standing(status["myState"], status["optimes"]["durableOpTime"]["ts"])
+        return Standing(status["myState"], status["optimes"]["durableOpTime"]["ts"], _is_stranded(status))
 
     async def has_entry(self, time: Timestamp) -> bool:
         return await self._oplog.find_one({"ts": time}, ["ts"]) is not None
@@ -174,6 +175,12 @@ class ReplicaSet(Admin):
             raise OperationFailure("a write must reach two disks, so two members must keep their votes")
         changed = _with_members(config, votes) | {"version": config["version"] + 1}
         await self._client.admin.command("replSetReconfig", changed)
+
+
+def _is_stranded(status: Document) -> bool:
+    down = {member["name"] for member in status["members"] if not member["health"]}
+    led = any(member["state"] == PRIMARY for member in status["members"])
+    return led and status["myState"] == SECONDARY and status.get("syncSourceHost") in down
 
 
 def _votes(config: Document) -> dict[str, bool]:
