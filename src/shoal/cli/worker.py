@@ -21,6 +21,7 @@ from shoal.worker.backend import choose_backend
 from shoal.worker.core import Worker
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.display import show
+from shoal.worker.downlink import Downlink
 from shoal.worker.identity import load_identity
 from shoal.worker.machine import Machine, Uplink
 
@@ -67,10 +68,10 @@ def command(
     async def lend() -> None:
         connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)
         async with aiohttp.ClientSession(connector=connector) as session:
-            shelf = DiskShelf(folder / "slices", budget, session, down_mbit and down_mbit * BYTES_PER_MBIT)
-            machine = Machine(
-                list(urls), session, shelf, compute, Uplink(up_mbit and up_mbit * BYTES_PER_MBIT)
-            )
+            uplink = Uplink(up_mbit and up_mbit * BYTES_PER_MBIT)
+            downlink = Downlink(down_mbit and down_mbit * BYTES_PER_MBIT)
+            shelf = DiskShelf(folder / "slices", budget, session, downlink)
+            machine = Machine(list(urls), session, shelf, compute, uplink, downlink)
             worker = Worker(machine, identity.secret, budget, name, owner)
             showing = asyncio.create_task(show(worker, shelf))
             await _serve_until_stopped(worker)

@@ -13,6 +13,7 @@ import aiohttp
 from shoal.errors import BadInput
 from shoal.model.expert import Slice
 from shoal.wire.messages import Offer
+from shoal.worker.downlink import Downlink
 
 log = logging.getLogger(__name__)
 
@@ -27,10 +28,10 @@ def _hash_of(path: Path) -> str:
 
 class DiskShelf:
     def __init__(
-        self, folder: Path, budget_bytes: int, session: aiohttp.ClientSession, bytes_per_s: float | None
+        self, folder: Path, budget_bytes: int, session: aiohttp.ClientSession, downlink: Downlink | None
     ) -> None:
         self.slices: dict[str, Slice] = {}
-        self._folder, self._session, self._bytes_per_s = folder, session, bytes_per_s
+        self._folder, self._session, self._downlink = folder, session, downlink
         folder.mkdir(parents=True, exist_ok=True)
         # The newest files stay if the budget has shrunk.
         files = [*folder.glob("*.slice"), *folder.glob("*.part")]
@@ -89,8 +90,8 @@ class DiskShelf:
                         raise BadInput(f"{url} is longer than the {size_bytes} bytes that were granted")
                     file.write(chunk)
                     on_progress(file.tell())
-                    if self._bytes_per_s:
-                        await asyncio.sleep(len(chunk) / self._bytes_per_s)
+                    if self._downlink:
+                        await self._downlink.admit(len(chunk))
 
     def _path(self, slice_hash: str) -> Path:
         return self._folder / f"{slice_hash}.slice"

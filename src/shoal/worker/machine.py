@@ -1,8 +1,11 @@
 """The `Host` of a real volunteer: aiohttp for the network, and a thread for heavy calls."""
 
 import asyncio
+import contextlib
 import logging
+import math
 import random
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,21 +19,31 @@ from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import MAX_FRAME_BYTES
 from shoal.wire.messages import Directory
 from shoal.worker.backend import Compute
+from shoal.worker.downlink import Downlink
 from shoal.worker.host import Shelf
 
 log = logging.getLogger(__name__)
 
 DIAL_TIMEOUT_S = 10.0
 MAX_UNSENT_FRAMES = 4096
+PING_EVERY_S = 0.2  # Only while a download and calls share the link.
 # Below this many weights read, a call costs less than the trip to a thread would add to it.
 INLINE_WEIGHTS = 250_000_000
 
 
 class WebSocket:
-    """A `Connection`, whose uplink may be limited."""
+    """A `Connection`, whose uplink may be limited, and whose round trips pace the downloads."""
 
-    def __init__(self, socket: aiohttp.ClientWebSocketResponse, listener: Listener, uplink: "Uplink") -> None:
-        self._socket, self._listener, self._uplink = socket, listener, uplink
+    def __init__(
+        self,
+        socket: aiohttp.ClientWebSocketResponse,
+        listener: Listener,
+        uplink: "Uplink",
+        downlink: Downlink,
+    ) -> None:
+        self._socket, self._listener, self._uplink, self._downlink = socket, listener, uplink, downlink
+        self._ponged = asyncio.Event()
+        self._timing = asyncio.create_task(self._time_round_trips())
         self._unsent: asyncio.Queue[bytes] = asyncio.Queue()
         self._writing = asyncio.create_task(self._write())
         self.task = asyncio.create_task(self._read())
@@ -48,8 +61,13 @@ class WebSocket:
             async for message in self._socket:
                 if message.type == aiohttp.WSMsgType.BINARY:
                     self._listener.on_frame(message.data)
+                elif message.type == aiohttp.WSMsgType.PONG:
+                    self._ponged.set()
+                elif message.type == aiohttp.WSMsgType.PING:
+                    await self._socket.pong(message.data)
         finally:
             self._writing.cancel()
+            self._timing.cancel()
             self._listener.on_close()
             await self._socket.close()
 
@@ -61,6 +79,20 @@ class WebSocket:
                 await self._socket.send_bytes(frame)
         except (OSError, aiohttp.ClientError):
             self.close()
+
+    async def _time_round_trips(self) -> None:
+        usual_s = math.inf
+        with contextlib.suppress(OSError, aiohttp.ClientError):
+            while True:
+                self._ponged.clear()
+                sent_at = time.monotonic()
+                await self._socket.ping()
+                await self._ponged.wait()
+                took_s = time.monotonic() - sent_at
+                usual_s = min(usual_s, took_s)
+                self._downlink.throttle.note_delay(took_s - usual_s)
+                await asyncio.sleep(PING_EVERY_S - took_s)
+                await self._downlink.contended()
 
 
 class Uplink:
@@ -78,8 +110,16 @@ class Uplink:
 
 class Machine:
     def __init__(
-        self, urls: list[str], session: aiohttp.ClientSession, shelf: Shelf, compute: Compute, uplink: Uplink
+        self,
+        urls: list[str],
+        session: aiohttp.ClientSession,
+        shelf: Shelf,
+        compute: Compute,
+        uplink: Uplink,
+        downlink: Downlink | None = None,
     ) -> None:
+        """`downlink` is the one that paces the shelf."""
+        self._downlink = downlink or Downlink()
         self.shelf = shelf
         self._given_urls = self._urls = urls
         self._session, self._compute, self._uplink = session, compute, uplink
@@ -105,10 +145,10 @@ class Machine:
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 # aiohttp refuses a message that reaches its limit.
-                socket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES + 1)
+                socket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES + 1, autoping=False)
         except aiohttp.ClientError as error:
             raise ConnectionError(str(error)) from error
-        connection = WebSocket(socket, listener, self._uplink)
+        connection = WebSocket(socket, listener, self._uplink, self._downlink)
         self._readers.add(connection.task)
         connection.task.add_done_callback(self._readers.discard)
         return connection
@@ -116,6 +156,7 @@ class Machine:
     def compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
         if not slices or len(work) < HEADER.size:
             raise BadInput("a call names no slice or has no work")
+        self._downlink.note_call()
         pieces = HEADER.unpack_from(work)[1]
         weights = pieces * 3 * slices[0].hidden * slices[0].intermediate
         if weights < INLINE_WEIGHTS and not self._calls_in_thread:
