@@ -63,12 +63,20 @@ def test_a_folder_that_is_taken_damaged_or_impossible_is_refused(tmp_path, url):
 
 def test_an_identity_is_private_moves_and_never_replaces_another(tmp_path):
     first, second, third, exported = (tmp_path / name for name in "abcd")
+    load_identity(first)
     exported.write_text(shoal("identity", "export", "--dir", first).output)
     assert not (first / "identity.json").stat().st_mode & 0o077
     assert shoal("identity", "import", exported, "--dir", second).output.strip() == load_identity(first).id
     kept = load_identity(third)
     assert shoal("identity", "import", exported, "--dir", third).exit_code == 2
     assert load_identity(third) == kept != load_identity(first) == load_identity(second)
+
+
+@pytest.mark.parametrize("action", ["export", "show"])
+def test_a_mistyped_folder_is_named_and_gets_no_identity(tmp_path, action):
+    result = shoal("identity", action, "--dir", tmp_path / "wroker")
+    assert (result.exit_code, "wroker has no identity" in result.output) == (2, True)
+    assert not any(tmp_path.iterdir())
 
 
 @pytest.mark.cluster

@@ -6,7 +6,7 @@ import click
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.worker.identity import FILE_NAME, load_identity, read_identity, save_identity
+from shoal.worker.identity import FILE_NAME, Identity, read_identity, save_identity
 
 folder_option = click.option(
     "--dir",
@@ -27,14 +27,14 @@ def command() -> None:
 @folder_option
 def show(folder: Path) -> None:
     """Print the id under which this device is credited."""
-    click.echo(load_identity(folder).id)
+    click.echo(_find_identity(folder).id)
 
 
 @command.command()
 @folder_option
 def export(folder: Path) -> None:
     """Print the identity. Whoever has it can act as this device."""
-    click.echo(msgspec.json.encode(load_identity(folder)))
+    click.echo(msgspec.json.encode(_find_identity(folder)))
 
 
 @command.command("import")
@@ -47,3 +47,9 @@ def import_(file: Path, folder: Path) -> None:
         raise BadInput(f"{kept} holds another identity: export and delete it first, or use another --dir")
     save_identity(identity, folder)
     click.echo(identity.id)
+
+
+def _find_identity(folder: Path) -> Identity:
+    if not (folder / FILE_NAME).is_file():
+        raise BadInput(f"{folder} has no identity: check --dir. `shoal worker` makes one at its first start")
+    return read_identity(folder / FILE_NAME)

@@ -25,6 +25,8 @@ def read_identity(path: Path) -> Identity:
         return msgspec.json.decode(path.read_text("utf-8-sig"), type=Identity)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"{path} is not a device's identity: {error}") from None
+    except OSError as error:
+        raise BadInput(f"cannot read {path}: {error.strerror}") from None
 
 
 def save_identity(identity: Identity, folder: Path) -> None:
