@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import signal
 import subprocess
 
 import aiohttp
@@ -7,8 +9,10 @@ import pytest
 from shoal.cli.loopback import worker_budget_bytes
 from shoal.cluster.local import SHOAL
 from shoal.cluster.ports import reserve_ports
+from shoal.cluster.supervisor import own_folder
+from shoal.errors import BadInput
 from shoal.model.toy import make_toy
-from tests.clusters import PATIENCE_S, chat, chat_body, members_of, status_when
+from tests.clusters import PATIENCE_S, chat, chat_body, eventually, members_of, status_when
 
 
 async def credits(url):
@@ -42,6 +46,30 @@ async def test_it_serves_stops_whole_and_resumes(up):
     kept = await credits(second.url)
     assert all(kept[device] >= pieces for device, pieces in earned.items())
     assert await chat(second.url, unseeded, {"Idempotency-Key": "kept"}) == answer
+
+
+def is_free(folder):
+    with contextlib.suppress(BadInput), own_folder(folder):
+        return True
+
+
+@pytest.mark.cluster
+async def test_when_it_is_killed_its_parts_stop_and_those_of_a_script_stay(up):
+    cluster = up("--workers", 3)
+    restarted, frozen, _ = cluster.workers
+    await cluster.kill(restarted)
+    cluster.restart(restarted)
+    cluster.signal(frozen, signal.SIGSTOP)
+    own = [part for part in cluster.coordinators + cluster.workers if part is not restarted]
+    cluster.up.kill()
+    try:
+        await eventually(lambda: not any(members_of(part["pgid"]) for part in own))
+    finally:
+        for part in [part for part in own if members_of(part["pgid"])]:
+            await cluster.kill(part)
+    await eventually(lambda: is_free(cluster.folder))
+    assert members_of(restarted["pgid"])
+    assert not (cluster.folder / "cluster.json").exists()
 
 
 @pytest.mark.parametrize(("workers", "slices"), [(1, 16), (2, 8), (4, 8), (8, 6), (48, 1), (100, 1)])

@@ -3,13 +3,14 @@
 import asyncio
 import json
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from shoal.cli.reaper import Reaper
 from shoal.cluster import secrets
 from shoal.cluster.local import (
     SHOAL,
@@ -58,7 +59,9 @@ class Choices(msgspec.Struct):
 
 
 class LoopbackCluster:
-    def __init__(self, folder: Path, wishes: Wishes, say: Callable[[str], None]) -> None:
+    def __init__(
+        self, folder: Path, wishes: Wishes, say: Callable[[str], None], lock_fds: Sequence[int] = ()
+    ) -> None:
         self._folder, self._wishes, self._say = folder, wishes, say
         self._index_file, self._choices_file = folder / "cluster.json", folder / "choices.json"
         self._resumed = self._choices_file.exists()
@@ -67,6 +70,7 @@ class LoopbackCluster:
         self.coordinators = self._plan_coordinators()
         self._worker_dirs = [folder / "workers" / str(index) for index in range(self._choices.workers)]
         self.workers = [self._plan_worker(worker_dir) for worker_dir in self._worker_dirs]
+        self._reaper = Reaper(self._index_file, lock_fds)
 
     async def start(self) -> None:
         """Returns when the workers have their slices, every front answers, and cluster.json is written."""
@@ -74,6 +78,7 @@ class LoopbackCluster:
         self._say(f"Starting {len(self.coordinators)} coordinator(s), with logs in {self._folder}/c*/log")
         for coordinator in self.coordinators:
             coordinator.start() if self._resumed else coordinator.bootstrap()
+            self._reaper.watch(coordinator.pgid, turn=2)
         status = await wait_until_ready(self.coordinators)
         self._choices_file.write_bytes(msgspec.json.encode(self._choices))
         # What was published into the cluster since the last run stays, unless a model is asked for.
@@ -84,6 +89,7 @@ class LoopbackCluster:
         self._say(f"Starting {len(self.workers)} worker(s)")
         for worker in self.workers:
             worker.start()
+            self._reaper.watch(worker.pgid, turn=1)
         urls = [coordinator.url for coordinator in self.coordinators]
         await wait_for_status(
             urls, self._has_settled, [*self.coordinators, *self.workers], ready=bool(self.workers)
@@ -108,6 +114,7 @@ class LoopbackCluster:
         finally:
             for group in (*self.workers, *self.coordinators):
                 group.kill()
+            self._reaper.dismiss()
 
     def _has_settled(self, status: dict[str, Any]) -> bool:
         if not self.workers:

@@ -33,8 +33,8 @@ def command(
 ) -> None:
     """Start a whole cluster on this machine, until Ctrl-C. Run again on the same folder, it resumes."""
     wishes = Wishes(port, coordinators, workers, model, parse_assignments(assignments))
-    with own_folder(folder):
-        cluster = LoopbackCluster(folder.absolute(), wishes, click.echo)
+    with own_folder(folder) as lock:
+        cluster = LoopbackCluster(folder.absolute(), wishes, click.echo, [lock.fileno()])
         with contextlib.suppress(asyncio.CancelledError):
             asyncio.run(_run(cluster))
 

@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import IO
 
 from shoal.cluster import secrets
 from shoal.cluster.library import Library
@@ -147,7 +148,7 @@ async def _run(config: Path, settings: Settings) -> None:
 
 
 @contextlib.contextmanager
-def own_folder(folder: Path) -> Iterator[None]:
+def own_folder(folder: Path) -> Iterator[IO[str]]:
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         lock = (folder / "lock").open("w")
@@ -158,7 +159,7 @@ def own_folder(folder: Path) -> Iterator[None]:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise BadInput(f"{folder} is in use: Shoal is already running on it") from None
-        yield
+        yield lock
 
 
 def _raise_file_limit() -> None:
