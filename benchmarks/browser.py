@@ -5,20 +5,17 @@
 Memory is the proportional set size of all of Chromium's processes, sampled five times a second.
 """
 
-import argparse
 import asyncio
 import contextlib
 import json
 import re
 import sys
-import tempfile
 import time
 from pathlib import Path
 
 import psutil
 
-from shoal.model.format import Model
-from shoal.model.toy import make_toy
+from benchmarks.real_size import real_size_cluster
 from tests.browser.phone import browser_processes, join, open_phone, shows
 from tests.clusters import Cluster, chat, chat_body, status_when
 
@@ -118,21 +115,9 @@ async def play(cluster: Cluster, profile: Path) -> dict:
         }
 
 
-def real_size_model(folder: Path) -> Model:
-    """One slice: 16 experts of 7168 x 2048."""
-    if folder.exists():
-        return Model.open(folder)
-    return make_toy(folder, layers=1, experts=16, top_k=8, hidden=7168, intermediate=2048, context=256)
-
-
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--model", type=Path, help="where to make the model, or find it made")
-    with tempfile.TemporaryDirectory() as scratch:
-        model_dir = parser.parse_args().model or Path(scratch, "model")
-        real_size_model(model_dir)
-        with Cluster(Path(scratch, "up"), "--workers", 0, "--model", model_dir, engine_threads=1) as cluster:
-            figures = asyncio.run(play(cluster, Path(scratch, "profile")))
+    with real_size_cluster(__doc__, workers=0) as cluster:
+        figures = asyncio.run(play(cluster, cluster.folder / "profile"))
     print(json.dumps(figures, indent=2))
     right = all(figures["equal_to_reference"]) and not figures["downloads_after_reload"]
     sys.exit(not right or figures["most_added_mb"] > LIMIT_MB)

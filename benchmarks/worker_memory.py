@@ -5,15 +5,12 @@
 It holds one real-size slice. Linux only: the slice's own pages are told apart by their mapping.
 """
 
-import argparse
 import asyncio
 import sys
-import tempfile
-from pathlib import Path
 
 import psutil
 
-from benchmarks.browser import real_size_model
+from benchmarks.real_size import real_size_cluster
 from tests.clusters import Cluster, chat, chat_body
 
 LIMIT_MB = 100
@@ -30,13 +27,8 @@ async def idle_memory_mb(cluster: Cluster) -> tuple[float, float]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--model", type=Path, help="where to make the model, or find it made")
-    with tempfile.TemporaryDirectory() as scratch:
-        model_dir = parser.parse_args().model or Path(scratch, "model")
-        real_size_model(model_dir)
-        with Cluster(Path(scratch, "up"), "--workers", 1, "--model", model_dir, engine_threads=1) as cluster:
-            slices_mb, rest_mb = asyncio.run(idle_memory_mb(cluster))
+    with real_size_cluster(__doc__, workers=1) as cluster:
+        slices_mb, rest_mb = asyncio.run(idle_memory_mb(cluster))
     print(f"{slices_mb:.0f} MB of slices, and {rest_mb:.0f} MB above them (limit {LIMIT_MB})")
     sys.exit(rest_mb > LIMIT_MB)
 
