@@ -251,3 +251,23 @@ def test_a_new_leader_replaces_a_lost_holder_as_soon_as_the_old_one_would():
         return next(step for step in range(100) if bazaar.run(0.25) or min(bazaar.holders()))
 
     assert steps_until_covered(elect=True) <= steps_until_covered(elect=False)
+
+
+def test_speeds_that_a_standby_guesses_move_nobody_but_a_lasting_change_does():
+    bazaar = Bazaar(layers(2, 4))
+    bazaar.demand = [(info.layer, info.hash, 25) for layer in layers(2, 4) for info in layer]
+    bazaar.run(2)
+    phones = bazaar.join("phone", 160, slices=1)
+    for phone in phones:
+        phone.speed = Speed(0.05, 0.05, 0.05)
+    bazaar.run(40)
+    bazaar.downloads = 0
+    for phone in [phone for phone in phones if phone.granted[0][0] == 0]:
+        phone.speed = Speed(0.05, 0.03, 0.03)
+    bazaar.elect()
+    for _ in range(120):
+        bazaar.run(0.25)
+        assert bazaar.downloads == 0
+        bazaar.market.doubt_loads(bazaar.now)
+    bazaar.run(30)
+    assert bazaar.downloads > 0

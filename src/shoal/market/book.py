@@ -35,6 +35,7 @@ class Book:
         self.risk: Prices = np.full(size, FIRST_COPY)
         self.load: Prices = np.zeros(size)
         self.coming = 0
+        self.load_margin = 1.0  # Above 1 while loads are in doubt, so that holders stay where they are.
         self._reserve = 0
         self.unsupplied = size
         self.few = np.ones(size, dtype=bool)
@@ -106,7 +107,7 @@ class Book:
         slot = holding.slot
         if len(slot.live) < 2:
             return float("inf")
-        value = self._load_price(slot.demand, slot.live_capacity - holding.capacity)
+        value = self.load_margin * self._load_price(slot.demand, slot.live_capacity - holding.capacity)
         if len(slot.live) < RISKLESS_HOLDERS or slot.networks < ENOUGH_HOLDERS * 2:
             if len(slot.live) == slot.present:
                 depth = device.network.holders.item(slot.index) - 1

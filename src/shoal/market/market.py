@@ -27,7 +27,7 @@ class Market:
         self.moves = Moves(self.holdings, self.volunteers)
         self._caught_up = False
         self._opened_at: float | None = None
-        self._ticked_at = 0.0
+        self._ticked_at = self._doubted_at = 0.0
 
     @property
     def origin_bytes_per_s(self) -> float:
@@ -72,6 +72,10 @@ class Market:
 
     def lose(self, dispatcher: str, now: float) -> None:
         self.roster.lose(dispatcher, now)
+
+    def doubt_loads(self, now: float) -> None:
+        """A dispatcher is away. Its cells' speeds are their standbys' guesses, and their demand is upset."""
+        self._doubted_at = now
 
     def clear(self, now: float, may_decide: bool = True) -> dict[str, list[Grant]]:
         """One round, of bounded work. Returns the grants to send, by dispatcher.
@@ -124,13 +128,14 @@ class Market:
 
     def _tick(self, now: float) -> None:
         if self._opened_at is None:
-            self._opened_at = self._ticked_at = now
+            self._opened_at = self._ticked_at = self._doubted_at = now
         elapsed_s = now - self._ticked_at
         if elapsed_s < TICK_S:
             return
         self._ticked_at = now
-        holdings = self.holdings
-        holdings.book.reprice(elapsed_s, min(holdings.rules.demand_window_s, now - self._opened_at))
+        holdings, rules = self.holdings, self.holdings.rules
+        holdings.book.reprice(elapsed_s, min(rules.demand_window_s, now - self._opened_at))
+        holdings.book.load_margin = rules.doubt_gain ** max(0.0, 1 - (now - self._doubted_at) / rules.doubt_s)
         holdings.spread.reweigh()
         self.roster.tick(elapsed_s)
         self.volunteers.prune(len(self.roster.devices))

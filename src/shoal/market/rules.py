@@ -22,6 +22,8 @@ class Rules:
     stall_s: float = 10.0
 
     move_gain: float = 2.0
+    doubt_gain: float = 2.0  # A further margin on load, while a dispatcher is away or a leader is new.
+    doubt_s: float = 20.0  # Over how long that margin then fades.
     grace_s: float = 600.0  # How long a holder that vanished is expected back.
     freeze_s: float = 10.0  # No moves for this long once many holders return.
     silence_s: float = 2.0  # A holder that is silent for less has not vanished.

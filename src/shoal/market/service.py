@@ -75,6 +75,8 @@ class MarketService:
         if not self._rebuilt and self._dialers:
             waiting = any(name in self._links or now < until for name, until in self._awaited.items())
             self._rebuilt = not waiting and now >= self._quiet_until
+        if len(self._links) < len(self._dialers):
+            self._market.doubt_loads(now)
         self._serial += 1
         for name, grants in self._market.clear(now, self._rebuilt and self._may_decide()).items():
             if link := self._links.get(name):
