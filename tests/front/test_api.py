@@ -14,7 +14,9 @@ import openai
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from shoal.front import credits
 from shoal.front.pages import WEB
+from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter
 from shoal.model.request import MAX_BODY_BYTES
 from tests.front.fuzzing import send_any_request
@@ -145,3 +147,21 @@ async def test_the_dashboard_shows_strangers_names_as_text(rig: Rig, tmp_path):
     page = (await browser.communicate())[0].decode()
     assert f'<bdi class="">{html.escape(name)}</bdi>' in page and name not in page
     assert all(shown in page for shown in ("1,234", "40,000", "Slices without a holder: 2"))
+
+
+async def test_a_crowd_at_one_credit_route_leaves_the_others_open(rig: Rig, monkeypatch):
+    waiting, released = asyncio.Semaphore(0), asyncio.Event()
+
+    async def slow_page(*_):
+        waiting.release()
+        await released.wait()
+        return {}
+
+    monkeypatch.setattr(credits, "MAX_CREDIT_READERS", 2)
+    monkeypatch.setattr(Balances, "page", slow_page)
+    crowd = asyncio.gather(*(get(rig, "/v1/credits") for _ in range(2)))
+    for _ in range(2):
+        await waiting.acquire()
+    answers = [await get(rig, path) for path in ("/v1/credits", "/v1/credits/" + "0" * 24, "/v1/volunteers")]
+    released.set()
+    assert [status for status, _ in answers + await crowd] == [429, 200, 200, 200, 200]

@@ -257,3 +257,34 @@ async def test_readers_that_wait_out_a_rest_share_one_read_and_see_what_came_bef
     monkeypatch.setattr(balances, "_read", lambda: reads.append(None) or read())
     assert await asyncio.gather(*(balances.page() for _ in range(20))) == [{"a": 3}] * 20
     assert len(reads) == 1
+
+
+async def test_a_crowd_of_readers_shares_a_few_turns_and_does_not_hold_up_another_kind(store, folder):
+    writer, balances = await new_writer(store), Balances(store.client())
+    devices = {f"{index:03}": index + 1 for index in range(200)}
+    for _ in range(2):
+        await folder.fold(0, day())
+        for device, pieces in devices.items():
+            work(writer, pieces, device)
+        await writer.commit()
+    turns, turn = [], balances._turn
+    balances._turn = lambda: turns.append(None) or turn()
+    crowd = [asyncio.create_task(balances.of(device)) for device in devices]
+    await asyncio.sleep(0)
+    assert await balances.page("197", 5) == {"198": 398, "199": 400}
+    assert sum(reader.done() for reader in crowd) < len(crowd) / 2
+    for credit, (device, pieces) in zip(await asyncio.gather(*crowd), devices.items(), strict=True):
+        assert (credit.device, credit.days) == (device, [DayCredit(day(), 2 * pieces, 0)])
+    assert len(turns) <= 5
+
+
+async def test_a_reader_that_leaves_does_not_take_the_read_of_the_others_with_it(store, folder):
+    hold = Hold("scan", records.BATCHES)
+    balances = Balances(store.client(hold))
+    leaving, staying = (asyncio.create_task(balances.page()) for _ in range(2))
+    await hold.reached.wait()
+    leaving.cancel()
+    await asyncio.wait([leaving])
+    hold.released.set()
+    assert await staying == {}
+    assert balances._reads_begun == 1

@@ -5,7 +5,7 @@ import contextlib
 import heapq
 import time
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -17,12 +17,14 @@ from shoal.ledger.counting import count_run
 from shoal.ledger.folding import for_each, read_run, settled_head, unite_batches
 from shoal.ledger.records import Batch, Count, Head, Label, Pieces, Shard, decode
 from shoal.store.base import Store, StoreAway, scan_all
+from shoal.store.turns import Turns
 
 RANKING_FRESH_S = 5.0
 RANKING_LENGTH = 1000
 HISTORY_DAYS = 92
 MAX_ATTEMPTS = 10
 MAX_REST_S = 2.0
+CALLERS_A_TURN = 64
 
 
 class Volunteer(msgspec.Struct):
@@ -69,6 +71,10 @@ class View:
     def devices(self) -> list[str]:
         return sorted(set(self.folded.totals).union(*self.recent.runs.values()))
 
+    def page(self, after: str, limit: int) -> list[str]:
+        first = bisect_right(self.devices, after)
+        return self.devices[first : first + limit]
+
     def label(self, device: str) -> Label:
         return self.recent.labels.get(device) or self.folded.labels.get(device) or Label()
 
@@ -89,13 +95,17 @@ class View:
 class Balances:
     """`page` and `of` show all that was acknowledged before the call. Rankings may be seconds old.
 
-    Callers take turns, with rests in between, so that together they use about `cpu_share` of a core.
+    Pages, devices and rankings take turns, with rests in between, so that together they use about
+    `cpu_share` of a core. A turn answers many callers, and goes on if some of them leave.
     """
 
     def __init__(self, store: Store, cpu_share: float = 1.0) -> None:
         self._store, self._cpu_share = store, cpu_share
         self._rested_at = 0.0
-        self._reading, self._ranking = asyncio.Lock(), asyncio.Lock()
+        self._reading = asyncio.Lock()
+        self._pages = Turns(self._answer_pages, lanes=1)
+        self._devices = Turns(self._answer_devices, lanes=1)
+        self._rankings = Turns(self._answer_rankings, lanes=1)
         self._reads_begun = 0
         self._view: View | None = None
         self._view_number = 0
@@ -105,61 +115,86 @@ class Balances:
 
     async def page(self, after: str = "", limit: int = 1000) -> dict[str, int]:
         """Credited pieces by device, in order of id."""
-        async with self._turn() as view:
-            first = bisect_right(view.devices, after)
-            devices = view.devices[first : first + limit]
-            totals = await view.totals(set(devices))
-        return {device: totals[device] for device in devices}
+        return await self._pages.ask((after, limit), 1 / CALLERS_A_TURN)
 
     async def of(self, device: str) -> DeviceCredit:
         """A device that has done no work has a total of 0 and no days."""
-        async with self._turn() as view:
-            days = await self._folded_days(view.folded, device)
-            recent = (await view.recent_counts({device})).get(device, Count())
-        days.setdefault(records.day_of(time.time()), Count()).add(recent)
-        total, label = view.folded.totals.get(device, 0) + recent.credited, view.label(device)
-        history = [DayCredit(day, n.credited, n.refused) for day, n in sorted(days.items()) if n != Count()]
-        return DeviceCredit(device, total, label.name, label.owner, history)
+        return await self._devices.ask(device, 1 / CALLERS_A_TURN)
 
     async def top(self, n: int) -> list[Volunteer]:
-        await self._rank()
+        await self._rankings.ask(None, share=0)
         return self._top[:n]
 
     async def owners(self, n: int) -> list[Owner]:
-        await self._rank()
+        await self._rankings.ask(None, share=0)
         return self._owners[:n]
 
-    async def _rank(self) -> None:
-        async with self._ranking:
-            if self._ranked_at is not None and time.monotonic() - self._ranked_at < RANKING_FRESH_S:
-                return
-            async with self._turn() as view:
-                totals = Counter(await view.totals(set(view.devices)))
-            self._top = [
-                Volunteer(device, total, view.label(device).name, view.label(device).owner)
-                for device, total in totals.most_common(RANKING_LENGTH)
-            ]
-            owners: dict[str, Owner] = {}
-            for device, total in totals.items():
-                if name := view.label(device).owner:
-                    owner = owners.setdefault(name, Owner(name, 0, 0))
-                    owner.total += total
-                    owner.devices += 1
-            self._owners = heapq.nlargest(RANKING_LENGTH, owners.values(), key=lambda owner: owner.total)
-            self._ranked_at = time.monotonic()
+    async def _answer_pages(self, asked: list[tuple[str, int]]) -> list[dict[str, int]]:
+        async with self._turn() as view:
+            pages = {each: view.page(*each) for each in set(asked)}
+            totals = await view.totals(set().union(*pages.values()))
+            answers = []
+            for each in asked:
+                answers.append({device: totals[device] for device in pages[each]})
+                await asyncio.sleep(0)
+        return answers
 
-    async def _folded_days(self, folded: Folded, device: str) -> dict[str, Count]:
-        days: dict[str, Count] = {}
-        if device not in folded.totals:
-            return days
-        index = folded.head.shard_of(device)
-        shard, prefix = folded.shards[records.shard_key(index)], records.days_prefix(index)
-        days.setdefault(shard.day, Count()).add(shard.counts.get(device, Count()))
+    async def _answer_devices(self, devices: list[str]) -> list[DeviceCredit]:
+        async with self._turn() as view:
+            days = await self._folded_days(view.folded, set(devices))
+            recent = await view.recent_counts(set(devices))
+        for device, count in recent.items():
+            days[device][records.day_of(time.time())].add(count)
+
+        def credit(device: str) -> DeviceCredit:
+            total = view.folded.totals.get(device, 0) + recent.get(device, Count()).credited
+            counts, label = sorted(days[device].items()), view.label(device)
+            history = [DayCredit(day, n.credited, n.refused) for day, n in counts if n != Count()]
+            return DeviceCredit(device, total, label.name, label.owner, history)
+
+        return [credit(device) for device in devices]
+
+    async def _answer_rankings(self, callers: list[None]) -> list[None]:
+        if self._ranked_at is not None and time.monotonic() - self._ranked_at < RANKING_FRESH_S:
+            return callers
+        async with self._turn() as view:
+            totals = Counter(await view.totals(set(view.devices)))
+        self._top = [
+            Volunteer(device, total, view.label(device).name, view.label(device).owner)
+            for device, total in totals.most_common(RANKING_LENGTH)
+        ]
+        owners: dict[str, Owner] = {}
+        for device, total in totals.items():
+            if name := view.label(device).owner:
+                owner = owners.setdefault(name, Owner(name, 0, 0))
+                owner.total += total
+                owner.devices += 1
+        self._owners = heapq.nlargest(RANKING_LENGTH, owners.values(), key=lambda owner: owner.total)
+        self._ranked_at = time.monotonic()
+        return callers
+
+    async def _folded_days(self, folded: Folded, devices: set[str]) -> dict[str, dict[str, Count]]:
+        """By device and day."""
+        days: dict[str, dict[str, Count]] = {device: defaultdict(Count) for device in devices}
+        by_shard = defaultdict(list)
+        for device in devices & folded.totals.keys():
+            by_shard[folded.head.shard_of(device)].append(device)
         since = records.day_of(time.time() - HISTORY_DAYS * 86_400)
-        async for key, record in scan_all(self._store, prefix, after=prefix + since):
-            day, serial = key.removeprefix(prefix).split("/")
-            if int(serial) < shard.serial:  # A later one repeats what the shard, as read, still holds.
-                days.setdefault(day, Count()).add(decode(record, dict[str, Count]).get(device, Count()))
+
+        def add(index: int, day: str, counts: dict[str, Count]) -> None:
+            for device in by_shard[index]:
+                days[device][day].add(counts.get(device, Count()))
+
+        async def read_shard(index: int) -> None:
+            shard, prefix = folded.shards[records.shard_key(index)], records.days_prefix(index)
+            add(index, shard.day, shard.counts)
+            async for key, record in scan_all(self._store, prefix, after=prefix + since):
+                day, serial = key.removeprefix(prefix).split("/")
+                if int(serial) < shard.serial:  # A later one repeats what the shard, as read, still holds.
+                    add(index, day, decode(record, dict[str, Count]))
+                    await asyncio.sleep(0)
+
+        await for_each(by_shard, read_shard)
         return days
 
     @contextlib.asynccontextmanager
