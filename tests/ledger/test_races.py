@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from shoal.ledger import records
+from shoal.ledger import folding, records
 from shoal.ledger.balances import Balances, DayCredit, Owner, Volunteer
 from shoal.ledger.folding import Folder
 from shoal.ledger.writer import MAX_BATCH_BYTES, CreditWriter
@@ -216,6 +216,39 @@ async def test_work_from_before_the_first_word_from_the_store_is_credited(store,
     assert await total(store) == 2
 
 
+@pytest.mark.parametrize("issuer_commits", [True, False])
+async def test_such_work_may_be_claimed_for_a_day_from_its_first_commit_and_counts_once(
+    store, folder, issuer_commits
+):
+    issuer = CreditWriter(store)
+    done, hole, late = work(issuer, 1), *(("d", *issuer.issue("d", size), size) for size in (2, 4))
+    await folder.fold(10 * DAY_S, day())
+    if issuer_commits:
+        await issuer.commit()
+    for now_s, claims, accepted, expected in (
+        (10 * DAY_S, [done], True, 1),
+        (11 * DAY_S, [done, hole], True, 3),
+        (10 * DAY_S + PAST_WINDOW_S, [done, hole, late], False, 3),
+    ):
+        await folder.fold(now_s, day())
+        claimer = await new_writer(store)
+        for claim in claims:
+            claimer.credit(*claim)
+        assert (await claimer.commit())(done[1]) == accepted
+        assert await total(store) == expected
+        await folder.fold(now_s, day())
+        assert await total(store) == expected
+    assert await store.scan(records.RUNS) == []
+
+
+async def test_a_stored_run_without_a_date_gets_one_from_the_folder(store, folder):
+    run = records.new_run(records.UNDATED)
+    await store.put_if_absent(records.run_key(run), records.encode({"d": [0, 1]}))
+    for now_s, kept in (DAY_S, 1), (2 * DAY_S, 1), (DAY_S + PAST_WINDOW_S, 0):
+        await folder.fold(now_s, day())
+        assert len(await store.scan(records.RUNS)) == kept
+
+
 async def test_a_backlog_of_holes_is_committed_in_parts(store, folder):
     writer = await new_writer(store)
     writer.describe("d", "name", "")
@@ -227,6 +260,16 @@ async def test_a_backlog_of_holes_is_committed_in_parts(store, folder):
     assert len(sizes) > 2 and max(sizes) <= MAX_BATCH_BYTES
     await folder.fold(0, day())
     assert await Balances(store).top(1) == [Volunteer("d", 200_000, "name", "")]
+
+
+async def test_one_round_folds_a_backlog_of_any_length(store, folder, monkeypatch):
+    monkeypatch.setattr(folding, "MAX_FOLD_BYTES", 1)
+    for _ in range(2 * folding.MAX_CONFLICTS):
+        writer = await new_writer(store)
+        work(writer, 1)
+        await writer.commit()
+    await folder.fold(0, day())
+    assert await store.scan(records.BATCHES) == []
 
 
 async def test_pages_and_rankings_join_folded_and_recent_credit(store, folder):

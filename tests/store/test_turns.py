@@ -55,3 +55,14 @@ async def test_a_failure_reaches_its_batch_and_no_other():
     server.open.set()
     answers = await asyncio.gather(*callers, return_exceptions=True)
     assert [type(answer) for answer in answers] == [str, ValueError, ValueError, str]
+
+
+async def test_stoppable_work_ends_with_its_last_caller_and_the_next_is_served():
+    server = Server()
+    turns = Turns(server, 1, stoppable=True)
+    [gone] = await arrive(turns, "a", 1)
+    gone.cancel()
+    [staying] = await arrive(turns, "b", 1)
+    assert server.batches == [["a"], ["b"]]
+    server.open.set()
+    assert await staying == "bb"

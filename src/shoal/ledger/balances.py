@@ -103,9 +103,9 @@ class Balances:
         self._store, self._cpu_share = store, cpu_share
         self._rested_at = 0.0
         self._reading = asyncio.Lock()
-        self._pages = Turns(self._answer_pages, lanes=1)
-        self._devices = Turns(self._answer_devices, lanes=1)
-        self._rankings = Turns(self._answer_rankings, lanes=1)
+        self._pages = Turns(self._answer_pages, lanes=1, stoppable=True)
+        self._devices = Turns(self._answer_devices, lanes=1, stoppable=True)
+        self._rankings = Turns(self._answer_rankings, lanes=1, stoppable=True)
         self._reads_begun = 0
         self._view: View | None = None
         self._view_number = 0
@@ -226,7 +226,7 @@ class Balances:
             async for _, record in scan_all(self._store, records.BATCHES):
                 batches.append(decode(record, Batch))
                 await asyncio.sleep(0)
-            recent = unite_batches(batches, head)
+            recent = await unite_batches(self._store, batches, head)
             missing = [run for run in recent.runs if run not in folded.runs]
             counted = await for_each(missing, lambda run: read_run(self._store, run))
             folded.runs.update(zip(missing, counted, strict=True))

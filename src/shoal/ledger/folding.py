@@ -16,6 +16,7 @@ import msgspec
 
 from shoal.ledger import records
 from shoal.ledger.counting import count_run
+from shoal.ledger.dating import date_run, read_stamp
 from shoal.ledger.records import Batch, Clock, Count, Fold, Head, Pieces, Shard, decode, encode
 from shoal.store.base import Record, Store, StoreAway, scan_all
 
@@ -52,7 +53,8 @@ class Folder:
     async def fold(self, monotonic_s: float, day: str) -> None:
         """One round. The wall clock only names the day, so a wrong one costs nobody credit."""
         clock = await self._begin_round(monotonic_s)
-        for _ in range(MAX_CONFLICTS):
+        conflicts = 0
+        while conflicts < MAX_CONFLICTS:  # A fold that succeeds leaves fewer batches of earlier rounds.
             head, revision = await settled_head(self._store)
             batches = await self._seal_batches(clock.round)
             if batches:
@@ -60,10 +62,12 @@ class Folder:
                 head.fold = await self._plan(head, batches, day)
             else:
                 head.floor_s = max(head.floor_s, clock.horizon_s)
-            if await self._store.cas(records.HEAD, revision, encode(head)) and not batches:
+            if not await self._store.cas(records.HEAD, revision, encode(head)):
+                conflicts += 1
+            elif not batches:
                 await self._forget_runs(head.floor_s)
                 return
-        raise StoreAway("the round has more batches to fold")
+        raise StoreAway("another folder kept overtaking this one")
 
     async def _begin_round(self, monotonic_s: float) -> Clock:
         async def advance(record: Record | None) -> bytes:
@@ -90,7 +94,7 @@ class Folder:
         return {key: decode(record, Batch) for key, record in zip(keys, sealed, strict=True) if record}
 
     async def _plan(self, head: Head, batches: dict[str, Batch], day: str) -> Fold:
-        united = unite_batches(batches.values(), head)
+        united = await unite_batches(self._store, batches.values(), head)
         counts: dict[str, Count] = {}
 
         async def count(run: bytes) -> None:
@@ -103,8 +107,11 @@ class Folder:
     async def _forget_runs(self, floor_s: int) -> None:
         async for key, _ in scan_all(self._store, records.RUNS, page=16):
             if key >= records.run_key(floor_s.to_bytes(4)):
-                return
+                break
             await self._store.delete(key)
+        async for key, _ in scan_all(self._store, records.run_key(records.UNDATED.to_bytes(4)), page=16):
+            if await date_run(self._store, bytes.fromhex(key.removeprefix(records.RUNS))) < floor_s:
+                await self._store.delete(key)
 
 
 async def settled_head(store: Store) -> tuple[Head, int]:
@@ -120,11 +127,13 @@ async def settled_head(store: Store) -> tuple[Head, int]:
     raise StoreAway("the ledger is being folded without a break")
 
 
-def unite_batches(batches: Iterable[Batch], head: Head) -> Batch:
+async def unite_batches(store: Store, batches: Iterable[Batch], head: Head) -> Batch:
     united = Batch()
     for batch in batches:
         united.absorb(batch)
-    united.runs = {run: held for run, held in united.runs.items() if records.stamp_of(run) >= head.floor_s}
+    united.runs = {
+        run: held for run, held in united.runs.items() if await read_stamp(store, run) >= head.floor_s
+    }
     return united
 
 
@@ -149,7 +158,7 @@ async def for_each(items: Iterable[T], call: Callable[[T], Awaitable[R]]) -> lis
 async def _carry_out(store: Store, head: Head, fold: Fold) -> None:
     # A batch that is gone was deleted below, after its pieces had reached their runs.
     batches = await for_each(fold.batches, store.get)
-    united = unite_batches((decode(record, Batch) for record in batches), head)
+    united = await unite_batches(store, (decode(record, Batch) for record in batches), head)
     await for_each(united.runs, lambda run: _extend_run(store, run, united.runs[run]))
     devices = defaultdict(list)
     for device in {**fold.counts, **fold.labels}:

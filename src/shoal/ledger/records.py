@@ -17,6 +17,7 @@ CLOCK = "credit/clock"
 HEAD = "credit/head"
 BATCHES = "credit/batches/"
 RUNS = "credit/runs/"
+DATES = "credit/dates/"
 SHARDS = "credit/shards/"
 DAYS = "credit/days/"
 
@@ -157,6 +158,10 @@ def batch_prefix(round: int) -> str:
 
 def run_key(run: bytes) -> str:
     return RUNS + run.hex()
+
+
+def date_key(run: bytes) -> str:
+    return DATES + run.hex()
 
 
 def shard_key(shard: int) -> str:

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 
 from shoal.ledger import intervals, records
+from shoal.ledger.dating import date_run
 from shoal.ledger.records import Batch, Clock, Label, decode, encode
 from shoal.store.base import Record, Store, StoreAway
 
@@ -32,6 +33,8 @@ class CreditWriter:
         self._waiting_labels: dict[str, Label] = {}
         self._key: str | None = None  # Of the open batch, while its revision is known.
         self._durable: Record | None = None  # The part of `_batch` that is known to be stored.
+        self._undated: set[bytes] = set()
+        self._dates: dict[bytes, int] = {}  # Of the runs that were undated.
         self._clock: Clock | None = None
         self._clock_read_at = 0.0
         self._begin_run()
@@ -51,6 +54,8 @@ class CreditWriter:
         except KeyError:
             self._batch.runs.setdefault(run, {})[device] = [first, first + pieces]
             self._attach_label(device)
+            if records.stamp_of(run) == records.UNDATED and run not in self._dates:
+                self._undated.add(run)
             return
         if edges[-1] == first:
             edges[-1] += pieces
@@ -87,10 +92,13 @@ class CreditWriter:
                 except BaseException:
                     self._changed = True
                     raise
+            for run in sorted(self._undated):
+                self._dates[run] = await date_run(self._store, run)
+                self._undated.remove(run)
             clock = self._clock
             if clock is None or self._monotonic() - self._clock_read_at > CLOCK_FRESH_S:
                 clock = await self._read_clock()
-        return lambda run: records.stamp_of(run) >= clock.horizon_s
+        return lambda run: self._dates.get(run, records.stamp_of(run)) >= clock.horizon_s
 
     async def _write(self) -> None:
         # After a write of unknown outcome the key is given up. If it lands late, it only repeats.
