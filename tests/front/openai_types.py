@@ -20,8 +20,18 @@ def check_whole(text: str) -> None:
 def check_chunks(stream: str) -> None:
     *events, done = [line.removeprefix("data: ") for line in stream.split("\n\n") if line.startswith("data")]
     assert done == "[DONE]"
-    for event in events:
+    chunks = [json.loads(event) for event in events]
+    *going_on, last = [chunk for chunk in chunks if chunk["choices"]]
+    assert last["choices"][0]["finish_reason"]
+    assert all(chunk["choices"][0]["finish_reason"] is None for chunk in going_on)
+    if chunks[-1] is last:
+        assert not any("usage" in chunk for chunk in chunks)
+    else:
+        assert chunks[-1]["usage"] and all(chunk["usage"] is None for chunk in chunks[:-1])
+    if last["object"] == "text_completion":
         # The description has one type for a plain completion and its chunks, and gives it no null
-        # finish_reason, although OpenAI's own streams send that too.
-        is_plain = json.loads(event)["object"] == "text_completion"
-        check_whole(event.replace('"finish_reason":null', '"finish_reason":"stop"') if is_plain else event)
+        # finish_reason, although OpenAI's own streams send that until the last.
+        for chunk in going_on:
+            chunk["choices"][0]["finish_reason"] = "stop"
+    for chunk in chunks:
+        check_whole(json.dumps(chunk))

@@ -20,6 +20,7 @@ from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter
 from shoal.model.request import MAX_BODY_BYTES
 from tests.front.fuzzing import send_any_request
+from tests.front.openai_types import check_chunks
 from tests.front.scripted import Rig, chat
 
 
@@ -165,3 +166,13 @@ async def test_a_crowd_at_one_credit_route_leaves_the_others_open(rig: Rig, monk
     answers = [await get(rig, path) for path in ("/v1/credits", "/v1/credits/" + "0" * 24, "/v1/volunteers")]
     released.set()
     assert [status for status, _ in answers + await crowd] == [429, 200, 200, 200, 200]
+
+
+@pytest.mark.parametrize("include_usage", [False, True])
+@pytest.mark.parametrize("body", [chat(), {"prompt": "hello", "max_tokens": 3}], ids=["chat", "plain"])
+async def test_chunks_have_nulls_only_where_openai_sends_them(rig: Rig, body, include_usage):
+    options = {"stream": True, "stream_options": {"include_usage": include_usage}}
+    async with await rig.post(body | options) as response:
+        stream = await response.text()
+    check_chunks(stream)
+    assert ('"usage"' in stream) == include_usage
