@@ -109,8 +109,9 @@ class Depot:
                     path.unlink()
                     self._verified.pop(path.name, None)
         for path in self.library.keys_dir.iterdir():
-            if path.name not in kept and time.time() - path.stat().st_mtime > DAY_S:
-                path.unlink()
+            with contextlib.suppress(FileNotFoundError):  # A draft may be renamed meanwhile.
+                if path.name not in kept and time.time() - path.stat().st_mtime > DAY_S:
+                    path.unlink()
 
     def _looks(self, file_hash: str) -> tuple[int, int] | None:
         try:

@@ -7,8 +7,10 @@ import random
 import time
 
 import aiohttp
+import msgspec
 
 from shoal.cluster.depot import CHUNK_BYTES, DAY_S, Depot, Interrupted, ShortOfDisk
+from shoal.cluster.retired_keys import RetiredKeys
 from shoal.cluster.role import Role
 from shoal.cluster.settings import ORIGIN_PEERS, make_url
 from shoal.cluster.state import MISSING_DISK_METRIC, State
@@ -23,11 +25,13 @@ log = logging.getLogger(__name__)
 ROUND_S = 2.0
 SCRUB_S = 1.0  # Of each round, so that checking old files never holds up new ones for long.
 PARALLEL_FILES = 4
+RETIRED_KEYS_S = 30.0
 
 
 class Keeper:
     def __init__(self, role: Role, depot: Depot, session: aiohttp.ClientSession) -> None:
         self._role, self._library, self._depot, self._session = role, role.library, depot, session
+        self.retired_keys = RetiredKeys(role.library, session)
         self._offers = role.library.root / "offered"  # Versions that somebody has begun to publish.
         self._offers.mkdir(exist_ok=True)
         self._state: State | None = None
@@ -52,6 +56,21 @@ class Keeper:
         (self._offers / version).touch()
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._fetch_retired_keys())
+            await self._keep_versions()
+
+    async def _fetch_retired_keys(self) -> None:
+        while True:
+            urls = self._peer_urls()
+            for url in urls:
+                try:
+                    await self.retired_keys.fetch_from(url)
+                except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                    log.debug("could not fetch retired keys from %s: %r", url, error)
+            await asyncio.sleep(RETIRED_KEYS_S if urls else ROUND_S)
+
+    async def _keep_versions(self) -> None:
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(ROUND_S):

@@ -37,11 +37,9 @@ class Library:
     def keys(self, slice_hash: str) -> bytes | None:
         """None if they are gone or damaged. With damaged keys, honest devices would look like liars."""
         try:
-            stored = (self.keys_dir / slice_hash).read_bytes()
+            return unseal((self.keys_dir / slice_hash).read_bytes())
         except FileNotFoundError:
             return None
-        keys = stored[CHECKSUM_BYTES:]
-        return keys if hashlib.sha256(keys).digest() == stored[:CHECKSUM_BYTES] else None
 
     def save_keys(self, slice_hash: str, keys: bytes) -> None:
         """Durably: they outlive their slice, for late claims, and cannot be made again then."""
@@ -59,6 +57,12 @@ class Library:
 
     def unmark(self, version: str) -> None:
         (self.ready / version).unlink(missing_ok=True)
+
+
+def unseal(stored: bytes) -> bytes | None:
+    """The keys in a file of them, unless it is damaged."""
+    keys = stored[CHECKSUM_BYTES:]
+    return keys if hashlib.sha256(keys).digest() == stored[:CHECKSUM_BYTES] else None
 
 
 def _sync(path: Path) -> None:
