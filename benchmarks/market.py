@@ -61,15 +61,34 @@ def measure(devices: int) -> str:
     market = simulation.market
     total_s = sum(market.rounds_s) + market.reports_s
     p99_ms, longest_ms = np.percentile(market.rounds_s, [99, 100]) * 1000
+    settled, placing_s = market.settled, market.placing_s
     return (
-        f"| {devices:,} | {market.placing_s / devices * 1e6:.0f} | {total_s / devices * 1e6:.0f} "
-        f"| {p99_ms:.0f} | {longest_ms:.0f} | {total_s:.1f} | {grown_kb / devices:.1f} | {market.settled} |"
+        f"| {devices:,} | {placing_s / devices * 1e6:.0f} | {total_s / devices * 1e6:.0f} "
+        f"| {p99_ms:.0f} | {longest_ms:.0f} | {total_s:.1f} | {grown_kb / devices:.1f} | {settled} "
+        f"| {change_version(market, simulation.fleet.now) * 1000:.0f} |"
     )
+
+
+def change_version(market: TimedMarket, now: float) -> float:
+    """The longest step, while a version with every slice new enters the map and the old one leaves it."""
+    offering, steps_s = market.holdings.catalogue.offering, []
+    (old,) = offering.versions.values()
+    new = [[msgspec.structs.replace(info, hash=f"new/{info.hash}") for info in layer] for layer in old]
+    market.rounds_s.clear()
+    for versions in (offering.versions | {"new": new}, {"new": new}):
+        started = time.process_time()
+        market.follow(offering._replace(versions=versions, serving="new"), now)
+        steps_s.append(time.process_time() - started)
+        market.clear(now)
+        while market.roster.unread:
+            market.clear(now)
+    return max(steps_s + market.rounds_s)
 
 
 if __name__ == "__main__":
     print(
-        "| devices | us to place one | us in all | p99 round ms | longest ms | CPU s | KiB each | settled |"
+        "| devices | us to place one | us in all | p99 round ms | longest ms | CPU s | KiB each | settled "
+        "| longest ms in a change of version |"
     )
     for size in [int(argument) for argument in sys.argv[1:]] or [40_000, 100_000, 400_000]:
         with ProcessPoolExecutor(1) as fresh_process:

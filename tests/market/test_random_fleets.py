@@ -20,6 +20,8 @@ def check_books(bazaar):
         assert len(slot.live) == counted[slot, Standing.LIVE]
         assert slot.present == counted[slot, Standing.LIVE] + counted[slot, Standing.COMING]
         assert slot.away == counted[slot, Standing.AWAY]
+        assert slot.present == sum(network.holders[slot.index] for network in market.roster.networks.values())
+    assert market.holdings.book.coming == sum(counted[slot, Standing.COMING] for slot in slots)
     assert market.holdings.book.unsupplied == sum(not slot.present for slot in slots)
 
 

@@ -1,5 +1,6 @@
 import pytest
 
+from shoal.market import market
 from shoal.wire.market_messages import Speed
 from tests.market.bazaar import Bazaar, cells, layers
 
@@ -84,3 +85,16 @@ def test_a_draining_version_keeps_three_holders_however_busy_the_new_one_is(coun
         bazaar.leave(device)
     bazaar.run(10)
     assert min(bazaar.holders("a")) >= 2
+
+
+def test_a_change_of_version_reaches_a_large_fleet_a_round_at_a_time(monkeypatch):
+    bazaar = Bazaar(OLD)
+    phones = bazaar.join("phone", 30, slices=1)
+    bazaar.run(5)
+    monkeypatch.setattr(market, "READS_PER_ROUND", 10)
+    bazaar.offer("b", b=layers(2, 4, "b"))
+    for still_old in (20, 10, 0):
+        bazaar.run(0.25)
+        assert sum(digest.startswith("a") for phone in phones for _, digest in phone.granted) == still_old
+    bazaar.run(5)
+    assert min(bazaar.holders("b")) >= 3

@@ -13,8 +13,8 @@ from collections import Counter
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.market.catalogue import Catalogue, Slot
-from shoal.market.devices import Device, Holding, Network, Standing
+from shoal.market.catalogue import RETIRED, Catalogue, Slot
+from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Network, Standing
 from shoal.market.rules import Rules
 
 FIRST_COPY = 1e9
@@ -30,27 +30,43 @@ Prices = NDArray[np.float64]
 
 class Book:
     def __init__(self, catalogue: Catalogue, rules: Rules) -> None:
-        self.catalogue, self._rules = catalogue, rules
-        size = len(catalogue.slots)
-        self.risk: Prices = np.full(size, FIRST_COPY)
-        self.load: Prices = np.zeros(size)
+        self._rules = rules
         self.coming = 0
         self.load_margin = 1.0  # Above 1 while loads are in doubt, so that holders stay where they are.
         self._reserve = 0
-        self.unsupplied = size
-        self.few = np.ones(size, dtype=bool)
-        self._one_network = np.zeros(size, dtype=bool)
         self._weight = [rules.same_network**depth for depth in range(MAX_DEPTH)] + [0.0]
         self._independence = np.cumsum([0.0, *self._weight]).tolist()
         self._relief = 1 - 10.0 ** -np.array(self._weight)
         self._layer_capacity = self._slice_capacity = 0.0
+        self.restock(catalogue)
+
+    def restock(self, catalogue: Catalogue) -> None:
+        """Slots carry their own supply, so only the prices are posted anew."""
+        self.catalogue, size = catalogue, len(catalogue.slots)
+        self.risk: Prices = np.zeros(size)
+        self.load: Prices = np.zeros(size)
+        self.few = np.ones(size, dtype=bool)
+        self._one_network = np.zeros(size, dtype=bool)
+        self.unsupplied = sum(not slot.present for slot in catalogue.slots)
+        for slot in catalogue.slots:
+            self._post(slot)
 
     def enter(self, device: Device, holding: Holding, standing: Standing, capacity: float) -> None:
         """Count a holding anew."""
-        self._count(device, holding, -1)
+        slot, before, booked = holding.slot, holding.standing, holding.capacity
         holding.standing, holding.capacity = standing, capacity
-        self._count(device, holding, 1)
-        self._post(holding.slot)
+        if before is not NONE:
+            self._count(device, slot, before, -booked, -1)
+        if standing is not NONE:
+            self._count(device, slot, standing, capacity, 1)
+        if slot.index == RETIRED:
+            return
+        arrivals = (standing is LIVE or standing is COMING) - (before is LIVE or before is COMING)
+        if arrivals:
+            self._count_on_network(device.network, slot, arrivals)
+        # Most entries only turn a holder on the way into a live one, which changes no price.
+        if arrivals or capacity != booked or slot.away or before is AWAY:
+            self._post(slot)
 
     def reprice(self, elapsed_s: float, window_s: float) -> None:
         """Fold the pieces asked in the last `elapsed_s` into each slot's demand."""
@@ -120,15 +136,12 @@ class Book:
             value += self._risk_price(len(slot.live) - 1, independence) * relief
         return value
 
-    def _count(self, device: Device, holding: Holding, sign: int) -> None:
-        slot, standing, capacity = holding.slot, holding.standing, sign * holding.capacity
-        if standing is Standing.NONE:
-            return
-        if standing is Standing.AWAY:
+    def _count(self, device: Device, slot: Slot, standing: Standing, capacity: float, sign: int) -> None:
+        if standing is AWAY:
             slot.away += sign
             slot.away_capacity += capacity
             return
-        if standing is Standing.COMING:
+        if standing is COMING:
             self.coming += sign
         else:
             slot.live_capacity += capacity
@@ -136,18 +149,21 @@ class Book:
                 slot.live[device] = None
             else:
                 del slot.live[device]
-        neighbours = device.network.holders.item(slot.index)
-        device.network.holders[slot.index] = neighbours + sign
-        depth = neighbours if sign > 0 else neighbours - 1
-        slot.independence += sign * self._weight[min(depth, MAX_DEPTH)]
-        slot.networks += sign * (depth == 0)
         slot.capacity += capacity
-        self.unsupplied -= sign * (slot.present == (sign < 0))
-        slot.present += sign
         if device.shelf:
             self._layer_capacity += capacity
         else:
             self._slice_capacity += capacity
+
+    def _count_on_network(self, network: Network, slot: Slot, sign: int) -> None:
+        neighbours = network.holders.item(slot.index)
+        network.holders[slot.index] = neighbours + sign
+        depth = neighbours if sign > 0 else neighbours - 1
+        if depth < MAX_DEPTH:
+            slot.independence += sign * self._weight[depth]
+            slot.networks += sign * (depth == 0)
+        self.unsupplied -= sign * (slot.present == (sign < 0))
+        slot.present += sign
 
     def _post(self, slot: Slot) -> None:
         holders, independence, networks, capacity = (

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shoal.model.format import Manifest, SliceInfo
 from shoal.wire.cluster_map import ClusterMap
@@ -13,7 +15,10 @@ from shoal.wire.cluster_map import ClusterMap
 if TYPE_CHECKING:
     from shoal.market.devices import Device
 
+_Number = TypeVar("_Number", np.int32, np.float64)
+
 Layers = list[list[SliceInfo]]
+RETIRED = -1  # The index of a slot or shelf that is no longer on offer, though devices may still name it.
 
 
 class Offering(NamedTuple):
@@ -36,6 +41,7 @@ class Slot:
     index: int
     cell: int
     info: SliceInfo
+    key: tuple[int, str]  # As in a grant.
     draining: bool = True
     live: dict[Device, None] = field(default_factory=dict)
     live_capacity: float = 0.0
@@ -48,10 +54,6 @@ class Slot:
     asked: float = 0.0  # Pieces since the last repricing.
     measured_demand: float = 0.0
     demand: float = 0.0  # What the price assumes.
-
-    @property
-    def key(self) -> tuple[int, str]:
-        return self.cell, self.info.hash
 
 
 @dataclass(eq=False, slots=True)
@@ -66,7 +68,8 @@ class Shelf:
 class Catalogue:
     """Slots are numbered cell by cell. A slice that two versions share is one slot."""
 
-    def __init__(self, offering: Offering) -> None:
+    def __init__(self, offering: Offering, old: Catalogue | None = None) -> None:
+        """It takes over the `old` one's slots and shelves that stay on offer, and retires the others."""
         self.offering = offering
         self.slots: list[Slot] = []
         self.by_key: dict[tuple[int, str], Slot] = {}
@@ -78,7 +81,10 @@ class Catalogue:
         for cell, layer in enumerate(offering.cell_layers):
             for version, layers in offering.versions.items():
                 if layer < len(layers):
-                    self._stock(cell, version, layers[layer])
+                    self._stock(cell, version, layers[layer], old)
+        # For the books' arrays: each one's index before, or RETIRED if it is new.
+        self.slots_before = _renumber(self.slots, old.slots if old else [])
+        self.shelves_before = _renumber(self.shelves, old.shelves if old else [])
         self.serve(offering)
         self.sizes = np.array([slot.info.size_bytes for slot in self.slots])
         self.cell_starts = np.array([slots[0].index for slots in self.by_cell.values()])
@@ -112,21 +118,40 @@ class Catalogue:
             if info.hash not in self.by_hash or not all(slot.live for slot in self.by_hash[info.hash])
         ]
 
-    def _stock(self, cell: int, version: str, slices: list[SliceInfo]) -> None:
-        slots = [self.by_key.get((cell, info.hash)) or self._add(cell, info) for info in slices]
+    def _stock(self, cell: int, version: str, slices: list[SliceInfo], old: Catalogue | None) -> None:
+        slots = [self.by_key.get((cell, info.hash)) or self._add(cell, info, old) for info in slices]
         self.by_version[version] += slots
         shelves = self.shelves_by_cell.setdefault(cell, [])
         if all(shelf.slots != slots for shelf in shelves):
-            shelves.append(Shelf(len(self.shelves), cell, slots))
+            former = old.shelves_by_cell.get(cell, []) if old else []
+            kept = [shelf for shelf in former if shelf.slots == slots]
+            shelves.append(kept[0] if kept else Shelf(RETIRED, cell, slots))
             self.shelves.append(shelves[-1])
 
-    def _add(self, cell: int, info: SliceInfo) -> Slot:
-        slot = Slot(len(self.slots), cell, info)
+    def _add(self, cell: int, info: SliceInfo, old: Catalogue | None) -> Slot:
+        key = cell, info.hash
+        slot = self.by_key[key] = (old and old.by_key.get(key)) or Slot(RETIRED, cell, info, key)
         self.slots.append(slot)
-        self.by_key[slot.key] = slot
         self.by_hash.setdefault(info.hash, []).append(slot)
         self.by_cell.setdefault(cell, []).append(slot)
         return slot
+
+
+def carried(values: NDArray[_Number], before: NDArray[np.intp]) -> NDArray[_Number]:
+    """Renumbers the last axis of one of the books' arrays. What is new starts at zero."""
+    renumbered = np.zeros((*values.shape[:-1], len(before)), values.dtype)
+    kept = before != RETIRED
+    renumbered[..., kept] = values[..., before[kept]]
+    return renumbered
+
+
+def _renumber(new: Sequence[Slot | Shelf], old: Sequence[Slot | Shelf]) -> NDArray[np.intp]:
+    before = np.array([each.index for each in new], dtype=np.intp)
+    for each in old:
+        each.index = RETIRED
+    for index, each in enumerate(new):
+        each.index = index
+    return before
 
 
 def _bytes(slots: list[Slot]) -> int:

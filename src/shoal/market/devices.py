@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 from shoal.market.catalogue import Shelf, Slot
 from shoal.wire.market_messages import DeviceReport
 
+SHORT_LIST = 8  # Searching so few hashes costs less than making a set of them.
+
 
 class Standing(Enum):
     """How a holding counts as supply."""
@@ -20,6 +22,10 @@ class Standing(Enum):
     COMING = "is downloading the slice, or about to prove it"
     AWAY = "vanished, and is expected back"
     NONE = "does not count"
+
+
+# On Python 3.11 a member is slow to look up in its class, and the books do so for every holding.
+LIVE, COMING, AWAY, NONE = Standing.LIVE, Standing.COMING, Standing.AWAY, Standing.NONE
 
 
 @dataclass(eq=False, slots=True)
@@ -67,6 +73,7 @@ class Device:
     # What the market has decided.
     holdings: dict[str, Holding] = field(default_factory=dict)  # By hash, in the order of the grant.
     held_bytes: int = 0
+    grant: list[tuple[int, str]] = field(default_factory=list)  # The holdings, as of the last round.
     cell: int | None = None  # Its home. It holds slices elsewhere only while they are scarce.
     shelf: Shelf | None = None  # Set if it fits a whole layer.
     distance: int = 0  # Its round trip's class on that shelf.
@@ -99,20 +106,24 @@ class Device:
 
     def merge_reports(self) -> None:
         """Dispatchers hear the device at different moments, and each proves only its own cells' slices."""
-        heard = [report for report in self.reports.values() if report.answering]
-        self.present = bool(heard)
-        if not heard:
-            self.proven = ()
+        newest: DeviceReport | None = None
+        cached: Collection[str] = ()
+        proven: Collection[str] = ()
+        rtt_s = busy_s = 0.0
+        for report in self.reports.values():
+            if report.answering:
+                newest, speed = report, report.speed
+                cached = {*cached, *report.cached} if cached else report.cached
+                proven = {*proven, *report.proven} if proven else report.proven
+                if speed.rtt_s > 0 and not 0 < rtt_s <= speed.rtt_s:
+                    rtt_s = speed.rtt_s
+                if speed.row_s and speed.row_s + speed.piece_s > busy_s:
+                    busy_s = speed.row_s + speed.piece_s
+        self.present, self.proven = newest is not None, proven if len(proven) <= SHORT_LIST else set(proven)
+        if newest is None:
             return
-        newest = heard[-1]
-        self.budget_bytes = newest.budget_bytes
+        self.budget_bytes, self.leaving = newest.budget_bytes, newest.leaving
         self.loading, self.loaded_bytes = newest.loading, newest.loaded_bytes
-        self.leaving = newest.leaving
-        self.cached = {digest for report in heard for digest in report.cached} or ()
-        self.proven = {digest for report in heard for digest in report.proven} or ()
-        self.rtt_s = min([report.speed.rtt_s for report in heard if report.speed.rtt_s > 0], default=0.0)
-        busy_s = max(
-            [report.speed.row_s + report.speed.piece_s for report in heard if report.speed.row_s] or [0]
-        )
+        self.cached, self.rtt_s = cached if len(cached) <= SHORT_LIST else set(cached), rtt_s
         if busy_s > 0:
             self.pieces_per_s = 1 / busy_s

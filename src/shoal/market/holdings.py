@@ -2,10 +2,11 @@
 
 import heapq
 import itertools
+import math
 
 from shoal.market.book import Book
 from shoal.market.catalogue import Catalogue, Shelf, Slot
-from shoal.market.devices import Device, Holding, Standing
+from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Standing
 from shoal.market.downloads import Downloads
 from shoal.market.rules import Rules
 from shoal.market.spread import Spread, distance_class
@@ -24,14 +25,14 @@ class Holdings:
         self._typical_share = UNMEASURED_SHARE
         self._alarms: list[tuple[float, int, Device]] = []
         self._order = itertools.count()
-        self.restock(catalogue)
+        self.catalogue, self.book, self.spread = catalogue, Book(catalogue, rules), Spread(catalogue)
 
     def restock(self, catalogue: Catalogue) -> None:
-        """Open empty books. The caller enters each device again."""
+        """The caller has each device give up what is retired, before it is given anything else."""
         self.catalogue = catalogue
         self.edits += 1
-        self.book = Book(catalogue, self.rules)
-        self.spread = Spread(catalogue)
+        self.book.restock(catalogue)
+        self.spread.restock(catalogue)
 
     def fits_layer(self, device: Device) -> bool:
         return device.budget_bytes >= self.catalogue.layer_bytes
@@ -53,7 +54,7 @@ class Holdings:
         self.edits += 1
 
     def remove(self, device: Device, holding: Holding) -> None:
-        self.book.enter(device, holding, Standing.NONE, 0.0)
+        self.book.enter(device, holding, NONE, 0.0)
         del device.holdings[holding.slot.info.hash]
         device.held_bytes -= holding.slot.info.size_bytes
         self.changed[device] = None
@@ -67,15 +68,22 @@ class Holdings:
 
     def recount(self, device: Device, now: float) -> None:
         """Bring the book in line with what is known of the device."""
-        if device.holdings:
-            self._measure(device)
         self.downloads.follow(device, now)
+        if not device.holdings:
+            return
+        self._measure(device)
+        all_live = True
         for digest, holding in device.holdings.items():
-            standing = Standing.LIVE if digest in device.proven else self._standing(device, holding, now)
+            if digest in device.proven:
+                standing = LIVE
+            else:
+                standing, all_live = self._standing(device, holding, now), False
             if device.leaving:
-                standing = Standing.NONE
+                standing = NONE
             if standing is not holding.standing or holding.capacity != device.share:
                 self.book.enter(device, holding, standing, device.share)
+        if all_live:
+            device.wake_at = math.inf  # No proof is left to wait for.
 
     def wake(self, device: Device, at: float) -> None:
         """Have the device looked at again at that time, or earlier."""
@@ -88,30 +96,30 @@ class Holdings:
         while self._alarms and self._alarms[0][0] <= now:
             at, _, device = heapq.heappop(self._alarms)
             if at == device.wake_at:
-                device.wake_at = float("inf")
+                device.wake_at = math.inf
                 devices.append(device)
         return devices
 
     def _standing(self, device: Device, holding: Holding, now: float) -> Standing:
         """Of a holding that is not live."""
-        if holding.standing in (Standing.LIVE, Standing.AWAY):
+        if holding.standing is LIVE or holding.standing is AWAY:
             holding.prove_by = now + self.rules.proof_s
         if not device.present:
             if now < device.excused_until:
-                counted = device.trusted or holding.standing is not Standing.NONE
-                return Standing.COMING if counted else Standing.NONE
+                counted = device.trusted or holding.standing is not NONE
+                return COMING if counted else NONE
             self.strike(device)
-            return Standing.AWAY if holding.cached and device.trusted else Standing.NONE
+            return AWAY if holding.cached and device.trusted else NONE
         if now >= holding.prove_by if holding.cached else device.stalled:
             self.strike(device)
-            return Standing.NONE
+            return NONE
         if holding.cached:
             self.wake(device, holding.prove_by)
         elif holding.late:
-            return Standing.NONE
+            return NONE
         if not device.trusted and device.network.distrusted(self.rules.free_strikes):
-            return Standing.NONE
-        return Standing.COMING
+            return NONE
+        return COMING
 
     def strike(self, device: Device) -> None:
         if not device.trusted and not device.struck:

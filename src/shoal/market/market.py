@@ -26,6 +26,7 @@ class Market:
         self.volunteers = Volunteers(self.holdings)
         self.moves = Moves(self.holdings, self.volunteers)
         self._caught_up = False
+        self._outdated = 0  # So many of the unread, from the first, may still hold retired slots.
         self._opened_at: float | None = None
         self._ticked_at = self._doubted_at = 0.0
 
@@ -53,16 +54,9 @@ class Market:
         if old.lists_the_same(offering):
             old.serve(offering)
             return
-        catalogue = Catalogue(offering)
-        for slot in old.slots:
-            if successor := catalogue.by_key.get(slot.key):
-                successor.measured_demand, successor.demand = slot.measured_demand, slot.demand
-        holdings.restock(catalogue)
+        holdings.restock(Catalogue(offering, old))
         self.roster.restock()
-        for device in self.roster.devices.values():
-            placement.carry_over(holdings, device, now)
-            if device.free_bytes >= catalogue.smallest_bytes:
-                self.roster.unread[device] = None
+        self._outdated = len(self.roster.unread)
 
     def report(self, dispatcher: str, report: Report, now: float) -> None:
         self.roster.hear(dispatcher, report, now)
@@ -88,9 +82,12 @@ class Market:
         read = list(itertools.islice(roster.unread, READS_PER_ROUND))
         for device in read:
             del roster.unread[device]
+            if self._outdated:
+                self._outdated -= 1
+                placement.carry_over(holdings, device, now)
             self._read(device, now)
         self._caught_up = may_decide and (self._caught_up or not roster.unread)
-        if self._caught_up and holdings.catalogue.slots:
+        if self._caught_up and not self._outdated and holdings.catalogue.slots:
             self._decide(now)
         roster.charge_strikes()
         return self._grants(read, now)
@@ -145,17 +142,19 @@ class Market:
     def _grants(self, read: list[Device], now: float) -> dict[str, list[Grant]]:
         grants: dict[str, list[Grant]] = defaultdict(list)
         changed = self.holdings.changed
+        for device in changed:
+            device.grant = [holding.slot.key for holding in device.holdings.values()]
         for device in dict.fromkeys(read) | changed:
             if not device.present and not device.told and not device.barred_until:
                 continue  # An earlier leader's grant stands until the device is heard.
-            slots = [holding.slot.key for holding in device.holdings.values()]
+            slots = device.grant
             reason = "" if slots else self._idle_reason(device)
             news = device in changed or reason != device.idle_reason
             device.idle_reason = reason
-            grant = Grant(device.id, slots, reason, max(0.0, device.barred_until - now))
+            barred_s = max(0.0, device.barred_until - now) if device.barred_until else 0.0
             for dispatcher, report in device.reports.items():
-                if news or report.granted != slots or (grant.barred_s and not report.barred_s):
-                    grants[dispatcher].append(grant)
+                if news or report.granted != slots or (barred_s and not report.barred_s):
+                    grants[dispatcher].append(Grant(device.id, slots, reason, barred_s))
                     device.told = True
         changed.clear()
         return grants

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from shoal.market import placement
 from shoal.market.book import ENOUGH_HOLDERS, is_first_copy
 from shoal.market.catalogue import Slot
-from shoal.market.devices import Device, Holding, Network, Standing
+from shoal.market.devices import LIVE, Device, Holding, Network
 from shoal.market.holdings import Holdings
 from shoal.market.spread import distance_class
 from shoal.market.volunteers import Volunteers
@@ -204,7 +204,7 @@ class Moves:
 
 
 def _steady(device: Device) -> bool:
-    return bool(device.holdings) and all(h.standing is Standing.LIVE for h in device.holdings.values())
+    return bool(device.holdings) and all(h.standing is LIVE for h in device.holdings.values())
 
 
 def _in_whole_layer(device: Device, slot: Slot) -> bool:

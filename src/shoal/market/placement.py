@@ -5,8 +5,8 @@ from collections import Counter
 import numpy as np
 
 from shoal.market.book import Prices
-from shoal.market.catalogue import Shelf, Slot
-from shoal.market.devices import Device, Standing
+from shoal.market.catalogue import RETIRED, Shelf, Slot
+from shoal.market.devices import NONE, Device
 from shoal.market.holdings import Holdings
 from shoal.market.spread import distance_class
 
@@ -78,8 +78,10 @@ def best_home(holdings: Holdings, device: Device, prices: Prices) -> tuple[int, 
 def ranked(slots: list[Slot], device: Device, prices: Prices) -> list[Slot]:
     """Those on offer, best first. A slice that the device has already goes before any download."""
     price = prices.item
-    on_offer = [slot for slot in slots if price(slot.index) >= 0]
-    on_offer.sort(key=lambda slot: price(slot.index), reverse=True)
+    priced = {slot: price(slot.index) for slot in slots}
+    on_offer = sorted(slots, key=priced.__getitem__, reverse=True)
+    while on_offer and priced[on_offer[-1]] < 0:
+        on_offer.pop()
     if device.cached:
         on_offer.sort(key=lambda slot: slot.info.hash not in device.cached)
     return on_offer
@@ -107,16 +109,18 @@ def stands_in(holdings: Holdings, device: Device) -> bool:
 
 
 def carry_over(holdings: Holdings, device: Device, now: float) -> None:
-    """Enter the device in freshly opened books, with the slots that are still on offer."""
-    by_key = holdings.catalogue.by_key
-    for digest, holding in list(device.holdings.items()):
-        if slot := by_key.get(holding.slot.key):
-            holding.slot, holding.standing = slot, Standing.NONE
+    """Take from the device what is no longer on offer, and settle it among the rest."""
+    catalogue, held = holdings.catalogue, list(device.holdings.values())
+    at_home = device.shelf.index != RETIRED if device.shelf else device.cell in catalogue.by_cell
+    if not held or (at_home and all(holding.slot.index != RETIRED for holding in held)):
+        return
+    for holding in held:
+        holdings.book.enter(device, holding, NONE, 0.0)
+        if slot := catalogue.by_key.get(holding.slot.key):
+            holding.slot = slot
         else:
-            del device.holdings[digest]
-            device.held_bytes -= holding.slot.info.size_bytes
-            holdings.changed[device] = None
-    device.cell = device.shelf = None
+            holdings.remove(device, holding)
+    holdings.settle(device, None)
     if device.holdings:
         _settle_among(holdings, device, [holding.slot for holding in device.holdings.values()])
     holdings.recount(device, now)

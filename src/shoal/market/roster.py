@@ -3,8 +3,8 @@
 import math
 
 import numpy as np
-from numpy.typing import NDArray
 
+from shoal.market.catalogue import carried
 from shoal.market.devices import Device, Network
 from shoal.market.holdings import Holdings
 from shoal.wire.market_messages import DeviceReport, Report
@@ -89,7 +89,8 @@ class Roster:
 
     def restock(self) -> None:
         for network in self.networks.values():
-            network.holders = self._no_holders()
+            network.holders = carried(network.holders, self._holdings.catalogue.slots_before)
+        self.unread.update(dict.fromkeys(self.devices.values()))
 
     def _enrol(self, news: DeviceReport) -> Device:
         device = self.devices[news.device] = Device(news.device, self._network(news.domain))
@@ -98,11 +99,8 @@ class Roster:
 
     def _network(self, name: str) -> Network:
         if name not in self.networks:
-            self.networks[name] = Network(name, self._no_holders())
+            self.networks[name] = Network(name, np.zeros(len(self._holdings.catalogue.slots), dtype=np.int32))
         return self.networks[name]
-
-    def _no_holders(self) -> NDArray[np.int32]:
-        return np.zeros(len(self._holdings.catalogue.slots), dtype=np.int32)
 
     def _arrive(self, device: Device, now: float) -> None:
         rules = self._rules
@@ -126,8 +124,10 @@ class Roster:
 
     def _check_holdings(self, device: Device, now: float) -> None:
         holdings = self._holdings
-        if device.proven:
+        if device.proven and not device.trusted:
             self._trust(device, True)
+        if device.cell is None and not device.holdings:
+            return
         for digest, holding in list(device.holdings.items()):
             if digest not in device.cached:
                 if holding.cached:  # Wiped: the download must be admitted like any other.

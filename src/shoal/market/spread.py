@@ -9,7 +9,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.market.catalogue import Catalogue, Shelf
+from shoal.market.catalogue import RETIRED, Catalogue, Shelf, carried
 
 NEAREST_S = 0.002
 CLASS_RATIO = 1.15
@@ -30,13 +30,18 @@ def distance_class(rtt_s: float) -> int:
 
 class Spread:
     def __init__(self, catalogue: Catalogue) -> None:
+        self._rivals = np.zeros((CLASSES, 0))
+        self.restock(catalogue)
+
+    def restock(self, catalogue: Catalogue) -> None:
         self._catalogue = catalogue
-        self._rivals = np.zeros((CLASSES, len(catalogue.shelves)))
+        self._rivals = carried(self._rivals, catalogue.shelves_before)
         self._weights = np.ones(len(catalogue.shelves))
         self.reweigh()
 
     def count(self, shelf: Shelf, distance: int, sign: int) -> None:
-        self._rivals[:, shelf.index] += sign * _RIVALRY[:, distance]
+        if shelf.index != RETIRED:
+            self._rivals[:, shelf.index] += sign * _RIVALRY[:, distance]
 
     def reweigh(self) -> None:
         """Share each cell's holders between its versions."""

@@ -7,7 +7,7 @@ from collections import Counter, deque
 from shoal.market import placement
 from shoal.market.book import FIRST_COPY, Prices, is_first_copy
 from shoal.market.catalogue import Slot
-from shoal.market.devices import Device, Network, Standing
+from shoal.market.devices import NONE, Device, Network
 from shoal.market.holdings import Holdings
 
 MAX_SLOTS_PER_ROUND = 1000
@@ -53,7 +53,7 @@ class Volunteers:
             and not device.barred_until
             and (device.trusted or not device.holdings)
             and device.free_bytes >= self._holdings.catalogue.smallest_bytes
-            and all(h.cached and h.standing is not Standing.NONE for h in device.holdings.values())
+            and all(h.cached and h.standing is not NONE for h in device.holdings.values())
         )
 
     def place(self, now: float, thawed: bool) -> None:
