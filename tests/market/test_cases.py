@@ -15,7 +15,7 @@ def simulate(*arguments):
     return CliRunner().invoke(main, ["simulate", *map(str, arguments)])
 
 
-QUICK = ["thin-outage", "thin-wiped", "thin-shift", "thin-rollout", "cold", "hoarders"]
+QUICK = ["thin-outage", "thin-wiped", "thin-shift", "thin-rollout", "cold", "cold-churn", "hoarders"]
 
 
 @pytest.mark.parametrize("name", ["herd", *(f"market/{name}" for name in QUICK)])

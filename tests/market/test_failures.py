@@ -271,3 +271,21 @@ def test_speeds_that_a_standby_guesses_move_nobody_but_a_lasting_change_does():
         bazaar.market.doubt_loads(bazaar.now)
     bazaar.run(30)
     assert bazaar.downloads > 0
+
+
+@pytest.mark.parametrize("dispatcher_lost", [False, True])
+def test_a_sole_holder_is_replaced_at_once_unless_it_is_its_dispatcher_that_vanished(dispatcher_lost):
+    bazaar = Bazaar(layers(1, 2))
+    phones = bazaar.join("phone", 2, slices=1)
+    bazaar.run(8)
+    bazaar.market.origin_bytes_per_s = 0  # Only first copies start.
+    (idle,) = bazaar.join("idle", 1, slices=1)
+    bazaar.run(1)
+    if dispatcher_lost:
+        del bazaar.devices["phone0"]
+        for dispatcher in bazaar.dispatchers:
+            bazaar.market.lose(dispatcher, bazaar.now)
+    else:
+        phones[0].answering = False
+    bazaar.run(0.25)
+    assert idle.granted == ([] if dispatcher_lost else phones[0].granted)

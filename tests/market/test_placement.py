@@ -152,3 +152,14 @@ def test_a_smaller_budget_is_obeyed():
     bazaar.run(1)
     assert len(device.granted) == 2
     assert bazaar.downloads == 4
+
+
+def test_a_cold_start_waits_for_better_links_only_with_devices_that_could_be_bettered():
+    bazaar = Bazaar(layers(2, 4))
+    bazaar.market.origin_bytes_per_s = SIZE / 100
+    (phone,), (gpu,) = bazaar.join("phone", 1, slices=1), bazaar.join("gpu", 1, slices=4)
+    bazaar.run(0.5)
+    assert gpu.granted
+    assert not phone.granted
+    bazaar.run(4)
+    assert phone.granted

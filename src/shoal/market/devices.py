@@ -90,6 +90,7 @@ class Device:
     queued: Network | None = None  # The network under which it waits for a download.
     absent_since: float | None = None
     excused_until: float = 0.0
+    orphaned_until: float = 0.0  # It is its dispatcher that vanished.
     barred_until: float = 0.0  # 0 unless it is barred.
     wake_at: float = float("inf")
 

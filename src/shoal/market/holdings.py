@@ -107,7 +107,9 @@ class Holdings:
         if not device.present:
             if now < device.excused_until:
                 counted = device.trusted or holding.standing is not NONE
-                return COMING if counted else NONE
+                # Chats are waiting for a slot's only holder, so its replacement does not.
+                alone = holding.slot.present == (holding.standing is LIVE or holding.standing is COMING)
+                return COMING if counted and (now < device.orphaned_until or not alone) else NONE
             self.strike(device)
             return AWAY if holding.cached and device.trusted else NONE
         if now >= holding.prove_by if holding.cached else device.stalled:

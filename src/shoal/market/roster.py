@@ -36,9 +36,10 @@ class Roster:
                 self.unread[device] = None
         for news in report.devices:
             device = self.devices.get(news.device) or self._enrol(news)
-            device.reports.pop(dispatcher, None)  # The newest report goes last.
+            if device.reports.pop(dispatcher, None) is None:  # The newest report goes last.
+                connected[device] = None
             device.reports[dispatcher] = news
-            connected[device] = self.unread[device] = None
+            self.unread[device] = None
             if news.barred_s > 0 and now + news.barred_s > device.barred_until + BAR_ECHO_S:
                 device.barred_until = now + news.barred_s
                 self._holdings.changed[device] = None
@@ -48,7 +49,7 @@ class Roster:
         for device in self._by_dispatcher.pop(dispatcher, {}):
             del device.reports[dispatcher]
             if device.present:
-                device.excused_until = now + self._rules.orphan_s
+                device.excused_until = device.orphaned_until = now + self._rules.orphan_s
             self.unread[device] = None
 
     def read(self, device: Device, now: float) -> None:

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 from collections import Counter, deque
 
 from shoal.market import placement
@@ -32,7 +33,7 @@ class Volunteers:
         self._waiting: Counter[Network] = Counter()
         self._distrusted = 0  # Networks that wait, but get no share.
         self._thawed = True
-        self._gathering_since: float | None = None
+        self._gathering_since = -math.inf
         self._order = itertools.count()
 
     def __len__(self) -> int:
@@ -60,8 +61,7 @@ class Volunteers:
         """Unless `thawed`, prices are not believed: only a first copy is urgent, and none spans layers."""
         holdings = self._holdings
         self._thawed = thawed
-        if self._gathering(now):
-            return
+        gathering = self._gathering(now)
         self._requeue(now)
         slots = refusals = 0
         # The lane that the best offer could use. While it is shut, nobody needs to be asked.
@@ -74,6 +74,8 @@ class Volunteers:
             queue = (first or second) if holdings.book.unsupplied else (second or first)
             ceiling = FIRST_COPY if holdings.book.unsupplied else urgent_price
             if not queue or not holdings.downloads.admits(ceiling, holdings.catalogue.slice_bytes):
+                break
+            if gathering and not holdings.fits_layer(queue[0][-1]):
                 break
             device = heapq.heappop(queue)[-1]
             slots += 1
@@ -103,13 +105,16 @@ class Volunteers:
             self.offer(device)
 
     def _gathering(self, now: float) -> bool:
-        """At a cold start, the first devices to arrive are rarely those that would finish first."""
+        """At a cold start, the first devices to arrive are rarely those that would finish first.
+
+        Those that fit a layer need not wait, since no later one would go before them.
+        """
         holdings = self._holdings
-        if not self._homeless or holdings.book.unsupplied < len(holdings.catalogue.slots):
-            self._gathering_since = None
-            return False
-        if self._gathering_since is None:
-            self._gathering_since = now
+        if holdings.book.unsupplied == len(holdings.catalogue.slots):
+            if not self._homeless:
+                self._gathering_since = -math.inf
+            elif self._gathering_since == -math.inf:
+                self._gathering_since = now
         model_s = holdings.catalogue.model_bytes / max(1.0, holdings.downloads.origin_bytes_per_s)
         return now < self._gathering_since + min(MAX_GATHER_S, holdings.rules.gather_share * model_s)
 
