@@ -21,6 +21,7 @@ from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.jobs import Client
 from shoal.dispatch.keyring import Keyring
+from shoal.engine.convoys import CROWDED_ROWS
 from shoal.lab.bench.models import make_versions
 from shoal.lab.fleet.charges import Charges
 from shoal.lab.fleet.roster import deal, draw_roster
@@ -175,6 +176,7 @@ def main():
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--replies", type=float, default=4000, help="reply rows a second")
     parser.add_argument("--prompts", type=float, default=1500, help="prompt rows a second")
+    parser.add_argument("--convoy", type=int, default=CROWDED_ROWS, help="the fewest rows in one; 0 for none")
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--stall", type=float, default=0, help="seconds for which results are held up, once")
     parser.add_argument("--planner", default="shoal.dispatch.planner:Planner")
@@ -185,7 +187,11 @@ def main():
         world, _, load = assemble(scenario, Path(folder), getattr(importlib.import_module(module), name))
     world.run(WARM_UP_S)
     rng = world.rng
-    world.every(lambda: rng.expovariate(options.replies), lambda: load.ask(Priority.REPLY, 1))
+    sizes = range(options.convoy, 2 * options.convoy + 1) if options.convoy else [1]
+    world.every(
+        lambda: rng.expovariate(options.replies / np.mean(sizes)),
+        lambda: load.ask(Priority.REPLY, rng.choice(sizes)),
+    )
     world.every(
         lambda: rng.expovariate(options.prompts / 13), lambda: load.ask(Priority.PROMPT, rng.randint(10, 16))
     )

@@ -3,7 +3,7 @@ import random
 
 import numpy as np
 
-from shoal.engine.cadence import LONGEST_DELAY_S, STRETCH, Cadence
+from shoal.engine.cadence import LONGEST_DELAY_S, Cadence
 
 STRIDE_S = 0.2
 
@@ -25,12 +25,8 @@ def test_late_tokens_are_evened_out_at_a_bounded_delay():
     cadence, rng = Cadence(), random.Random(0)
     play(cadence, 200, rng)
     sampled, released = play(cadence, 1000, rng)
-    assert (
-        np.quantile(np.diff(released), 0.99)
-        <= STRETCH * STRIDE_S + 1e-9
-        < np.quantile(np.diff(sampled), 0.99)
-    )
-    assert max(released - sampled) < 0.36
+    assert np.quantile(np.diff(released), 0.99) < 1.1 * STRIDE_S < np.quantile(np.diff(sampled), 0.99)
+    assert max(released - sampled) < 0.4
 
 
 def test_tokens_that_need_no_check_are_not_held():

@@ -212,3 +212,16 @@ def test_a_row_without_a_holder_holds_up_only_its_own_chat(crowded):
         crowded.grant(device)
     crowded.finish(*crowded.replies)
     crowded.settle()
+
+
+@pytest.mark.parametrize(("chats", "crowded"), [(2, False), (6, True)])
+def test_the_rows_of_all_its_layers_together_crowd_a_dispatcher(chats, crowded):
+    rig = Rig()
+    rig.device(delay_s=NEXT_DOOR_S)
+    rig.warm_up()
+    for seed in range(chats):
+        rig.chat([seed + 1], 1000, seed)
+    rig.run(1)
+    planners = rig.station.dispatcher.router.planners.values()
+    assert all(planner.rows_per_s < planner.crowded_rows_per_s for planner in planners)
+    assert {(planner.crowded, planner.sharing) for planner in planners} == {(crowded, crowded)}

@@ -8,7 +8,7 @@ from collections import Counter
 
 from shoal.wire import frames
 from tests.promises.lies import add_to_sums, flip_bit
-from tests.promises.rig import Rig, SplitProofs, WholeProofs
+from tests.promises.rig import BundledSums, Rig, SplitProofs, WholeProofs
 from tests.promises.toys import SLICES
 from tests.promises.wires import LEASE_S
 from tests.store.fakes import Delay, away, direct
@@ -139,6 +139,27 @@ class Simulation:
         self.rig.engine.stop(reply.listener, self.rig.now)
 
 
+class ConvoySimulation(Simulation):
+    """Enough chats reply at once that the faults strike convoys."""
+
+    def __init__(self, seed):
+        super().__init__(seed, BundledSums)
+        leaving = self.rig.engine.scheduler.convoys.next_leaving
+
+        def counted(now):
+            convoy = leaving(now)
+            self.pieces["convoys"] += len(convoy) > 1
+            return convoy
+
+        self.rig.engine.scheduler.convoys.next_leaving = counted
+
+    def start_chat(self):
+        super().start_chat()
+        for _ in range(8 - len(self.rig.engine.chats)):
+            self.rig.chat([self.rng.randrange(100)], self.rng.randint(10, 40), self.rng.getrandbits(32))
+
+
 if __name__ == "__main__":
     for number in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        print(number, dict(Simulation(number).play()), flush=True)
+        for simulation in Simulation, ConvoySimulation:
+            print(number, dict(simulation(number).play()), flush=True)

@@ -3,10 +3,15 @@ from collections import Counter
 import pytest
 
 from tests.promises.rig import BundledSums
-from tests.promises.simulation import Simulation
+from tests.promises.simulation import ConvoySimulation, Simulation
 
 
 @pytest.mark.parametrize("planner", [None, BundledSums])
 def test_every_promise_holds_under_random_faults(planner):
     met = sum((Simulation(seed, planner).play() for seed in range(12)), Counter())
     assert met.keys() >= {"used", "late", "stale", "wrong", "rollbacks"}
+
+
+def test_every_promise_holds_for_convoys_under_random_faults():
+    met = sum((ConvoySimulation(seed).play() for seed in range(6)), Counter())
+    assert met.keys() >= {"used", "late", "stale", "wrong", "rollbacks", "convoys"}

@@ -21,6 +21,8 @@ Waiting = deque[tuple[float, Item]]  # Since when.
 WHOLE_WAIT_S = 0.06
 MOST_SPLIT_ITEMS = 32
 LONGEST_CALL_S = 0.4
+# Rows that find holders of the whole layer free are shared among more of them, in calls this much shorter.
+SHORTER_WHEN_FREE = 0.5
 
 
 class Backlog:
@@ -84,7 +86,10 @@ class Backlog:
         holding = lanes.free(lane[::-1] if self._patient else lane, self._call_s, waited_s, now)
         if holding is None:
             return False
-        call_s = self._call_s if lane is self._pool.whole else min(self._call_s + waited_s, LONGEST_CALL_S)
+        if lane is self._pool.whole:
+            call_s = min(self._call_s * SHORTER_WHEN_FREE + waited_s, self._call_s)
+        else:
+            call_s = min(self._call_s + waited_s, LONGEST_CALL_S)
         if items := self._take(queue, holding, lanes.busy_s(holding, call_s)):
             self._send(holding, BOTH, items, 1, now)
         return True

@@ -44,7 +44,7 @@ class Order(NamedTuple):
 
 
 class Planner:
-    # When sums are asked for this often, engines are told to send them in convoys.
+    # When all of a dispatcher's layers get this many reply rows, it would rather have them in convoys.
     crowded_rows_per_s = 1500
 
     def __init__(self, pool: Pool, send: Send, send_batch: SendBatch) -> None:
@@ -126,15 +126,20 @@ class Planner:
                     if not self.pool.has_live_holder(slice_at, order.avoid):
                         yield from ((row.job, slice_at) for row, _ in items)
 
-    def review(self, now: float) -> None:
+    @property
+    def rows_per_s(self) -> float:
+        return self._whole_rows_per_s + self._grouped_rows_per_s
+
+    def review(self, all_rows_per_s: float, now: float) -> None:
         """A few times a second: ranks the holders, and reserves the nearest for replies."""
         pool, top_k = self.pool, self.pool.layer.top_k
         pool.sort()
         self.splitting = self._worth_splitting = self.is_worth_splitting()
-        self.sharing = not self.splitting and is_worth_sharing(pool)
+        crowded = all_rows_per_s > self.crowded_rows_per_s
+        self.sharing = not self.splitting and is_worth_sharing(pool, crowded)
+        self.crowded = crowded and (self.splitting or self.sharing)
         proved = 0 if self.splitting else top_k
         self._reserve(proved, now)
-        self.crowded = self.splitting and self._whole_rows_per_s > self.crowded_rows_per_s
         calls_s = CALL_COST_S * min(top_k, len(pool.lanes))
         self._grouped_s = max(lanes.unloaded_s(lane, 1) for lane in pool.lanes) + calls_s
         self.reply_s = min(self._grouped_s, lanes.unloaded_s(pool.whole, proved))

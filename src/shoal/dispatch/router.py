@@ -113,9 +113,10 @@ class Router:
         """A few times a second, with whether this process is short of CPU."""
         self.hedging.review()
         self._gatherer.give_up_old_sums(now)
+        rows_per_s = sum(planner.rows_per_s for planner in self.planners.values())
         for planner in self.planners.values():
             planner.pool.frames_are_scarce = busy
-            planner.review(now)
+            planner.review(rows_per_s, now)
         self.unpark(now)
         for planner in self.planners.values():
             for job, slice_at in planner.stuck(now - STUCK_S):

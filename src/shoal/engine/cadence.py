@@ -9,11 +9,13 @@ the delay once. A token is never released before its check, however late.
 import math
 from collections import deque
 
+import numpy as np
+
 SAMPLES = 1024
 QUANTILE = 0.995
 LONGEST_DELAY_S = 1.0
-# How much longer than the usual stride a gap may be made, to fill the buffer again.
-STRETCH = 1.08
+# In standard deviations of a stride: the buffer, and how much longer than the mean a gap is while that fills.
+BUFFER, STRETCH = 5.0, 0.5
 
 
 class Cadence:
@@ -25,15 +27,11 @@ class Cadence:
 
     def review(self) -> None:
         if self.lags_s and self.strides_s:
-            lags_s, strides_s = sorted(self.lags_s), sorted(self.strides_s)
-            lag_s, usual_s = _quantile(lags_s, QUANTILE), _quantile(strides_s, 0.5)
-            # Tokens that need not wait for a check are not held for their own sake.
-            buffer_s = _quantile(strides_s, QUANTILE) - usual_s if lag_s else 0.0
-            self.delay_s, self._longest_gap_s = min(lag_s + buffer_s, LONGEST_DELAY_S), STRETCH * usual_s
+            lag_s, strides_s = sorted(self.lags_s)[int(QUANTILE * len(self.lags_s))], np.array(self.strides_s)
+            mean_s, deviation_s = float(strides_s.mean()), float(strides_s.std())
+            # Tokens that need not wait for a check are not held for the buffer's sake.
+            self.delay_s = min(lag_s + BUFFER * deviation_s, LONGEST_DELAY_S) if lag_s else 0.0
+            self._longest_gap_s = mean_s + STRETCH * deviation_s
 
     def release_at(self, sampled_at: float, last_released_at: float) -> float:
         return min(sampled_at + self.delay_s, last_released_at + self._longest_gap_s)
-
-
-def _quantile(ordered: list[float], share: float) -> float:
-    return ordered[int(share * len(ordered))]

@@ -33,9 +33,9 @@ class RandomPlanner(Planner):
         if unplaced:
             self.parked.append(order._replace(items=unplaced))
 
-    def review(self, now: float) -> None:
+    def review(self, all_rows_per_s: float, now: float) -> None:
         """Engines refuse chats while rows take far longer than `reply_s`. This carries them all."""
-        super().review(now)
+        super().review(0.0, now)
         self.reply_s = GIVE_UP_S
 
     def is_worth_splitting(self) -> bool:
