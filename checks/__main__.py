@@ -15,7 +15,7 @@ from checks.clients import Clients
 from checks.device import Plan
 from checks.faults import SHOAL
 from checks.fleet import ROOT, Fleet, plan_droughts
-from checks.local import CHECKS, PRIVATE, Run, model_folders
+from checks.local import CHECKS, PRIVATE, Run, model_folders, split_option
 from checks.records import Journal, now_ms
 from checks.web import open_session
 
@@ -29,6 +29,12 @@ _seed = click.option("--seed", type=int, required=True, help="Each recorder of a
 _seconds = click.option("--seconds", type=float, required=True)
 _out = click.option("--out", type=_folder, required=True)
 _lease = click.option("--lease-s", default=30.0, help="The coordinators' `lease_s`.")
+_split = click.option(
+    "--split/--no-split", default=True, help="Be a fleet whose proofs are split from its sums."
+)
+_crowd = click.option(
+    "--crowd", default=0, help="Chats that come at once, now and then, so that sums are bundled."
+)
 _models = click.option(
     "--model", "models", type=_existing, multiple=True, required=True, help="Once for each version."
 )
@@ -46,15 +52,23 @@ def main() -> None:
 @_seconds
 @_out
 @click.option("--users", default=16)
+@_crowd
 @click.option("--api-key", default="", envvar="SHOAL_API_KEY", show_envvar=True)
 def clients(
-    urls: tuple[str, ...], ca: Path | None, seed: int, seconds: float, out: Path, users: int, api_key: str
+    urls: tuple[str, ...],
+    ca: Path | None,
+    seed: int,
+    seconds: float,
+    out: Path,
+    users: int,
+    crowd: int,
+    api_key: str,
 ) -> None:
     """Chat with the fronts at these URLs."""
 
     async def record(journal: Journal) -> None:
         async with open_session(ca, reuse=False) as session, open_session(ca, reuse=True) as health:
-            await Clients(session, journal, list(urls), api_key, seed).run(users, seconds, health)
+            await Clients(session, journal, list(urls), api_key, seed).run(users, crowd, seconds, health)
 
     with Journal(out / f"clients-{seed}.log.gz") as journal:
         asyncio.run(record(journal))
@@ -68,6 +82,7 @@ def clients(
 @_out
 @_models
 @_lease
+@_split
 @click.option("--honest", default=10, help="Devices, beside those that misbehave.")
 def devices(
     urls: tuple[str, ...],
@@ -77,6 +92,7 @@ def devices(
     out: Path,
     models: tuple[Path, ...],
     lease_s: float,
+    split: bool,
     honest: int,
 ) -> None:
     """Be the cluster's whole fleet."""
@@ -84,7 +100,7 @@ def devices(
     async def record(journal: Journal, scratch: str) -> None:
         until = now_ms() + int(seconds * 1000)
         folders, droughts = list(map(str, models)), plan_droughts(now_ms(), until)
-        plan = Plan("", list(urls), str(ca) if ca else None, scratch, folders, seed, until, droughts)
+        plan = Plan("", list(urls), str(ca) if ca else None, scratch, folders, seed, until, droughts, split)
         async with open_session(ca, reuse=True) as session:
             await Fleet(plan, out / f"devices-{seed}", journal, lease_s).run(honest, session)
 
@@ -122,19 +138,34 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
 @_seconds
 @_out
 @_lease
+@_split
+@_crowd
+@click.option(
+    "--calm-s", default=0.0, help="More seconds of load after those, without faults of coordinators."
+)
 @click.option("--no-judge", is_flag=True, help="Only record.")
 @click.option("--inside", is_flag=True, hidden=True)
 @click.pass_context
 def local(
-    context: click.Context, seed: int, seconds: float, out: Path, lease_s: float, no_judge: bool, inside: bool
+    context: click.Context,
+    seed: int,
+    seconds: float,
+    out: Path,
+    lease_s: float,
+    split: bool,
+    crowd: int,
+    calm_s: float,
+    no_judge: bool,
+    inside: bool,
 ) -> None:
     """Run three coordinators here under random faults, record, and judge."""
     if inside:
-        Run(out, seed, lease_s).play(seconds)
+        Run(out, seed, lease_s).play(seconds, calm_s, split, crowd)
         return
     if out.exists():
         raise click.ClickException(f"{out} exists, and a record is never overwritten")
     options = [f"--seed={seed}", f"--seconds={seconds}", f"--out={out}", f"--lease-s={lease_s}"]
+    options += [split_option(split), f"--crowd={crowd}", f"--calm-s={calm_s}"]
     if subprocess.run([*PRIVATE, *CHECKS, "local", "--inside", *options], cwd=ROOT).returncode:
         raise click.ClickException(f"the run broke off: see {out}")
     if not no_judge:

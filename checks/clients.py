@@ -9,7 +9,8 @@ from typing import Any
 import aiohttp
 
 from checks import exchange
-from checks.records import Attempt, Journal, Outage, now_ms
+from checks.findings import BUNDLE_CHECKS
+from checks.records import Attempt, Journal, Outage, Unsought, now_ms
 from checks.web import NETWORK_ERRORS
 
 WORDS = ("water", "light", "stone", "river", "night", "fish", "deep", "small", "green", "over", "long", "old")
@@ -18,6 +19,7 @@ PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
 SLOW_HEALTH_MS = 150
 TICK_S, STALL_MS = 0.01, 30
 RECOVERY_S = 90.0
+CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
 RETRIES, LAST_REVISITS = 5, 60
 
 Content = dict[str, Any]
@@ -35,11 +37,15 @@ class Clients:
         self._accepted: dict[str, Content] = {}
         self._stalled_ms, self._awake_at = 0, now_ms()
 
-    async def run(self, users: int, seconds: float, health: aiohttp.ClientSession) -> None:
+    async def run(self, users: int, crowd: int, seconds: float, health: aiohttp.ClientSession) -> None:
         until = now_ms() + int(seconds * 1000)
         watchers = [asyncio.create_task(self._watch(health, url)) for url in self._urls]
         watchers.append(asyncio.create_task(self._watch_self()))
         async with asyncio.TaskGroup() as group:
+            if crowd:
+                group.create_task(self._throng(crowd, until))
+            else:
+                self._journal.add(Unsought(BUNDLE_CHECKS))
             for _ in range(users):
                 group.create_task(self._use(until))
             while now_ms() < until:
@@ -61,6 +67,14 @@ class Clients:
                 task.result()
             task.cancel()
             await asyncio.sleep(self._rng.uniform(0, 0.3))
+
+    async def _throng(self, chats: int, until: int) -> None:
+        """One short prompt and few seeds, so that neither the fleet nor the reference has much else to do."""
+        content = {"messages": [{"role": "user", "content": WORDS[0]}], "max_tokens": CROWD_TOKENS}
+        while now_ms() + CROWD_GAP_S * 1000 < until:
+            await asyncio.sleep(CROWD_GAP_S)
+            seeded = (content | {"seed": number % CROWD_SEEDS} for number in range(chats))
+            await asyncio.gather(*(self._ask(next(self._ids), each, "crowd") for each in seeded))
 
     async def _converse(self) -> None:
         content = self._content()

@@ -8,8 +8,10 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from checks.links import Link
 from checks.records import Interval, now_ms
 from checks.tap import CLAIM, CLAIM_KIND, RESULT, RESULT_KIND, Tap, claimed_interval
+from checks.work import PROOFS, SUMS, read_wants
 from shoal.model.expert import Slice, compute
 from shoal.wire import frames
 from shoal.worker.line import Line
@@ -18,6 +20,7 @@ OWN_CLAIM_IDS = itertools.count(1 << 31)  # Far from the worker's own.
 FIRST_VALUE_AT = 2  # In a packed vector, after its width and shift.
 PAST_LEASE_S, AWAKE_S = 1.0, 8.0
 HELD_RESULTS = 4
+FIRST_QUIT, QUIT_EVERY = 5, 200  # In results.
 LEAST_LIE, GROSS_LIE = b"\x01", b"\xff" * 8
 
 
@@ -27,6 +30,7 @@ class Habits:
 
     rng: random.Random
     until: int
+    link: Link
     loot: Path  # Where an honest device leaves a claim for the replayer to steal.
     other_version: dict[str, Path]  # By a slice's hash, its counterpart in another version.
     withheld: set[str] = field(default_factory=set)
@@ -37,7 +41,7 @@ class Habits:
 
 class Honest(Tap):
     def __init__(self, number: int, line: Line, habits: Habits) -> None:
-        super().__init__(number, line, habits.withheld)
+        super().__init__(number, line, habits.withheld, habits.link)
         self.habits = habits
 
     def forward(self, frame: bytes) -> None:
@@ -80,12 +84,15 @@ class Liar(Honest):
             super().forward(frame)
 
     def answer(self, frame: bytes, claim: frames.Claim) -> None:
-        if self.habits.results < 10 or self.habits.rng.random() > 0.2:
+        if not self.is_tempted(claim):
             self.transmit(frame)
             return
         call, sums, proofs = frames.unpack_result(frame)
         self.habits.lied_about.add(self.intervals[call])
         self.transmit(frames.pack_result(call, *self.falsify(sums, proofs, claim)), self.trick)
+
+    def is_tempted(self, claim: frames.Claim) -> bool:
+        return self.habits.results >= 10 and self.habits.rng.random() <= 0.2
 
     def falsify(self, sums: bytes, proofs: bytes, claim: frames.Claim) -> tuple[bytes, bytes]:
         # Rounding can hide the least lie from a reply's digest, but not a gross one.
@@ -107,6 +114,31 @@ class Impostor(Liar):
         return other_sums, other_proofs if proofs else b""
 
 
+class Bluffer(Liar):
+    """Lies only in sums that go without proofs, on which an engine runs ahead."""
+
+    def is_tempted(self, claim: frames.Claim) -> bool:
+        return read_wants(claim.work)[0] == SUMS and super().is_tempted(claim)
+
+
+class Smuggler(Liar):
+    """Lies only in the last row of a bundle of sums, behind rows that are right."""
+
+    def is_tempted(self, claim: frames.Claim) -> bool:
+        wants, rows = read_wants(claim.work)
+        return wants == SUMS and rows > 1
+
+    def falsify(self, sums: bytes, proofs: bytes, claim: frames.Claim) -> tuple[bytes, bytes]:
+        return sums[:-1] + bytes([sums[-1] ^ 1]), proofs
+
+
+class Framer(Liar):
+    """Lies only in proofs that go without sums, as if to get the sums' device blamed."""
+
+    def is_tempted(self, claim: frames.Claim) -> bool:
+        return read_wants(claim.work)[0] == PROOFS and super().is_tempted(claim)
+
+
 class Replayer(Honest):
     """Answers twice, claims what it was paid for, and claims forged and stolen tickets."""
 
@@ -125,6 +157,15 @@ class Replayer(Honest):
         if self.habits.loot.exists() and len(loot := self.habits.loot.read_bytes()) > CLAIM.size:
             stolen = frames.unpack_claim(loot)._replace(id=next(OWN_CLAIM_IDS))
             self.transmit(frames.pack_claim(stolen), "stolen")
+
+
+class Quitter(Honest):
+    """Hangs up now and then while it is owed fates, so that it has work to claim whatever the faults."""
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        self.transmit(frame)
+        if self.habits.results % QUIT_EVERY == FIRST_QUIT:
+            self.close()
 
 
 class Sleeper(Honest):
@@ -173,4 +214,8 @@ def _flip(vectors: bytes, mask: bytes = LEAST_LIE) -> bytes:
     return bytes(changed)
 
 
-ROLES = {role.__name__.lower(): role for role in (Honest, Liar, Impostor, Replayer, Sleeper, Lapser)}
+ROLES = {
+    role.__name__.lower(): role
+    for role in (Honest, Liar, Impostor, Bluffer, Smuggler, Framer, Replayer, Quitter, Sleeper, Lapser)
+}
+ROLES["prover"] = Honest

@@ -10,7 +10,7 @@ from typing import Any, cast
 
 import msgspec
 
-from checks import records
+from checks import links, records
 from checks.conduct import ROLES, Habits
 from checks.records import Drought, now_ms
 from checks.tap import Tap, note
@@ -24,6 +24,9 @@ from shoal.worker.line import Line
 from shoal.worker.machine import Machine, Uplink
 
 SETTLE_S = 60.0
+# These hold part of a layer. Proofs are split off only if every slice has such a holder.
+SMALL_ROLES = ("prover", "framer")
+LINKS = {"prover": links.FAR, "framer": links.FRAMERS, "bluffer": links.BLUFFERS}
 
 
 class Plan(msgspec.Struct):
@@ -35,6 +38,7 @@ class Plan(msgspec.Struct):
     seed: int
     until: int
     droughts: list[Drought]
+    split: bool  # Whether the fleet is one in which splitting proofs from sums pays.
 
 
 class TappedMachine(Machine):
@@ -51,9 +55,12 @@ class TappedMachine(Machine):
         return tap
 
 
+def layers_of(model: str) -> list[list[dict[str, Any]]]:
+    return list(json.loads(Path(model, "manifest.json").read_bytes())["slices"])
+
+
 def slices_of(model: str) -> list[dict[str, Any]]:
-    manifest = json.loads(Path(model, "manifest.json").read_bytes())
-    return [info for layer in manifest["slices"] for info in layer]
+    return [info for layer in layers_of(model) for info in layer]
 
 
 def counterparts(models: list[str]) -> dict[str, Path]:
@@ -62,6 +69,15 @@ def counterparts(models: list[str]) -> dict[str, Path]:
         for model, other in zip(models, models[1:] + models[:1], strict=True)
         for own, theirs in zip(slices_of(model), slices_of(other), strict=True)
     }
+
+
+def equip(plan: Plan) -> tuple[links.Link, int]:
+    """A device's link, and its budget in bytes."""
+    layers = layers_of(plan.models[0])
+    link = LINKS.get(plan.role, links.THIN if plan.split else links.PLAIN)
+    if plan.role in SMALL_ROLES:
+        return link, sum(info["size_bytes"] for info in layers[0]) - 1
+    return link, sum(info["size_bytes"] for layer in layers for info in layer)
 
 
 async def sleep_until(at: int) -> None:
@@ -84,8 +100,10 @@ async def live(plan: Plan) -> None:
     folder = Path(plan.folder)
     identity = load_identity(folder)
     note(records.Started(now_ms(), 0, identity.id, plan.role))
-    habits = Habits(random.Random(plan.seed), plan.until, folder.parent / "loot", counterparts(plan.models))
-    budget_bytes = sum(info["size_bytes"] for info in slices_of(plan.models[0]))
+    link, budget_bytes = equip(plan)
+    habits = Habits(
+        random.Random(plan.seed), plan.until, link, folder.parent / "loot", counterparts(plan.models)
+    )
     async with open_session(Path(plan.ca) if plan.ca else None, reuse=True) as session:
         shelf = DiskShelf(folder / "slices", budget_bytes, session, None)
         machine = TappedMachine(plan.role, habits, plan.urls, session, shelf, compute, Uplink(None))

@@ -1,6 +1,7 @@
 """The checks by name, and how each of them fared."""
 
 from collections import Counter
+from collections.abc import Collection
 
 CHECKS = {
     "exact": "a completed reply has the reference's text, digest and finish reason",
@@ -35,12 +36,21 @@ CHECKS = {
     "credit: all work": "each right result of a device that was not killed is acknowledged",
     "credit: claimed": "a claim for work that lost its connection is acknowledged",
     "credit: final": "each front's last reading is, to the piece, what was acknowledged",
+    "split: sums alone": "a right sum without proofs is used, and never blamed",
+    "split: proved first": "it is credited only after other calls have proved each of its pieces",
+    "split: false sums": "a wrong sum without proofs is called wrong",
+    "split: false proofs": "so is a wrong proof without sums",
+    "split: bundles": "several rows' right sums in one call are used, and never blamed",
+    "split: false bundles": "a call with a wrong sum among several is called wrong",
     "workers survive": "no worker crashes, or ends with unsettled calls",
 }
+SPLIT_CHECKS = [name for name in CHECKS if name.startswith("split")]
+BUNDLE_CHECKS = [name for name in CHECKS if name.endswith("bundles")]
 
 
 class Findings:
-    def __init__(self) -> None:
+    def __init__(self, unsought: Collection[str] = ()) -> None:
+        self._unsought = unsought
         self.cases: Counter[str] = Counter()
         self.violations: dict[str, list[str]] = {name: [] for name in CHECKS}
 
@@ -55,7 +65,7 @@ class Findings:
 
     @property
     def idle(self) -> set[str]:
-        return {name for name in CHECKS if not self.cases[name]}
+        return {name for name in CHECKS if not self.cases[name] and name not in self._unsought}
 
     @property
     def passed(self) -> bool:

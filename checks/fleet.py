@@ -14,13 +14,15 @@ import aiohttp
 import msgspec
 
 from checks.device import Plan, sleep_until
-from checks.records import Drought, Ended, Journal, Reading, now_ms
+from checks.findings import SPLIT_CHECKS
+from checks.records import Drought, Ended, Journal, Reading, Unsought, now_ms
 from checks.web import NETWORK_ERRORS
 
 ROOT = Path(__file__).parent.parent
 DEVICE_ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 FIRST_DROUGHT_MS, DROUGHT_MS, DROUGHT_EVERY_MS = 14_000, 7_000, 100_000
 LIAR_LIFE_MS = 15_000  # A liar is soon barred, so another identity takes its place.
+PROVERS = 9
 CALM_END_MS = 10_000
 READ_GAP_S, READ_TIMEOUT_S, PAGE = 0.4, 8.0, 10
 LAST_READ_TRIES = 30
@@ -43,6 +45,12 @@ class Fleet:
             self._journal.add(drought)
         readers = [asyncio.create_task(self._keep_reading(session, url)) for url in self._plan.urls]
         roles = ["honest"] * honest + ["replayer", "replayer", "sleeper", "lapser", "lapser"]
+        liars = ["liar", "impostor"]
+        if self._plan.split:
+            roles += ["prover"] * PROVERS + ["quitter", "smuggler", "smuggler"]
+            liars += ["bluffer", "framer"]
+        else:
+            self._journal.add(Unsought(SPLIT_CHECKS))
         async with asyncio.TaskGroup() as group:
             for number, role in enumerate(roles):
                 group.create_task(self._keep_alive(f"{role}-{number}", role))
@@ -50,7 +58,7 @@ class Fleet:
             group.create_task(self._black_out())
             for number, at in enumerate(range(now_ms(), self._plan.until - LIAR_LIFE_MS, LIAR_LIFE_MS)):
                 await sleep_until(at)
-                for role in ("liar", "impostor"):
+                for role in liars:
                     group.create_task(self._live(f"{role}-{number}", role, at + LIAR_LIFE_MS))
         for reader in readers:
             reader.cancel()

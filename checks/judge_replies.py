@@ -153,7 +153,7 @@ def _judge_drought(attempts: list[Attempt], drought: Drought, skew_ms: int, out:
     """One id's attempts. If the first came before the drought, a retry may get tokens from then."""
     # A sleeping device learns of the drought when it wakes, but answers only calls from before it.
     began, ended = drought.began + skew_ms + 500, drought.ended - skew_ms
-    if attempts[0].sent <= began:
+    if attempts[0].sent <= began or attempts[0].purpose == "crowd":  # Its prompt may not need the slice.
         return
     for attempt in attempts:
         # A refusal for any other reason shows nothing, and must not keep the check from being idle.

@@ -25,6 +25,10 @@ def model_folders(out: Path) -> list[Path]:
     return [out / "models" / name for name in ("first", "second")]
 
 
+def split_option(split: bool) -> str:
+    return "--split" if split else "--no-split"
+
+
 class Run:
     def __init__(self, out: Path, seed: int, lease_s: float) -> None:
         self._out, self._seed, self._lease_s = out, seed, lease_s
@@ -34,14 +38,16 @@ class Run:
         self._urls = [each.url for each in self._coordinators]
         self._load = Host(9)
 
-    def play(self, seconds: float) -> None:
+    def play(self, seconds: float, calm_s: float, split: bool, crowd: int) -> None:
         self._found_cluster()
         common = [*self._urls, "--seed", str(self._seed), "--out", str(self._out / "record")]
         models = [f"--model={model}" for model in self._models]
-        lasting = [f"--seconds={seconds + DEVICES_OUTLAST_S}", f"--lease-s={self._lease_s}"]
+        lasting = [f"--seconds={seconds + calm_s + DEVICES_OUTLAST_S}", f"--lease-s={self._lease_s}"]
         recorders = [
-            self._on_load_host([*CHECKS, "devices", *common, *models, *lasting]),
-            self._on_load_host([*CHECKS, "clients", *common, f"--seconds={seconds}"]),
+            self._on_load_host([*CHECKS, "devices", *common, *models, *lasting, split_option(split)]),
+            self._on_load_host(
+                [*CHECKS, "clients", *common, f"--seconds={seconds + calm_s}", f"--crowd={crowd}"]
+            ),
         ]
         blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
         with Journal(self._out / "record" / "faults.log.gz") as journal:

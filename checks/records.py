@@ -8,6 +8,8 @@ from typing import Any, Literal
 
 import msgspec
 
+from checks.work import BOTH
+
 Outcome = Literal["done", "error", "hung_up", "unreachable", "broken", "silent", "overdue"]
 Interval = tuple[str, int, int]  # A dispatcher's run, the first piece and the count of pieces.
 
@@ -78,6 +80,12 @@ class Drought(msgspec.Struct, tag=True):
     ended: int
 
 
+class Unsought(msgspec.Struct, tag=True):
+    """The run was not set up to reach these checks, so they may be idle."""
+
+    checks: list[str]
+
+
 class Event(msgspec.Struct, tag=True, array_like=True):
     """Something on one of a device's connections, which are numbered."""
 
@@ -127,6 +135,9 @@ class Called(Event):
     call: int
     interval: Interval
     leases: tuple[int, ...]
+    wants: int = BOTH
+    rows: int = 0
+    pieces: tuple[int, ...] = ()  # Their names, unless both sums and proofs are wanted.
 
 
 class Answered(Event):
@@ -148,7 +159,7 @@ class Told(Event):
 DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
-Entry = Attempt | Outage | Fault | Reading | Drought
+Entry = Attempt | Outage | Fault | Reading | Drought | Unsought
 
 
 def encode_line(entry: msgspec.Struct) -> bytes:
@@ -184,6 +195,7 @@ class Record(msgspec.Struct):
     readings: list[Reading] = []
     droughts: list[list[Drought]] = []  # By recorder.
     lives: list[list[DeviceEvent]] = []
+    unsought: list[str] = []
 
 
 def load(folder: Path) -> Record:
@@ -194,6 +206,7 @@ def load(folder: Path) -> Record:
         record.outages += [each for each in entries if isinstance(each, Outage)]
         record.faults += [each for each in entries if isinstance(each, Fault)]
         record.readings += [each for each in entries if isinstance(each, Reading)]
+        record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
     lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]

@@ -10,7 +10,8 @@ import struct
 import sys
 from typing import Any
 
-from checks import records
+from checks import records, work
+from checks.links import Link
 from checks.records import Interval, now_ms
 from shoal.wire.connection import Connection
 from shoal.worker.line import Line
@@ -19,7 +20,6 @@ CALL = struct.Struct("<BBHI16sQI16x")  # Kind, flags, leases, id, run, first pie
 RESULT = struct.Struct("<BxxxII")  # Kind, id, size of the sums.
 CLAIM = struct.Struct("<BxHI16sQI16xII")  # Kind, slices, id, run, first, pieces, sizes of work and sums.
 CALL_KIND, RESULT_KIND, CLAIM_KIND = 1, 2, 3
-UPLINK_DELAY_S = 0.02  # Makes replies long enough to meet faults, and keeps records small.
 
 
 def note(event: records.Event) -> None:
@@ -34,11 +34,12 @@ def claimed_interval(frame: bytes) -> Interval:
 class Tap:
     """Both the worker's connection and the socket's listener. Subclasses misbehave in `forward`."""
 
-    def __init__(self, number: int, line: Line, withheld: set[str]) -> None:
+    def __init__(self, number: int, line: Line, withheld: set[str], link: Link) -> None:
         self.number, self.line = number, line
         self.lease_s = 0.0
         self.intervals: dict[int, Interval] = {}  # Of the calls that have no fate yet.
-        self._withheld = withheld
+        self._withheld, self._link = withheld, link
+        self._free_at = 0.0
         self._leases: dict[int, str] = {}
         self._holdings: dict[str, Any] = {}
         self._unsent: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
@@ -49,7 +50,12 @@ class Tap:
         self._sender = asyncio.create_task(self._send_when_due())
 
     def send(self, frame: bytes) -> None:
-        self._unsent.put_nowait((asyncio.get_running_loop().time() + UPLINK_DELAY_S, frame))
+        proof_bytes = (
+            len(frame) - RESULT.size - RESULT.unpack_from(frame)[2] if frame[0] == RESULT_KIND else 0
+        )
+        start = max(self._free_at, asyncio.get_running_loop().time())
+        self._free_at = start + proof_bytes * self._link.proof_s_per_byte
+        self._unsent.put_nowait((self._free_at + self._link.delay_s, frame))
 
     def close(self) -> None:
         self._socket.close()
@@ -68,7 +74,10 @@ class Tap:
         _, _, count, call, run, first, pieces = CALL.unpack_from(frame)
         leases = struct.unpack_from(f"<{count}I", frame, CALL.size)
         self.intervals[call] = run.hex(), first, pieces
-        note(records.Called(now_ms(), self.number, call, self.intervals[call], leases))
+        asked = frame[CALL.size + 4 * count :]
+        wants, rows = work.read_wants(asked)
+        names = () if wants == work.BOTH else work.name_pieces(asked)
+        note(records.Called(now_ms(), self.number, call, self.intervals[call], leases, wants, rows, names))
         if any(self._leases.get(lease) in self._withheld for lease in leases):
             self.send(json.dumps({"type": "decline", "call": call}).encode())
         else:

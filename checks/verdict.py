@@ -11,6 +11,7 @@ from pathlib import Path
 from checks.findings import CHECKS, Findings
 from checks.judge_devices import judge_devices
 from checks.judge_replies import Answer, Question, Reference, judge_replies, question
+from checks.judge_splits import judge_splits
 from checks.records import Record, Told
 
 REFERENCE_PROCESSES = 4
@@ -46,9 +47,10 @@ def _ask(model: Path, questions: list[Question]) -> Reference:
 
 
 def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
-    findings = Findings()
+    findings = Findings(record.unsought)
     judge_replies(record, truth[1], truth[0], skew_ms, findings)
     judge_devices(record, skew_ms, findings)
+    judge_splits(record, skew_ms, findings)
     return findings
 
 
@@ -60,7 +62,8 @@ def describe(record: Record, findings: Findings) -> str:
     lines = [f"attempts: {dict(outcomes.most_common())}", f"fates: {dict(fates.most_common())}"]
     for name, meaning in CHECKS.items():
         violations = findings.violations[name]
-        word = f"BROKEN {len(violations)}" if violations else "ok" if findings.cases[name] else "IDLE"
+        word = "IDLE" if name in findings.idle else "ok" if findings.cases[name] else "unsought"
+        word = f"BROKEN {len(violations)}" if violations else word
         lines.append(f"{word:<10} {findings.cases[name]:>7}  {name}: {meaning}")
         lines += [f"    {each[:EXAMPLE_CHARS]}" for each in violations[:EXAMPLES]]
     return "\n".join([*lines, "PASSED" if findings.passed else "FAILED"])

@@ -9,7 +9,9 @@ from checks import records
 from checks.findings import Findings
 from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation
 from checks.judge_replies import DEADLINE_SLACK_MS, PROBE_SLACK_MS
+from checks.judge_splits import halves
 from checks.records import Answered, Claimed, Leased, Told
+from checks.work import PROOFS, SUMS
 
 
 def doctored(record, doctor, pick):
@@ -103,14 +105,18 @@ def fates(record):
             lines[event.line].follow(event)
 
 
+def give_fate(life, index, number, fate):
+    told = life[index]
+    others = [each for each in told.ids if each != number]
+    life[index : index + 1] = replace(told, ids=others), replace(told, fate=fate, ids=[number])
+
+
 def retell(where, fate):
     """Gives another fate to a result or claim for which `where(sent)` holds."""
 
     def doctor(record, pick):
         life, index, number, _ = pick([each for each in fates(record) if where(each[-1])])
-        event = life[index]
-        others = [each for each in event.ids if each != number]
-        life[index : index + 1] = replace(event, ids=others), replace(event, fate=fate, ids=[number])
+        give_fate(life, index, number, fate)
 
     return doctor
 
@@ -191,6 +197,37 @@ def crash(record, pick):
     life.append(records.Ended(life[-1].at, 0, "crashed"))
 
 
+def retell_half(wants, lie, fate, rows=1):
+    """Gives another fate to a result of sums alone, or of proofs alone, and this many rows."""
+
+    def doctor(record, pick):
+        half = pick(
+            [
+                each
+                for each in halves(record)
+                if each.told and (each.call.wants, bool(each.answer.trick)) == (wants, lie)
+            ]
+        )
+        life = record.lives[half.life]
+        life[life.index(half.call)] = replace(half.call, rows=rows)
+        give_fate(life, life.index(half.told), half.call.call, fate)
+
+    return doctor
+
+
+def prove_late(record, pick):
+    """One piece of a credited sum is proved only after the credit."""
+    results = list(halves(record))
+    summed = pick(
+        [each for each in results if each.call.wants == SUMS and each.told and each.told.fate in CREDITED]
+    )
+    piece = pick(summed.call.pieces)
+    for half in results:
+        if half.call.wants == PROOFS and piece in half.call.pieces:
+            life = record.lives[half.life]
+            life[life.index(half.answer)] = replace(half.answer, at=summed.told.at + 1)
+
+
 DOCTORS = [
     ("exact", change_attempt(done, text="?")),
     ("exact", change_attempt(done, digest="0" * 64)),
@@ -243,4 +280,12 @@ DOCTORS = [
     ("credit: final", misread(lambda pieces: pieces + 1, last_readings)),
     ("credit: final", drop_readings),
     ("workers survive", crash),
+]
+SPLIT_DOCTORS = [
+    ("split: sums alone", retell_half(SUMS, lie=False, fate="wrong")),
+    ("split: proved first", prove_late),
+    ("split: false sums", retell_half(SUMS, lie=True, fate="used")),
+    ("split: false proofs", retell_half(PROOFS, lie=True, fate="late")),
+    ("split: bundles", retell_half(SUMS, lie=False, fate="wrong", rows=3)),
+    ("split: false bundles", retell_half(SUMS, lie=True, fate="used", rows=3)),
 ]

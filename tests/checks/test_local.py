@@ -4,20 +4,26 @@ from operator import itemgetter
 import pytest
 
 from checks import records, verdict
-from checks.findings import CHECKS
+from checks.findings import BUNDLE_CHECKS, CHECKS, SPLIT_CHECKS
 from checks.fleet import ROOT
 from checks.local import CHECKS as COMMAND
 from checks.local import model_folders
-from tests.checks.doctoring import DOCTORS
+from tests.checks.doctoring import DOCTORS, SPLIT_DOCTORS
 from tests.checks.sweep import unnoticed
 
 
 @pytest.mark.cluster
-def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp_path):
+@pytest.mark.parametrize(
+    ("fleet", "unsought"),
+    [(["--no-split"], SPLIT_CHECKS), (["--split", "--calm-s=40"], BUNDLE_CHECKS)],
+    ids=["whole", "split"],
+)
+def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp_path, fleet, unsought):
     out = tmp_path / "run"
-    options = ["--seed=1", "--seconds=65", "--lease-s=5", f"--out={out}", "--no-judge"]
+    options = ["--seed=1", "--seconds=65", "--lease-s=5", *fleet, f"--out={out}", "--no-judge"]
     subprocess.run([*COMMAND, "local", *options], cwd=ROOT, check=True)
     record = records.load(out / "record")
+    assert set(record.unsought) == set(unsought)
     truth = verdict.ask_reference(record, model_folders(out))
     findings = verdict.judge(record, truth)
     assert findings.passed, f"The record is in {out}.\n{verdict.describe(record, findings)}"
@@ -26,7 +32,7 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
 
 
 def test_every_check_has_a_doctored_record():
-    assert {check for check, _ in DOCTORS} == set(CHECKS)
+    assert {check for check, _ in DOCTORS + SPLIT_DOCTORS} == set(CHECKS)
 
 
 def test_an_empty_record_fails():
