@@ -6,7 +6,7 @@ import socket
 import pytest
 
 from shoal.client import Client, RequestFailed, SecondAnswer
-from shoal.front import completions
+from shoal.front import admission, completions
 from shoal.front import events as event_stream
 from shoal.front.choice import EngineLoad, choose, mirror_of, rank
 from tests.front.scripted import Rig, chat, events, text_of, until
@@ -73,6 +73,25 @@ async def test_overload_is_refused_before_binding_but_a_retry_is_let_in(rig: Rig
     assert len(await rig.store.real.scan("request/")) == 3
     async with await rig.post(chat(stream=True), f"id-{statuses.index(200)}") as retry:
         assert retry.status == 200
+
+
+@pytest.fixture
+def no_usual_lookups(monkeypatch):
+    monkeypatch.setattr(admission, "OVERLOAD_LOOKUPS", 0)
+
+
+async def test_a_refusal_spares_the_store_unless_a_coordinator_is_lost(no_usual_lookups, rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True), "id"):
+        await rig.next_stream()
+        rig.script(room=0)
+        await rig.until_metric("room", 0)
+        assert (await rig.ask(chat(), "id", front=1))[0] == 429
+        rig.engines[2].die()
+        await rig.until_metric("engines_reached", 2)
+        async with await rig.post(chat(stream=True), "id", front=1) as retry:
+            assert retry.status == 200
+        assert (await rig.ask(chat(), "new", front=1))[0] == 429
 
 
 async def test_each_token_is_an_event_of_its_own_and_is_not_held_back(rig: Rig):

@@ -29,6 +29,7 @@ OPENING_LENGTH = 1024  # Of a plain prompt, in characters or tokens.
 SEED_BITS = 53  # JavaScript holds no larger integer.
 # Were every refused id looked up, a surge of refusals would overload the store too.
 OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S = 300, 10
+FAILOVER_LOOKUPS = 5000  # More while a coordinator is lost: its chats all retry, just when room is short.
 
 _pack = msgspec.json.encode  # Unlike MessagePack, it takes any integer that a client may send.
 
@@ -68,6 +69,7 @@ class Admission:
         self._checkpoints, self._prompts, self._traffic = checkpoints, prompts, traffic
         self._content_secret = role.secret("content")
         self._overload_lookups = Allowance(OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
+        self._failover_lookups = Allowance(FAILOVER_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
 
     async def admit(self, asked: Asked) -> tuple[Binding, Chat | Answer]:
         """Most requests are new, so each is tried as new first, which costs one call to the store."""
@@ -125,11 +127,17 @@ class Admission:
         if not asked.may_be_retry or store_failed:
             raise refusal
         overloaded = isinstance(refusal, ApiError) and refusal.status == 429
-        if overloaded and not self._overload_lookups.spend(1, time.monotonic()):
+        if overloaded and not self._may_look_up(time.monotonic()):
             raise refusal
         if binding := await self._records.binding(asked.key):
             return binding
         raise refusal
+
+    def _may_look_up(self, now_s: float) -> bool:
+        engine_lost = self._role.map is not None and self._engines.up < len(self._role.map.engines)
+        return self._overload_lookups.spend(1, now_s) or (
+            engine_lost and self._failover_lookups.spend(1, now_s)
+        )
 
     async def _check_runnable(self, version: str) -> None:
         if self._role.map and version in self._role.map.versions:
