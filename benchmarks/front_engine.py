@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import random
 
 from shoal.cluster.role import Role, run_role
@@ -10,6 +11,7 @@ from shoal.wire.chat_messages import Load, Start, Started, Stop, ToEngine, Token
 from shoal.wire.peers import Link, serve
 
 GAP_S = 1.25
+ROOM = int(os.environ.get("FRONT_ENGINE_ROOM", "1000000"))  # It is reported once to each front.
 TURNS = 1250  # One a millisecond, so that few tokens share a frame.
 
 
@@ -27,7 +29,7 @@ async def main(role: Role) -> None:
         elif isinstance(message, Stop):
             del turns[turn_of.pop((link, message.stream))][link, message.stream]
         else:
-            link.send(Load(0, 1_000_000, []))
+            link.send(Load(0, ROOM, []))
 
     await serve(role.settings.listen, role.peer_port, role.security, ToEngine, receive)
     loop = asyncio.get_running_loop()

@@ -1,32 +1,26 @@
 """A killed front's chats all retry on the other two, while the store has one member dead and one slow.
 
-    python -m benchmarks.retry_crowd [--chats N] [--stop-ms MS]
+    python -m benchmarks.retry_crowd [--chats N] [--stop-ms MS] [--no-tls]
 
 Three real coordinators with TLS. Their engines are `benchmarks.front_engine`, which computes nothing.
+With thousands of chats, this one client cannot keep up with its TLS handshakes.
 """
 
 import argparse
 import asyncio
 import itertools
 import random
-import resource
-import tempfile
 import time
 from collections import Counter
-from pathlib import Path
 
 import aiohttp
 import numpy as np
-import psutil
 import uvloop
 
+from benchmarks.three_fronts import child, three_fronts
 from shoal.client import Attempt, Client
-from shoal.cluster.certificates import make_authority, make_certificate
-from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
-from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import new_secret, write_private
+from shoal.cluster.local import LocalCoordinator
 from shoal.cluster.stores import member_settings
-from shoal.model.toy import make_toy
 from shoal.store.repairs import survey
 from shoal.wire.tls import client_context
 from tests.store.members import starved
@@ -43,11 +37,6 @@ async def converse(client: Client, index: int, heard_s: list[float], attempts: l
         await client.complete(
             body, lambda _: heard_s.append(time.monotonic()), first=index, on_attempt=attempts.append
         )
-
-
-def child(coordinator: LocalCoordinator, word: str) -> psutil.Process:
-    children = psutil.Process(coordinator.pgid).children(recursive=True)
-    return next(each for each in children if any(word in part for part in each.cmdline()))
 
 
 async def play(coordinators: list[LocalCoordinator], chats: int, stop_s: float) -> None:
@@ -81,38 +70,15 @@ async def play(coordinators: list[LocalCoordinator], chats: int, stop_s: float) 
     print(f"  attempts that failed on living fronts: {dict(failures)}; their CPU: {cpu_s:.1f} s")
 
 
-async def main(folder: Path, chats: int, stop_s: float) -> None:
-    make_toy(folder / "model")
-    authority, authority_key = make_authority()
-    ca, certificate = folder / "ca.pem", folder / "cert.pem"
-    ca.write_text(authority)
-    write_private(certificate, make_certificate("coordinator", ["127.0.0.1"], authority, authority_key))
-    overrides = {
-        "roles": ["front", "engine"],
-        "modules": {"engine": "benchmarks.front_engine"},
-        "tls": True,
-        "ca_file": str(ca),
-        "cert_file": str(certificate),
-        "store_cache_gb": 0.25,
-    }
-    secret = new_secret()
-    coordinators = [LocalCoordinator(each, secret) for each in plan_cluster(folder, [overrides] * 3)]
-    try:
-        for coordinator in coordinators:
-            coordinator.bootstrap()
-        await wait_until_ready(coordinators)
-        await publish(folder / "model", coordinators[0].url, ca=ca, until_serving=True)
+async def main(chats: int, stop_s: float, tls: bool) -> None:
+    async with three_fronts(tls) as coordinators:
         await play(coordinators, chats, stop_s)
-    finally:
-        for coordinator in coordinators:
-            coordinator.kill()
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--chats", type=int, default=1000)
     parser.add_argument("--stop-ms", type=float, default=200, help="between the slow member's turns of 10 ms")
+    parser.add_argument("--no-tls", dest="tls", action="store_false")
     options = parser.parse_args()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with tempfile.TemporaryDirectory() as scratch:
-        uvloop.run(main(Path(scratch), options.chats, options.stop_ms / 1000))
+    uvloop.run(main(options.chats, options.stop_ms / 1000, options.tls))

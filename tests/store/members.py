@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
@@ -43,21 +44,19 @@ async def until(condition: Callable[[], Awaitable[Any]]) -> None:
 async def starved(send_signal: Callable[[int], None], stop_s: float) -> AsyncIterator[None]:
     """A process gets its CPU for 10 ms at a time, as on a host that is overbooked."""
 
-    async def ration() -> None:
-        while True:
+    def ration() -> None:  # On a thread, or a busy event loop would leave it stopped for seconds.
+        while not ended.wait(0.01):
             send_signal(signal.SIGSTOP)
-            try:
-                await asyncio.sleep(stop_s)
-            finally:
-                send_signal(signal.SIGCONT)
-            await asyncio.sleep(0.01)
+            time.sleep(stop_s)
+            send_signal(signal.SIGCONT)
 
-    rationing = asyncio.create_task(ration())
+    ended = threading.Event()
+    rationing = asyncio.create_task(asyncio.to_thread(ration))
     try:
         yield
     finally:
-        rationing.cancel()
-        await asyncio.wait([rationing])
+        ended.set()
+        await rationing
 
 
 class Members:

@@ -1,0 +1,53 @@
+"""Three real coordinators on MongoDB, whose engines are `benchmarks.front_engine`."""
+
+import contextlib
+import resource
+import tempfile
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import psutil
+
+from shoal.cluster.certificates import make_authority, make_certificate
+from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
+from shoal.cluster.publishing import publish
+from shoal.cluster.secrets import new_secret, write_private
+from shoal.model.toy import make_toy
+
+
+def child(coordinator: LocalCoordinator, word: str) -> psutil.Process:
+    children = psutil.Process(coordinator.pgid).children(recursive=True)
+    return next(each for each in children if any(word in part for part in each.cmdline()))
+
+
+def _tls_settings(folder: Path) -> dict[str, object]:
+    authority, authority_key = make_authority()
+    ca, certificate = folder / "ca.pem", folder / "cert.pem"
+    ca.write_text(authority)
+    write_private(certificate, make_certificate("coordinator", ["127.0.0.1"], authority, authority_key))
+    return {"tls": True, "ca_file": str(ca), "cert_file": str(certificate)}
+
+
+@contextlib.asynccontextmanager
+async def three_fronts(tls: bool) -> AsyncIterator[list[LocalCoordinator]]:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with tempfile.TemporaryDirectory() as scratch:
+        folder, secret = Path(scratch), new_secret()
+        make_toy(folder / "model")
+        overrides = {
+            "roles": ["front", "engine"],
+            "modules": {"engine": "benchmarks.front_engine"},
+            "store_cache_gb": 0.25,
+            **(_tls_settings(folder) if tls else {}),
+        }
+        coordinators = [LocalCoordinator(each, secret) for each in plan_cluster(folder, [overrides] * 3)]
+        try:
+            for coordinator in coordinators:
+                coordinator.bootstrap()
+            await wait_until_ready(coordinators)
+            first = coordinators[0]
+            await publish(folder / "model", first.url, ca=first.settings.ca_file, until_serving=True)
+            yield coordinators
+        finally:
+            for coordinator in coordinators:
+                coordinator.kill()
