@@ -39,3 +39,26 @@ and stop folding for everyone.
 - The seeded simulation hung on one seed. When a store call failed just as the folder was cancelled, `asyncio.gather`
   raised the failure instead of the cancellation, and the folder retried for ever. A deposed leader would have kept folding.
 - Removing intervals from the front of a long list, one at a time, was quadratic. It now works from the back.
+
+## Readers that starved each other
+
+Each reader had a turn and a rest of its own, so a long queue took more than the 20 s that a reader waits, and one that
+timed out threw away the read that it had begun. Now a turn answers up to 64 readers of one kind, and the kinds alternate.
+With 40,000 devices, 100 readers of full pages and 100 of single devices, each asking again for 30 s (one run each):
+
+| | Pages | Devices | Timed out | Longest wait | Share of a core |
+| --- | --- | --- | --- | --- | --- |
+| A turn each | 174 | 0 | 264 | 20 s | 0.11 |
+| Shared turns | 800 | 764 | 0 | 4.8 s | 0.12 |
+
+## Runs without a date
+
+A run that begins before its dispatcher has read the ledger's clock has the highest stamp. So it was above every horizon
+and its record was never deleted: no credit could be lost or doubled, but the record stayed and its claims never expired.
+
+Waiting for the store would stop chats, and a guessed stamp that is too old would refuse honest work. So the first to commit or fold
+the run dates it, by put-if-absent. The date is kept for good, since a claim on a forgotten run would otherwise look new.
+
+The change shifted the seeded simulation, and two seeds failed. A round gave up after 20 folds although each had succeeded;
+it now counts only conflicts. And a read of balances outlived its last caller and rewrote a forgotten run; it now stops.
+150 seeds then passed.

@@ -105,16 +105,18 @@ Two of the runs reported 112 and 100 missed deadlines, and the audit was at faul
 front, which a client's clock had stamped up to 14 ms before the coordinator's clock stamped the kill. The audit now
 allows the clocks 50 ms, and the same records show none.
 
-## Still open
+## A crowd of retries
 
 Seed 62 of those runs paused the killed front's chats for up to 40 s, against a limit of 15 s. The surviving fronts' CPU
-tripled, `mongod` was not busy, and about 1,060 attempts ended with 503 after the 5 s that a front waits for the store. Our guess
-is that calls which time out close their connections, and that opening new ones keeps the calls slow.
+tripled, `mongod` was not busy, and about 1,060 attempts ended with 503 after the 5 s that a front waits for the store.
+`benchmarks/retry_crowd.py` shows the same on one machine. [store.md](store.md#a-crowd-on-a-slow-store) has the cause and the fix.
 
-Commit `3e186d2` made calls take a turn at the connections before their second starts. With 400 callers, one member dead and
-one slow, it answered 3,340 to 3,609 calls in 10 s and failed none, against 1,974 to 2,048 and 2 to 5. Straight after
-founding, both versions failed about 370. It was reverted, because the test of a cut-off primary then hung, for a reason not found,
-and a test in `tests/store/test_waiting.py` failed.
+## Keys of retired versions
 
-A replaced machine gets no check keys of retired versions, so it defers claims for their work. They are paid when the
-device claims at another coordinator, which takes a connection to one.
+A replaced machine got no check keys of retired versions, so it deferred claims for their work. A coordinator now asks its
+peers for them when it starts and every 30 s, which also covers one that was away for a version's whole life. A copy
+keeps its age, or two machines would hand the keys back and forth for ever.
+
+## Still open
+
+`speed/liars.toml` has not been run on VMs since the store's client changed.

@@ -40,6 +40,23 @@ since overload, an uncovered slice or a shorter context in a new version must no
 accepted before. The price: under overload, each refusal of a request with its own id costs one read, and a retry
 across a publish is tokenized twice.
 
+## How soon a 429 comes
+
+`benchmarks/surge.py` sends 3,000 requests at once to three fronts. The slow refusals were the 300 that each front looks up: one
+store command each, in the same queue as the bindings of the accepted. With reads sharing a command, p99 went from 566, 618 and
+689 ms to 233, 271 and 261 ms, in alternate runs. What remains is 1,000 new connections at about 0.3 ms each; by a profile,
+two thirds of that is aiohttp and the kernel.
+
+Looking up 2,000 at all times was tried, for a lost front's retries. A second surge then took 338 to 961 ms at p99, against
+206 to 246. So the larger allowance applies only while an engine cannot be reached. The lookup has no shorter
+timeout than other calls: on a slow store that would refuse the very retries that it is for.
+
+## Nulls in streamed chunks
+
+OpenAI's types (`openai` 3.77.0) ask for a null `usage` in every chunk but the last. They allow no null `finish_reason` in a plain
+completion, but OpenAI's own streams send it ([openai-openapi#100](https://github.com/openai/openai-openapi/pull/100) shows one),
+and any other value would tell a client that the reply had ended. So the chunks stay as they are.
+
 ## What was guessed wrong
 
 - A thread was expected to keep tokenizing off the streams. `Tokenizer.encode` holds the interpreter's lock: a 1 MB
