@@ -1,6 +1,8 @@
 import asyncio
 import os
+import shutil
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import aiohttp
@@ -59,3 +61,14 @@ async def test_a_keeper_goes_on_to_the_next_peer_if_one_has_none_to_offer(
     await eventually(lambda: library.keys(RETIRED))
     running.cancel()
     await asyncio.wait([running])
+
+
+@pytest.mark.cluster
+async def test_a_machine_that_returns_empty_gets_them_from_its_peers(up):
+    cluster = up("--coordinators", 3, "--workers", 0)
+    kept, _, replaced = cluster.coordinators
+    Library(Path(kept["dir"]) / "library").save_keys(RETIRED, b"keys")
+    await cluster.kill(replaced)
+    shutil.rmtree(replaced["dir"])
+    cluster.restart(replaced)
+    assert await eventually(lambda: Library(Path(replaced["dir"]) / "library").keys(RETIRED)) == b"keys"

@@ -142,6 +142,7 @@ async def main(role: Role) -> None:
         public = _file_server(role, keeper.is_slice)
         public.add_subapp("/publish", Publishing(role, depot, keeper).app)
         private = _file_server(role, lambda _: True, _require(peer_key, "the cluster's secret"))
+        private.add_routes(keeper.retired_keys.routes())
         for app, port, tls in (
             (public, role.public_port, role.public_tls),
             (private, role.peer_port, role.security.server_tls),
