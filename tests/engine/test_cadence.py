@@ -4,6 +4,7 @@ import random
 import numpy as np
 
 from shoal.engine.cadence import LONGEST_DELAY_S, Cadence
+from tests.promises.rig import Rig, SplitProofs
 
 STRIDE_S = 0.2
 
@@ -43,3 +44,36 @@ def test_the_delay_has_a_limit():
     cadence.strides_s.append(30.0)
     cadence.review()
     assert cadence.release_at(7.0, math.inf) == 7.0 + LONGEST_DELAY_S
+
+
+def split_rig():
+    rig = Rig(planner=SplitProofs)
+    rig.gpu, rig.provers = rig.device(delay_s=0.01), rig.phones(copies=2)
+    rig.warm_up()
+    return rig
+
+
+def test_an_engine_hides_a_late_sum_from_the_reader():
+    rig = split_rig()
+    reply = rig.chat(max_tokens=300)
+    while not reply.done:
+        rig.run(1)
+        rig.gpu.pause()
+        rig.run(0.03)
+        rig.gpu.wake()
+    strides_s, gaps_s = rig.engine.scheduler.cadence.strides_s, np.diff(reply.heard_at[100:])
+    assert max(gaps_s) < np.mean(strides_s) + 0.01 < np.quantile(strides_s, 0.99)
+
+
+def test_a_stall_does_not_slow_later_replies():
+    rig = split_rig()
+    rig.gpu.delay_s = 0.001
+    rig.finish(before := rig.chat(max_tokens=200))
+    struck = rig.chat(max_tokens=100, seed=2)
+    rig.run_until(lambda: len(struck.tokens) > 50)
+    rig.station.pause()
+    rig.run(3)
+    rig.station.wake()
+    rig.finish(struck)
+    rig.finish(after := rig.chat(max_tokens=200, seed=3))
+    assert np.ptp(after.heard_at) < 1.2 * np.ptp(before.heard_at)

@@ -1,7 +1,9 @@
 """Convoys and shared calls: first the waiting rules alone, then the whole token path in virtual time."""
 
+import itertools
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from shoal.dispatch import sharing
@@ -10,7 +12,7 @@ from shoal.engine.convoys import CROWDED_ROWS, START_WAIT_S, Convoys
 from shoal.model.work import HEADER, SUMS
 from shoal.wire.row_messages import CellHealth, Mixed, Priority, Verdict
 from tests.promises.lies import add_to_sums, flip_bit
-from tests.promises.rig import BundledSums, Rig
+from tests.promises.rig import Crowded, Rig
 from tests.promises.toys import SLICES, toy
 
 NEXT_DOOR_S = 0.0002
@@ -124,15 +126,31 @@ def test_a_shared_call_that_fails_is_done_by_others(rig, fault, held):
     rig.settle()
 
 
-@pytest.fixture
-def crowded():
+def crowded_rig():
     """Convoys under way, whose sums come from a near holder ahead of their proofs."""
-    rig = Rig(dispatchers=2, planner=BundledSums)
+    rig = Rig(dispatchers=2, planner=Crowded)
     rig.gpu, rig.provers = rig.device(), rig.phones(copies=2)
     rig.warm_up()
     replies = drifting_chats(rig, max_tokens=120)
     rig.run_until(lambda: len(replies[0].tokens) > 40)
     return rig
+
+
+@pytest.fixture
+def crowded():
+    return crowded_rig()
+
+
+def lie_once(device, nth, afterwards=lambda: None):
+    lie, turns = add_to_sums(1), itertools.count()
+
+    def answer(work, sums, proofs):
+        turn = next(turns) if HEADER.unpack_from(work)[3] == SUMS else -1
+        if turn > nth:
+            afterwards()
+        return lie(work, sums, proofs) if turn == nth else (sums, proofs)
+
+    device.lie = answer
 
 
 def hold_back(station, kind):
@@ -147,40 +165,77 @@ def test_a_convoy_is_one_job_and_its_sums_share_calls(crowded):
     assert (2, SUMS) in {(rows, wants) for rows, _, _, wants in calls}
 
 
-@pytest.mark.parametrize("nth", [0, 1, 2, 3])
-@pytest.mark.parametrize("withheld", [0, SUMS])
-def test_one_lie_among_a_convoys_sums_is_rolled_back(crowded, nth, withheld):
-    """With the other sums withheld, the lie is found before its job is answered."""
-    gpu, lie, turns = crowded.gpu, add_to_sums(1), iter(range(10**6))
-
-    def lie_once(work, sums, proofs):
-        turn = next(turns) if HEADER.unpack_from(work)[3] == SUMS else -1
-        gpu.withholds = lambda wants: turn > nth and wants == withheld
-        return lie(work, sums, proofs) if turn == nth else (sums, proofs)
-
-    gpu.lie = lie_once
+@pytest.mark.parametrize("nth", range(4))
+def test_one_lie_among_a_convoys_sums_is_rolled_back(crowded, nth):
+    lie_once(crowded.gpu, nth)
     crowded.finish(*crowded.replies)
-    assert crowded.engine.scheduler.rollbacks and crowded.station.barred_s(gpu)
+    assert crowded.engine.scheduler.rollbacks and crowded.station.barred_s(crowded.gpu)
     crowded.settle()
 
 
-@pytest.mark.parametrize("unanswered", [Mixed, Verdict])
-@pytest.mark.parametrize("fault", ["crash", "silence"])
-def test_the_standby_finishes_a_convoys_jobs(crowded, unanswered, fault):
-    station, engine = crowded.station, crowded.engine
-    hold_back(station, unanswered)
+def test_a_lie_that_is_found_before_the_convoys_last_sum_is_rolled_back():
+    def stop_sums():
+        for device in rig.devices:
+            device.withholds = lambda wants: wants & SUMS
+
+    found_early = 0
+    for nth in range(4):
+        rig = crowded_rig()
+        lie_once(rig.gpu, nth, stop_sums)
+        rig.run(0.3)
+        found_early += any(job.wrong and job.missing for job in rig.station.client.jobs.values())
+        rig.gpu.lie = None
+        for device in rig.devices:
+            device.let_go()
+        rig.finish(*rig.replies)
+    assert found_early
+
+
+def test_a_lie_is_still_checked_after_its_convoy_is_split(crowded):
     crowded.gpu.lie = add_to_sums(1)
-    crowded.run_until(lambda: station.withheld and crowded.gpu.lies_told)
+    crowded.run(0.01)
     crowded.gpu.lie = None
-    if fault == "crash":
-        station.crash()
-    else:
-        station.withholds = lambda message: True
-        while station.peer not in engine.routes.tick():
-            engine.routes.peers["d1"].quiet_ticks = 0
-        engine.scheduler.experts.on_quiet(station.peer)
+    for device in crowded.devices:
+        device.pause()
+    crowded.run(3)
+    assert crowded.gpu.lies_told and all(len(job.rows) <= 1 for job in crowded.station.client.jobs.values())
+    for device in crowded.devices:
+        device.wake()
     crowded.finish(*crowded.replies)
-    assert engine.scheduler.rollbacks or unanswered is Mixed
+    assert crowded.engine.scheduler.rollbacks
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+@pytest.mark.parametrize("lying", [False, True])
+def test_the_standby_finishes_a_convoys_jobs_and_checks_those_that_ran_ahead(crowded, fault, lying):
+    crowded.watch_for_silence()
+    hold_back(crowded.station, Verdict)
+    crowded.gpu.lie = add_to_sums(1) if lying else None
+    crowded.run(0.01)
+    crowded.gpu.lie = None
+    getattr(crowded.station, fault)()
+    crowded.finish(*crowded.replies)
+    assert bool(crowded.engine.scheduler.rollbacks) == lying
+
+
+def test_a_primary_that_wakes_without_its_cell_disturbs_no_job_of_the_standby(crowded):
+    crowded.watch_for_silence()
+    crowded.station.pause()
+    crowded.station.follow([])
+    answered = crowded.stations["d1"].answers
+    crowded.run_until(lambda: crowded.stations["d1"].answers > answered + 20)
+    crowded.station.wake()
+    crowded.finish(*crowded.replies)
+
+
+def test_convoys_pass_over_a_far_holder_of_the_whole_layer():
+    rig = Rig(planner=Crowded)
+    rig.device(delay_s=0.1)
+    for at in 2 * list(range(SLICES)):
+        rig.device([at], 0.005)
+    rig.warm_up()
+    rig.finish(*drifting_chats(rig, max_tokens=60))
+    assert max(np.median(np.diff(reply.heard_at)) for reply in rig.replies) < 0.1
 
 
 def test_chats_that_hang_up_leave_their_convoys(crowded):
@@ -199,9 +254,12 @@ def test_a_row_without_a_holder_holds_up_only_its_own_chat(crowded):
     for device in crowded.devices:
         device.all_slots, device.slots = device.slots, [slot for slot in device.slots if slot != lost]
         crowded.grant(device)
+    crowded.run(0.3)
+    before = [len(reply.tokens) for reply in crowded.replies]
+    crowded.run(1)
+    assert any(len(reply.tokens) > had for reply, had in zip(crowded.replies, before, strict=True))
     crowded.run(10)
-    held_up = [(len(reply.tokens), reply.waiting_for) for reply in crowded.replies]
-    assert {name for _, name in held_up} == {toy().manifest.slices[-1][-1].name}
+    assert {reply.waiting_for for reply in crowded.replies} == {toy().manifest.slices[-1][-1].name}
     jobs = crowded.station.client.jobs.values()
     layer = next(iter(crowded.station.dispatcher.router.planners.values())).pool.layer
     for row in (row for job in jobs for row in job.rows):

@@ -51,7 +51,7 @@ class SplitProofs(Planner):
         return True
 
 
-class BundledSums(SplitProofs):
+class Crowded(SplitProofs):
     crowded_rows_per_s = -1
 
 
@@ -248,6 +248,15 @@ class Rig:
         while self.engine.scheduler.due_at <= self.now:
             self.engine.scheduler.step(self.now)
 
+    def watch_for_silence(self):
+        """From now on the engine passes over a dispatcher that has missed its report."""
+
+        def tick():
+            for peer in self.engine.routes.tick():
+                self.engine.scheduler.experts.on_quiet(peer)
+
+        Actor(self).every(0.1, tick)
+
     def after(self, delay_s, action, *arguments):
         heapq.heappush(self._events, (self.now + delay_s, next(self._serial), action, arguments))
 
@@ -292,7 +301,8 @@ class Rig:
         self.stations[name] = Station(self, name)
 
     def chat(self, *arguments, **options):
-        self.replies.append(Reply(*arguments, **options).start_on(self.engine, self.now))
+        reply = Reply(*arguments, clock=lambda: self.now, **options)
+        self.replies.append(reply.start_on(self.engine, self.now))
         return self.replies[-1]
 
     def finish(self, *replies):

@@ -8,7 +8,7 @@ from collections import Counter
 
 from shoal.wire import frames
 from tests.promises.lies import add_to_sums, flip_bit
-from tests.promises.rig import BundledSums, Rig, SplitProofs, WholeProofs
+from tests.promises.rig import Crowded, Rig, SplitProofs, WholeProofs
 from tests.promises.toys import SLICES
 from tests.promises.wires import LEASE_S
 from tests.store.fakes import Delay, away, direct
@@ -143,7 +143,8 @@ class ConvoySimulation(Simulation):
     """Enough chats reply at once that the faults strike convoys."""
 
     def __init__(self, seed):
-        super().__init__(seed, BundledSums)
+        super().__init__(seed, Crowded)
+        self.rig.watch_for_silence()
         leaving = self.rig.engine.scheduler.convoys.next_leaving
 
         def counted(now):
@@ -157,6 +158,16 @@ class ConvoySimulation(Simulation):
         super().start_chat()
         for _ in range(8 - len(self.rig.engine.chats)):
             self.rig.chat([self.rng.randrange(100)], self.rng.randint(10, 40), self.rng.getrandbits(32))
+
+    def fault_stall_primary(self):
+        self.rig.station.pause()
+        self.rig.after(self.rng.uniform(0.3, 0.7), self.rig.station.wake)
+
+    def fault_pause_most_devices(self):
+        for device in self.rig.devices:
+            if self.rng.random() < 0.8:
+                device.pause()
+                self.rig.after(self.rng.uniform(0.5, 2), device.wake)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import pytest
 from shoal.model.work import BOTH, PROOFS
 from shoal.wire.row_messages import Verdict
 from tests.promises.lies import add_to_sums, flip_bit
-from tests.promises.rig import FAR_S, BundledSums, Rig, SplitProofs
+from tests.promises.rig import FAR_S, Crowded, Rig, SplitProofs
 from tests.promises.toys import SLICES, toy, weights
 
 
@@ -69,7 +69,7 @@ def test_two_versions_run_side_by_side_each_on_its_own_holders():
 
 
 def test_a_lie_in_one_sum_of_a_bundle_is_rolled_back_and_earns_the_whole_call_nothing():
-    rig = Rig(planner=BundledSums)
+    rig = Rig(planner=Crowded)
     gpu, provers = rig.device(), rig.phones(copies=2)
     rig.warm_up()
     gpu.lie = add_to_sums(1, least_rows=2)

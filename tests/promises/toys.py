@@ -36,12 +36,12 @@ reference = cache(Reference)
 class Reply:
     """A front's side of one request. It can be started on any number of engines, one after another."""
 
-    def __init__(self, prompt=(5, 6, 7), max_tokens=6, seed=1, account="ada", model=None):
+    def __init__(self, prompt=(5, 6, 7), max_tokens=6, seed=1, account="ada", model=None, clock=lambda: 0.0):
         self.prompt, self.max_tokens, self.seed, self.account = list(prompt), max_tokens, seed, account
         self.model = model or toy()
         self.tokens, self.digest = [], FIRST_DIGEST
         self.cached_tokens = self.failure = self.waiting_for = None
-        self.listener = self.hear, 1
+        self.listener, self.clock, self.heard_at = (self.hear, 1), clock, []
 
     @property
     def done(self):
@@ -57,6 +57,7 @@ class Reply:
         match message:
             case Token():
                 self.tokens.append(message.token)
+                self.heard_at.append(self.clock())
                 self.digest = message.digest
             case Started():
                 self.cached_tokens = message.cached_tokens

@@ -65,7 +65,7 @@ class Gatherer:
         for (row, picks), (vector, _) in zip(call.items, vectors, strict=True):
             if row.add_sum(picks, vector):
                 taken += 1
-                row.job.unjudged += call.wants == SUMS
+                row.job.unproved_rows += call.wants == SUMS
                 if not row.unsummed:
                     row.job.missing -= 1
                     if not row.job.missing:
@@ -73,7 +73,7 @@ class Gatherer:
         return taken
 
     def _answer(self, job: Job, hidden: int) -> None:
-        checked = not (job.unjudged or job.wrong)
+        checked = not (job.unproved_rows or job.wrong)
         mixed = mix([[vector for _, vector in row.parts] for row in job.rows], hidden)
         job.client.send(Mixed(job.id, checked, mixed))
         job.rows = []
@@ -109,7 +109,7 @@ class Gatherer:
         for result, fingerprint, used in sums:
             right = fingerprint == pledge.term_sum % P
             if used:
-                job.unjudged -= 1
+                job.unproved_rows -= 1
                 job.wrong |= not right
                 _give_verdict_if_due(job)
             result.unjudged -= 1
@@ -136,7 +136,7 @@ class Gatherer:
 
 
 def _give_verdict_if_due(job: Job) -> None:
-    if (job.wrong or not job.unjudged) and job.wanted and not job.missing:
+    if (job.wrong or not job.unproved_rows) and job.wanted and not job.missing:
         job.close()
         job.client.send_lazily(Verdict(job.id, not job.wrong))
 

@@ -31,7 +31,7 @@ class Job:
         "priority",
         "rows",
         "stuck",
-        "unjudged",
+        "unproved_rows",
         "wanted",
         "wrong",
     )
@@ -42,7 +42,7 @@ class Job:
         self.wanted = True  # The engine waits for its sums, or for their verdict.
         self.rows: list[Row] = []
         self.missing = 0  # Rows that lack a sum.
-        self.unjudged = 0  # Rows whose sum awaits its proofs.
+        self.unproved_rows = 0  # Their sums are in, and await their proofs.
         self.wrong = False  # One of those has failed its check.
         self.stuck = False  # The engine has been told so.
 

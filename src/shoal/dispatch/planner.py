@@ -24,6 +24,7 @@ LEAST_SAVING_S, FARTHEST_PROVER_S, PROOF_WAIT_S = 0.003, 0.4, 0.08
 # Holders with this many times the replies' load are kept free of other work.
 RESERVE_FACTOR = 1.5
 RATE_WEIGHT = 0.3
+STILL_CROWDED = 0.7  # Convoys make tokens a little slower, which must not undo them.
 SUMS_A_CALL = 2  # Each more saves two frames, and waits for the others on the holder's uplink.
 
 
@@ -76,10 +77,10 @@ class Planner:
             backlog.add(items, now)
             return job.priority is Priority.BACKGROUND or backlog.serve(now)
         if self.sharing:
-            for some in _chunks(items, layer.max_pieces // layer.top_k):
+            for some in _chunks(items, layer.max_rows):
                 self.place_again(Order(some, None, now), now)
         elif self.splitting and job.may_run_ahead and len(items) > 1:
-            for some in _chunks(items, min(SUMS_A_CALL, layer.max_pieces // layer.top_k)):
+            for some in _chunks(items, min(SUMS_A_CALL, layer.max_rows)):
                 self._place_sums(some, None, now, now)
         else:
             for item in items:
@@ -135,7 +136,7 @@ class Planner:
         pool, top_k = self.pool, self.pool.layer.top_k
         pool.sort()
         self.splitting = self._worth_splitting = self.is_worth_splitting()
-        crowded = all_rows_per_s > self.crowded_rows_per_s
+        crowded = all_rows_per_s > self.crowded_rows_per_s * (STILL_CROWDED if self.crowded else 1)
         self.sharing = not self.splitting and is_worth_sharing(pool, crowded)
         self.crowded = crowded and (self.splitting or self.sharing)
         proved = 0 if self.splitting else top_k
@@ -187,8 +188,8 @@ class Planner:
         self._send_whole(whole, SUMS if alone else BOTH, items, after, now)
 
     def _place_sums(self, items: list[Item], after: Call | None, since: float, now: float) -> None:
-        whole, _ = lanes.earliest(self.pool.whole, len(items), 0, now, after.owed_by if after else None)
-        if whole:
+        whole, whole_s = lanes.earliest(self.pool.whole, len(items), 0, now, after.owed_by if after else None)
+        if whole and (whole_s <= self._grouped_s or self.pool.frames_are_scarce):
             self._send_whole(whole, SUMS, items, after, now)
         else:
             for item in items:

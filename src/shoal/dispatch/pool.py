@@ -36,6 +36,7 @@ class Layer:
         # So that the widest result, and a claim of it, fits a frame.
         piece_bytes = self.row_bytes + WIDEST_VALUE_BYTES * (shape.hidden + shape.intermediate)
         self.max_pieces = max(shape.top_k, min(MAX_PIECES_A_CALL, MAX_FRAME_BYTES // piece_bytes - 1))
+        self.max_rows = self.max_pieces // shape.top_k
 
     def count_pieces(self, rows: int, size_bytes: int) -> int:
         return (size_bytes - rows * self.picks_at) // work.PICK.size

@@ -6,7 +6,6 @@ buffer: a token that was sampled late leaves sooner, and the following ones make
 the delay once. A token is never released before its check, however late.
 """
 
-import math
 from collections import deque
 
 import numpy as np
@@ -23,11 +22,12 @@ class Cadence:
         self.delay_s = 0.0
         self.lags_s: deque[float] = deque(maxlen=SAMPLES)  # From a token's sampling to its last check.
         self.strides_s: deque[float] = deque(maxlen=SAMPLES)  # From one sampling to a chat's next.
-        self._longest_gap_s = math.inf
+        self._longest_gap_s = 0.0
 
     def review(self) -> None:
         if self.lags_s and self.strides_s:
             lag_s, strides_s = sorted(self.lags_s)[int(QUANTILE * len(self.lags_s))], np.array(self.strides_s)
+            strides_s = strides_s.clip(max=2 * np.median(strides_s))  # A fault's pause is no jitter.
             mean_s, deviation_s = float(strides_s.mean()), float(strides_s.std())
             # Tokens that need not wait for a check are not held for the buffer's sake.
             self.delay_s = min(lag_s + BUFFER * deviation_s, LONGEST_DELAY_S) if lag_s else 0.0

@@ -106,14 +106,17 @@ class Experts:
             self._judge(job, peer, verdict.right, now)
 
     def on_stuck(self, peer: Peer, stuck: Stuck) -> None:
-        if job := self._jobs.get(stuck.job):
+        job = self._jobs.get(stuck.job)
+        if job is None or peer not in job.peers:
+            return
+        if stuck.dropped:
             self._stuck.add(job.id)
-            if stuck.dropped:
-                self._leave(job, peer)
-            elif len(job.runs) > 1:
-                self._split(job)
-            else:
-                self._outcomes.on_stuck(job.runs[0], stuck.slice_name)
+            self._leave(job, peer)
+        elif len(job.runs) > 1:
+            self._split(job)
+        else:
+            self._stuck.add(job.id)
+            self._outcomes.on_stuck(job.runs[0], stuck.slice_name)
 
     def on_lost(self, peer: Peer) -> None:
         for job in self._jobs.values():
@@ -161,6 +164,7 @@ class Experts:
                 alone = self._open([run], job.layer, rows, job.priority, job.may_run_ahead, job.sent_at)
                 alone.unchecked = answer
                 self._route(alone)
+                self._stuck.add(alone.id)
 
     def _route(self, job: Job) -> None:
         route = self._routes.best(job.layer)

@@ -23,6 +23,7 @@ PASSES_A_LAYER = 24  # The most that one chat has at the first layer's experts.
 REPLY_TOKENS = 4  # A pass this short that yields a token is as urgent as a reply.
 SHORT_PROMPT_TOKENS = 128
 MOST_AHEAD = 16
+MOST_HELD = 12  # Fewer, so that holding tokens back never stops a chat from running ahead.
 
 Stage = Callable[[Trunk, list[Pass], float], None]
 
@@ -120,6 +121,8 @@ class Scheduler:
             self.feed(chat)
 
     def _hold(self, run: Pass, sampled_at: float, now: float) -> bool:
+        if len(run.chat.ahead) >= MOST_HELD:
+            return False
         if not run.held and (until := self.cadence.release_at(sampled_at, run.chat.released_at)) > now:
             run.held = True
             heapq.heappush(self._held, (until, id(run), run))
