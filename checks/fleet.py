@@ -44,10 +44,10 @@ class Fleet:
         for drought in self._plan.droughts:
             self._journal.add(drought)
         readers = [asyncio.create_task(self._keep_reading(session, url)) for url in self._plan.urls]
-        roles = ["honest"] * honest + ["replayer", "replayer", "sleeper", "lapser", "lapser"]
+        roles = ["honest"] * honest + ["replayer", "replayer", "sleeper", "lapser", "lapser", "quitter"]
         liars = ["liar", "impostor"]
         if self._plan.split:
-            roles += ["prover"] * PROVERS + ["quitter", "smuggler", "smuggler"]
+            roles += ["prover"] * PROVERS + ["smuggler", "smuggler"]
             liars += ["bluffer", "framer"]
         else:
             self._journal.add(Unsought(SPLIT_CHECKS))
