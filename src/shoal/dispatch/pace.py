@@ -19,11 +19,14 @@ WANDER, WANDER_PER_S = 1e-4, 4e-4
 MOST_DOUBT = 0.25
 # The share of an answer's lateness that is expected of the calls queued behind it.
 CARRY = 0.5
+# So many answers in a row, each this share early, show that the estimates were learned in a jam.
+EARLY_RUN, EARLY_SHARE = 4, 0.1
 
 
 class Pace:
     __slots__ = (
         "_covariance",
+        "_early_run",
         "_learned_at",
         "_very_late_at",
         "drift_s",
@@ -40,6 +43,7 @@ class Pace:
         self.free_at = now  # When the last answer that is owed should arrive.
         self.drift_s = 0.0  # All corrections to `free_at`, so that a call can tell those since it left.
         self._learned_at, self._very_late_at = now - LEARN_EVERY_S, math.inf
+        self._early_run = 0
         self._doubt(PRIOR_S * 5)
 
     def book(self, rows: int, pieces: int, now: float) -> bool:
@@ -85,6 +89,10 @@ class Pace:
         # Were rows thought free, no queue would be expected, and the round trip would take the blame for it.
         self.row_s = max(self.row_s + gr * late_s, self.row_s / 2, self.piece_s * LEAST_ROW_SHARE)
         self._covariance = tt - gt * t, tr - gt * r, tp - gt * p, rr - gr * r, rp - gr * p, pp - gp * p
+        self._early_run = self._early_run + 1 if late_s < -EARLY_SHARE * expected_s else 0
+        if self._early_run == EARLY_RUN:
+            self._early_run = 0
+            self._doubt(self.row_s + self.piece_s)
 
     def _carry(self, late_s: float) -> None:
         self.drift_s += CARRY * late_s
