@@ -4,6 +4,7 @@ python -m benchmarks.gpu [--calls 10000]
 """
 
 import argparse
+import itertools
 import statistics
 import sys
 import time
@@ -65,14 +66,17 @@ def count_mismatches(calls: int, full: tuple[Slice, ...]) -> int:
     return mismatches
 
 
-def time_calls(name: str, slices: tuple[Slice, ...], rows: int, bandwidth: float) -> float:
-    """Times whole calls, from bytes to bytes, and returns the share of the bandwidth that they reach."""
+def time_calls(name: str, sets: list[tuple[Slice, ...]], rows: int, bandwidth: float) -> float:
+    """Times whole calls, from bytes to bytes, and returns the share of the bandwidth that they reach.
+
+    The sets of slices take turns, so that a call doesn't find its weights in the card's cache.
+    """
     rng = np.random.default_rng(2)
-    work = random_work(rng, slices, rows, 8)
-    data = encode_work(work)
-    seconds = median_seconds(lambda: cuda.compute(slices, data), 2000 // rows + 20)
-    experts = len({pick[0] for row in work.rows for pick in row.picks})
-    speed = experts * 3 * slices[0].hidden * slices[0].intermediate / seconds
+    works = [random_work(rng, slices, rows, 8) for slices in sets]
+    calls = itertools.cycle(zip(sets, map(encode_work, works), strict=True))
+    seconds = median_seconds(lambda: cuda.compute(*next(calls)), 4000 // rows + 40)
+    experts = statistics.mean(len({pick[0] for row in work.rows for pick in row.picks}) for work in works)
+    speed = experts * 3 * sets[0][0].hidden * sets[0][0].intermediate / seconds
     print(f"{name}, {rows:3} rows: {seconds * 1e6:8.1f} us {speed / 1e9:6.0f} GB/s {speed / bandwidth:4.0%}")
     return speed / bandwidth
 
@@ -86,17 +90,18 @@ def main() -> None:
     print(f"{cupy.cuda.runtime.getDeviceProperties(0)['name'].decode()}: {bandwidth / 1e9:.0f} GB/s")
 
     rng = np.random.default_rng(0)
-    full, granite = random_slices(rng, *FULL, 1, 8), random_slices(rng, 1024, 512, 1, 32)
+    full = [random_slices(rng, *FULL, 1, 8) for _ in range(4)]
+    granite = [random_slices(rng, 1024, 512, 1, 32) for _ in range(24)]
     share = time_calls("7168/2048", full, 1, bandwidth)
     for rows in (8, 64):
         time_calls("7168/2048", full, rows, bandwidth)
     for rows in (1, 32):
         time_calls("1024/512", granite, rows, bandwidth)
 
-    mismatches = count_mismatches(calls, full)
+    mismatches = count_mismatches(calls, full[0])
     print(f"{mismatches} of {calls} random calls differ from the CPU")
-    held_bytes, room_before = full[0].gate_up.nbytes + full[0].down.nbytes, cuda.room_bytes()
-    del full
+    held_bytes, room_before = 8 * 3 * FULL[0] * FULL[1], cuda.room_bytes()
+    del full[0]
     freed_bytes = cuda.room_bytes() - room_before
     print(f"dropping a slice of {held_bytes / 1e6:.0f} MB freed {freed_bytes / 1e6:.0f} MB")
     if mismatches or share < 0.5 or freed_bytes < held_bytes:

@@ -1,5 +1,6 @@
 """The CUDA backend's own code, with a CPU standing in for CuPy and the card. See also benchmarks/gpu.py."""
 
+import contextlib
 import ctypes
 import importlib.util
 import subprocess
@@ -12,7 +13,8 @@ import numpy as np
 import pytest
 
 from shoal.model import expert
-from shoal.model.work import BOTH, Work, encode_work
+from shoal.model.work import BOTH, HEADER, Work, encode_work
+from shoal.worker import backend
 from tests.model.expert_cases import random_slices, random_work, wild_work
 
 
@@ -28,14 +30,23 @@ class Pointer:
     def __init__(self, memory, offset):
         self._memory, self._offset, self.ptr = memory, offset, memory.ptr + offset
 
-    def __add__(self, offset):
-        return Pointer(self._memory, self._offset + offset)
-
     def copy_from_host(self, address, size):
         assert self._offset + size <= len(self._memory)
         ctypes.memmove(self.ptr, address, size)
 
     copy_from_host_async = copy_from_host
+
+
+class Stream(contextlib.nullcontext):
+    """Or an event. Each kernel has ended when its launch returns, so there is nothing to wait for."""
+
+    def __init__(self, **flags):
+        super().__init__()
+
+    def synchronize(self, event=None):
+        pass
+
+    record = wait_event = synchronize
 
 
 def fake_cupy(library):
@@ -51,9 +62,11 @@ def fake_cupy(library):
         cuda=SimpleNamespace(
             Memory=Memory,
             MemoryPointer=Pointer,
-            alloc=lambda size: Pointer(Memory(size), 0),
-            alloc_pinned_memory=Memory,
-            get_current_stream=lambda: SimpleNamespace(synchronize=lambda: None),
+            PinnedMemory=Memory,
+            PinnedMemoryPointer=lambda memory, offset: memory,
+            Stream=Stream,
+            Event=Stream,
+            get_current_stream=Stream,
         ),
     )
 
@@ -102,3 +115,30 @@ def test_a_slice_is_uploaded_once_and_dropped_with_its_owner(cuda):
     assert id(cuda._uploads[slices[0]]) == first
     del slices
     assert len(cuda._uploads) < uploads
+
+
+def test_memory_grows_to_fit_each_call(cuda, monkeypatch):
+    monkeypatch.setattr(cuda, "_GROWTH_BYTES", 16)
+    card = cuda._Card()
+    monkeypatch.setattr(cuda, "_card", lambda: card)
+    rng = np.random.default_rng(0)
+    slices = random_slices(rng, 32, 16, count=1, experts=2)
+    for rows, picks in [(1, 0), (1, 1), (3, 2), (1, 2)]:
+        work = encode_work(random_work(rng, slices, rows, picks))
+        assert cuda.compute(slices, work) == expert.compute(slices, work)
+
+
+def wrong_for_one_row(slices, work):
+    return (b"", b"") if HEADER.unpack_from(work)[0] == 1 else expert.compute(slices, work)
+
+
+def unable_to_compile(slices, work):
+    raise RuntimeError("invalid value for --gpu-architecture")
+
+
+@pytest.mark.parametrize(("gpu", "cause"), [(wrong_for_one_row, ""), (unable_to_compile, "architecture")])
+def test_a_gpu_that_fails_in_any_way_is_not_used(gpu, cause, monkeypatch, caplog):
+    monkeypatch.setattr(backend, "_open_gpu", lambda budget_bytes: gpu)
+    assert backend.choose_backend("cuda", 2, 10**9) is not gpu
+    assert "the GPU failed the known-answer test" in caplog.text
+    assert cause in caplog.text

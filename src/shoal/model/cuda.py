@@ -1,11 +1,12 @@
 """The experts on an NVIDIA GPU, bit for bit as on a CPU. It needs CuPy: the `gpu` extra.
 
-A call is one copy to the card and four kernels (native/expert.cu), the last of which writes the packed
-result straight into the host's memory.
+A call is one copy to the card and five kernels (native/expert.cu), which pack the result straight into the
+host's memory. A fast card reads eight experts in under 100 us, so the host's own microseconds count too.
 """
 
 import functools
 import struct
+import threading
 from importlib.resources import files
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
@@ -29,8 +30,12 @@ _LINES_PER_BLOCK = 16
 _MULTIPLY_BLOCKS = {"single": (32, 8), "batched": (32, 4)}
 _WIDE_BLOCK = (1024,)
 _SLOT_LEAD_BYTES = 16
+_KERNELS = "gate_up_single gate_up_batched activate down_single down_batched pack_proofs pack_sums"
 
 _WORKING_BYTES = 2**30  # kept free for calls: the largest takes 0.6 GB
+_GROWTH_BYTES = 2**22
+_ALIGNMENT_BYTES = 256
+_CALL_DTYPE = np.dtype(f"V{_CALL.size}")
 
 
 class _Uploaded:
@@ -64,6 +69,77 @@ class _Plan(NamedTuple):
     batches: list[int]  # where each starts, and then the number of pieces
 
 
+class _Card:
+    """The compiled kernels, and the memory that one call after another uses."""
+
+    def __init__(self) -> None:
+        module = cupy.RawModule(code=files("shoal.model").joinpath("native/expert.cu").read_text())
+        self._kernels = {name: module.get_function(name) for name in _KERNELS.split()}
+        self._proofs_stream = cupy.cuda.Stream(non_blocking=True)
+        self._proofs_ready = cupy.cuda.Event(disable_timing=True)
+        self._memory: Any
+        self._grow(_GROWTH_BYTES)
+
+    def _grow(self, size_bytes: int) -> None:
+        """A block on the card and one on the host. The old ones go first, or the card might not fit both."""
+        self._size_bytes, self._memory, self._host = 0, None, memoryview(b"")
+        size_bytes += -size_bytes % _GROWTH_BYTES
+        self._memory = cupy.cuda.MemoryPointer(cupy.cuda.Memory(size_bytes), 0)
+        pinned = cupy.cuda.PinnedMemoryPointer(cupy.cuda.PinnedMemory(size_bytes), 0)
+        self._host, self._host_ptr, self._size_bytes = memoryview(pinned).cast("B"), pinned.ptr, size_bytes
+
+    def run(self, plan: _Plan, hidden: int, intermediate: int, floor: int, sums: int) -> tuple[bytes, bytes]:
+        pieces, batches = plan.batches[-1], len(plan.batches) - 1
+        given = plan.inputs + plan.pieces + struct.pack(f"<{batches + 1}i", *plan.batches)
+        # Both blocks begin with what is given. The host's goes on with the slots, the card's with the rest.
+        proofs_at = len(given) + -len(given) % _ALIGNMENT_BYTES
+        sums_at = proofs_at + pieces * 2 * intermediate * 8
+        activations_at = sums_at + sums * hidden * 8
+        shifts_at = activations_at + pieces * intermediate
+        sum_slots_at = proofs_at + pieces * _slot_bytes(intermediate)
+        size_bytes = max(shifts_at + pieces * 4, sum_slots_at + sums * _slot_bytes(hidden))
+        if size_bytes > self._size_bytes:
+            self._grow(size_bytes)
+
+        self._host[: len(given)] = given
+        self._memory.copy_from_host_async(self._host_ptr, len(given))
+        base, pieces_at = self._memory.ptr, len(plan.inputs)
+        places = 0, pieces_at, pieces_at + len(plan.pieces), proofs_at, sums_at, activations_at, shifts_at
+        call = _CALL.pack(
+            *[base + at for at in places], self._host_ptr + proofs_at, hidden, intermediate, pieces, floor
+        )
+        self._launch((np.frombuffer(call, _CALL_DTYPE),), hidden, intermediate, pieces, batches, sums)
+
+        # The proofs are most of the result. They are packed and gathered while the card works on `down`.
+        self._proofs_stream.synchronize()
+        proofs = _gather(self._host[proofs_at:], pieces, _slot_bytes(intermediate), 2 * intermediate)
+        cupy.cuda.get_current_stream().synchronize()
+        return _gather(self._host[sum_slots_at:], sums, _slot_bytes(hidden), hidden), proofs
+
+    def _launch(
+        self, call: object, hidden: int, intermediate: int, pieces: int, batches: int, sums: int
+    ) -> None:
+        kernels, kind = self._kernels, "single" if batches == pieces else "batched"
+        block = _MULTIPLY_BLOCKS[kind]
+        if pieces:
+            kernels[f"gate_up_{kind}"]((batches, 2 * intermediate // _LINES_PER_BLOCK), block, call)
+            self._proofs_ready.record()
+        if sums:
+            kernels["activate"]((pieces + sums,), _WIDE_BLOCK, call)
+            if pieces:
+                kernels[f"down_{kind}"]((batches, hidden // _LINES_PER_BLOCK), block, call)
+        if pieces:
+            self._proofs_stream.wait_event(self._proofs_ready)
+            with self._proofs_stream:
+                kernels["pack_proofs"]((pieces, _pack_blocks(2 * intermediate)), _WIDE_BLOCK, call)
+        if sums:
+            kernels["pack_sums"]((sums, _pack_blocks(hidden)), _WIDE_BLOCK, call)
+
+
+_card = functools.cache(_Card)
+_turn = threading.Lock()
+
+
 def room_bytes() -> int:
     """How much the card can hold of slices."""
     try:
@@ -76,19 +152,9 @@ def room_bytes() -> int:
 def compute(slices: tuple[Slice, ...], work: bytes) -> tuple[bytes, bytes]:
     """As `expert.compute`. A slice is uploaded when it is first used, and freed when it is dropped."""
     call = read_call(slices, work)
-    plan = _plan(slices, call)
-    hidden, intermediate = slices[0].hidden, slices[0].intermediate
-    pieces, sums = plan.batches[-1], len(call.rows) if call.wants & SUMS else 0
-    if not pieces + sums:
-        return b"", b""
-    sums_start = pieces * _slot_bytes(intermediate)
-    packed = cupy.cuda.alloc_pinned_memory(sums_start + sums * _slot_bytes(hidden))
-    _run(plan, hidden, intermediate, call.floor, sums, packed.ptr)
-    slots = memoryview(packed).cast("B")
-    return (
-        _gather(slots[sums_start:], sums, _slot_bytes(hidden), hidden),
-        _gather(slots, pieces, _slot_bytes(intermediate), 2 * intermediate),
-    )
+    sums = len(call.rows) if call.wants & SUMS else 0
+    with _turn:
+        return _card().run(_plan(slices, call), slices[0].hidden, slices[0].intermediate, call.floor, sums)
 
 
 def _plan(slices: tuple[Slice, ...], call: Work) -> _Plan:
@@ -106,33 +172,9 @@ def _plan(slices: tuple[Slice, ...], call: Work) -> _Plan:
     return _Plan(b"".join([row.values.data for row in call.rows]), b"".join(pieces), [*batches, len(pieces)])
 
 
-def _run(plan: _Plan, hidden: int, intermediate: int, floor: int, sums: int, packed: int) -> None:
-    pieces, batches = plan.batches[-1], len(plan.batches) - 1
-    given = plan.inputs + plan.pieces + struct.pack(f"<{len(plan.batches)}i", *plan.batches)
-    staged = cupy.cuda.alloc_pinned_memory(len(given))
-    memoryview(staged).cast("B")[: len(given)] = given
-
-    sums_at = pieces * 2 * intermediate * 8
-    activations_at = sums_at + sums * hidden * 8
-    given_at = activations_at + pieces * intermediate
-    shifts_at = given_at + len(given)
-    memory = cupy.cuda.alloc(shifts_at + pieces * 4)
-    (memory + given_at).copy_from_host_async(staged.ptr, len(given))
-    pieces_at = given_at + len(plan.inputs)
-    places = given_at, pieces_at, pieces_at + len(plan.pieces), 0, sums_at, activations_at, shifts_at
-    call = _CALL.pack(*[memory.ptr + at for at in places], packed, hidden, intermediate, pieces, floor)
-    arguments = (np.frombuffer(call, f"V{_CALL.size}"),)
-
-    kind = "single" if batches == pieces else "batched"
-    if pieces:
-        grid = batches, 2 * intermediate // _LINES_PER_BLOCK
-        _kernel(f"gate_up_{kind}")(grid, _MULTIPLY_BLOCKS[kind], arguments)
-    if sums:
-        _kernel("activate")((pieces + sums,), _WIDE_BLOCK, arguments)
-    if pieces and sums:
-        _kernel(f"down_{kind}")((batches, hidden // _LINES_PER_BLOCK), _MULTIPLY_BLOCKS[kind], arguments)
-    _kernel("pack")((pieces + sums, 1 + hidden // _WIDE_BLOCK[0] // 2), _WIDE_BLOCK, arguments)
-    cupy.cuda.get_current_stream().synchronize()
+def _pack_blocks(length: int) -> int:
+    """Enough for a thread to write one word, up to 32 bits a value."""
+    return -(-length // _WIDE_BLOCK[0])
 
 
 def _slot_bytes(width: int) -> int:
@@ -143,13 +185,3 @@ def _slot_bytes(width: int) -> int:
 def _gather(slots: memoryview, count: int, slot_bytes: int, length: int) -> bytes:
     starts = range(_SLOT_LEAD_BYTES - HEADER_BYTES, count * slot_bytes, slot_bytes)
     return b"".join([slots[start : start + packed_bytes(length, slots[start])] for start in starts])
-
-
-@functools.cache
-def _module() -> Any:
-    return cupy.RawModule(code=files("shoal.model").joinpath("native/expert.cu").read_text())
-
-
-@functools.cache
-def _kernel(name: str) -> Any:
-    return _module().get_function(name)

@@ -6,7 +6,8 @@ from importlib.util import find_spec
 
 from shoal.errors import BadInput
 from shoal.model import expert, expert_native, expert_numpy
-from shoal.model.expert import Compute
+from shoal.model.expert import Compute, Slice
+from shoal.model.work import encode_work, read_work
 
 __all__ = ["Compute", "choose_backend"]
 
@@ -23,15 +24,32 @@ def choose_backend(device: str, cores: int, budget_bytes: int) -> Compute:
     backends["NumPy"] = expert_numpy.compute
     failed: list[str] = []
     for name, backend in backends.items():
-        try:
-            expert.self_test(backend)
-        except expert.WrongArithmetic:
+        if not _passes(name, backend):
             failed.append(name)
             continue
         if failed:
             log.warning("Computing with %s: %s failed the known-answer test.", name, " and ".join(failed))
         return backend
     raise BadInput(f"this device can't volunteer: {' and '.join(failed)} failed the known-answer test")
+
+
+def _passes(name: str, backend: Compute) -> bool:
+    try:
+        expert.self_test(backend)
+        expert.self_test(partial(_row_by_row, backend))
+    except expert.WrongArithmetic:
+        return False
+    except Exception as error:  # CuPy's have no common base. A card may be too old for its compiler.
+        log.warning("Could not compute with %s: %s", name, error)
+        return False
+    return True
+
+
+def _row_by_row(backend: Compute, slices: tuple[Slice, ...], data: bytes) -> tuple[bytes, bytes]:
+    """A GPU has other kernels for a call in which no rows share an expert, which is the usual call."""
+    work = read_work(data, slices[0].hidden)
+    results = [backend(slices, encode_work(work._replace(rows=[row]))) for row in work.rows]
+    return b"".join(sums for sums, _ in results), b"".join(proofs for _, proofs in results)
 
 
 def _open_gpu(budget_bytes: int) -> Compute:

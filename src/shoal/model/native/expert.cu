@@ -1,5 +1,5 @@
 // The experts on a GPU, with the bits of expert_numpy.py. cuda.py compiles this file when a worker starts,
-// and launches: gate_up, activate, down, pack.
+// and launches gate_up, activate, down and pack_sums in turn, with pack_proofs beside the last three.
 
 typedef long long i64;
 typedef unsigned long long u64;
@@ -28,8 +28,9 @@ struct Call {
     int hidden, intermediate, piece_count, floor;
 };
 
-// A warp multiplies LINES lines of a matrix by the up to OPERANDS vectors of a batch.
-template <bool DOWN, int OPERANDS, int LINES>
+// A warp multiplies LINES lines of a matrix by the up to OPERANDS vectors of a batch. It asks for DEPTH
+// loads of each line before it uses one, to keep the memory busy.
+template <bool DOWN, int OPERANDS, int LINES, int DEPTH>
 __device__ void multiply(const Call &call) {
     const int lane = threadIdx.x, line = (blockIdx.y * blockDim.y + threadIdx.y) * LINES;
     const int first = OPERANDS == 1 ? blockIdx.x : call.batches[blockIdx.x];
@@ -42,19 +43,27 @@ __device__ void multiply(const Call &call) {
 #pragma unroll
     for (int j = 0; j < OPERANDS; j++) starts[j] = j < count ? (DOWN ? first + j : pieces[j].row) * width : 0;
 
-#pragma unroll(OPERANDS == 1 ? 4 : 1)
-    for (int column = lane; column < width; column += WARP) {
-        int4 w[LINES];
+#pragma unroll 1
+    for (int column = lane; column < width; column += DEPTH * WARP) {
+        int4 w[DEPTH][LINES] = {};  // zeros past the end
 #pragma unroll
-        for (int i = 0; i < LINES; i++) w[i] = __ldcs(weights + i * width + column);
+        for (int d = 0; d < DEPTH; d++) {
+            const int at = column + d * WARP;
+#pragma unroll
+            for (int i = 0; i < LINES; i++)
+                if (at < width) w[d][i] = __ldcs(weights + i * width + at);
+        }
 #pragma unroll
         for (int j = 0; j < OPERANDS; j++) {
             if (j >= count) break;
-            const int4 x = __ldg(vectors + starts[j] + column);
 #pragma unroll
-            for (int i = 0; i < LINES; i++) {
-                dots[j][i] = __dp4a(w[i].x, x.x, __dp4a(w[i].y, x.y, dots[j][i]));
-                dots[j][i] = __dp4a(w[i].z, x.z, __dp4a(w[i].w, x.w, dots[j][i]));
+            for (int d = 0; d < DEPTH; d++) {
+                const int4 x = __ldg(vectors + starts[j] + min(column + d * WARP, width - 1));
+#pragma unroll
+                for (int i = 0; i < LINES; i++) {
+                    dots[j][i] = __dp4a(w[d][i].x, x.x, __dp4a(w[d][i].y, x.y, dots[j][i]));
+                    dots[j][i] = __dp4a(w[d][i].z, x.z, __dp4a(w[d][i].w, x.w, dots[j][i]));
+                }
             }
         }
     }
@@ -78,10 +87,10 @@ __device__ void multiply(const Call &call) {
     }
 }
 
-extern "C" __global__ void gate_up_single(Call call) { multiply<false, 1, 2>(call); }
-extern "C" __global__ void gate_up_batched(Call call) { multiply<false, 8, 4>(call); }
-extern "C" __global__ void down_single(Call call) { multiply<true, 1, 2>(call); }
-extern "C" __global__ void down_batched(Call call) { multiply<true, 8, 4>(call); }
+extern "C" __global__ void gate_up_single(Call call) { multiply<false, 1, 2, 7>(call); }
+extern "C" __global__ void gate_up_batched(Call call) { multiply<false, 8, 4, 1>(call); }
+extern "C" __global__ void down_single(Call call) { multiply<true, 1, 2, 4>(call); }
+extern "C" __global__ void down_batched(Call call) { multiply<true, 8, 4, 1>(call); }
 
 // CuPy compiles with subnormals flushed to zero, which would change bits. This product keeps them.
 __device__ float times(float a, float b) {
@@ -178,15 +187,10 @@ extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) activate(Call call) {
     if (threadIdx.x == 0) call.shifts[blockIdx.x] = shift;
 }
 
-// A column of blocks for each proof, and then for each sum. A slot is 4 words, of which the last two bytes
-// are the header, and then room for 32 bits of each accumulator or 64 of each value of a sum.
-extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) pack(Call call) {
-    const int proof = min((int)blockIdx.x, call.piece_count), row = blockIdx.x - proof;
-    const bool is_sum = proof == call.piece_count;
-    const int length = is_sum ? call.hidden : 2 * call.intermediate;
-    const i64 *vector = is_sum ? call.sums + row * length : call.proofs + proof * length;
-    unsigned *words = call.packed + proof * (4 + 2 * call.intermediate) + row * (4 + 2 * call.hidden) + 4;
-
+// A column of blocks packs a vector into its slot. That is 4 words, of which the last two bytes are the
+// header, and then room for 32 bits of each accumulator or 64 of each value of a sum.
+__device__ void pack(const i64 *vector, int length, unsigned *slot) {
+    unsigned *words = slot + 4;
     u64 ones = 0, magnitudes = 0;
 #pragma unroll 8
     for (int i = threadIdx.x; i < length; i += WIDE_BLOCK) {
@@ -210,4 +214,14 @@ extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) pack(Call call) {
         }
         words[at] = word;
     }
+}
+
+extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) pack_proofs(Call call) {
+    const int length = 2 * call.intermediate;
+    pack(call.proofs + blockIdx.x * length, length, call.packed + blockIdx.x * (4 + length));
+}
+
+extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) pack_sums(Call call) {
+    unsigned *slots = call.packed + call.piece_count * (4 + 2 * call.intermediate);
+    pack(call.sums + blockIdx.x * call.hidden, call.hidden, slots + blockIdx.x * (4 + 2 * call.hidden));
 }
