@@ -46,6 +46,38 @@ woken. Spinning would be quicker on an idle machine, but a volunteer's is not id
 **WebAssembly gives the same bits.** The portable path, compiled by Clang 14 with SIMD, matched on the known
 answer and on a full-size expert, which took 11 ms in Node. Plain JavaScript had taken 41 ms.
 
+## The first run on a GPU
+
+The CUDA backend was written with a CPU standing in for the card. Its first card was an H200, not a gaming card,
+and it gave the right bits there at once. Speed was the question. Eight full-size experts are 352 MB, and the card
+copies 4,230 GB/s, so half its bandwidth allows 166.6 µs for a whole call. The first version took 166.
+
+Each time is a median of whole calls, over four slices in turn. Repeats mostly agreed within 3 µs.
+
+| version | µs | outcome |
+| --- | --- | --- |
+| the first: one stream, one kernel to pack everything, memory from CuPy's pools | 166 | |
+| memory kept between calls, and two packing kernels in one stream | 167 | no gain |
+| **proofs packed on a second stream, and gathered while `down` runs** | 150 | kept |
+| that, with a kernel to fetch the input in place of the copy | 153 to 156 | slower |
+| that, with the copy from pageable memory, or with fewer blocks to pack | 150 to 152 | no gain |
+| that, replayed as a CUDA graph | 142 | left: it needs a graph for each shape of call |
+| **second stream, and a warp asks for several loads before it uses one** | 141 | kept |
+
+The graph was not tried together with the last row. For that row we timed 352 variants of the two products alone:
+lines to a warp, loads in flight, warps to a block, the load instruction and the order of the grid. `gate_up` went
+from 59.3 µs to 55.5, and `down` from 33.9 to 30.0, which together is 97% of the copy's rate. The best variants
+were 0.6 µs faster each, but were not among the 14 complete versions from which we chose by whole calls. Loads
+that bypass L1 and prefetch 256 bytes were slower than `__ldcs`.
+
+What remains is mostly not bandwidth: 15 µs of Python to read and plan the call, 5 each for `activate` and
+`pack_sums`, and the launches and waits. A card with slower memory should therefore reach a larger share, but we
+have not measured one. Calls of many rows were not tuned, and don't use the tensor cores: 64 rows take 2.1 ms.
+
+Two holes were found by reading. In the known answer, seven rows share two experts, so it never ran the one-row
+kernels that serve the usual call. A worker now also runs it row by row. And an error from CuPy during the test,
+as from a card too old for the compiler, ended the worker with a traceback. It now counts as a failure.
+
 ## Wrong guesses
 
 - safetensors leaves the weights unaligned, and we expected that to halve the speed of batched rows. Aligned
