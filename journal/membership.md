@@ -67,4 +67,7 @@ At a start, a coordinator verifies the trunk and the check keys before it serves
   uncovered, so fronts would have refused requests after each election. Coverage now waits for the rebuilt market.
 - The last map was expected to be enough for a coordinator that restarts while the store is away. It is if the last
   leader lives, whose market repeats the grants. With that leader dead too, the new dispatcher had its devices'
-  connections but no grants, and proved no slice. That takes two of three coordinators down, and is not solved.
+  connections but no grants, and proved no slice. Now its steward stands in, under the last map's epoch, and grants a
+  device without a grant what it has. A whole market in that place was rejected: on a coordinator that is only cut off,
+  it would undo the real leader's grants. A last leader that restarts stands in for all dispatchers, because the other
+  stewards reach it and take its market to be running.
