@@ -10,8 +10,8 @@ from shoal.dispatch.jobs import Batch, Call, Job, Pledge, Row
 from shoal.dispatch.pool import Holding, Pool
 from shoal.model.work import COUNT, PICK
 
-CALL_S = 0.25  # A call is sized to be answered in this long.
-LINGER_S = 0.02
+CALL_S = 0.4  # A call is sized to be answered in this long.
+LINGER_S = 0.03
 ATTEMPTS_FOR_CREDIT = 3  # Once no engine waits for them, proofs only serve to credit the sums.
 ONE_PICK = COUNT.pack(1)
 

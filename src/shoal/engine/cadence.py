@@ -15,6 +15,7 @@ QUANTILE = 0.995
 LONGEST_DELAY_S = 1.0
 # In standard deviations of a stride: the buffer, and how much longer than the mean a gap is while that fills.
 BUFFER, STRETCH = 5.0, 0.5
+RISE = 0.05  # Each review. The buffer hides slow spells of a second or two, so gaps follow only longer ones.
 
 
 class Cadence:
@@ -31,7 +32,8 @@ class Cadence:
             mean_s, deviation_s = float(strides_s.mean()), float(strides_s.std())
             # Tokens that need not wait for a check are not held for the buffer's sake.
             self.delay_s = min(lag_s + BUFFER * deviation_s, LONGEST_DELAY_S) if lag_s else 0.0
-            self._longest_gap_s = mean_s + STRETCH * deviation_s
+            gap_s, last_s = mean_s + STRETCH * deviation_s, self._longest_gap_s
+            self._longest_gap_s = last_s + RISE * (gap_s - last_s) if 0 < last_s < gap_s else gap_s
 
     def release_at(self, sampled_at: float, last_released_at: float) -> float:
         return min(sampled_at + self.delay_s, last_released_at + self._longest_gap_s)
