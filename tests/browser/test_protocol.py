@@ -11,6 +11,7 @@ from shoal.front import pages
 from shoal.model.expert import Slice, compute, encode_slice
 from shoal.model.work import BOTH, PROOFS, SUMS, encode_work
 from shoal.wire import frames, messages, sockets
+from shoal.worker.identity import load_identity
 from tests.browser.phone import join, open_phone, shows
 from tests.browser.scripted import Script, hash_of, ticket
 from tests.clusters import eventually
@@ -211,6 +212,7 @@ async def test_an_identity_moves_between_the_page_and_the_command(phone, script,
     other.write_text("{}")
     await page.set_input_files("#identity-file", other)
     await shows(page, "#identity-notice", "other.json is not a device's identity")
+    load_identity(tmp_path / "b")
     other.write_text(identity("export", folder="b"))
     page.on("dialog", lambda question: question.accept())
     await page.set_input_files("#identity-file", other)
