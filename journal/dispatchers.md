@@ -57,6 +57,10 @@ dip. It now comes back by 3% a second.
 With those changes, the same surge on one 32-core machine left 3,545 tokens/s, against 3,682 without it, and no chat
 stalled. A refusal took 1.16 s at p99.
 
+A prompt's 16 rows went to two GPUs, in calls of 0.1 s, while others idled. Calls of 0.07, 0.05 and 0.035 s cut a layer's
+time from 102 ms to 74, 56 and 50 ms in virtual time, for 313, 492 and 1,083 calls a second in place of 195. We chose 0.05 s
+while holders are free.
+
 ## CPU
 
 The logic alone costs about 50 µs a row with warm caches, and cost 140 to 165 µs in a real run. The profile was
@@ -72,9 +76,11 @@ On one machine that also ran the fleet, the same code made only 30,600 pieces a 
 | A busy layer bundles up to three sums in a call | 35,700 | The first token's p99 fell from 3.9 to 2.2 s |
 | Each dispatcher and engine keeps one core | 42,000 | The scheduler had been moving them between caches |
 
+[Convoys](convoys.md) later replaced the bundles.
+
 ## The hedge storm
 
-The runs of `collective.toml` gave a p99 gap of 3.04, 10.2, 3.55 and then, on the final code, 2.07, 2.86 and 5.65 s. We blamed the 10.2 s on machines
+The runs of `collective.toml` gave a p99 gap of 3.04, 10.2, 3.55 and then, with the fixes below, 2.07, 2.86 and 5.65 s. We blamed the 10.2 s on machines
 that lost their CPU, which was only the trigger. After a stall every call is late at once, all are hedged, the hedges
 queue on the few fast devices, and so they are late too. In `benchmarks/one_layer.py`, a stall of 0.6 s made a
 reply's p99.9 5.8 s. Pieces are now hedged only so fast, and no device is given more than 0.25 s of

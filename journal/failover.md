@@ -77,3 +77,5 @@ Five seeds of `faults.toml` had two faults with pauses over 2 s.
 - Up to 3.0 s for four replies, 4 s after a frozen coordinator woke. No slice was uncovered and no process was busy.
   The guess, untested, is that rows go back to a primary once it has most of its leases, before it knows its devices'
   speeds again.
+
+Both were mended later: a draining slice keeps a reserve ([pricing](pricing.md)), and [the guess was right](convoys.md#stalls).
