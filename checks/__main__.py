@@ -14,7 +14,7 @@ from checks import records, verdict
 from checks.clients import Clients
 from checks.device import Plan
 from checks.faults import SHOAL
-from checks.fleet import ROOT, Fleet, plan_droughts
+from checks.fleet import ROOT, Fleet, debts_folder, plan_droughts
 from checks.local import CHECKS, PRIVATE, Run, model_folders, split_option
 from checks.records import Journal, now_ms
 from checks.web import open_session
@@ -100,7 +100,8 @@ def devices(
     async def record(journal: Journal, scratch: str) -> None:
         until = now_ms() + int(seconds * 1000)
         folders, droughts = list(map(str, models)), plan_droughts(now_ms(), until)
-        plan = Plan("", list(urls), str(ca) if ca else None, scratch, folders, seed, until, droughts, split)
+        ca_file, debts = str(ca) if ca else None, str(debts_folder(out, seed))
+        plan = Plan("", list(urls), ca_file, scratch, debts, folders, seed, until, droughts, split)
         async with open_session(ca, reuse=True) as session:
             await Fleet(plan, out / f"devices-{seed}", journal, lease_s).run(honest, session)
 

@@ -7,6 +7,7 @@ import random
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from checks.links import Link
 from checks.records import Interval, now_ms
@@ -32,6 +33,7 @@ class Habits:
     until: int
     link: Link
     loot: Path  # Where an honest device leaves a claim for the replayer to steal.
+    debts: Path  # Where the creditor names the hosts whose dispatchers owe it a fate.
     other_version: dict[str, Path]  # By a slice's hash, its counterpart in another version.
     withheld: set[str] = field(default_factory=set)
     lied_about: set[Interval] = field(default_factory=set)
@@ -168,6 +170,49 @@ class Quitter(Honest):
             self.close()
 
 
+class Creditor(Honest):
+    """Keeps one result on each connection until it says goodbye, so a dispatcher that dies owes it a fate.
+
+    That result is never committed, so only a claim can earn its credit.
+    """
+
+    def __init__(self, number: int, line: Line, habits: Habits) -> None:
+        super().__init__(number, line, habits)
+        self._proven: set[bytes] = set()
+        self._kept: bytes | None = None
+        self._leaving = False
+
+    def forward(self, frame: bytes) -> None:
+        if frame[:1] == b"{" and json.loads(frame)["type"] == "goodbye" and not self._leaving:
+            self._leaving = True
+            if self._kept:
+                self.transmit(self._kept)
+        super().forward(frame)
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        # The first result for some slices proves them. Without it the device would get no work.
+        if self._kept or self._leaving or claim.hashes not in self._proven:
+            self._proven.add(claim.hashes)
+            self.transmit(frame)
+        else:
+            self._kept = frame
+            self._debt.touch()
+
+    def on_close(self) -> None:
+        if self._kept:
+            self._debt.unlink()
+        super().on_close()
+
+    @property
+    def _debt(self) -> Path:
+        return self.habits.debts / f"{urlsplit(self.url).hostname}@{self.number}"
+
+
+def owes(debts: Path, host: str) -> bool:
+    """Whether a dispatcher on this host owes the creditor a fate just now."""
+    return any(debts.glob(f"{host}@*"))
+
+
 class Sleeper(Honest):
     """Stops dead with a result in its hand, and sends it first thing after its lease has run out."""
 
@@ -218,4 +263,4 @@ ROLES = {
     role.__name__.lower(): role
     for role in (Honest, Liar, Impostor, Bluffer, Smuggler, Framer, Replayer, Quitter, Sleeper, Lapser)
 }
-ROLES["prover"] = Honest
+ROLES |= {"creditor": Creditor, "prover": Honest}

@@ -34,6 +34,7 @@ class Plan(msgspec.Struct):
     urls: list[str]
     ca: str | None
     folder: str
+    debts: str
     models: list[str]
     seed: int
     until: int
@@ -50,7 +51,7 @@ class TappedMachine(Machine):
     async def dial(self, url: str, listener: Listener) -> Connection:
         tap = ROLES[self._role](len(self.taps), cast(Line, listener), self._habits)
         self.taps.append(tap)
-        tap.open(await super().dial(url, tap))
+        tap.open(await super().dial(url, tap), url)
         note(records.Dialled(now_ms(), tap.number, url))
         return tap
 
@@ -101,9 +102,8 @@ async def live(plan: Plan) -> None:
     identity = load_identity(folder)
     note(records.Started(now_ms(), 0, identity.id, plan.role))
     link, budget_bytes = equip(plan)
-    habits = Habits(
-        random.Random(plan.seed), plan.until, link, folder.parent / "loot", counterparts(plan.models)
-    )
+    loot, debts = folder.parent / "loot", Path(plan.debts)
+    habits = Habits(random.Random(plan.seed), plan.until, link, loot, debts, counterparts(plan.models))
     async with open_session(Path(plan.ca) if plan.ca else None, reuse=True) as session:
         shelf = DiskShelf(folder / "slices", budget_bytes, session, None)
         machine = TappedMachine(plan.role, habits, plan.urls, session, shelf, compute, Uplink(None))

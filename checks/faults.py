@@ -15,11 +15,13 @@ from pathlib import Path
 import psutil
 
 from checks import network
+from checks.conduct import owes
 from checks.network import Host
 from checks.records import Fault, Journal, now_ms
 
 SHOAL = [sys.executable, "-m", "shoal"]
 BOOT_MS = 15_000  # A restarted front may stay away this long.
+DEBT_S = 30  # For the creditor to start, and be given work.
 RECONNECT_MS = 8_000  # After a cut, TCP waits about as long again before it retransmits.
 
 
@@ -79,6 +81,20 @@ class Saboteur:
             began = now_ms()
             each.copy_disk()
             self._journal.add(Fault(f"snapshot: {each.folder.name}", [each.url], began, now_ms() + 100))
+
+    def crash_a_debtor(self, debts: Path) -> None:
+        """The deck's kills may all hit dispatchers that are idle and owe nothing. This one can't."""
+        until = time.monotonic() + DEBT_S
+        while time.monotonic() < until:
+            for each in self._coordinators:
+                if owes(debts, each.host.address):
+                    began, what = now_ms(), f"crash a dispatcher that owes a fate: {each.folder.name}"
+                    self._crash(each, 0, "shoal.dispatch")
+                    print(f"{time.strftime('%X')} {what}", flush=True)
+                    self._journal.add(Fault(what, [], began, now_ms() + 1000))
+                    return
+            time.sleep(0.1)
+        raise RuntimeError("no dispatcher gave the creditor any work")
 
     def strike(self, longest_s: float, await_store: Callable[[], None]) -> None:
         self._deck = self._deck or self._rng.sample(list(self._faults), len(self._faults))

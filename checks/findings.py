@@ -35,6 +35,7 @@ CHECKS = {
     "credit: at most once": "no reading is more than the right work that was sent before it ended",
     "credit: all work": "each right result of a device that was not killed is acknowledged",
     "credit: claimed": "a claim for work that lost its connection is acknowledged",
+    "credit: dispatcher died": "so is one for work whose dispatcher died before it told the fate",
     "credit: final": "each front's last reading is, to the piece, what was acknowledged",
     "split: sums alone": "a right sum without proofs is used, and never blamed",
     "split: proved first": "it is credited only after other calls have proved each of its pieces",

@@ -28,6 +28,10 @@ READ_GAP_S, READ_TIMEOUT_S, PAGE = 0.4, 8.0, 10
 LAST_READ_TRIES = 30
 
 
+def debts_folder(record: Path, seed: int) -> Path:
+    return record / f"debts-{seed}"
+
+
 def plan_droughts(began: int, until: int) -> list[Drought]:
     starts = range(began + FIRST_DROUGHT_MS, until - DROUGHT_MS - CALM_END_MS, DROUGHT_EVERY_MS)
     return [Drought(start, start + DROUGHT_MS) for start in starts]
@@ -51,6 +55,8 @@ class Fleet:
             liars += ["bluffer", "framer"]
         else:
             self._journal.add(Unsought(SPLIT_CHECKS))
+        roles.append("creditor")
+        Path(self._plan.debts).mkdir()
         async with asyncio.TaskGroup() as group:
             for number, role in enumerate(roles):
                 group.create_task(self._keep_alive(f"{role}-{number}", role))

@@ -4,6 +4,7 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from checks import records
@@ -144,9 +145,9 @@ class RunningTotal:
 
 def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
     accounts: dict[str, Account] = defaultdict(Account)
-    for life in record.lives:
+    for life, orphans in zip(record.lives, orphaned(record), strict=True):
         assert isinstance(life[0], records.Started)
-        _judge_life(life, f"{life[0].role} {life[0].device}", accounts[life[0].device], out)
+        _judge_life(life, f"{life[0].role} {life[0].device}", orphans, accounts[life[0].device], out)
     for device, account in accounts.items():
         for one, following in itertools.pairwise(sorted(account.issued)):
             apart = one[0] != following[0] or one[1] + one[2] <= following[1]
@@ -157,7 +158,36 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
             out.expect("credit: final", False, url, "gave no last reading")
 
 
-def _judge_life(life: list[DeviceEvent], name: str, account: Account, out: Findings) -> None:
+def orphaned(record: Record) -> Iterator[set[Interval]]:
+    """For each life, the calls that had no fate when their dispatcher died.
+
+    Their connection ended from the far side, and no connection dialled since has had a call of their run.
+    """
+    last_dialled: dict[str, int] = defaultdict(int)
+    for life in record.lives:
+        dialled = {each.line: each.at for each in life if isinstance(each, records.Dialled)}
+        for run, line in {(each.interval[0], each.line) for each in life if isinstance(each, Called)}:
+            last_dialled[run] = max(last_dialled[run], dialled[line])
+    for life in record.lives:
+        untold: dict[int, dict[int, Interval]] = defaultdict(dict)
+        orphans: set[Interval] = set()
+        for event in life:
+            match event:
+                case Called():
+                    untold[event.line][event.call] = event.interval
+                case records.Told() if not event.fate.startswith("claims"):
+                    for call in event.ids:
+                        untold[event.line].pop(call, None)
+                case records.Closed(hung_up=False):
+                    orphans |= {
+                        each for each in untold[event.line].values() if last_dialled[each[0]] <= event.at
+                    }
+        yield orphans
+
+
+def _judge_life(
+    life: list[DeviceEvent], name: str, orphans: set[Interval], account: Account, out: Findings
+) -> None:
     lines: dict[int, Conversation] = {}
     for event in life:
         if event.line not in lines:
@@ -172,6 +202,8 @@ def _judge_life(life: list[DeviceEvent], name: str, account: Account, out: Findi
     for interval in set().union(*(line.owed for line in lines.values())):
         check = "credit: claimed" if interval in claimed else "credit: all work"
         out.expect(check, interval in account.acknowledged, name, interval, account.worked[interval])
+    for interval in orphans & claimed:
+        out.expect("credit: dispatcher died", interval in account.acknowledged, name, interval)
 
 
 def _judge_readings(

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from checks import network
 from checks.faults import SHOAL, Coordinator, Saboteur
-from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT
+from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT, debts_folder
 from checks.network import Host
 from checks.records import Journal
 
@@ -79,6 +79,7 @@ class Run:
         self._await_store()
         saboteur = Saboteur(self._coordinators, self._load, journal, self._seed)
         saboteur.snapshot_disks()
+        saboteur.crash_a_debtor(debts_folder(self._out / "record", self._seed))
         time.sleep(max(0, began + (FIRST_DROUGHT_MS + DROUGHT_MS / 2) / 1000 - time.monotonic()))
         publisher = None
         while (left_s := until - time.monotonic()) > SHORTEST_FAULT_S:

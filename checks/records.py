@@ -108,7 +108,7 @@ class Dialled(Event):
 
 
 class Closed(Event):
-    pass
+    hung_up: bool = False  # By the device itself.
 
 
 class Welcomed(Event):

@@ -43,10 +43,10 @@ class Tap:
         self._leases: dict[int, str] = {}
         self._holdings: dict[str, Any] = {}
         self._unsent: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
-        self._closed = False
+        self._closed = self._hung_up = False
 
-    def open(self, socket: Connection) -> None:
-        self._socket = socket
+    def open(self, socket: Connection, url: str) -> None:
+        self._socket, self.url = socket, url
         self._sender = asyncio.create_task(self._send_when_due())
 
     def send(self, frame: bytes) -> None:
@@ -58,12 +58,13 @@ class Tap:
         self._unsent.put_nowait((self._free_at + self._link.delay_s, frame))
 
     def close(self) -> None:
+        self._hung_up = True
         self._socket.close()
 
     def on_close(self) -> None:
         self._closed = True
         self._sender.cancel()
-        note(records.Closed(now_ms(), self.number))
+        note(records.Closed(now_ms(), self.number, self._hung_up))
         self.line.on_close()
 
     def on_frame(self, frame: bytes) -> None:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from checks import records
 from checks.findings import Findings
-from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation
+from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation, orphaned
 from checks.judge_replies import DEADLINE_SLACK_MS, PROBE_SLACK_MS
 from checks.judge_splits import halves
 from checks.records import Answered, Claimed, Leased, Told
@@ -151,6 +151,29 @@ def forget_fates(fate):
     return doctor
 
 
+def defer_orphan(record, pick):
+    """One claim after a dispatcher's death is put off for ever, and all others are credited."""
+    life, interval = pick(
+        [
+            (life, interval)
+            for life, orphans in zip(record.lives, orphaned(record), strict=True)
+            if any(map(of(records.Ended, how="settled"), life))
+            for interval in sorted(orphans & {each.interval for each in filter(of(Claimed, trick=""), life)})
+        ]
+    )
+    told = [each for each in fates(replace(record, lives=[life])) if each[-1].interval == interval]
+    for _, index, number, _ in reversed(told):
+        give_fate(life, index, number, "claims_deferred")
+
+
+def hang_up_instead(record, pick):
+    """Every connection is ended by its device, so all claims are of its own making."""
+    record.lives = [
+        [replace(each, hung_up=True) if isinstance(each, records.Closed) else each for each in life]
+        for life in record.lives
+    ]
+
+
 def misread(change, readings):
     def doctor(record, pick):
         reading = pick(readings(record))
@@ -277,6 +300,7 @@ DOCTORS = [
     ("credit: at most once", misread(lambda pieces: pieces * 2, readings_past_half)),
     ("credit: all work", forget_fates("late")),
     ("credit: claimed", forget_fates("claims_credited")),
+    ("credit: dispatcher died", defer_orphan),
     ("credit: final", misread(lambda pieces: pieces + 1, last_readings)),
     ("credit: final", drop_readings),
     ("workers survive", crash),

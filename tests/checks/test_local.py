@@ -8,7 +8,7 @@ from checks.findings import BUNDLE_CHECKS, CHECKS, SPLIT_CHECKS
 from checks.fleet import ROOT
 from checks.local import CHECKS as COMMAND
 from checks.local import model_folders
-from tests.checks.doctoring import DOCTORS, SPLIT_DOCTORS
+from tests.checks.doctoring import DOCTORS, SPLIT_DOCTORS, doctored, hang_up_instead
 from tests.checks.sweep import unnoticed
 
 
@@ -29,6 +29,7 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
     assert findings.passed, f"The record is in {out}.\n{verdict.describe(record, findings)}"
 
     assert not list(unnoticed(record, truth, [itemgetter(0)])), f"The record is in {out}."
+    assert verdict.judge(doctored(record, hang_up_instead, None), truth).idle == {"credit: dispatcher died"}
 
 
 def test_every_check_has_a_doctored_record():
