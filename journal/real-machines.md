@@ -83,7 +83,7 @@ the leader. So B is the evidence for the first two fixes.
 failed a health probe in the next 30 s. A slow probe is no excuse. The README wrongly said that a cluster can be
 used for a second run.
 
-## Again on the final code (2b9a2e1)
+## Again, at 2b9a2e1
 
 | Run | Faults | Replies completed | Verdict |
 | --- | --- | --- | --- |
@@ -92,8 +92,8 @@ used for a second run.
 | The check on one machine, seed 42, leases of 8 s | All twelve kinds | 2,084 | Passed |
 | The same, seed 43, on a copy changed to always split and bundle | All twelve kinds | 1,683 | Passed |
 
-**As shipped, the check does not reach split proofs.** With liars present, seed 41's engines showed no rollback and no
-release delay. Its README now says so. Hence seed 43, whose copy also held a bundle for up to 12 ms: of 25,731 results of
+**At that commit, the check did not reach split proofs.** With liars present, seed 41's engines showed no rollback and no
+release delay. Hence seed 43, whose copy also held a bundle for up to 12 ms: of 25,731 results of
 sums alone, 16,968 had three rows. Only four of them were lies, one in a bundle, and each was rolled back and refused.
 
 ## Liars under full load
@@ -117,6 +117,18 @@ A replaced machine got no check keys of retired versions, so it deferred claims 
 peers for them when it starts and every 30 s, which also covers one that was away for a version's whole life. A copy
 keeps its age, or two machines would hand the keys back and forth for ever.
 
-## Still open
+## After convoys
 
-`speed/liars.toml` has not been run on VMs since the store's client changed.
+| Run | Faults | Replies completed | Verdict |
+| --- | --- | --- | --- |
+| The check on the VMs, seed 341 | Power loss of the leader. One cut from its peers; one unheard by them. A clock 4 h ahead, a pause of 36 s, a publish, and power loss of all three. That clock set back. A full disk for 60 s. One deaf to everybody. Power loss of one, which returns with an empty disk. All three cut from each other. Power loss of one | 3,964 | Passed |
+| The check on one machine, seed 307 | All twelve kinds | 2,232 | Passed |
+| The same, seed 308, with leases of 8 s and crowds of 200 | All twelve kinds | 2,029 | Passed, with 48,739 right bundles and 140 false ones |
+| `speed/liars.toml` on six VMs, seeds 62, 162 and 163 | A killed leader | | Exit 0. Seed 62's longest pause fell from 40 s to 2.7 s |
+
+Seed 341 had no crowds, and no replaced machine. Seeds 207 and 208 also ran on one machine, but their records were lost
+before anyone had read the verdicts.
+
+The check had been weakened by accident. A device that hangs up was added so that every short run has claims, and then a run
+could pass with no claim after a dispatcher's death. A reviewer noticed. `credit: dispatcher died` now counts those alone, and a
+device that holds back a result makes sure of one. Seed 341 had 1,721.
