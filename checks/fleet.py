@@ -43,6 +43,8 @@ class Fleet:
         self._rng = random.Random(plan.seed)
         self._running: dict[str, Process] = {}
         self._lives = itertools.count()
+        # These only make sure of claims. A draw for them would change which faults a seed deals.
+        self._drawless = {"creditor"} if plan.split else {"creditor", "quitter"}
 
     async def run(self, honest: int, session: aiohttp.ClientSession) -> None:
         for drought in self._plan.droughts:
@@ -80,7 +82,8 @@ class Fleet:
             await asyncio.sleep(1)
 
     async def _live(self, name: str, role: str, until: int) -> None:
-        folder, seed = str(Path(self._plan.folder, name)), self._rng.getrandbits(32)
+        folder = str(Path(self._plan.folder, name))
+        seed = self._plan.seed if role in self._drawless else self._rng.getrandbits(32)
         plan = msgspec.structs.replace(self._plan, role=role, folder=folder, seed=seed, until=until)
         with Journal(self._out / f"{next(self._lives):03}-{name}.life.gz") as journal:
             # In a group of its own, a frozen device is safe from the hang-up when its shell exits.
