@@ -130,5 +130,6 @@ Seed 341 had no crowds, and no replaced machine. Seeds 207 and 208 also ran on o
 before anyone had read the verdicts.
 
 The check had been weakened by accident. A device that hangs up was added so that every short run has claims, and then a run
-could pass with no claim after a dispatcher's death. A reviewer noticed. `credit: dispatcher died` now counts those alone, and a
-device that holds back a result makes sure of one. Seed 341 had 1,721.
+could pass with no claim after a dispatcher's death. A review found that. `credit: dispatcher died` now counts those alone, and a
+device that holds back a result makes sure of one. Seed 341 had 1,721. A second review found that both new devices drew from
+the fleet's random numbers, and so had changed which devices' faults a seed deals. They no longer draw.
