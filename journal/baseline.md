@@ -35,3 +35,5 @@ machine, `fifth.toml` went from 0.30 to 0.32 s and 3,650 tokens/s, to 0.23 to 0.
 | A lone chat, against its floor | 1.22 x | 1.22 x |
 | Other fronts' longest pause in `faults.toml` | Over 2 s in three of ten seeds: 3.0, 3.4 and 7.5 s | Over 2 s in one of five: 2.16 s |
 | The soak, on VMs | A gap of 0.51 s, and 13.5 GB. It missed the limits for the first token and for CPU | |
+| Beside hivemind, on a busy machine, at 1, 32, 256 and 1,024 rows | 6.0, 2.4, 0.9 and 0.6 x | |
+| Granite against bfloat16 `transformers`, on busy cores, at 1 and 32 chats | 1.9 and 1.7 x | |
