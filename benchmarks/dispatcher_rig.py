@@ -16,10 +16,10 @@ from shoal.cluster import secrets
 from shoal.cluster.deployment import add_coordinators
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_for_status, wait_until_ready
 from shoal.cluster.publishing import publish
-from shoal.model.expert import Slice, compute
+from shoal.model.experts.expert import Slice, compute
+from shoal.model.experts.proof import Checker, mix
+from shoal.model.experts.work import SUMS, Row, Work, encode_row, encode_work
 from shoal.model.format import Model
-from shoal.model.proof import Checker, mix
-from shoal.model.work import SUMS, Row, Work, encode_row, encode_work
 from shoal.wire import peers
 from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Priority, Rows, Verdict
 

@@ -16,11 +16,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shoal.model import expert_numpy
-from shoal.model.expert import compute
-from shoal.model.expert_native import kernels
-from shoal.model.proof import mix
-from shoal.model.work import encode_work
+from shoal.model.experts import expert_numpy
+from shoal.model.experts.expert import compute
+from shoal.model.experts.expert_native import kernels
+from shoal.model.experts.proof import mix
+from shoal.model.experts.work import encode_work
 from tests.model.expert_cases import checker_for, random_slices, random_work
 
 ROUNDS = 15

@@ -6,7 +6,7 @@ import os
 import random
 
 from shoal.cluster.role import Role, run_role
-from shoal.model.text import Text
+from shoal.model.text.tokenizer import Text
 from shoal.wire.chat_messages import Load, Start, Started, Stop, ToEngine, Token
 from shoal.wire.peers import Link, serve
 

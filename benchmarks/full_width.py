@@ -34,12 +34,12 @@ from benchmarks.dispatcher_rig import (
 )
 from benchmarks.replaying_fleet import Profile, run_devices
 from shoal.cluster.local import LocalCoordinator
+from shoal.model.experts.work import read_rows
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.request import parse_request, resolve
+from shoal.model.text.request import parse_request, resolve
 from shoal.model.toy import make_toy
-from shoal.model.trunk import Trunk
-from shoal.model.work import read_rows
+from shoal.model.trunk.forward import Trunk
 from shoal.wire.row_messages import Priority
 from shoal.wire.tls import client_context
 

@@ -13,9 +13,9 @@ from collections.abc import Callable
 import cupy
 import numpy as np
 
-from shoal.model import cuda, expert
-from shoal.model.expert import Slice, encode_slice
-from shoal.model.work import encode_work
+from shoal.model.experts import cuda, expert
+from shoal.model.experts.expert import Slice, encode_slice
+from shoal.model.experts.work import encode_work
 from tests.model.expert_cases import random_slices, random_tensors, random_work, wild_work
 
 SHAPES = [(16, 16), (64, 32), (80, 48), (208, 96), (1024, 512), (2048, 768), (528, 4128)]

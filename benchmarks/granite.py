@@ -20,12 +20,12 @@ import aiohttp
 import click
 
 from shoal.cores import usable_cores
-from shoal.model import expert
+from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.request import Resolved
-from shoal.model.text import Text
-from shoal.model.trunk_native import BEST_BUILD, NativeTrunk
+from shoal.model.text.request import Resolved
+from shoal.model.text.tokenizer import Text
+from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from tests.clusters import Cluster
 
 CHATS = (1, 32)

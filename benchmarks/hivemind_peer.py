@@ -38,9 +38,9 @@ from benchmarks.dispatcher_rig import (
     wait_until_settled,
 )
 from shoal.cluster.local import SHOAL, ProcessGroup
+from shoal.model.experts.work import Row
 from shoal.model.format import Model
 from shoal.model.toy import make_toy
-from shoal.model.work import Row
 from shoal.wire.row_messages import Priority
 
 HIDDEN = 128

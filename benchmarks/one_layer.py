@@ -29,11 +29,11 @@ from shoal.lab.fleet.scale import Scale
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.scenario import load_scenario
 from shoal.ledger.writer import CreditWriter
-from shoal.model.expert import Slice, compute
+from shoal.model.experts.expert import Slice, compute
+from shoal.model.experts.proof import Checker
+from shoal.model.experts.work import HEADER, PROOFS
 from shoal.model.format import Model
-from shoal.model.proof import Checker
-from shoal.model.trunk import Trunk
-from shoal.model.work import HEADER, PROOFS
+from shoal.model.trunk.forward import Trunk
 from shoal.wire import frames, messages
 from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.market_messages import Grant

@@ -26,7 +26,7 @@ from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cluster.certificates import make_authority, make_certificate
 from shoal.cluster.local import wait_for_status
 from shoal.cluster.secrets import write_private
-from shoal.model.expert import compute
+from shoal.model.experts.expert import compute
 from shoal.wire import messages, sockets
 from shoal.wire.tls import client_context
 from shoal.worker.core import Worker

@@ -11,9 +11,9 @@ from typing import NamedTuple
 import aiohttp
 import uvloop
 
-from shoal.model.expert import Slice, compute
+from shoal.model.experts.expert import Slice, compute
+from shoal.model.experts.work import COUNT, HEADER, SUMS, input_bytes, row_bytes
 from shoal.model.format import Model
-from shoal.model.work import COUNT, HEADER, SUMS, input_bytes, row_bytes
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.messages import Offer
 from shoal.wire.tls import client_context

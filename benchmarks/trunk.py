@@ -12,10 +12,10 @@ import click
 import numpy as np
 
 from shoal.model.format import Model
-from shoal.model.sampling import FIRST_DIGEST, chain, sample
+from shoal.model.text.sampling import FIRST_DIGEST, chain, sample
 from shoal.model.toy import make_toy
-from shoal.model.trunk import Trunk
-from shoal.model.trunk_native import BEST_BUILD
+from shoal.model.trunk.forward import Trunk
+from shoal.model.trunk.native import BEST_BUILD
 
 SECONDS = 2.0
 

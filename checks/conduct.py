@@ -13,7 +13,7 @@ from checks.links import Link
 from checks.records import Interval, now_ms
 from checks.tap import CLAIM, CLAIM_KIND, RESULT, RESULT_KIND, Tap, claimed_interval
 from checks.work import PROOFS, SUMS, read_wants
-from shoal.model.expert import Slice, compute
+from shoal.model.experts.expert import Slice, compute
 from shoal.wire import frames
 from shoal.worker.line import Line
 

@@ -15,7 +15,7 @@ from checks.conduct import ROLES, Habits
 from checks.records import Drought, now_ms
 from checks.tap import Tap, note
 from checks.web import open_session
-from shoal.model.expert import compute
+from shoal.model.experts.expert import compute
 from shoal.wire.connection import Connection, Listener
 from shoal.worker.core import Worker
 from shoal.worker.disk_shelf import DiskShelf

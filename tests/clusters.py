@@ -17,7 +17,7 @@ import tomli_w
 from shoal.cluster.local import SHOAL, ProcessGroup, wait_for_status
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.request import parse_request, resolve
+from shoal.model.text.request import parse_request, resolve
 from shoal.wire.tls import client_context
 
 PATIENCE_S = 120  # Only ends a test that would hang. Nothing is timed against it.

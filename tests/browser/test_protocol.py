@@ -8,8 +8,8 @@ import pytest
 
 from shoal.cluster.local import SHOAL
 from shoal.front import pages
-from shoal.model.expert import Slice, compute, encode_slice
-from shoal.model.work import BOTH, PROOFS, SUMS, encode_work
+from shoal.model.experts.expert import Slice, compute, encode_slice
+from shoal.model.experts.work import BOTH, PROOFS, SUMS, encode_work
 from shoal.wire import frames, messages, sockets
 from shoal.worker.identity import load_identity
 from tests.browser.phone import join, open_phone, shows

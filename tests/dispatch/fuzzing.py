@@ -8,7 +8,7 @@ import logging
 import sys
 from types import SimpleNamespace
 
-from shoal.model.expert import compute
+from shoal.model.experts.expert import compute
 from shoal.wire import frames, messages
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts

@@ -6,7 +6,7 @@ from shoal.dispatch.hedging import BURST_PIECES, PIECES_PER_S, Hedging
 from shoal.dispatch.jobs import Call
 from shoal.dispatch.lanes import LONGEST_QUEUE_S, earliest
 from shoal.dispatch.pace import Pace
-from shoal.model.work import PROOFS, SUMS
+from shoal.model.experts.work import PROOFS, SUMS
 
 
 def holder():

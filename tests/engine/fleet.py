@@ -7,7 +7,7 @@ import numpy as np
 from shoal.engine.engine import Engine
 from shoal.engine.routes import Peer
 from shoal.model.reference import run_experts
-from shoal.model.trunk import Trunk
+from shoal.model.trunk.forward import Trunk
 from shoal.wire.cluster_map import Cell
 from shoal.wire.row_messages import Mixed, Rows, Verdict
 from tests.promises.toys import LAYERS, TOP_K, toy, weights

@@ -9,7 +9,7 @@ import pytest
 from shoal.dispatch import sharing
 from shoal.engine import convoys
 from shoal.engine.convoys import CROWDED_ROWS, START_WAIT_S, Convoys
-from shoal.model.work import HEADER, SUMS
+from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire.row_messages import CellHealth, Mixed, Priority, Verdict
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Crowded, Rig

@@ -16,8 +16,8 @@ from shoal.cluster import secrets
 from shoal.cluster.local import plan_coordinator
 from shoal.front.server import Front
 from shoal.model.format import Model
-from shoal.model.sampling import FIRST_DIGEST
-from shoal.model.text import Text
+from shoal.model.text.sampling import FIRST_DIGEST
+from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore

@@ -18,7 +18,7 @@ from shoal.front import credits
 from shoal.front.pages import WEB
 from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter
-from shoal.model.request import MAX_BODY_BYTES
+from shoal.model.text.request import MAX_BODY_BYTES
 from tests.front.fuzzing import send_any_request
 from tests.front.openai_types import check_chunks
 from tests.front.scripted import Rig, chat

@@ -2,8 +2,8 @@
 
 import pytest
 
-from shoal.model import expert_native, proof, proof_numpy
-from shoal.model.expert_native import kernels
+from shoal.model.experts import expert_native, proof, proof_numpy
+from shoal.model.experts.expert_native import kernels
 
 
 @pytest.fixture(params=kernels.paths())

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from shoal.model.arithmetic import sigmoid_table
-from shoal.model.expert import Slice, encode_slice
-from shoal.model.proof import Checker, SliceKeys
-from shoal.model.work import BOTH, Row, Work
+from shoal.model.experts.expert import Slice, encode_slice
+from shoal.model.experts.proof import Checker, SliceKeys
+from shoal.model.experts.work import BOTH, Row, Work
 
 SIGMOID = sigmoid_table()
 FLOOR = -12

@@ -12,8 +12,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from shoal.model import expert
-from shoal.model.work import BOTH, HEADER, Work, encode_work
+from shoal.model.experts import expert
+from shoal.model.experts.work import BOTH, HEADER, Work, encode_work
 from shoal.worker import backend
 from tests.model.expert_cases import random_slices, random_work, wild_work
 
@@ -76,7 +76,7 @@ def cuda(tmp_path_factory):
     built = tmp_path_factory.mktemp("cuda") / "expert.so"
     flags = ["-O1", "-shared", "-fPIC", "-fno-strict-aliasing", f"-I{files('shoal.model') / 'native'}"]
     subprocess.run(["c++", *flags, Path(__file__).with_name("cuda_on_cpu.cpp"), "-o", built], check=True)
-    spec = importlib.util.find_spec("shoal.model.cuda")
+    spec = importlib.util.find_spec("shoal.model.experts.cuda")
     module = importlib.util.module_from_spec(spec)
     with pytest.MonkeyPatch.context() as patch:
         patch.setitem(sys.modules, "cupy", fake_cupy(ctypes.CDLL(built)))

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from shoal.errors import BadInput
-from shoal.model import expert_numpy
 from shoal.model.arithmetic import hadamard, hadamard_block
-from shoal.model.expert import Slice, WrongArithmetic, compute, encode_slice, self_test
-from shoal.model.proof import mix
-from shoal.model.work import BOTH, PROOFS, SUMS, Row, Work, encode_work, read_work
+from shoal.model.experts import expert_numpy
+from shoal.model.experts.expert import Slice, WrongArithmetic, compute, encode_slice, self_test
+from shoal.model.experts.proof import mix
+from shoal.model.experts.work import BOTH, PROOFS, SUMS, Row, Work, encode_work, read_work
 from tests.model.expert_backends import backend, path  # noqa: F401
 from tests.model.expert_cases import checker_for, random_slices, random_tensors, random_work, wild_work
 

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from shoal.model.arithmetic import hadamard
-from shoal.model.packing import SUM_BITS, pack, packed_bytes, unpack
-from shoal.model.proof import Checker, mix
+from shoal.model.experts.packing import SUM_BITS, pack, packed_bytes, unpack
+from shoal.model.experts.proof import Checker, mix
 from tests.model.expert_backends import backend  # noqa: F401
 
 

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from shoal.errors import BadInput
-from shoal.model import expert_numpy, proof_numpy
-from shoal.model.expert import Slice, compute, encode_slice
-from shoal.model.expert_native import kernels
-from shoal.model.packing import SUM_BITS, pack, unpack
-from shoal.model.proof import Checker, P, key_shape, mix
-from shoal.model.work import PROOFS, SUMS, encode_work
+from shoal.model.experts import expert_numpy, proof_numpy
+from shoal.model.experts.expert import Slice, compute, encode_slice
+from shoal.model.experts.expert_native import kernels
+from shoal.model.experts.packing import SUM_BITS, pack, unpack
+from shoal.model.experts.proof import Checker, P, key_shape, mix
+from shoal.model.experts.work import PROOFS, SUMS, encode_work
 from tests.model.expert_backends import backend, path  # noqa: F401
 from tests.model.expert_cases import checker_for, random_slices, random_tensors, random_work, wild_work
 

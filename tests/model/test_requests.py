@@ -9,10 +9,10 @@ from openai.types import Completion as PlainCompletion
 from openai.types.chat import ChatCompletion, ChatCompletionChunk
 
 from shoal.errors import BadInput
-from shoal.model.completion import Completion, Usage
 from shoal.model.format import Model
-from shoal.model.request import MAX_BODY_BYTES, RequestError, Resolved, parse_request, resolve
-from shoal.model.text import Text
+from shoal.model.text.completion import Completion, Usage
+from shoal.model.text.request import MAX_BODY_BYTES, RequestError, Resolved, parse_request, resolve
+from shoal.model.text.tokenizer import Text
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import toy_vocabulary
 

@@ -3,8 +3,8 @@ import random
 import numpy as np
 import pytest
 
-from shoal.model.sampling import FIRST_DIGEST, chain, sample, sample_numpy
-from shoal.model.trunk_native import BUILDS, native_sampler
+from shoal.model.text.sampling import FIRST_DIGEST, chain, sample, sample_numpy
+from shoal.model.trunk.native import BUILDS, native_sampler
 
 LOGITS = np.log(np.array([0.1, 0.5, 0.15, 0.25], np.float32))
 DRAWS = 20_000

@@ -8,15 +8,15 @@ import pytest
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import EXP_ONE, EXP_SIZE, TABLE_STEPS
-from shoal.model.expert import WrongArithmetic
+from shoal.model.experts.expert import WrongArithmetic
+from shoal.model.experts.work import read_rows
 from shoal.model.format import Architecture
-from shoal.model.kv_cache import KVCache, kv_bytes_per_token
 from shoal.model.noise import float_noise
-from shoal.model.sampling import sample_numpy
-from shoal.model.trunk_check import check_known_answer, random_weights
-from shoal.model.trunk_native import BUILDS, NativeTrunk, native_sampler
-from shoal.model.trunk_numpy import NumpyTrunk
-from shoal.model.work import read_rows
+from shoal.model.text.sampling import sample_numpy
+from shoal.model.trunk.check import check_known_answer, random_weights
+from shoal.model.trunk.kv_cache import KVCache, kv_bytes_per_token
+from shoal.model.trunk.native import BUILDS, NativeTrunk, native_sampler
+from shoal.model.trunk.spec import NumpyTrunk
 
 every_build = pytest.mark.parametrize("build", ["numpy", *BUILDS])
 

@@ -10,7 +10,7 @@ from shoal.dispatch import service as dispatcher
 from shoal.front import completions, records
 from shoal.front import server as front
 from shoal.ledger.writer import CreditWriter
-from shoal.model.work import BOTH
+from shoal.model.experts.work import BOTH
 
 PACKED_ZEROS = bytes(2)
 

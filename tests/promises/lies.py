@@ -1,7 +1,7 @@
 """Ways to corrupt a result."""
 
-from shoal.model.packing import SUM_BITS, pack, packed_bytes, unpack
-from shoal.model.work import HEADER, SUMS
+from shoal.model.experts.packing import SUM_BITS, pack, packed_bytes, unpack
+from shoal.model.experts.work import HEADER, SUMS
 from tests.promises.toys import HIDDEN
 
 

@@ -21,10 +21,10 @@ from shoal.engine.engine import Engine
 from shoal.engine.routes import Peer
 from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter
-from shoal.model.expert import compute
-from shoal.model.proof import Checker
-from shoal.model.trunk import Trunk
-from shoal.model.work import HEADER, PROOFS
+from shoal.model.experts.expert import compute
+from shoal.model.experts.proof import Checker
+from shoal.model.experts.work import HEADER, PROOFS
+from shoal.model.trunk.forward import Trunk
 from shoal.store.base import StoreAway
 from shoal.wire import frames, messages
 from shoal.wire.cluster_map import Cell, ClusterMap, Coordinator, Process

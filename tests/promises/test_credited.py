@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.model.work import PROOFS
+from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, messages
 from tests.promises.lies import flip_bit
 from tests.promises.rig import Rig, SplitProofs

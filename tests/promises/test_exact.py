@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.model.work import BOTH, PROOFS
+from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire.row_messages import Verdict
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import FAR_S, Crowded, Rig, SplitProofs

@@ -4,9 +4,9 @@ import tempfile
 from functools import cache
 from pathlib import Path
 
-from shoal.model.expert import Slice
+from shoal.model.experts.expert import Slice
 from shoal.model.reference import Reference
-from shoal.model.sampling import FIRST_DIGEST
+from shoal.model.text.sampling import FIRST_DIGEST
 from shoal.model.toy import make_toy, vary_toy
 from shoal.wire.chat_messages import Failed, Start, Started, Token, Waiting
 

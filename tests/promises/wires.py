@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from shoal.model.work import HEADER
+from shoal.model.experts.work import HEADER
 from shoal.wire import frames, messages
 
 LEASE_S = 6.0

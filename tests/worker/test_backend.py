@@ -1,7 +1,7 @@
 import pytest
 
 from shoal.errors import BadInput
-from shoal.model import expert, expert_numpy
+from shoal.model.experts import expert, expert_numpy
 from shoal.worker import backend
 
 

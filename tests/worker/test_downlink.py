@@ -11,7 +11,7 @@ import pytest
 from aiohttp import WSMsgType, web
 from aiohttp.test_utils import TestServer as Server
 
-from shoal.model.work import HEADER
+from shoal.model.experts.work import HEADER
 from shoal.wire.messages import Offer
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.downlink import LEAST_SHARE, TOLERATED_DELAY_S, Downlink, Throttle

@@ -9,10 +9,10 @@ import click
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.model.completion import Completion, Json, Usage
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.request import MAX_BODY_BYTES, Kind, parse_request, resolve
+from shoal.model.text.completion import Completion, Json, Usage
+from shoal.model.text.request import MAX_BODY_BYTES, Kind, parse_request, resolve
 
 
 @click.command()

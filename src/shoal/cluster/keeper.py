@@ -16,9 +16,9 @@ from shoal.cluster.settings import ORIGIN_PEERS, make_url
 from shoal.cluster.state import MISSING_DISK_METRIC, State
 from shoal.cluster.steward_link import News
 from shoal.errors import BadInput
+from shoal.model.experts.proof import Checker
+from shoal.model.experts.slices import Slice
 from shoal.model.format import MAX_MANIFEST_BYTES, Manifest, SliceInfo
-from shoal.model.proof import Checker
-from shoal.model.slices import Slice
 
 log = logging.getLogger(__name__)
 

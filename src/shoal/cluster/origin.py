@@ -16,8 +16,8 @@ from shoal.cluster.secrets import admin_key
 from shoal.cluster.state import WANTED_KEY, Follow, overwrite
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Manifest
-from shoal.model.text import Text
-from shoal.model.weights import Weights
+from shoal.model.text.tokenizer import Text
+from shoal.model.trunk.weights import Weights
 from shoal.store.base import StoreAway
 
 FILE, VERSION = "{file:[0-9a-f]{64}}", "{version:[0-9a-f]{64}}"

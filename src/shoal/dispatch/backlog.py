@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from shoal.dispatch import lanes
 from shoal.dispatch.jobs import Item, Job, by_slice
 from shoal.dispatch.pool import Holding, Pool
-from shoal.model.work import BOTH
+from shoal.model.experts.work import BOTH
 
 Send = Callable[[Holding, int, list[Item], int, float], None]  # Wants, items, attempt, now.
 Waiting = deque[tuple[float, Item]]  # Since when.

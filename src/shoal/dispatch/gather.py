@@ -8,8 +8,8 @@ from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
 from shoal.dispatch.jobs import Batch, Call, Item, Job, Pledge, Unproved
 from shoal.dispatch.pool import Holding
-from shoal.model.proof import P, mix
-from shoal.model.work import BOTH, PROOFS, SUMS
+from shoal.model.experts.proof import P, mix
+from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire.row_messages import Mixed, Verdict
 
 PROOFS_TIMEOUT_S = 20.0

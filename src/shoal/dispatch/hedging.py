@@ -5,7 +5,7 @@ from collections import deque
 
 from shoal.allowance import Allowance
 from shoal.dispatch.jobs import Call
-from shoal.model.work import SUMS
+from shoal.model.experts.work import SUMS
 
 SPREADS_OF_SLACK = 4.0
 LEAST_SLACK_S = 0.002

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from shoal.dispatch.device import Device
 from shoal.dispatch.pool import Holding, Layer
-from shoal.model.work import COUNT, PICK
+from shoal.model.experts.work import COUNT, PICK
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import Rows
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import cache
 
-from shoal.model.proof import Checker, SliceKeys, key_shape
+from shoal.model.experts.proof import Checker, SliceKeys, key_shape
 
 MAX_SLICES = 4096
 

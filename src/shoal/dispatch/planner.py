@@ -12,7 +12,7 @@ from shoal.dispatch.pool import Holding, Pool
 from shoal.dispatch.proofs import Proofs, SendBatch
 from shoal.dispatch.sharing import is_worth_sharing
 from shoal.dispatch.spread import CALL_COST_S, Plan, spread
-from shoal.model.work import BOTH, SUMS
+from shoal.model.experts.work import BOTH, SUMS
 from shoal.wire.row_messages import Priority
 
 CALL_S = {Priority.CATCH_UP: 0.07, Priority.PROMPT: 0.1, Priority.BACKGROUND: 0.1}

@@ -7,9 +7,9 @@ from itertools import chain
 
 from shoal.dispatch.device import Device
 from shoal.dispatch.tickets import Tickets
-from shoal.model import work
+from shoal.model.experts import work
+from shoal.model.experts.proof import Checker, SliceKeys
 from shoal.model.format import Manifest
-from shoal.model.proof import Checker, SliceKeys
 from shoal.wire.frames import MAX_FRAME_BYTES, pack_lease_ids
 
 MAX_PIECES_A_CALL = 256

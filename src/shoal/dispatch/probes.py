@@ -7,8 +7,8 @@ import numpy as np
 from shoal.dispatch.device import Device
 from shoal.dispatch.jobs import Client, Item, Job, Row
 from shoal.dispatch.pool import Holding
-from shoal.model import work
-from shoal.model.work import BOTH, PROOFS
+from shoal.model.experts import work
+from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire.row_messages import Priority, Rows
 
 SCALE = 2.0**-4

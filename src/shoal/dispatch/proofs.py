@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from shoal.dispatch import lanes
 from shoal.dispatch.jobs import Batch, Call, Job, Pledge, Row
 from shoal.dispatch.pool import Holding, Pool
-from shoal.model.work import COUNT, PICK
+from shoal.model.experts.work import COUNT, PICK
 
 CALL_S = 0.4  # A call is sized to be answered in this long.
 LINGER_S = 0.03

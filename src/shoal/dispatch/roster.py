@@ -8,7 +8,7 @@ from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.device import Device
 from shoal.dispatch.pool import Holding, Pool
 from shoal.dispatch.router import Router
-from shoal.model.work import BOTH
+from shoal.model.experts.work import BOTH
 from shoal.wire import messages
 from shoal.wire.market_messages import Grant
 

@@ -7,7 +7,7 @@ from shoal.dispatch.hedging import Hedging
 from shoal.dispatch.jobs import Batch, Call, Client, Item, Job, Row
 from shoal.dispatch.planner import Order, Planner
 from shoal.dispatch.pool import Holding
-from shoal.model.work import HEADER, PROOFS, SUMS
+from shoal.model.experts.work import HEADER, PROOFS, SUMS
 from shoal.wire import frames
 from shoal.wire.row_messages import Rows, Stuck
 

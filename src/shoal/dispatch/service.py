@@ -19,7 +19,7 @@ from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.planner import Planner
 from shoal.dispatch.session import Session
 from shoal.ledger.writer import CreditWriter
-from shoal.model import expert
+from shoal.model.experts import expert
 from shoal.store.base import StoreAway
 from shoal.wire import peers, sockets
 from shoal.wire.cluster_map import ClusterMap

@@ -6,8 +6,8 @@ from collections.abc import Callable
 
 from shoal.engine.sequence import Sequence
 from shoal.model.format import Manifest
-from shoal.model.sampling import FIRST_DIGEST
-from shoal.model.trunk import Hidden
+from shoal.model.text.sampling import FIRST_DIGEST
+from shoal.model.trunk.forward import Hidden
 from shoal.wire.chat_messages import Start
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import Priority

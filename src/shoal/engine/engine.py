@@ -10,7 +10,7 @@ from shoal.engine.routes import Routes
 from shoal.engine.scheduler import Scheduler, tell
 from shoal.engine.sequence import Sequence
 from shoal.model.format import Manifest
-from shoal.model.trunk import Trunk
+from shoal.model.trunk.forward import Trunk
 from shoal.wire.chat_messages import Failed, Load, Start, Started
 
 SPARE_TOKENS = 128

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from shoal.engine.prefixes import Prefixes
 from shoal.engine.sequence import Sequence
-from shoal.model.trunk import Trunk
+from shoal.model.trunk.forward import Trunk
 from shoal.wire.peers import Link, Message
 
 MOST_BYTES_A_COPY = 4 << 20

@@ -4,7 +4,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 
 from shoal.engine.sequence import Sequence
-from shoal.model.weights import PANEL
+from shoal.model.trunk.weights import PANEL
 
 BLOCK_TOKENS = 8
 GROWTH = 1.5

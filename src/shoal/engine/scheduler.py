@@ -13,8 +13,8 @@ from shoal.engine.convoys import Convoys
 from shoal.engine.experts import Experts, shares
 from shoal.engine.prefixes import Prefixes
 from shoal.engine.routes import Routes
-from shoal.model.sampling import chain, sample
-from shoal.model.trunk import Trunk
+from shoal.model.text.sampling import chain, sample
+from shoal.model.trunk.forward import Trunk
 from shoal.wire.chat_messages import Failed, Token, Waiting
 from shoal.wire.row_messages import Priority
 

@@ -1,6 +1,6 @@
 """A conversation's tokens and KV cache, as far as they rest on checked results."""
 
-from shoal.model.trunk import KVCache, Trunk
+from shoal.model.trunk.forward import KVCache, Trunk
 
 
 class Sequence:

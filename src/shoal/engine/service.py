@@ -11,7 +11,7 @@ from shoal.engine import mirror
 from shoal.engine.chat import Chat
 from shoal.engine.engine import Engine
 from shoal.engine.routes import Peer
-from shoal.model.trunk import Trunk
+from shoal.model.trunk.forward import Trunk
 from shoal.wire import peers
 from shoal.wire.chat_messages import Start, Stop, ToEngine
 from shoal.wire.cluster_map import ClusterMap, Process

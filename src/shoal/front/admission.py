@@ -19,8 +19,8 @@ from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompt, Prompts
 from shoal.front.records import Answer, Binding, Records, patiently
 from shoal.front.traffic import Traffic
-from shoal.model.request import Request, RequestError
-from shoal.model.sampling import FIRST_DIGEST
+from shoal.model.text.request import Request, RequestError
+from shoal.model.text.sampling import FIRST_DIGEST
 from shoal.store.base import StoreAway
 from shoal.wire.chat_messages import Start
 

@@ -11,7 +11,7 @@ from shoal.front.choice import choose, mirror_of
 from shoal.front.engines import Engine, Engines
 from shoal.front.records import Answer
 from shoal.front.traffic import Traffic
-from shoal.model.text import FinishReason, Reply
+from shoal.model.text.tokenizer import FinishReason, Reply
 from shoal.wire.chat_messages import Start
 
 

@@ -24,8 +24,8 @@ from shoal.front.http import as_api_error, bearer_key, json_response, read_body
 from shoal.front.quotas import Quotas
 from shoal.front.records import Answer, Records, request_key
 from shoal.front.traffic import Traffic
-from shoal.model.completion import Completion, Usage
-from shoal.model.request import Kind, parse_request
+from shoal.model.text.completion import Completion, Usage
+from shoal.model.text.request import Kind, parse_request
 
 MAX_EARLY_S = 1.0  # The error has to reach the client before the deadline.
 MAX_OPEN_REQUESTS = 20_000

@@ -12,7 +12,7 @@ from aiohttp.typedefs import Handler
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.errors import ApiError
-from shoal.model.request import MAX_BODY_BYTES, RequestError
+from shoal.model.text.request import MAX_BODY_BYTES, RequestError
 from shoal.store.base import StoreAway
 
 log = logging.getLogger(__name__)

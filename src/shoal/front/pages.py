@@ -7,7 +7,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from shoal.front.http import json_response
-from shoal.model import expert
+from shoal.model.experts import expert
 
 WEB = Path(__file__).with_name("web")
 

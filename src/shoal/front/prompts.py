@@ -10,8 +10,8 @@ from shoal.cluster.library import Library
 from shoal.front import errors
 from shoal.front.cache import Cache
 from shoal.model.format import Model
-from shoal.model.request import Request, RequestError, Resolved, resolve
-from shoal.model.text import Text
+from shoal.model.text.request import Request, RequestError, Resolved, resolve
+from shoal.model.text.tokenizer import Text
 
 INLINE_BYTES = 2048
 MAX_QUEUED_BYTES = 32 << 20

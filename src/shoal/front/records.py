@@ -14,7 +14,7 @@ from typing import TypeVar
 import msgspec
 
 from shoal.front import errors
-from shoal.model.text import FinishReason
+from shoal.model.text.tokenizer import FinishReason
 from shoal.store.base import Store, StoreAway, scan_all
 
 log = logging.getLogger(__name__)

@@ -22,7 +22,7 @@ from shoal.front.prompts import Prompts
 from shoal.front.records import Records
 from shoal.front.reports import Reports
 from shoal.front.traffic import Traffic
-from shoal.model.request import MAX_BODY_BYTES
+from shoal.model.text.request import MAX_BODY_BYTES
 from shoal.store.base import StoreAway
 
 log = logging.getLogger(__name__)

@@ -1,8 +1,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.model.proof_numpy import SliceKeys
-from shoal.model.slices import Slice
+from shoal.model.experts.proof_numpy import SliceKeys
+from shoal.model.experts.slices import Slice
 
 def hold(
     keys: bool, first_expert: int, experts: int, hidden: int, intermediate: int, /, *arrays: object

@@ -4,7 +4,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import Floats
-from shoal.model.trunk_numpy import Hidden, Step
+from shoal.model.trunk.spec import Hidden, Step
 
 def supported_builds() -> dict[str, int]: ...
 def bind(shape: tuple[float, ...], arrays: tuple[NDArray[Any], ...], threads: int, /) -> object: ...

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import Floats, hadamard_block
-from shoal.model.weights import Linear
+from shoal.model.trunk.weights import Linear
 
 NOISE_RMS = 73.9  # Of a uniform int8.
 

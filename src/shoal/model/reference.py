@@ -6,19 +6,19 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
-from shoal.model import expert, expert_numpy, proof
 from shoal.model.arithmetic import Floats
+from shoal.model.experts import expert, expert_numpy, proof
+from shoal.model.experts.packing import packed_bytes
+from shoal.model.experts.work import HEADER, SUMS, row_bytes
 from shoal.model.format import Model
-from shoal.model.kv_cache import KVCache
-from shoal.model.packing import packed_bytes
-from shoal.model.request import RequestError, Resolved
-from shoal.model.sampling import FIRST_DIGEST, chain, sample_numpy
-from shoal.model.text import FinishReason, Text
-from shoal.model.trunk_check import check_known_answer
-from shoal.model.trunk_native import NativeTrunk
-from shoal.model.trunk_numpy import NumpyTrunk
-from shoal.model.weights import Weights
-from shoal.model.work import HEADER, SUMS, row_bytes
+from shoal.model.text.request import RequestError, Resolved
+from shoal.model.text.sampling import FIRST_DIGEST, chain, sample_numpy
+from shoal.model.text.tokenizer import FinishReason, Text
+from shoal.model.trunk.check import check_known_answer
+from shoal.model.trunk.kv_cache import KVCache
+from shoal.model.trunk.native import NativeTrunk
+from shoal.model.trunk.spec import NumpyTrunk
+from shoal.model.trunk.weights import Weights
 
 _ROWS_PER_PASS = 512
 

@@ -9,11 +9,11 @@ import numpy as np
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
+from shoal.model.experts.slices import encode_slice
 from shoal.model.format import Architecture, FileInfo, FolderWriter, Manifest, Model, SliceInfo
 from shoal.model.noise import NOISE_RMS, float_noise, noise, random_linear, shuffled
-from shoal.model.slices import encode_slice
 from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
-from shoal.model.weights import Ends, Layer, Weights, encode_weights, rope_table
+from shoal.model.trunk.weights import Ends, Layer, Weights, encode_weights, rope_table
 
 __all__ = ["make_toy", "toy_words", "vary_toy"]
 

@@ -6,7 +6,7 @@ from importlib import resources
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from shoal.model.format import Chat
-from shoal.model.text import byte_alphabet
+from shoal.model.text.tokenizer import byte_alphabet
 
 _ROLES = ["<|system|>", "<|user|>", "<|assistant|>"]
 

@@ -4,7 +4,7 @@ call:   kind, flags, lease count, call id, ticket, lease ids, work
 result: kind, call id, size of the sums, sums, proofs
 claim:  kind, slice count, claim id, ticket, sizes of the work and the sums, slice hashes, work, sums, proofs
 
-`shoal.model.work` defines the work, the sums and the proofs. All numbers are little-endian.
+`shoal.model.experts.work` defines the work, the sums and the proofs. All numbers are little-endian.
 """
 
 import struct

@@ -19,7 +19,7 @@ class Attach(Message):
 
 
 class Rows(Message, gc=False):
-    """Routed rows of one layer, as `shoal.model.work` lays them out."""
+    """Routed rows of one layer, as `shoal.model.experts.work` lays them out."""
 
     job: int
     version: str

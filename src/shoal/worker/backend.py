@@ -5,9 +5,9 @@ from functools import partial
 from importlib.util import find_spec
 
 from shoal.errors import BadInput
-from shoal.model import expert, expert_native, expert_numpy
-from shoal.model.expert import Compute, Slice
-from shoal.model.work import encode_work, read_work
+from shoal.model.experts import expert, expert_native, expert_numpy
+from shoal.model.experts.expert import Compute, Slice
+from shoal.model.experts.work import encode_work, read_work
 
 __all__ = ["Compute", "choose_backend"]
 
@@ -55,7 +55,7 @@ def _row_by_row(backend: Compute, slices: tuple[Slice, ...], data: bytes) -> tup
 def _open_gpu(budget_bytes: int) -> Compute:
     if find_spec("cupy") is None:
         raise BadInput("--device cuda needs CuPy: install Shoal with its `gpu` extra")
-    from shoal.model import cuda
+    from shoal.model.experts import cuda
 
     room_bytes = cuda.room_bytes()
     if budget_bytes > room_bytes:

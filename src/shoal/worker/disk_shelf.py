@@ -11,7 +11,7 @@ from pathlib import Path
 import aiohttp
 
 from shoal.errors import BadInput
-from shoal.model.expert import Slice
+from shoal.model.experts.expert import Slice
 from shoal.wire.messages import Offer
 from shoal.worker.downlink import Downlink
 

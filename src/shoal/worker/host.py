@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from typing import Protocol
 
-from shoal.model.expert import Slice
+from shoal.model.experts.expert import Slice
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.messages import Offer
 

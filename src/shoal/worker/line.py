@@ -7,8 +7,8 @@ from collections.abc import Callable
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.model.expert import Slice
-from shoal.model.work import PROOFS
+from shoal.model.experts.expert import Slice
+from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
 from shoal.worker.host import Host

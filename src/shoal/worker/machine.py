@@ -13,8 +13,8 @@ import aiohttp
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.model.expert import Slice
-from shoal.model.work import HEADER
+from shoal.model.experts.expert import Slice
+from shoal.model.experts.work import HEADER
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import MAX_FRAME_BYTES
 from shoal.wire.messages import Directory

@@ -11,9 +11,9 @@ import numpy as np
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from shoal.model.expert import Slice, compute
+from shoal.model.experts.expert import Slice, compute
+from shoal.model.experts.work import BOTH, Row, Work, encode_work
 from shoal.model.format import Model, SliceInfo
-from shoal.model.work import BOTH, Row, Work, encode_work
 from shoal.wire import frames, messages, sockets
 from shoal.wire.connection import Connection
 

@@ -11,7 +11,7 @@ from shoal.lab.fleet.records import Account, Download, Second, ShardRecord, Verd
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.fleet.tally import Tally
 from shoal.lab.fleet.tap import Book, Tap
-from shoal.model.work import BOTH, HEADER, PROOFS, SUMS
+from shoal.model.experts.work import BOTH, HEADER, PROOFS, SUMS
 from shoal.wire import frames
 from shoal.wire.messages import Fates, Leases, Refusal, Renewal, ToDevice, Welcome
 from tests.lab.fleet.scenarios import group, make_scenario

@@ -5,10 +5,10 @@ import pytest
 
 from shoal.lab.fleet.charges import Charges
 from shoal.lab.fleet.scale import Scale
-from shoal.model.expert import Slice, compute
+from shoal.model.experts.expert import Slice, compute
+from shoal.model.experts.work import BOTH, PROOFS, SUMS, Row, Work, encode_work, read_rows
 from shoal.model.toy import make_toy
-from shoal.model.trunk import Trunk
-from shoal.model.work import BOTH, PROOFS, SUMS, Row, Work, encode_work, read_rows
+from shoal.model.trunk.forward import Trunk
 from shoal.wire import frames
 from tests.lab.fleet.scenarios import MODEL, make_scenario
 

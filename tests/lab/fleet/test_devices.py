@@ -19,7 +19,7 @@ from shoal.lab.fleet.records import Account, Verdicts, read_records
 from shoal.lab.fleet.roster import draw_roster
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.fleet.world import World
-from shoal.model.work import BOTH, PROOFS, SUMS
+from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire.messages import Fates, Leases, device_id
 from tests.lab.fleet.scenarios import group, make_scenario
 from tests.lab.fleet.stage import Stage, until

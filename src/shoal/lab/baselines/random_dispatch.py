@@ -7,7 +7,7 @@ from shoal.cluster.role import run_role
 from shoal.dispatch import hedging, service
 from shoal.dispatch.jobs import Item, Job
 from shoal.dispatch.planner import Order, Planner
-from shoal.model.work import BOTH
+from shoal.model.experts.work import BOTH
 
 # A call to a device that has gone must be sent again some time.
 GIVE_UP_S = 5.0

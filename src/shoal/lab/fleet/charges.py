@@ -3,8 +3,8 @@
 import math
 
 from shoal.lab.scenario import ModelShape
-from shoal.model.packing import HEADER_BYTES
-from shoal.model.work import COUNT, HEADER, PICK, PROOFS, input_bytes
+from shoal.model.experts.packing import HEADER_BYTES
+from shoal.model.experts.work import COUNT, HEADER, PICK, PROOFS, input_bytes
 from shoal.wire import frames
 
 FURTHER_ROW_COST = 0.1  # Of an expert's first row.

@@ -15,8 +15,8 @@ from shoal.lab.fleet.shelf import Place, Shelf, place_of
 from shoal.lab.fleet.tap import Book, Call
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
-from shoal.model.expert import Slice, compute
-from shoal.model.work import PROOFS
+from shoal.model.experts.expert import Slice, compute
+from shoal.model.experts.work import PROOFS
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.messages import MAX_NAME_CHARS, Directory
 from shoal.worker.core import Worker

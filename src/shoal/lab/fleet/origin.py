@@ -14,7 +14,7 @@ import aiohttp
 from shoal.errors import BadInput
 from shoal.lab.fleet.plan import FleetPlan
 from shoal.lab.fleet.timeline import BYTES_PER_MBIT, Timeline
-from shoal.model.expert import Slice
+from shoal.model.experts.expert import Slice
 
 TICK_S = 0.02
 COUNT_BYTES = 4

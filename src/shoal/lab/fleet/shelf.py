@@ -7,7 +7,7 @@ from time import monotonic
 from shoal.lab.fleet.records import Download
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
-from shoal.model.expert import Slice
+from shoal.model.experts.expert import Slice
 from shoal.wire.messages import Offer
 
 Place = tuple[int, int]  # A slice's layer and first expert, the same in every version.

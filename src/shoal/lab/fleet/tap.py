@@ -9,7 +9,7 @@ import msgspec
 
 from shoal.lab.fleet.records import Account, Second
 from shoal.lab.fleet.tally import Tally
-from shoal.model.work import HEADER, SUMS
+from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire import frames, messages
 
 # A renewal that was granted in time may wait this long to be read by a busy emulator.

@@ -8,10 +8,10 @@ from pathlib import Path
 import msgspec
 
 from shoal.lab.load.records import Conversation, Findings, Stream, Turn
-from shoal.model import expert
+from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.request import Request, parse_request
+from shoal.model.text.request import Request, parse_request
 from shoal.model.toy import toy_words
 
 MAX_EXAMPLES = 10

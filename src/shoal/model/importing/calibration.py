@@ -7,14 +7,14 @@ import numpy as np
 from tokenizers import Tokenizer
 
 from shoal.model.arithmetic import matmul_int8, pow2
-from shoal.model.expert_numpy import MAX_SHIFT, activate, batches
+from shoal.model.experts.expert_numpy import MAX_SHIFT, activate, batches
+from shoal.model.experts.slices import Slice
+from shoal.model.experts.work import PROOFS, Work, read_rows
 from shoal.model.format import Architecture
-from shoal.model.kv_cache import KVCache
 from shoal.model.reference import run_experts
-from shoal.model.slices import Slice
-from shoal.model.trunk_numpy import NumpyTrunk, add_experts
-from shoal.model.weights import Ends, Layer, Weights
-from shoal.model.work import PROOFS, Work, read_rows
+from shoal.model.trunk.kv_cache import KVCache
+from shoal.model.trunk.spec import NumpyTrunk, add_experts
+from shoal.model.trunk.weights import Ends, Layer, Weights
 
 _MAX_TOKENS = 1024
 _BITS_BELOW_MEDIAN = 2

@@ -10,7 +10,7 @@ from tokenizers import Tokenizer, decoders
 from shoal.errors import BadInput
 from shoal.model.format import Chat
 from shoal.model.importing.checkpoint import read_json
-from shoal.model.text import compile_template, load_tokenizer
+from shoal.model.text.tokenizer import compile_template, load_tokenizer
 
 _NO_TEMPLATE = "{{ raise_exception('the checkpoint has none, so use /v1/completions') }}"
 

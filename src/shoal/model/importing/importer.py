@@ -8,13 +8,13 @@ from tqdm import tqdm
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
+from shoal.model.experts.slices import Slice
 from shoal.model.format import MANIFEST_NAME, Architecture, FolderWriter, Manifest, Model, SliceInfo
 from shoal.model.importing.calibration import Calibration
 from shoal.model.importing.chat import read_chat, read_stop_tokens, read_tokenizer
 from shoal.model.importing.checkpoint import Checkpoint, fetch
 from shoal.model.importing.quantize import convert_ends, convert_layer, convert_slice, output_scales
-from shoal.model.slices import Slice
-from shoal.model.weights import encode_weights, load_ends
+from shoal.model.trunk.weights import encode_weights, load_ends
 
 _DEFAULT_EXPERTS_PER_SLICE = 16
 _PHONE_SLICE_MB = 800

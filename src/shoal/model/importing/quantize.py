@@ -4,9 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import TINY, Floats, hadamard, hadamard_block, quant, sigmoid_table
+from shoal.model.experts.slices import encode_slice
 from shoal.model.importing.checkpoint import EMBEDDING, HEAD, LAST_NORM, Checkpoint
-from shoal.model.slices import encode_slice
-from shoal.model.weights import Ends, Layer, Linear, rope_table
+from shoal.model.trunk.weights import Ends, Layer, Linear, rope_table
 
 _HEAD_ROWS = 8192  # Converted at once.
 

@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import Floats
-from shoal.model.softmax import EXP
-from shoal.model.trunk_numpy import Hidden, Step, attention_factor
-from shoal.model.weights import Weights, named_tensors
+from shoal.model.trunk.softmax import EXP
+from shoal.model.trunk.spec import Hidden, Step, attention_factor
+from shoal.model.trunk.weights import Weights, named_tensors
 
 Sampler = Callable[[Floats, int, int, float, float], int]
 

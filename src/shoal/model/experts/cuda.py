@@ -16,10 +16,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
-from shoal.model.expert_numpy import find_expert, read_call
-from shoal.model.packing import HEADER_BYTES, packed_bytes
-from shoal.model.slices import Slice
-from shoal.model.work import SUMS, Work
+from shoal.model.experts.expert_numpy import find_expert, read_call
+from shoal.model.experts.packing import HEADER_BYTES, packed_bytes
+from shoal.model.experts.slices import Slice
+from shoal.model.experts.work import SUMS, Work
 
 # These mirror expert.cu.
 _EXPERT = struct.Struct("<4Qf")  # a Piece is this, and then:

@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats, ex, hadamard_block, pow2, quant, rot
 from shoal.model.format import Architecture
-from shoal.model.kv_cache import KVCache
-from shoal.model.softmax import softmax_weights
-from shoal.model.weights import Layer, Linear, Weights
+from shoal.model.trunk.kv_cache import KVCache
+from shoal.model.trunk.softmax import softmax_weights
+from shoal.model.trunk.weights import Layer, Linear, Weights
 
 Hidden = Floats  # [rows, hidden]
 Step = tuple[KVCache, Hidden, int, int, bytes | None]  # With its first position, its layer, and `mixed`.

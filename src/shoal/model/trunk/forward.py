@@ -5,12 +5,12 @@ from collections.abc import Sequence
 
 from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
-from shoal.model.kv_cache import KVCache, kv_bytes_per_token
-from shoal.model.sampling import sample
-from shoal.model.trunk_check import check_known_answer
-from shoal.model.trunk_native import BEST_BUILD, NativeTrunk
-from shoal.model.trunk_numpy import Hidden, NumpyTrunk, Step
-from shoal.model.weights import Weights
+from shoal.model.text.sampling import sample
+from shoal.model.trunk.check import check_known_answer
+from shoal.model.trunk.kv_cache import KVCache, kv_bytes_per_token
+from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
+from shoal.model.trunk.spec import Hidden, NumpyTrunk, Step
+from shoal.model.trunk.weights import Weights
 
 __all__ = ["Hidden", "KVCache", "Step", "Trunk", "self_test"]
 

@@ -9,8 +9,8 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import Floats
+from shoal.model.experts.slices import Tensors, take, view_tensors
 from shoal.model.format import Architecture, Model
-from shoal.model.slices import Tensors, take, view_tensors
 
 PANEL = 16
 

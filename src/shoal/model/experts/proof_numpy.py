@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import hadamard
-from shoal.model.expert_numpy import activate, batches, common_shape, read_call
-from shoal.model.packing import PROOF_BITS, SUM_BITS, unpack, unpack_all
-from shoal.model.slices import ExpertRange, Tensors, take
+from shoal.model.experts.expert_numpy import activate, batches, common_shape, read_call
+from shoal.model.experts.packing import PROOF_BITS, SUM_BITS, unpack, unpack_all
+from shoal.model.experts.slices import ExpertRange, Tensors, take
 
 P = 2**61 - 1
 

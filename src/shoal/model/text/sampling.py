@@ -6,8 +6,8 @@ import math
 import numpy as np
 
 from shoal.model.arithmetic import TABLE_STEPS, Floats
-from shoal.model.softmax import EXP, softmax_levels
-from shoal.model.trunk_native import BEST_BUILD, Sampler, native_sampler
+from shoal.model.trunk.native import BEST_BUILD, Sampler, native_sampler
+from shoal.model.trunk.softmax import EXP, softmax_levels
 
 FIRST_DIGEST = bytes(32)
 MIN_TEMPERATURE = 1e-6  # Below it, the best token is taken.

@@ -6,10 +6,10 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.model import expert_native, expert_numpy
 from shoal.model.arithmetic import SIGMOID_SIZE
-from shoal.model.slices import Slice, encode_slice
-from shoal.model.work import BOTH, Row, Work, encode_work
+from shoal.model.experts import expert_native, expert_numpy
+from shoal.model.experts.slices import Slice, encode_slice
+from shoal.model.experts.work import BOTH, Row, Work, encode_work
 
 __all__ = ["Compute", "Slice", "WrongArithmetic", "compute", "encode_slice", "self_test"]
 

@@ -14,16 +14,16 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
-from shoal.model import expert_native
-from shoal.model.expert_numpy import common_shape
-from shoal.model.proof_numpy import P, Residues, SliceKeys
-from shoal.model.slices import Slice, take, view_tensors
-from shoal.model.work import SUMS, read_work
+from shoal.model.experts import expert_native
+from shoal.model.experts.expert_numpy import common_shape
+from shoal.model.experts.proof_numpy import P, Residues, SliceKeys
+from shoal.model.experts.slices import Slice, take, view_tensors
+from shoal.model.experts.work import SUMS, read_work
 
 __all__ = ["Checker", "P", "SliceKeys", "key_shape", "mix"]
 
 if TYPE_CHECKING or not expert_native.BUILT:  # both have the same signatures
-    from shoal.model import proof_numpy as _backend
+    from shoal.model.experts import proof_numpy as _backend
 else:
     _backend = expert_native.kernels
 

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.format import Architecture
-from shoal.model.weights import PANEL
+from shoal.model.trunk.weights import PANEL
 
 
 def kv_bytes_per_token(shape: Architecture) -> int:

@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from shoal.model.request import Kind
-from shoal.model.text import FinishReason
+from shoal.model.text.request import Kind
+from shoal.model.text.tokenizer import FinishReason
 
 Json = dict[str, Any]
 

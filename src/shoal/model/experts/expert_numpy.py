@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import SIGMOID_MIDDLE, TABLE_STEPS, Floats, ex, matmul_int8, pow2, rot
-from shoal.model.packing import Vector, pack
-from shoal.model.slices import ExpertRange, Slice
-from shoal.model.work import SUMS, Work, read_work
+from shoal.model.experts.packing import Vector, pack
+from shoal.model.experts.slices import ExpertRange, Slice
+from shoal.model.experts.work import SUMS, Work, read_work
 
 MAX_SHIFT = 24
 MAX_ACTIVATION = np.float32(2.0**40)  # far above any real one; it keeps every later step finite

@@ -3,13 +3,13 @@
 import hashlib
 from collections.abc import Callable
 
-from shoal.model.expert import WrongArithmetic
+from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.format import Architecture
-from shoal.model.kv_cache import KVCache
 from shoal.model.noise import float_noise, random_linear
-from shoal.model.trunk_native import NativeTrunk, Sampler
-from shoal.model.trunk_numpy import NumpyTrunk
-from shoal.model.weights import Ends, Layer, Linear, Weights
+from shoal.model.trunk.kv_cache import KVCache
+from shoal.model.trunk.native import NativeTrunk, Sampler
+from shoal.model.trunk.spec import NumpyTrunk
+from shoal.model.trunk.weights import Ends, Layer, Linear, Weights
 
 _KNOWN_ANSWER = "eed8d27020176832bc3fbccda4a29f61a54be45d9ee3121ddc4498726c8df100"
 _SHAPE = Architecture(

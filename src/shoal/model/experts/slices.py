@@ -12,9 +12,9 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
-from shoal.model import expert_native
 from shoal.model.arithmetic import SIGMOID_SIZE, Floats
-from shoal.model.work import MAX_FACTOR
+from shoal.model.experts import expert_native
+from shoal.model.experts.work import MAX_FACTOR
 
 WIDTH_STEP = 16
 MAX_WIDTH = 2**15  # accumulators then fit int32

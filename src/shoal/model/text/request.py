@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text import Message, Text
+from shoal.model.text.tokenizer import Message, Text
 
 MAX_BODY_BYTES = 2**20
 MAX_MESSAGES = 2048

@@ -1,0 +1,1 @@
+"""What devices compute, and how it is checked."""

@@ -1,0 +1,1 @@
+"""Requests, tokens, sampling and replies."""

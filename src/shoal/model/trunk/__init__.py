@@ -1,0 +1,1 @@
+"""All that a coordinator computes: attention, routing and logits."""
