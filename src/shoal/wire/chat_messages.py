@@ -1,6 +1,9 @@
 """Between a front and an engine. The front dials."""
 
+import math
 from typing import Literal
+
+import msgspec
 
 from shoal.wire.peers import Message
 
@@ -10,7 +13,10 @@ class Watch(Message):
 
 
 class Start(Message):
-    """Stream a reply. The engine joins or resumes an attempt with the same key, if it knows one."""
+    """Stream a reply. The engine joins or resumes an attempt with the same key, if it knows one.
+
+    It answers at once, with `Started`, `Queued` or `Failed`.
+    """
 
     stream: int  # Chosen by the front, unique on this link.
     key: bytes  # A hash of the account, the request id and all that the id is bound to.
@@ -24,6 +30,15 @@ class Start(Message):
     reply: list[int]  # What the front has already; the stream goes on after it.
     digest: bytes  # The logits digest after `reply`.
     mirror: str | None  # The engine that should hold a copy, to take over if this one dies.
+    options: bytes = b""  # The sampler's other settings, which only it reads.
+    patience_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
+
+
+class Mirror(Message):
+    """Copy the chat to this engine from now on."""
+
+    stream: int
+    mirror: str | None
 
 
 class Stop(Message):
@@ -34,8 +49,25 @@ class Stop(Message):
 
 class Load(Message):
     chats: int
-    room: int  # How many more chats the engine and the fleet can take from this engine now.
-    versions: list[str]  # Those that have running chats.
+    room: int  # How many more would not wreck the running chats' gap.
+    versions: list[str]  # Those that have chats.
+    # By version, the most tokens of prompt and reply that can ever fit.
+    context: dict[str, int] = msgspec.field(default_factory=dict)
+    waiting: int = 0  # How many of the chats are at the door.
+    backlog_tokens: int = 0  # Of prompts, waiting or running, that are not yet read.
+    wait_s: float = 0.0  # What a long prompt that came now would wait at the door.
+    retry_after_s: float = 0.0  # While there is no room, when there should be.
+    work_tokens: int = 0  # Of prompts and replies, computed since the engine started.
+    capacity_tokens_per_s: float = 0.0  # What the whole fleet can compute.
+    layer_s: list[float] = msgspec.field(default_factory=list)  # A reply's row at each layer, lately.
+    busy: float = 0.0  # The share of its time that the engine computes.
+
+
+class Queued(Message):
+    """The chat waits at the door. This is repeated every few seconds until `Started`."""
+
+    stream: int
+    wait_s: float  # How much longer it should take.
 
 
 class Started(Message):
@@ -49,6 +81,7 @@ class Token(Message):
     stream: int
     token: int
     digest: bytes  # The logits digest up to and including this token.
+    scores: bytes = b""  # The sampler's log probabilities, if the request asks for them.
 
 
 class Waiting(Message):
@@ -59,11 +92,12 @@ class Waiting(Message):
 
 
 class Failed(Message):
-    """This engine will not run the chat; another may."""
+    """This engine will not run the chat; another may, unless its grammar is at fault."""
 
     stream: int
-    cause: Literal["full", "version"]
+    cause: Literal["full", "version", "busy", "grammar"]  # "full": it can never fit this engine's memory.
+    retry_after_s: float = 0.0  # If "busy", when it should be let in.
 
 
-ToEngine = Watch | Start | Stop
+ToEngine = Watch | Start | Mirror | Stop
 FromEngine = Load | Started | Token | Waiting | Failed
