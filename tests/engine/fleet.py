@@ -21,7 +21,7 @@ class Fleet:
         self._models = {model.version: model for model in (toy(), toy(1))}
         self._peer, self.engine = Peer(self._take), Engine(kv_bytes)
         self.engine.models = {key: (model.manifest, Trunk(model)) for key, model in self._models.items()}
-        self.engine.routes.cells = [Cell(layer, ("d",)) for layer in range(LAYERS)]
+        self.engine.routes.follow([Cell(layer, ("d",)) for layer in range(LAYERS)])
         self.engine.routes.peers["d"] = self._peer
 
     def start(self, reply):

@@ -3,10 +3,12 @@
 import copy
 from collections import Counter
 
+from shoal.cluster.placement import resize
 from shoal.market.catalogue import Layers, Offering
 from shoal.market.market import Market
 from shoal.market.rules import Rules
 from shoal.model.format import SliceInfo
+from shoal.wire.cluster_map import cells_by_id
 from shoal.wire.market_messages import DeviceReport, Grant, Report, Speed
 
 SIZE = 1000
@@ -41,9 +43,9 @@ class Bazaar:
         self.downloads = 0
         self.dispatchers = ["one", "two"]
         self.demand: list[tuple[int, str, float]] = []
-        self._cell_layers = [layer for layer in range(len(model)) for _ in range(cells_per_layer)]
+        self._cells = list(cells_by_id(resize([], len(model), cells_per_layer)))
         self._rules = rules
-        self._offering = Offering(self._cell_layers, {"a": model}, "a")
+        self._offering = Offering(self._cells, {"a": model}, "a")
         self.elect()
 
     def elect(self) -> None:
@@ -52,7 +54,7 @@ class Bazaar:
         self.market.follow(self._offering, self.now)
 
     def offer(self, serving: str, **versions: Layers) -> None:
-        self._offering = Offering(self._cell_layers, versions, serving)
+        self._offering = Offering(self._cells, versions, serving)
         self.market.follow(self._offering, self.now)
 
     def join(self, prefix: str, count: int, slices: int, network: str = "home") -> list[DeviceReport]:

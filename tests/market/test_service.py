@@ -9,7 +9,7 @@ from shoal.market.catalogue import Offering
 from shoal.market.service import MarketService
 from shoal.market.stand_in import StandIn
 from shoal.wire import peers
-from shoal.wire.cluster_map import Cell, ClusterMap, Process
+from shoal.wire.cluster_map import CELL_STRIDE, Cell, ClusterMap, Process
 from shoal.wire.market_messages import FromMarket, Grant, Grants, Lead, Report
 from tests.market.bazaar import layers, volunteer
 
@@ -81,13 +81,13 @@ async def test_a_stand_in_grants_only_what_a_device_without_a_grant_has():
     process = await dispatcher.start("1")
     cells = [Cell(0, ("0",)), Cell(0, ("0", "1"))]
     cluster_map = ClusterMap(7, 1, "gone", [], [], [process], cells, ["a"], "a")
-    stand_in = StandIn(cluster_map, Offering([0, 0], {"a": layers(1, 3)}, "a"), [process], SECURITY)
+    stand_in = StandIn(cluster_map, Offering([0, CELL_STRIDE], {"a": layers(1, 3)}, "a"), [process], SECURITY)
     assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Lead(7)
     redialled, granted, empty = (volunteer(name, 3) for name in ("redialled", "granted", "empty"))
     redialled.cached, redialled.loading = ["retired", "a/0/0"], "a/0/1"
     granted.cached, granted.granted = ["a/0/0"], []
     dispatcher.link.send(Report([redialled, granted, empty], [], []))
     message = await asyncio.wait_for(dispatcher.inbox.get(), 30)
-    assert message == Grants(0, [Grant("redialled", [(1, "a/0/0"), (1, "a/0/1")])])
+    assert message == Grants(0, [Grant("redialled", [(CELL_STRIDE, "a/0/0"), (CELL_STRIDE, "a/0/1")])])
     stand_in.close()
     dispatcher.server.close()

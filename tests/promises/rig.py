@@ -234,7 +234,7 @@ class Rig:
         self.cells = [Cell(layer, self.names) for layer in range(LAYERS)]
         self.engine = Engine(1 << 30)
         self.engine.models = {model.version: (model.manifest, Trunk(model)) for model in self.models}
-        self.engine.routes.cells = self.cells
+        self.engine.routes.follow(self.cells)
         self.stations = {name: Station(self, name) for name in self.names}
         Actor(self).every(TICK_S, self.step_engine)
         Actor(self).every(0.2, lambda: self.engine.review(self.now))

@@ -5,14 +5,15 @@ from collections.abc import Callable
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.pool import Layer
 from shoal.model.format import Manifest
-from shoal.wire.cluster_map import ClusterMap
+from shoal.wire.cluster_map import ClusterMap, cells_by_id, layer_of
 from shoal.wire.market_messages import Grant
 from shoal.wire.messages import Assignment, Offer
 
 
 class Catalog:
     def __init__(self, name: str, cluster: ClusterMap, manifest_of: Callable[[str], Manifest]) -> None:
-        self.cells = {cell for cell, place in enumerate(cluster.cells) if name in place.dispatchers}
+        places = cells_by_id(cluster.cells)
+        self.cells = {cell for cell, place in places.items() if name in place.dispatchers}
         self.epoch, self._cluster = cluster.epoch, cluster
         self._manifests = {version: manifest_of(version) for version in cluster.versions}
         self._offers = {
@@ -22,7 +23,9 @@ class Catalog:
             for info in layer
         }
         urls = {process.name: process.device_url for process in cluster.dispatchers}
-        self._urls = [[urls[name] for name in place.dispatchers if name in urls] for place in cluster.cells]
+        self._urls = {
+            cell: [urls[name] for name in place.dispatchers if name in urls] for cell, place in places.items()
+        }
         self._origins = sorted({coordinator.origin_url for coordinator in cluster.coordinators})
 
     def pool_keys(self) -> set[tuple[int, str]]:
@@ -30,19 +33,19 @@ class Catalog:
             (cell, version)
             for cell in self.cells
             for version, manifest in self._manifests.items()
-            if self._cluster.cells[cell].layer < len(manifest.slices)
+            if layer_of(cell) < len(manifest.slices)
         }
 
     def load_layer(self, cell: int, version: str, keyring: Keyring) -> Layer | None:
         """None while some of its keys are missing here."""
-        manifest, index = self._manifests[version], self._cluster.cells[cell].layer
+        manifest, index = self._manifests[version], layer_of(cell)
         found = [keyring.get(info.hash) for info in manifest.slices[index]]
         known = [entry for entry in found if entry]
         return Layer(manifest, index, known[0][0], [keys for _, keys in known]) if known == found else None
 
     def assignment(self, grant: Grant, order: tuple[int, int]) -> Assignment | None:
-        """None if the grant is for a newer map than this one."""
-        if any(cell >= len(self._urls) or slice_hash not in self._offers for cell, slice_hash in grant.slots):
+        """None if the grant is for another map than this one."""
+        if any(cell not in self._urls or slice_hash not in self._offers for cell, slice_hash in grant.slots):
             return None
         return Assignment(
             order=(*order, self._cluster.epoch, self._cluster.serial),

@@ -70,7 +70,7 @@ class Engine:
         self.scheduler.cadence.review()
         experts = self.scheduler.experts
         experts.offer_stuck()
-        routes = [self.routes.best(layer) for layer in {cell.layer for cell in self.routes.cells}]
+        routes = [self.routes.best(layer) for layer in {cell.layer for cell in self.routes.cells.values()}]
         cells = [peer.cells[cell] for peer, cell in filter(None, routes) if cell in peer.cells]
         self.admission.observe(len(self.chats), experts.replies, experts.replies_s, cells)
         self.scheduler.convoys.review(cells, self._replying(), now)

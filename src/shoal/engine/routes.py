@@ -3,7 +3,7 @@
 import random
 from collections.abc import Callable
 
-from shoal.wire.cluster_map import Cell
+from shoal.wire.cluster_map import Cell, cells_by_id, layer_of
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import CellHealth
 
@@ -35,8 +35,12 @@ Route = tuple[Peer, int]  # And a cell.
 class Routes:
     def __init__(self) -> None:
         self.peers: dict[str, Peer] = {}
-        self.cells: list[Cell] = []
+        self.cells: dict[int, Cell] = {}
         self._best: dict[int, list[Route]] = {}
+
+    def follow(self, cells: list[Cell]) -> None:
+        self.cells = cells_by_id(cells)
+        self.changed()
 
     def changed(self) -> None:
         self._best.clear()
@@ -58,8 +62,8 @@ class Routes:
         before, peer.cells = peer.cells, {health.cell: health for health in cells}
         for cell in before.keys() | peer.cells.keys():
             was = before[cell].strength if cell in before else 0
-            if was != peer.strength(cell) and cell < len(self.cells):
-                self._best.pop(self.cells[cell].layer, None)
+            if was != peer.strength(cell):
+                self._best.pop(layer_of(cell), None)
 
     def best(self, layer: int) -> Route | None:
         routes = self._best.get(layer)
@@ -84,7 +88,7 @@ class Routes:
         return chosen or self.every(layer)[:1]
 
     def _cells_of(self, layer: int) -> list[int]:
-        return [cell for cell, place in enumerate(self.cells) if place.layer == layer]
+        return [cell for cell, place in self.cells.items() if place.layer == layer]
 
     def _routes_to(self, cell: int) -> list[Route]:
         return [(self.peers[name], cell) for name in self.cells[cell].dispatchers if name in self.peers]

@@ -44,8 +44,7 @@ class Service:
             model = self._role.library.model(version)
             engine.models[version] = model.manifest, Trunk(model, settings.engine_threads)
         engine.retire(set(cluster.versions), monotonic())
-        engine.routes.cells = cluster.cells
-        engine.routes.changed()
+        engine.routes.follow(cluster.cells)
         serving = {name for cell in cluster.cells for name in cell.dispatchers}
         dispatchers = {process for process in cluster.dispatchers if process.name in serving}
         _keep_dialled(self._dispatchers, dispatchers, self._dial_dispatcher)

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.format import Manifest, SliceInfo
-from shoal.wire.cluster_map import ClusterMap
+from shoal.wire.cluster_map import ClusterMap, cells_by_id, layer_of
 
 if TYPE_CHECKING:
     from shoal.market.devices import Device
@@ -24,14 +24,14 @@ RETIRED = -1  # The index of a slot or shelf that is no longer on offer, though 
 class Offering(NamedTuple):
     """The part of the cluster's map that the market follows."""
 
-    cell_layers: list[int]
+    cells: list[int]
     versions: dict[str, Layers]  # Oldest first: those before `serving` drain, those after it fill.
     serving: str | None
 
     @classmethod
     def of(cls, cluster_map: ClusterMap, manifests: dict[str, Manifest]) -> Offering:
         versions = {name: manifests[name].slices for name in cluster_map.versions if name in manifests}
-        return cls([cell.layer for cell in cluster_map.cells], versions, cluster_map.serving)
+        return cls(list(cells_by_id(cluster_map.cells)), versions, cluster_map.serving)
 
 
 @dataclass(eq=False, slots=True)
@@ -78,7 +78,8 @@ class Catalogue:
         self.by_version: dict[str, list[Slot]] = {version: [] for version in offering.versions}
         self.shelves: list[Shelf] = []
         self.shelves_by_cell: dict[int, list[Shelf]] = {}
-        for cell, layer in enumerate(offering.cell_layers):
+        for cell in offering.cells:
+            layer = layer_of(cell)
             for version, layers in offering.versions.items():
                 if layer < len(layers):
                     self._stock(cell, version, layers[layer], old)
@@ -98,7 +99,7 @@ class Catalogue:
 
     def lists_the_same(self, offering: Offering) -> bool:
         mine = self.offering
-        return mine.cell_layers == offering.cell_layers and mine.versions.keys() == offering.versions.keys()
+        return mine.cells == offering.cells and mine.versions.keys() == offering.versions.keys()
 
     def serve(self, offering: Offering) -> None:
         """Note which versions drain, in an offering that lists the same slots."""
@@ -110,13 +111,14 @@ class Catalogue:
             slot.draining = slot not in wanted
 
     def uncovered(self, version: str) -> list[SliceInfo]:
-        """The version's slices that lack a live holder in some cell, or whose layer has no cell."""
-        return [
-            info
-            for layer in self.offering.versions.get(version, [])
-            for info in layer
-            if info.hash not in self.by_hash or not all(slot.live for slot in self.by_hash[info.hash])
-        ]
+        """The version's slices that lack a live holder in their layer's best cell. Rows need just one."""
+        layers = self.offering.versions.get(version, [])
+        fewest = dict(enumerate(layers))
+        for cell in self.offering.cells:
+            if (layer := layer_of(cell)) < len(layers):
+                lacking = [info for info in layers[layer] if not self.by_key[cell, info.hash].live]
+                fewest[layer] = min(fewest[layer], lacking, key=len)
+        return [info for lacking in fewest.values() for info in lacking]
 
     def _stock(self, cell: int, version: str, slices: list[SliceInfo], old: Catalogue | None) -> None:
         slots = [self.by_key.get((cell, info.hash)) or self._add(cell, info, old) for info in slices]

@@ -100,6 +100,8 @@ class Market:
         catalogue = self.holdings.catalogue
         if version not in catalogue.by_version or self.uncovered(version):
             return False
+        if not all(slot.live for slot in catalogue.by_version[version]):
+            return False
         return self.settled or status.can_take_over(catalogue, version)
 
     def status(self) -> dict[str, Any]:

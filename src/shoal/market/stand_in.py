@@ -7,7 +7,7 @@ from functools import partial
 
 from shoal.market.catalogue import Catalogue, Offering
 from shoal.market.service import PATIENCE_S
-from shoal.wire.cluster_map import ClusterMap, Process
+from shoal.wire.cluster_map import ClusterMap, Process, cells_by_id
 from shoal.wire.market_messages import DeviceReport, Grant, Grants, Lead, Report, Slot
 from shoal.wire.peers import Dialer, Link, Security
 
@@ -19,7 +19,7 @@ class StandIn:
     def __init__(
         self, cluster_map: ClusterMap, offering: Offering, dispatchers: list[Process], security: Security
     ) -> None:
-        self._cells, self._catalogue = cluster_map.cells, Catalogue(offering)
+        self._cells, self._catalogue = cells_by_id(cluster_map.cells), Catalogue(offering)
         self._dialers = [
             Dialer(
                 process.host,

@@ -1,8 +1,13 @@
 """Who runs what. The leader writes the map; every process follows the newest that it has seen."""
 
+from collections import Counter
+from collections.abc import Iterable
+
 import msgspec
 
 from shoal.wire.peers import Message
+
+CELL_STRIDE = 10_000  # More than any model has layers.
 
 
 class Coordinator(msgspec.Struct, frozen=True):
@@ -20,7 +25,7 @@ class Process(msgspec.Struct, frozen=True):
 
 
 class Cell(msgspec.Struct, frozen=True):
-    """Devices that together cover one layer. A cell's id is its index in the map."""
+    """Devices that together cover one layer. `cells_by_id` numbers them."""
 
     layer: int
     dispatchers: tuple[str, ...]  # The primary, then the standby if there is one.
@@ -36,3 +41,20 @@ class ClusterMap(Message):
     cells: list[Cell]
     versions: list[str]  # Every version that is filling, serving or draining.
     serving: str | None  # The one that takes new requests.
+
+
+def cells_by_id(cells: Iterable[Cell]) -> dict[int, Cell]:
+    """An id holds its cell's layer, so it means the same layer to processes that follow different maps.
+
+    A layer's first cell has the layer's own number, and adding or removing cells renumbers no other.
+    """
+    earlier = Counter[int]()
+    numbered = {}
+    for cell in cells:
+        numbered[earlier[cell.layer] * CELL_STRIDE + cell.layer] = cell
+        earlier[cell.layer] += 1
+    return numbered
+
+
+def layer_of(cell_id: int) -> int:
+    return cell_id % CELL_STRIDE

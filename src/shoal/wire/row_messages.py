@@ -23,7 +23,7 @@ class Rows(Message, gc=False):
 
     job: int
     version: str
-    cell: int
+    cell: int  # Its id holds the layer.
     priority: Priority
     may_run_ahead: bool  # The engine takes a result before its check, and can roll it back.
     rows: bytes

@@ -229,8 +229,8 @@ class Simulation:
 
     def _follow(self) -> None:
         versions = {name: self._versions[name].layers for name in self._listed}
-        cell_layers = list(range(self._scenario.model.layers))
-        self.market.follow(Offering(cell_layers, versions, self._serving.name), self.fleet.now)
+        cells = list(range(self._scenario.model.layers))
+        self.market.follow(Offering(cells, versions, self._serving.name), self.fleet.now)
 
     def _add_version(self, rng: random.Random, base: Version | None = None, changed: float = 1.0) -> Version:
         version = make_version(self._scenario.model, f"v{len(self._versions)}", rng, base, changed)
