@@ -85,15 +85,15 @@ class SliceInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class Chat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     template: str  # Jinja.
-    variables: dict[str, str] = {}  # Such as `eos_token`.
+    variables: dict[str, str | None] = {}  # Such as `eos_token`.
     date: Annotated[str, msgspec.Meta(pattern=r"\A\d{4}-\d\d-\d\d\Z")]  # The template's "today".
 
 
-class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """All that an answer depends on, by value or by hash."""
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """All that an answer depends on, by value or by hash. A key at its default is left out."""
 
     name: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
-    arithmetic: int = ARITHMETIC_REVISION
+    arithmetic: int
     architecture: Architecture
     slices: list[list[SliceInfo]]  # By layer, in order of expert.
     floors: list[Annotated[int, msgspec.Meta(ge=-100, le=60)]]  # A layer's sums count units of 2^floor.
@@ -103,6 +103,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     chat: Chat
     stop_tokens: list[Index]
     default_max_tokens: Size
+    sampling_defaults: dict[str, float] = {}  # For the fields that a request leaves out.
     made_from: dict[str, str | int | float] = {}
 
     def __post_init__(self) -> None:

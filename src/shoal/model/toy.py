@@ -10,7 +10,15 @@ import numpy as np
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
 from shoal.model.experts.slices import encode_slice
-from shoal.model.format import Architecture, FileInfo, FolderWriter, Manifest, Model, SliceInfo
+from shoal.model.format import (
+    ARITHMETIC_REVISION,
+    Architecture,
+    FileInfo,
+    FolderWriter,
+    Manifest,
+    Model,
+    SliceInfo,
+)
 from shoal.model.noise import NOISE_RMS, float_noise, noise, random_linear, shuffled
 from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
 from shoal.model.trunk.weights import Ends, Layer, Weights, encode_weights, rope_table
@@ -68,6 +76,7 @@ def make_toy(
     return writer.finish(
         Manifest(
             name="shoal-toy",
+            arithmetic=ARITHMETIC_REVISION,
             architecture=shape,
             slices=[
                 [_add_slice(writer, str(seed), shape, sigmoid, layer, *span) for span in ranges]

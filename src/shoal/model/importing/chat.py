@@ -10,7 +10,8 @@ from tokenizers import Tokenizer, decoders
 from shoal.errors import BadInput
 from shoal.model.format import Chat
 from shoal.model.importing.checkpoint import read_json
-from shoal.model.text.tokenizer import compile_template, load_tokenizer
+from shoal.model.text.template import compile_template
+from shoal.model.text.tokenizer import load_tokenizer
 
 _NO_TEMPLATE = "{{ raise_exception('the checkpoint has none, so use /v1/completions') }}"
 
@@ -65,7 +66,7 @@ def read_chat(folder: Path, date: datetime.date) -> Chat:
 
 def read_stop_tokens(folder: Path, tokenizer: Tokenizer, chat: Chat) -> list[int]:
     """A checkpoint may name them in any of three places."""
-    tokens = [tokenizer.token_to_id(chat.variables.get("eos_token", ""))]
+    tokens = [tokenizer.token_to_id(chat.variables.get("eos_token") or "")]
     for name in ("config.json", "generation_config.json"):
         given = _convert(
             _optional_json(folder / name).get("eos_token_id"), int | list[int] | None, "eos_token_id"

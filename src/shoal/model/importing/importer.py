@@ -9,7 +9,15 @@ from tqdm import tqdm
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.experts.slices import Slice
-from shoal.model.format import MANIFEST_NAME, Architecture, FolderWriter, Manifest, Model, SliceInfo
+from shoal.model.format import (
+    ARITHMETIC_REVISION,
+    MANIFEST_NAME,
+    Architecture,
+    FolderWriter,
+    Manifest,
+    Model,
+    SliceInfo,
+)
 from shoal.model.importing.calibration import Calibration
 from shoal.model.importing.chat import read_chat, read_stop_tokens, read_tokenizer
 from shoal.model.importing.checkpoint import Checkpoint, fetch
@@ -55,6 +63,7 @@ def import_model(
     return writer.finish(
         Manifest(
             name=name or (folder.resolve().name if Path(source).is_dir() else str(source)),
+            arithmetic=ARITHMETIC_REVISION,
             architecture=shape,
             slices=slices,
             floors=floors,
