@@ -127,6 +127,25 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return {info.hash: info.size_bytes for info in (*self.layers, self.ends, self.tokenizer)} | slices
 
 
+class Damaged(BadInput):
+    """A model's file is missing, or is not what its hash says."""
+
+    def __init__(self, path: Path, fault: str) -> None:
+        super().__init__(f"the model's file {path} {fault}")
+        self.path = path
+
+
+def read_verified(path: Path) -> bytes:
+    """A file that is named by its hash. The copy is hashed, and not the file, which may yet change."""
+    try:
+        data = path.read_bytes()
+    except OSError as error:
+        raise Damaged(path, f"cannot be read: {error.strerror}") from None
+    if hashlib.sha256(data).hexdigest() != path.name:
+        raise Damaged(path, "is damaged")
+    return data
+
+
 class Model:
     """A parsed manifest, and the directory where its files are or will be."""
 
@@ -143,7 +162,7 @@ class Model:
 
     @classmethod
     def open(cls, folder: Path | str) -> Self:
-        """Checks that every file is there at its full size. Hashes are checked when publishing."""
+        """Checks that every file is there at its full size. `read` checks its hash."""
         folder = Path(folder)
         if not (folder / MANIFEST_NAME).is_file():
             raise BadInput(f"{folder} is not a model folder: it has no {MANIFEST_NAME}")
@@ -156,6 +175,9 @@ class Model:
 
     def path(self, file_hash: str) -> Path:
         return self.files / file_hash
+
+    def read(self, file_hash: str) -> bytes:
+        return read_verified(self.path(file_hash))
 
 
 class FolderWriter:

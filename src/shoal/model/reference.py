@@ -7,6 +7,7 @@ import numpy as np
 from threadpoolctl import ThreadpoolController
 
 from shoal.model.arithmetic import Floats
+from shoal.model.expert_layers import ExpertLayers
 from shoal.model.experts import expert, expert_numpy, proof
 from shoal.model.experts.packing import packed_bytes
 from shoal.model.experts.work import HEADER, SUMS, row_bytes
@@ -51,10 +52,7 @@ class Reference:
         self._weights = Weights.load(model)
         self._shape = self._weights.architecture
         self._trunk = kernels(self._weights)
-        self._slices = [
-            tuple(expert.Slice.load(model.path(info.hash)) for info in layer)
-            for layer in model.manifest.slices
-        ]
+        self._slices = ExpertLayers(model)
         self._thread_pools = ThreadpoolController()
         self._tokens: list[int] = []
         self._cache = KVCache(self._shape, 0)

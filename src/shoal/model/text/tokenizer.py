@@ -71,7 +71,7 @@ class Text:
     def __init__(self, model: Model) -> None:
         self._manifest = model.manifest
         self._template = compile_template(model.manifest.chat)
-        self._tokenizer = load_tokenizer(model.path(model.manifest.tokenizer.hash))
+        self._tokenizer = _parse_tokenizer(model.read(model.manifest.tokenizer.hash))
         added = self._tokenizer.get_added_tokens_decoder()
         self._special = {token.content: index for index, token in added.items() if token.special}
         any_special = "|".join(map(re.escape, sorted(self._special, key=len, reverse=True))) or "(?!)"
@@ -126,7 +126,14 @@ class Text:
 
 def load_tokenizer(path: Path) -> Tokenizer:
     try:
-        tokenizer = Tokenizer.from_file(str(path))
+        return _parse_tokenizer(path.read_bytes())
+    except OSError as error:
+        raise BadInput(f"the model's tokenizer is unusable: {error}") from None
+
+
+def _parse_tokenizer(data: bytes) -> Tokenizer:
+    try:
+        tokenizer = Tokenizer.from_buffer(data)
     except Exception as error:  # The library raises nothing narrower.
         raise BadInput(f"the model's tokenizer is unusable: {error}") from None
     tokenizer.encode_special_tokens = True

@@ -1,6 +1,5 @@
 """The trunk's weights, and the files that hold them."""
 
-import mmap
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -10,7 +9,7 @@ from numpy.typing import NDArray
 
 from shoal.model.arithmetic import Floats
 from shoal.model.experts.slices import Tensors, take, view_tensors
-from shoal.model.format import Architecture, Model
+from shoal.model.format import Architecture, Model, read_verified
 
 PANEL = 16
 
@@ -63,7 +62,7 @@ class Weights(NamedTuple):
 
     @classmethod
     def load(cls, model: Model) -> Self:
-        """The files are mapped, so that all processes share one copy."""
+        """Into this process's own memory, since a mapped file could change under it. Raises Damaged."""
         shape = model.manifest.architecture
         layers = [_load_layer(model.path(info.hash), shape) for info in model.manifest.layers]
         return cls(shape, layers, load_ends(model.path(model.manifest.ends.hash), shape))
@@ -89,11 +88,6 @@ def rope_table(context: int, head_dim: int, theta: float) -> Floats:
     return np.hstack([np.cos(angles), np.sin(angles)]).astype(np.float32)
 
 
-def _map(path: Path) -> Tensors:
-    with path.open("rb") as file:
-        return view_tensors(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-
-
 def _read_linear(tensors: Tensors, name: str, outputs: int, inputs: int) -> Linear:
     return Linear(
         take(tensors, f"{name}.panels", np.int8, -(-outputs // PANEL), inputs // 2, PANEL, 2),
@@ -103,7 +97,7 @@ def _read_linear(tensors: Tensors, name: str, outputs: int, inputs: int) -> Line
 
 
 def _load_layer(path: Path, shape: Architecture) -> Layer:
-    tensors = _map(path)
+    tensors = view_tensors(read_verified(path))
     return Layer(
         attention_norm=take(tensors, "attention_norm", np.float32, shape.hidden),
         qkv=_read_linear(tensors, "qkv", (shape.heads + 2 * shape.kv_heads) * shape.head_dim, shape.hidden),
@@ -117,7 +111,7 @@ def _load_layer(path: Path, shape: Architecture) -> Layer:
 
 
 def load_ends(path: Path, shape: Architecture) -> Ends:
-    tensors = _map(path)
+    tensors = view_tensors(read_verified(path))
     return Ends(
         embedding=take(tensors, "embedding", np.float32, shape.vocab, shape.hidden),
         rope=take(tensors, "rope", np.float32, shape.context, shape.head_dim),
