@@ -92,3 +92,14 @@ def test_a_bystanders_pause_ends_at_its_own_deadline_but_at_no_other_error():
         tries = [Try(1, 4, 4, 12, "error", status), Try(2, 16, 16, 18, "finished")]
         timings = [reply([11, 18], tries=tries)]
         assert failover_fields(timings, Gaps(timings), [Absence(0, 10, 15)])["bystander_gap_max_s"] == pause_s
+
+
+def test_work_counts_a_prompt_when_its_first_token_comes_in_the_timed_part():
+    early, timed, late = reply([-1, 1], prompt=100), reply([2, 3], prompt=20), reply([10, 11], prompt=300)
+    unanswered = reply([], ended_s=5, prompt=4000)
+    assert request_fields([early, timed, late, unanswered], 10)["work_tokens_per_s"] == (3 + 20) / 10
+
+
+def test_refusals_in_the_ramp_count_against_the_first_try():
+    refused = [Try(0, -9, None, -8.9, "error", 429), Try(1, -5, -5, 2, "finished")]
+    assert request_fields([reply([1, 2], tries=refused), reply([1, 2])], 10)["first_try_share"] == 0.5

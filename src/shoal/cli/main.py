@@ -22,6 +22,7 @@ COMMANDS = {
     "keys": "Manage the accounts' API keys.",
     "store": "Repair, back up or restore the store.",
     "bench": "Play a scenario against a real cluster.",
+    "family": "Print a scenario that is drawn from a seed.",
     "simulate": "Play a scenario's fleet against the market, in virtual time.",
 }
 

@@ -13,6 +13,8 @@ from shoal.lab.fields import LIMITABLE_FIELDS
 
 Z_95 = 1.6448536269514722  # the 95th percentile of the standard normal distribution
 MAX_EXTENDS_DEPTH = 8
+MATRICES_PER_EXPERT = 3
+BYTES_PER_MBIT = 1e6 / 8
 
 # Upper bounds also refuse infinity and NaN, which TOML can spell.
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
@@ -81,6 +83,10 @@ class ModelShape(Table, frozen=True, kw_only=True):
             if getattr(self, key) > getattr(self, f"full_{key}"):
                 raise ValueError(f"`full_{key}` is less than `{key}`")
 
+    @property
+    def full_slice_bytes(self) -> int:
+        return self.experts_per_slice * MATRICES_PER_EXPERT * self.full_hidden * self.full_intermediate
+
 
 class DeviceGroup(Table, frozen=True, kw_only=True):
     name: Name
@@ -95,6 +101,8 @@ class DeviceGroup(Table, frozen=True, kw_only=True):
     expert_ms: NotNegative
     slow_rate: Share = 0.0
     slow_s_range: Uniform | None = None
+    stall_every_s: Positive | None = None
+    stall_s_range: Uniform | None = None
     uptime_s: Positive | None = None
     downtime_s: Positive | None = None
     lies: Share = 0.0
@@ -102,8 +110,14 @@ class DeviceGroup(Table, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.slow_rate and self.slow_s_range is None:
             raise ValueError("`slow_rate` needs `slow_s_range`")
+        if (self.stall_every_s is None) != (self.stall_s_range is None):
+            raise ValueError("`stall_every_s` and `stall_s_range` go together")
         if (self.uptime_s is None) != (self.downtime_s is None):
             raise ValueError("`uptime_s` and `downtime_s` go together")
+
+    @property
+    def up_bytes_per_s(self) -> float:
+        return self.up_mbit * BYTES_PER_MBIT
 
     @property
     def network_names(self) -> list[str]:
@@ -131,6 +145,10 @@ class ChatKind(Table, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.stop_s is not None and self.stop_s <= (self.start_s or 0):
             raise ValueError("`stop_s` is not after `start_s`")
+
+
+class Drafts(Table, frozen=True, kw_only=True):
+    acceptance: Share
 
 
 class BaseEvent(Table, frozen=True, kw_only=True, tag_field="do"):
@@ -245,6 +263,7 @@ class Scenario(Table, frozen=True, kw_only=True):
     model: ModelShape
     devices: Annotated[list[DeviceGroup], msgspec.Meta(min_length=1)]
     chats: list[ChatKind] = []
+    drafts: Drafts | None = None
     events: list[Event] = []
     expect: Expect = Expect()
 

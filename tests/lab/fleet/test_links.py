@@ -120,3 +120,12 @@ async def test_timers_fire_in_order_and_never_early() -> None:
     await until(lambda: len(fired) == len(dues))
     assert [due for due, now in fired if now >= due] == sorted(dues)
     assert sum(timers.lateness.values()) == len(dues)
+
+
+def test_a_stalling_link_keeps_its_frames_in_order_and_is_down_for_its_share_of_the_time() -> None:
+    timeline = phone(jitter=0.2, stall_every_s=9, stall_s_range=[1, 1])
+    sent_s = [step / 20 for step in range(100_000)]
+    dues = [call(timeline, now) if step % 9 else timeline.say(now, 0) for step, now in enumerate(sent_s)]
+    assert dues == sorted(dues)
+    held = statistics.mean(due - now > 0.55 for now, due in zip(sent_s, dues, strict=True))
+    assert held == pytest.approx(0.05, rel=0.15)

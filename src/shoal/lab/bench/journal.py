@@ -53,6 +53,15 @@ class Sighting(Entry):
     settled: bool
 
 
+class Gauge(Entry):
+    """One reading of a process's metric."""
+
+    at_s: float
+    process: str
+    name: str
+    value: float
+
+
 class Unreachable(Entry):
     """A front answered no probe between these times."""
 
@@ -61,7 +70,7 @@ class Unreachable(Entry):
     until_s: float
 
 
-AnyEntry = Usage | Struck | Healed | Restarted | Sighting | Unreachable
+AnyEntry = Usage | Struck | Healed | Restarted | Sighting | Gauge | Unreachable
 _decode = msgspec.json.Decoder(AnyEntry).decode
 
 E = TypeVar("E")

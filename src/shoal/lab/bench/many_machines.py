@@ -10,6 +10,7 @@ from shoal.cluster.settings import Settings
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
+from shoal.lab.bench.gauges import watch_engines
 from shoal.lab.bench.hosts import Hosts, Part
 from shoal.lab.bench.journal import Journal, Restarted, Struck, Usage, only, read_journals
 from shoal.lab.bench.models import make_versions
@@ -123,7 +124,11 @@ async def _run_clients(run: Run, clock: Clock, part: Part, options: Options) -> 
     processes = options.client_processes or parts.count_client_processes(run.scenario, part.of)
     chores = [probe_front(index, url, clock, journal) for index, url in enumerate(run.urls)]
     if part.number == 0:
-        chores += [_publish_all(run, clock), watch_status(run.urls, clock, journal)]
+        chores += [
+            _publish_all(run, clock),
+            watch_status(run.urls, clock, journal),
+            watch_engines(run.urls, clock, journal),
+        ]
     with open_pool(processes) as pool:
         clients = Clients(run, pool, processes, part.number, part.of)
         async with meanwhile(*chores):

@@ -10,9 +10,11 @@ from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.lab.bench.faults import Fault, excuses, seen_faults
-from shoal.lab.bench.journal import Sighting, Usage, only, read_journals
+from shoal.lab.bench.gauges import gauge_fields
+from shoal.lab.bench.journal import Gauge, Sighting, Usage, only, read_journals
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, load_records
 from shoal.lab.bench.usage import usage_fields
+from shoal.lab.bound import bound_tokens_per_s
 from shoal.lab.fleet.records import read_records
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.load import timing
@@ -46,13 +48,19 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
     series = fleet.pop("series") | usage.pop("series")
     timed_faults = [fault for fault in faults if fault.do != "copy_disk"]
     before = [each.settled for each in only(Sighting, entries) if each.at_s < -scenario.ramp_s]
+    requests = timing.request_fields(timings, duration_s)
+    bound = bound_tokens_per_s(scenario.model, scenario.devices)
     report = {
         "wrong_answers": findings.wrong_answers,
         "second_answers": findings.second_answers,
         **timing.deadline_fields(timings, excuses(scenario, entries)),
         "tokens_checked": findings.tokens_checked,
         **timing.gap_fields(gaps, duration_s),
-        **timing.request_fields(timings, duration_s),
+        **gauge_fields(only(Gauge, entries), duration_s),
+        "emulated_acceptance": scenario.drafts and scenario.drafts.acceptance,
+        **requests,
+        "bound_tokens_per_s": bound,
+        "work_over_bound": requests["work_tokens_per_s"] / bound if bound else None,
         **fleet,
         **usage,
         "faults": [f"{do} c{each.coordinator} at {each.from_s:.0f} s" for do, each in timed_faults],

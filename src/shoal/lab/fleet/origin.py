@@ -13,7 +13,8 @@ import aiohttp
 
 from shoal.errors import BadInput
 from shoal.lab.fleet.plan import FleetPlan
-from shoal.lab.fleet.timeline import BYTES_PER_MBIT, Timeline
+from shoal.lab.fleet.timeline import Timeline
+from shoal.lab.scenario import BYTES_PER_MBIT
 from shoal.model.experts.expert import Slice
 
 TICK_S = 0.02

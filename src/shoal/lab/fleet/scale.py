@@ -2,16 +2,12 @@
 
 from shoal.lab.scenario import Scenario
 
-MATRICES_PER_EXPERT = 3
-
 
 class Scale:
     """`toy_slice_bytes` is the size of the toy model's largest slice file."""
 
     def __init__(self, scenario: Scenario, toy_slice_bytes: int) -> None:
-        model = scenario.model
-        weights = MATRICES_PER_EXPERT * model.full_hidden * model.full_intermediate
-        self.full_slice_bytes = model.experts_per_slice * weights
+        self.full_slice_bytes = scenario.model.full_slice_bytes
         self.full_per_toy_byte = self.full_slice_bytes / toy_slice_bytes
         self.origin_gbit = scenario.origin_gbit * scenario.download_speedup / self.full_per_toy_byte
         self._toy_slice_bytes = toy_slice_bytes

@@ -46,6 +46,7 @@ def summarize(
         **_downloads(downloads, duration_s),
         "uncovered_slice_s": sum(end_s - start_s for start_s, end_s in gaps),
         "covered_at_s": max((end_s for _, end_s in gaps), default=0.0),
+        "uplink_share": _uplink_share(scenario, seconds),
         "coordinator_gbit": _busiest_intake_bytes(seconds, coordinators) * 8 / 1e9 / duration_s,
         "emulator_late_p99_ms": _late_p99_s(records) * 1000,
         "unsettled_devices": sum(record.unsettled_devices for record in records),
@@ -111,6 +112,13 @@ def _gaps(spans: Iterable[Span], from_s: float, until_s: float) -> Iterator[Span
         if from_s < min(start_s, until_s):
             yield from_s, start_s
         from_s = max(from_s, end_s)
+
+
+def _uplink_share(scenario: Scenario, seconds: list[Second]) -> float:
+    """Of the whole fleet's uplinks, those of absent and idle devices too."""
+    sent_bytes = sum(sum(second.intake_bytes.values()) for second in seconds)
+    offered_bytes_per_s = sum(group.count * group.up_bytes_per_s for group in scenario.devices)
+    return sent_bytes / scenario.duration_s / offered_bytes_per_s
 
 
 def _busiest_intake_bytes(seconds: list[Second], coordinators: Mapping[str, str]) -> float:

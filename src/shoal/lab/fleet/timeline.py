@@ -8,8 +8,28 @@ import math
 import random
 
 from shoal.lab.fleet.roster import Profile
+from shoal.lab.scenario import BYTES_PER_MBIT, Uniform
 
-BYTES_PER_MBIT = 1e6 / 8
+
+class Stalls:
+    """A link that keeps its frames in order, and now and then passes none for a while."""
+
+    def __init__(self, every_s: float, length_s: Uniform, rng: random.Random) -> None:
+        self._every_s, self._length_s, self._rng = every_s, length_s, rng
+        self._next_at: float | None = None
+        self._open_at = self._last_due = -math.inf
+
+    def sending_from(self, ready_at: float) -> float:
+        if self._next_at is None:
+            self._next_at = ready_at + self._rng.expovariate(1 / self._every_s)
+        while self._next_at <= ready_at:
+            self._open_at = self._next_at + self._length_s.draw(self._rng)
+            self._next_at = self._open_at + self._rng.expovariate(1 / self._every_s)
+        return max(ready_at, self._open_at)
+
+    def in_order(self, due: float) -> float:
+        self._last_due = max(due, self._last_due)
+        return self._last_due
 
 
 class Timeline:
@@ -23,6 +43,7 @@ class Timeline:
         "_last_said_at",
         "_rng",
         "_rtt_s",
+        "_stalls",
         "_up_bytes_per_s",
         "_up_until",
         "down_bytes_per_s",
@@ -33,10 +54,13 @@ class Timeline:
         group = self._group = profile.group
         self.slowness = 1.0
         self.down_bytes_per_s = self._call_bytes_per_s = group.down_mbit * BYTES_PER_MBIT
-        self._up_bytes_per_s = group.up_mbit * BYTES_PER_MBIT
+        self._up_bytes_per_s = group.up_bytes_per_s
         self._rtt_s, self._expert_s, self._rng = profile.rtt_s, group.expert_ms / 1000, rng
         self._down_until = self._busy_until = self._up_until = self._last_said_at = -math.inf
         self._call_bytes = 0
+        self._stalls: Stalls | None = None
+        if group.stall_every_s and group.stall_s_range:
+            self._stalls = Stalls(group.stall_every_s, group.stall_s_range, rng)
 
     @property
     def rtt_s(self) -> float:
@@ -52,18 +76,24 @@ class Timeline:
         group, draw = self._group, self._rng.random
         start = self._busy_until if self._busy_until > self._down_until else self._down_until
         done = self._busy_until = start + expert_times * self._expert_s * self.slowness
-        start = self._up_until if self._up_until > done else done
-        sent = self._up_until = start + size_bytes / self._up_bytes_per_s
+        sent = self._upload(done, size_bytes)
         due = sent + self._rtt_s * self.slowness * (1 - group.jitter * math.log(1 - draw()))
         if draw() < group.slow_rate and group.slow_s_range:
             due += group.slow_s_range.draw(self._rng)
-        return due
+        return self._stalls.in_order(due) if self._stalls else due
 
     def say(self, now: float, size_bytes: float) -> float:
         """When any other frame does. These keep their order, and wait for what they may be answering."""
-        self._up_until = max(now, self._down_until, self._up_until) + size_bytes / self._up_bytes_per_s
-        self._last_said_at = max(self._last_said_at, self._up_until + self.rtt_s)
-        return self._last_said_at
+        due = self._upload(max(now, self._down_until), size_bytes) + self.rtt_s
+        due = self._last_said_at = max(self._last_said_at, due)
+        return self._stalls.in_order(due) if self._stalls else due
+
+    def _upload(self, ready_at: float, size_bytes: float) -> float:
+        start = self._up_until if self._up_until > ready_at else ready_at
+        if self._stalls:
+            start = self._stalls.sending_from(start)
+        self._up_until = start + size_bytes / self._up_bytes_per_s
+        return self._up_until
 
     def start_download(self) -> None:
         self._call_bytes = 0

@@ -88,14 +88,18 @@ def gap_fields(gaps: Gaps, duration_s: float) -> dict[str, Any]:
 def request_fields(timings: Sequence[Timing], duration_s: float) -> dict[str, Any]:
     short: list[float] = []
     long: list[float] = []
+    read_tokens = 0
     for timing in timings:
         sent_s, first_s = timing.tries[0].sent_s, next(iter(timing.token_times_s), timing.ended_s)
         if sent_s < duration_s and first_s >= 0:
             (short if timing.new_prompt_tokens <= SHORT_PROMPT_TOKENS else long).append(first_s - sent_s)
-    firsts = [timing.tries[0] for timing in timings if timing.tries[0].ended_s >= 0]
+        if timing.token_times and 0 <= first_s < duration_s:
+            read_tokens += timing.new_prompt_tokens
+    firsts = [timing.tries[0] for timing in timings]
     well = sum(first.outcome in ("finished", "hung_up") for first in firsts)
     ends_s = [timing.ended_s for timing in timings if timing.finished and timing.ended_s >= 0]
     arrivals_s = token_times_s(timings)
+    reply_tokens = int(np.sum((arrivals_s >= 0) & (arrivals_s < duration_s)))
     tries = [attempt for timing in timings for attempt in (*timing.tries, *timing.duplicates)]
     return {
         "replies_completed": len(ends_s),
@@ -104,7 +108,8 @@ def request_fields(timings: Sequence[Timing], duration_s: float) -> dict[str, An
         "first_token_p99_s": quantile(short, 0.99),
         "first_token_long_p99_s": quantile(long, 0.99),
         "first_try_share": well / len(firsts) if firsts else None,
-        "tokens_per_s": int(np.sum((arrivals_s >= 0) & (arrivals_s < duration_s))) / duration_s,
+        "tokens_per_s": reply_tokens / duration_s,
+        "work_tokens_per_s": (reply_tokens + read_tokens) / duration_s,
         "attempts": dict(Counter(str(attempt.status or attempt.outcome) for attempt in tries)),
         "refusal_429_p99_s": quantile([a.ended_s - a.sent_s for a in tries if a.status == 429], 0.99),
     }

@@ -1,0 +1,23 @@
+"""`shoal family`"""
+
+import click
+import tomli_w
+
+from shoal.lab.family import draw_scenario
+
+
+@click.command()
+@click.argument("seed", type=click.IntRange(0, 2**62, max_open=True))
+@click.option(
+    "--load",
+    type=click.FloatRange(0, 100, min_open=True),
+    default=0.5,
+    show_default=True,
+    help="Demand, as a share of what the fleet's uplinks could carry.",
+)
+def command(seed: int, load: float) -> None:
+    """Print a small scenario with a model shape, fleet and traffic that are drawn from SEED.
+
+    Each runs on eight cores in three minutes.
+    """
+    click.echo(tomli_w.dumps(draw_scenario(seed, load)), nl=False)

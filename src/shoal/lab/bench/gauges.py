@@ -1,0 +1,53 @@
+"""What only the engines can see: the gaps before the release buffer, and what became of drafts."""
+
+import asyncio
+import contextlib
+import itertools
+from collections import defaultdict
+from collections.abc import Sequence
+from statistics import fmean, median
+
+import aiohttp
+from prometheus_client.parser import text_string_to_metric_families
+
+from shoal.lab.bench.journal import Gauge, Journal
+from shoal.lab.bench.observer import PATIENCE_S, POLL_S
+from shoal.lab.clock import Clock
+from shoal.lab.load.timing import WINDOW_S
+
+MEDIAN, P99 = "shoal_unpaced_gap_p50_seconds", "shoal_unpaced_gap_p99_seconds"
+DRAFTS, KEPT = "shoal_drafts_total", "shoal_drafts_kept_total"
+
+
+async def watch_engines(urls: Sequence[str], clock: Clock, journal: Journal) -> None:
+    """Reads one coordinator's metrics at a time."""
+    for url in itertools.cycle(urls):
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            timeout = aiohttp.ClientTimeout(PATIENCE_S)
+            async with aiohttp.request(
+                "GET", f"{url}/metrics", timeout=timeout, raise_for_status=True
+            ) as reply:
+                families = text_string_to_metric_families(await reply.text())
+            for sample in (sample for family in families for sample in family.samples):
+                if sample.name in (MEDIAN, P99, DRAFTS, KEPT) and sample.value:
+                    journal.add(
+                        Gauge(round(clock.now_s(), 3), sample.labels["process"], sample.name, sample.value)
+                    )
+        await asyncio.sleep(2 * POLL_S)
+
+
+def gauge_fields(gauges: Sequence[Gauge], duration_s: float) -> dict[str, float | None]:
+    timed = [gauge for gauge in gauges if 0 <= gauge.at_s < duration_s]
+    medians_s = [gauge.value for gauge in timed if gauge.name == MEDIAN]
+    by_window = defaultdict(list)
+    for gauge in timed:
+        if gauge.name == P99:
+            by_window[gauge.at_s // WINDOW_S].append(gauge.value)
+    drafts, kept = (
+        sum({g.process: g.value for g in timed if g.name == name}.values()) for name in (DRAFTS, KEPT)
+    )
+    return {
+        "unpaced_gap_p99_s": max(map(fmean, by_window.values()), default=None),
+        "unpaced_gap_p50_s": median(medians_s) if medians_s else None,
+        "drafts_kept_share": kept / drafts if drafts else None,
+    }
