@@ -53,8 +53,6 @@ int __dp4a(int a, int b, int sum) {
 #define __launch_bounds__(threads)
 #define __ldg(pointer) (*(pointer))
 #define __ldcs(pointer) (*(pointer))
-#define __ffsll __builtin_ffsll
-#define __clzll __builtin_clzll
 #define __int2float_rn(value) float(int(value))
 #define __float2int_rn(value) int(lrintf(value))
 #define __int_as_float(value) __builtin_bit_cast(float, value)

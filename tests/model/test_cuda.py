@@ -36,6 +36,13 @@ class Pointer:
 
     copy_from_host_async = copy_from_host
 
+    def copy_to_host_async(self, address, size, stream):
+        assert self._offset + size <= len(self._memory)
+        ctypes.memmove(address, self.ptr, size)
+
+    def __add__(self, offset):
+        return Pointer(self._memory, self._offset + offset)
+
 
 class Stream(contextlib.nullcontext):
     """Or an event. Each kernel has ended when its launch returns, so there is nothing to wait for."""

@@ -8,7 +8,7 @@ from shoal.model.experts import expert_numpy, proof_numpy
 from shoal.model.experts.expert import Slice, compute, encode_slice
 from shoal.model.experts.expert_native import kernels
 from shoal.model.experts.packing import SUM_BITS, pack, unpack
-from shoal.model.experts.proof import Checker, P, key_shape, mix
+from shoal.model.experts.proof import Checker, P, add_up, key_shape, mix_totals
 from shoal.model.experts.work import PROOFS, SUMS, encode_work
 from tests.model.expert_backends import backend, path  # noqa: F401
 from tests.model.expert_cases import checker_for, random_slices, random_tensors, random_work, wild_work
@@ -119,7 +119,9 @@ def test_keys_belong_to_one_secret_and_one_shape(toy):
 @pytest.mark.usefixtures("backend")
 def test_a_malformed_sum_is_not_mixed():
     with pytest.raises(BadInput, match="malformed"):
-        mix([[bytes([0, 0, 0])]], 16)
+        mix_totals(bytes([0, 0, 0]), 16)
+    with pytest.raises(BadInput, match="malformed"):
+        add_up([[bytes([0, 0, 0])] * 2], 16)
 
 
 @pytest.mark.usefixtures("path")
@@ -134,8 +136,8 @@ def test_c_gives_the_keys_and_residues_of_numpy_at_the_extremes():
                 assert kernels.project(secret, weights) == proof_numpy.project(secret, weights)
             sums = pack(np.full(lines, 2**55 - 1)) + pack(np.full(lines, -(2**55)))
             assert kernels.read_sums(secret, sums, 2) == proof_numpy.read_sums(secret, sums, 2)
-    overflowing = [[pack(rng.integers(2**54, 2**55, 64)) for _ in range(9)]]
-    assert kernels.mix(overflowing, 64) == proof_numpy.mix(overflowing, 64)
+    overflowing = [pack(rng.integers(2**54, 2**55, 64)) for _ in range(9)]
+    assert kernels.add_sums(overflowing, 64) == proof_numpy.add_sums(overflowing, 64)
 
 
 def damage(rng, data):
@@ -172,4 +174,4 @@ def test_c_and_numpy_agree_on_damaged_bytes():
             proof_numpy.terms, r1, keys, work, proofs
         )
         assert kernels.read_sums(r2, sums, rows) == proof_numpy.read_sums(r2, sums, rows)
-        assert outcome(kernels.mix, [[bytes(sums)]], 48) == outcome(proof_numpy.mix, [[bytes(sums)]], 48)
+        assert outcome(kernels.mix_totals, sums, 48) == outcome(proof_numpy.mix_totals, sums, 48)

@@ -1,6 +1,6 @@
 """Ways to corrupt a result."""
 
-from shoal.model.experts.packing import SUM_BITS, pack, packed_bytes, unpack
+from shoal.model.experts.packing import SUM_BITS, pack, split, unpack
 from shoal.model.experts.work import HEADER, SUMS
 from tests.promises.toys import HIDDEN
 
@@ -17,9 +17,7 @@ def add_to_sums(amount, least_rows=1):
         rows, _, _, wants = HEADER.unpack_from(work)
         if wants != SUMS or rows < least_rows:
             return sums, proofs
-        last = 0
-        for _ in range(rows - 1):
-            last += packed_bytes(HIDDEN, sums[last])
-        return sums[:last] + pack(unpack(sums[last:], HIDDEN, SUM_BITS) + amount), proofs
+        *earlier, last = split(sums, HIDDEN)
+        return b"".join(earlier) + pack(unpack(last, HIDDEN, SUM_BITS) + amount), proofs
 
     return lie

@@ -9,7 +9,6 @@ from threadpoolctl import ThreadpoolController
 from shoal.model.arithmetic import Floats
 from shoal.model.expert_layers import ExpertLayers
 from shoal.model.experts import expert, expert_numpy, proof
-from shoal.model.experts.packing import packed_bytes
 from shoal.model.experts.work import HEADER, SUMS, row_bytes
 from shoal.model.format import Model
 from shoal.model.text.request import RequestError, Resolved
@@ -123,12 +122,4 @@ def run_experts(
     hidden = slices[0].hidden
     count = len(rows) // row_bytes(hidden, top_k)
     sums, _ = compute(slices, HEADER.pack(count, count * top_k, floor, SUMS) + rows)
-    return proof.mix([[packed] for packed in _split(sums, hidden)], hidden)
-
-
-def _split(sums: bytes, hidden: int) -> Iterator[bytes]:
-    start = 0
-    while start < len(sums):
-        end = start + packed_bytes(hidden, sums[start])
-        yield sums[start:end]
-        start = end
+    return proof.mix_totals(sums, hidden)

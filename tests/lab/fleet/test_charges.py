@@ -63,7 +63,7 @@ def test_charges_match_real_frames_at_full_width_and_never_favour_the_product(
             (charges.claim_bytes(len(frames.pack_claim(small)), small), frames.pack_claim(real))
         )
         for charged_bytes, frame in charged_and_real:
-            assert 1 <= (charged_bytes / toy_rows) / (len(frame) / full_rows) <= 1.05
+            assert 1 <= (charged_bytes / toy_rows) / (len(frame) / full_rows) <= 1.03
 
 
 def work_for(hidden: int, *experts_by_row: list[int]) -> bytes:

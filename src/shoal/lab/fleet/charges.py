@@ -1,24 +1,37 @@
 """What the toy model's frames would weigh at full size, and how much computing they stand for."""
 
 import math
+from statistics import NormalDist
+
+import numpy as np
 
 from shoal.lab.scenario import ModelShape
-from shoal.model.experts.packing import HEADER_BYTES
+from shoal.model.experts import packing
 from shoal.model.experts.work import COUNT, HEADER, PICK, PROOFS, input_bytes
 from shoal.wire import frames
 
 FURTHER_ROW_COST = 0.1  # Of an expert's first row.
 RESULT_HEADER_BYTES = len(frames.pack_result(0, b"", b""))
+VECTOR_OVERHEAD_BYTES = packing.HEADER.size + 7 / 16  # And the mean padding of its last byte.
+
+
+def _magnitude(terms: int) -> float:
+    """Of a sum of so many products, up to a constant factor.
+
+    It grows with the root of their number. But their inputs are scaled to make the largest fit a byte, and
+    the largest of many normal values stands further above the rest.
+    """
+    usual_peak = -NormalDist().inv_cdf(math.exp(-np.euler_gamma) / (2 * terms))
+    return math.sqrt(terms) / usual_peak
 
 
 class Vectors:
     """Packed vectors whose values are each a sum of products: `terms` of them, or `full_terms`."""
 
     def __init__(self, length: int, full_length: int, terms: int, full_terms: int) -> None:
-        # A sum of independent terms grows with the square root of their number.
-        extra_bits = math.log2(full_terms / terms) / 2
+        extra_bits = math.log2(_magnitude(full_terms) / _magnitude(terms))
         self._stretch = full_length / length
-        self._extra_bytes = full_length * extra_bits / 8 - HEADER_BYTES * (self._stretch - 1)
+        self._extra_bytes = full_length * extra_bits / 8 - VECTOR_OVERHEAD_BYTES * (self._stretch - 1)
 
     def full_bytes(self, count: int, toy_bytes: int) -> float:
         """Starts from the bits that the toy values really took, so it follows the product's encoding."""

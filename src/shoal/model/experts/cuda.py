@@ -1,7 +1,7 @@
 """The experts on an NVIDIA GPU, bit for bit as on a CPU. It needs CuPy: the `gpu` extra.
 
-A call is one copy to the card and five kernels (native/expert.cu), which pack the result straight into the
-host's memory. A fast card reads eight experts in under 100 us, so the host's own microseconds count too.
+A call is one copy to the card, three kernels (native/expert.cu), and two copies back, which the host packs.
+A fast card reads eight experts in under 100 us, so the host's own microseconds count too.
 """
 
 import functools
@@ -16,21 +16,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
+from shoal.model.experts import expert_native
 from shoal.model.experts.expert_numpy import find_expert, read_call
-from shoal.model.experts.packing import HEADER_BYTES, packed_bytes
+from shoal.model.experts.packing import pack
 from shoal.model.experts.slices import Slice
 from shoal.model.experts.work import SUMS, Work
 
 # These mirror expert.cu.
 _EXPERT = struct.Struct("<4Qf")  # a Piece is this, and then:
 _PICK = struct.Struct("<2f2i4x")
-_CALL = struct.Struct("<8Q4i")
+_CALL = struct.Struct("<7Q4i")
 _MAX_BATCH = 8
 _LINES_PER_BLOCK = 16
 _MULTIPLY_BLOCKS = {"single": (32, 8), "batched": (32, 4)}
 _WIDE_BLOCK = (1024,)
-_SLOT_LEAD_BYTES = 16
-_KERNELS = "gate_up_single gate_up_batched activate down_single down_batched pack_proofs pack_sums"
+_KERNELS = "gate_up_single gate_up_batched activate down_single down_batched"
 
 _WORKING_BYTES = 2**30  # kept free for calls: the largest takes 0.6 GB
 _GROWTH_BYTES = 2**22
@@ -91,30 +91,33 @@ class _Card:
     def run(self, plan: _Plan, hidden: int, intermediate: int, floor: int, sums: int) -> tuple[bytes, bytes]:
         pieces, batches = plan.batches[-1], len(plan.batches) - 1
         given = plan.inputs + plan.pieces + struct.pack(f"<{batches + 1}i", *plan.batches)
-        # Both blocks begin with what is given. The host's goes on with the slots, the card's with the rest.
+        # Both blocks hold what is given, the proofs and the sums. The card's goes on with the rest.
         proofs_at = len(given) + -len(given) % _ALIGNMENT_BYTES
         sums_at = proofs_at + pieces * 2 * intermediate * 8
         activations_at = sums_at + sums * hidden * 8
         shifts_at = activations_at + pieces * intermediate
-        sum_slots_at = proofs_at + pieces * _slot_bytes(intermediate)
-        size_bytes = max(shifts_at + pieces * 4, sum_slots_at + sums * _slot_bytes(hidden))
-        if size_bytes > self._size_bytes:
-            self._grow(size_bytes)
+        if shifts_at + pieces * 4 > self._size_bytes:
+            self._grow(shifts_at + pieces * 4)
 
         self._host[: len(given)] = given
         self._memory.copy_from_host_async(self._host_ptr, len(given))
         base, pieces_at = self._memory.ptr, len(plan.inputs)
         places = 0, pieces_at, pieces_at + len(plan.pieces), proofs_at, sums_at, activations_at, shifts_at
-        call = _CALL.pack(
-            *[base + at for at in places], self._host_ptr + proofs_at, hidden, intermediate, pieces, floor
-        )
+        call = _CALL.pack(*[base + at for at in places], hidden, intermediate, pieces, floor)
         self._launch((np.frombuffer(call, _CALL_DTYPE),), hidden, intermediate, pieces, batches, sums)
 
-        # The proofs are most of the result. They are packed and gathered while the card works on `down`.
+        # The proofs are most of the result. They are fetched and packed while the card works on `down`.
+        main_stream = cupy.cuda.get_current_stream()
+        self._proofs_stream.wait_event(self._proofs_ready)
+        self._fetch(proofs_at, sums_at, self._proofs_stream)
+        self._fetch(sums_at, activations_at, main_stream)
         self._proofs_stream.synchronize()
-        proofs = _gather(self._host[proofs_at:], pieces, _slot_bytes(intermediate), 2 * intermediate)
-        cupy.cuda.get_current_stream().synchronize()
-        return _gather(self._host[sum_slots_at:], sums, _slot_bytes(hidden), hidden), proofs
+        proofs = _pack_all(self._host[proofs_at:sums_at], 2 * intermediate)
+        main_stream.synchronize()
+        return _pack_all(self._host[sums_at:activations_at], hidden), proofs
+
+    def _fetch(self, start: int, end: int, stream: object) -> None:
+        (self._memory + start).copy_to_host_async(self._host_ptr + start, end - start, stream)
 
     def _launch(
         self, call: object, hidden: int, intermediate: int, pieces: int, batches: int, sums: int
@@ -123,17 +126,11 @@ class _Card:
         block = _MULTIPLY_BLOCKS[kind]
         if pieces:
             kernels[f"gate_up_{kind}"]((batches, 2 * intermediate // _LINES_PER_BLOCK), block, call)
-            self._proofs_ready.record()
+        self._proofs_ready.record()
         if sums:
             kernels["activate"]((pieces + sums,), _WIDE_BLOCK, call)
-            if pieces:
-                kernels[f"down_{kind}"]((batches, hidden // _LINES_PER_BLOCK), block, call)
-        if pieces:
-            self._proofs_stream.wait_event(self._proofs_ready)
-            with self._proofs_stream:
-                kernels["pack_proofs"]((pieces, _pack_blocks(2 * intermediate)), _WIDE_BLOCK, call)
-        if sums:
-            kernels["pack_sums"]((sums, _pack_blocks(hidden)), _WIDE_BLOCK, call)
+        if sums and pieces:
+            kernels[f"down_{kind}"]((batches, hidden // _LINES_PER_BLOCK), block, call)
 
 
 _card = functools.cache(_Card)
@@ -172,16 +169,9 @@ def _plan(slices: tuple[Slice, ...], call: Work) -> _Plan:
     return _Plan(b"".join([row.values.data for row in call.rows]), b"".join(pieces), [*batches, len(pieces)])
 
 
-def _pack_blocks(length: int) -> int:
-    """Enough for a thread to write one word, up to 32 bits a value."""
-    return -(-length // _WIDE_BLOCK[0])
-
-
-def _slot_bytes(width: int) -> int:
-    """Of a sum, by `hidden`, or of a proof, by `intermediate`."""
-    return _SLOT_LEAD_BYTES + 8 * width
-
-
-def _gather(slots: memoryview, count: int, slot_bytes: int, length: int) -> bytes:
-    starts = range(_SLOT_LEAD_BYTES - HEADER_BYTES, count * slot_bytes, slot_bytes)
-    return b"".join([slots[start : start + packed_bytes(length, slots[start])] for start in starts])
+def _pack_all(memory: memoryview, length: int) -> bytes:
+    """Packs the vectors in `memory`, which it spoils."""
+    vectors = np.frombuffer(memory, np.int64)
+    if expert_native.BUILT:
+        return expert_native.kernels.pack_all(vectors, length)
+    return b"".join(map(pack, vectors.reshape(-1, length)))

@@ -15,7 +15,7 @@ __all__ = ["Compute", "Slice", "WrongArithmetic", "compute", "encode_slice", "se
 
 Compute = Callable[[tuple[Slice, ...], bytes], tuple[bytes, bytes]]
 
-_KNOWN_ANSWER = "6307ae3ddf468f4a011afae4a31873ad0e5a09640400b098f4317e197d351df3"
+_KNOWN_ANSWER = "bc90549c88c1e62e683e035fd49fb1ce89248cba55e2fc66fa3651d32bca6207"
 
 
 class WrongArithmetic(RuntimeError):

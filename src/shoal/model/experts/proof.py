@@ -20,7 +20,7 @@ from shoal.model.experts.proof_numpy import P, Residues, SliceKeys
 from shoal.model.experts.slices import Slice, take, view_tensors
 from shoal.model.experts.work import SUMS, read_work
 
-__all__ = ["Checker", "P", "SliceKeys", "key_shape", "mix"]
+__all__ = ["Checker", "P", "SliceKeys", "add_up", "key_shape", "mix", "mix_totals"]
 
 if TYPE_CHECKING or not expert_native.BUILT:  # both have the same signatures
     from shoal.model.experts import proof_numpy as _backend
@@ -90,9 +90,18 @@ def key_shape(data: bytes) -> tuple[int, int]:
     return common_shape([SliceKeys(view_tensors(data))])
 
 
+def add_up(rows: list[list[bytes]], hidden: int) -> bytes:
+    """For each row, the packed total of the sums that `read_sums` gave. Their grouping doesn't matter."""
+    return b"".join([sums[0] if len(sums) == 1 else _backend.add_sums(sums, hidden) for sums in rows])
+
+
+def mix_totals(totals: bytes, hidden: int) -> bytes:
+    """float32(H . total), for each of the packed totals that lie back to back."""
+    return _backend.mix_totals(totals, hidden)
+
+
 def mix(rows: list[list[bytes]], hidden: int) -> bytes:
-    """For each row, float32(H . the total of its packed sums). The grouping of its experts doesn't matter."""
-    return _backend.mix(rows, hidden)
+    return mix_totals(add_up(rows, hidden), hidden)
 
 
 def _draw(secret: bytes, purpose: str, count: int) -> bytes:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from shoal.errors import BadInput
 from shoal.model.arithmetic import hadamard
 from shoal.model.experts.expert_numpy import activate, batches, common_shape, read_call
-from shoal.model.experts.packing import PROOF_BITS, SUM_BITS, unpack, unpack_all
+from shoal.model.experts.packing import PROOF_BITS, SUM_BITS, Vector, pack, split, unpack, unpack_all
 from shoal.model.experts.slices import ExpertRange, Tensors, take
 
 P = 2**61 - 1
@@ -66,12 +66,19 @@ def read_sums(r2: bytes, sums: bytes, rows: int) -> list[tuple[bytes, int]] | No
     return None if unpacked is None else [(packed, _dot(secret, vector)) for packed, vector in unpacked]
 
 
-def mix(rows: list[list[bytes]], hidden: int) -> bytes:
-    totals = np.zeros((len(rows), hidden), np.int64)
-    for total, row in zip(totals, rows, strict=True):
-        for packed in row:
-            vector = unpack(packed, hidden, SUM_BITS)
-            if vector is None:
-                raise BadInput("a sum to be mixed is malformed")
-            total += vector
-    return hadamard(totals).astype("<f4").tobytes()
+def add_sums(sums: list[bytes], hidden: int) -> bytes:
+    total = sum((_unpack_sum(packed, hidden) for packed in sums), np.zeros(hidden, np.int64))
+    spare_bits = 64 - SUM_BITS  # only a total of lies, which are not checked yet, can wrap around
+    return pack(total << spare_bits >> spare_bits)
+
+
+def mix_totals(totals: bytes, hidden: int) -> bytes:
+    vectors = [_unpack_sum(packed, hidden) for packed in split(totals, hidden)]
+    return hadamard(np.array(vectors, np.int64).reshape(-1, hidden)).astype("<f4").tobytes()
+
+
+def _unpack_sum(packed: bytes, hidden: int) -> Vector:
+    vector = unpack(packed, hidden, SUM_BITS)
+    if vector is None:
+        raise BadInput("a sum is malformed")
+    return vector

@@ -1,5 +1,5 @@
 // The experts on a GPU, with the bits of expert_numpy.py. cuda.py compiles this file when a worker starts,
-// and launches gate_up, activate, down and pack_sums in turn, with pack_proofs beside the last three.
+// and launches gate_up, activate and down in turn. The host packs the results.
 
 typedef long long i64;
 typedef unsigned long long u64;
@@ -7,7 +7,7 @@ typedef unsigned long long u64;
 constexpr int WARP = 32;
 constexpr unsigned ALL_LANES = 0xffffffff;
 constexpr int MAX_WIDTH = 32768;
-constexpr int WIDE_BLOCK = 1024;  // threads of activate and pack
+constexpr int WIDE_BLOCK = 1024;  // threads of activate
 
 struct Piece {
     const int4 *gate_up, *down;
@@ -24,7 +24,6 @@ struct Call {
     i64 *sums;            // [rows, hidden]
     char2 *activations;   // [pieces, intermediate] bytes
     int *shifts;          // [pieces]
-    unsigned *packed;     // in the host's memory: a slot for each proof, then one for each sum
     int hidden, intermediate, piece_count, floor;
 };
 
@@ -122,10 +121,6 @@ struct Larger {
     __device__ float operator()(float a, float b) const { return fmaxf(fabsf(a), fabsf(b)); }
 };
 
-struct Either {
-    __device__ u64 operator()(u64 a, u64 b) const { return a | b; }
-};
-
 __device__ int ex(const float2 *pairs, int count) {
     float peak = pow2(-40);
     for (int i = 0; i < count; i++) peak = Larger()(peak, Larger()(pairs[i].x, pairs[i].y));
@@ -185,43 +180,4 @@ extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) activate(Call call) {
                        __float2int_rn(clip(times(pairs[i].y, unit), 127)));
     }
     if (threadIdx.x == 0) call.shifts[blockIdx.x] = shift;
-}
-
-// A column of blocks packs a vector into its slot. That is 4 words, of which the last two bytes are the
-// header, and then room for 32 bits of each accumulator or 64 of each value of a sum.
-__device__ void pack(const i64 *vector, int length, unsigned *slot) {
-    unsigned *words = slot + 4;
-    u64 ones = 0, magnitudes = 0;
-#pragma unroll 8
-    for (int i = threadIdx.x; i < length; i += WIDE_BLOCK) {
-        const i64 value = __ldg(vector + i);
-        ones |= value;
-        magnitudes |= value < 0 ? ~value : value;
-    }
-    ones = across_block(ones, Either());
-    magnitudes = across_block(magnitudes, Either());
-    const int shift = ones ? __ffsll(ones) - 1 : 0;
-    const int bits = ones ? 64 - __clzll(magnitudes >> shift << 1 | 1) : 0;
-
-    const int first = blockIdx.y * WIDE_BLOCK + threadIdx.x;
-    if (first == 0) words[-1] = bits << 16 | shift << 24;
-    for (int at = first; 32 * at < length * bits; at += gridDim.y * WIDE_BLOCK) {
-        unsigned word = 0;
-        for (int i = 32 * at / bits; i < length && i * bits < 32 * (at + 1); i++) {
-            const u64 field = (u64)__ldg(vector + i) >> shift & ((1ull << bits) - 1);
-            const int place = i * bits - 32 * at;
-            word |= place < 0 ? field >> -place : field << place;
-        }
-        words[at] = word;
-    }
-}
-
-extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) pack_proofs(Call call) {
-    const int length = 2 * call.intermediate;
-    pack(call.proofs + blockIdx.x * length, length, call.packed + blockIdx.x * (4 + length));
-}
-
-extern "C" __global__ void __launch_bounds__(WIDE_BLOCK) pack_sums(Call call) {
-    unsigned *slots = call.packed + call.piece_count * (4 + 2 * call.intermediate);
-    pack(call.sums + blockIdx.x * call.hidden, call.hidden, slots + blockIdx.x * (4 + 2 * call.hidden));
 }

@@ -20,7 +20,7 @@
 #define SHOAL_WIDTH_STEP 16
 #define SHOAL_MAX_WIDTH 32768
 #define SHOAL_TILE_LINES 4
-#define SHOAL_PACKED_HEADER 2
+#define SHOAL_PACKED_HEADER 4
 
 /* A slice, or its keys: then gate_up and down are one line of uint64_t for each expert. */
 typedef struct {
@@ -58,8 +58,8 @@ typedef struct {
     ShoalOperand *inputs, *activations;
     int32_t *input_totals;
     int8_t *input_values, *activation_values;
-    int64_t *proofs, *sums; /* slots */
-    float *floats;          /* 2 * intermediate for each part */
+    int64_t *proofs, *sums; /* vectors, each of which is packed where it lies */
+    uint8_t *rooms;         /* shoal_call_room_bytes for each part */
 } ShoalCall;
 
 typedef enum {
@@ -81,17 +81,26 @@ typedef enum {
     SHOAL_PHASES
 } ShoalPhase;
 
-/* A vector is packed where it lies. Its slot begins with this many spare values, so that the writer
- * never catches up with the reader. */
-#define SHOAL_SLOT_LEAD 8
-
-SHOAL_INLINE int64_t *shoal_slot(int64_t *slots, size_t index, size_t length) {
-    return slots + index * (SHOAL_SLOT_LEAD + length);
+/* The size of a packed vector, by its header. */
+SHOAL_INLINE size_t shoal_packed_bytes(const uint8_t *packed, size_t length) {
+    return SHOAL_PACKED_HEADER + length / 8 * packed[0] + (packed[2] | (size_t)packed[3] << 8);
 }
 
-SHOAL_INLINE size_t shoal_packed_bytes(size_t length, unsigned bits) {
-    return SHOAL_PACKED_HEADER + length / 8 * bits;
+/* The memory in which a vector is packed or unpacked: 8 bytes a value, and 2 for its parts. */
+SHOAL_INLINE size_t shoal_room_bytes(size_t length) { return 10 * length + 64; }
+
+SHOAL_INLINE size_t shoal_call_room_bytes(const ShoalCall *call) {
+    return shoal_room_bytes(call->hidden > 2 * call->intermediate ? call->hidden : 2 * call->intermediate);
 }
+
+/* What a byte of the unary code holds. */
+typedef struct {
+    uint64_t lengths; /* a byte for each one: the zeros before it */
+    uint32_t count, zeros_after;
+} ShoalRuns;
+
+extern ShoalRuns shoal_runs[256];
+void shoal_fill_runs(void);
 
 /* The holders must outlive the call, and so must the work. */
 ShoalStatus shoal_read_header(ShoalCall *call, const ShoalHolder *const *holders, size_t holder_count,
@@ -105,12 +114,12 @@ size_t shoal_scratch_bytes(const ShoalCall *call, size_t parts);
 /* Reads the rows, and lays the call out in `scratch`, for phases of up to `parts` parts. */
 ShoalStatus shoal_plan(ShoalCall *call, void *scratch, size_t parts);
 
-/* Returns the size of the packed vectors in `count` slots, and copies them to `out` unless it is NULL. */
-size_t shoal_gather(int64_t *slots, size_t count, size_t length, uint8_t *out);
+/* Returns the size of `count` vectors that were packed in place, and copies them to `out` if given. */
+size_t shoal_gather(const int64_t *vectors, size_t count, size_t length, uint8_t *out);
 
 /* Room for one vector in each of its forms. */
 typedef struct {
-    int64_t *vector; /* 2 * intermediate */
+    int64_t *vector; /* the room of 2 * intermediate values */
     float *floats;   /* 2 * intermediate */
     int8_t *values;  /* intermediate */
 } ShoalCheckScratch;
@@ -127,10 +136,14 @@ typedef struct {
     /* Unpacks the first sum in `data` and sets r2 . sum. Returns its size, or 0 if it is malformed. */
     size_t (*read_sum)(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size, int64_t *vector,
                        uint64_t *residue);
-    /* Unpacks a sum into `vector` and adds it to `total`, unless it is malformed. */
-    bool (*add_sum)(const uint8_t *data, size_t size, size_t hidden, int64_t *vector, uint64_t *total);
+    /* Unpacks the first sum in `data` into the room at `vector`. Returns as read_sum does. */
+    size_t (*unpack_sum)(const uint8_t *data, size_t size, size_t hidden, int64_t *vector);
+    /* total += vector, in the width of a sum. */
+    void (*add)(int64_t *total, const int64_t *vector, size_t hidden);
+    /* Packs a vector in place, and returns its size. */
+    size_t (*pack)(int64_t *vector, size_t length, uint8_t *room);
     /* mixed = f32(H . total). It spoils `total`. */
-    void (*mix)(uint64_t *total, size_t hidden, float *mixed);
+    void (*mix)(int64_t *total, size_t hidden, float *mixed);
     /* key = r . weights. `halves` has room for 2 * width. */
     void (*project)(const uint64_t *r, const int8_t *weights, size_t lines, size_t width, int64_t *halves,
                     uint64_t *key);

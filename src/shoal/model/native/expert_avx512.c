@@ -7,7 +7,6 @@
 #define PATH_NAME "avx512"
 #define TARGET __attribute__((target("avx2,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
 #define TILE_OPERANDS 4
-#define READ_VALUES read_eights
 
 typedef __m512i Dots[TILE_OPERANDS][SHOAL_TILE_LINES];
 
@@ -61,25 +60,6 @@ TARGET SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, cons
     for (size_t j = 0; j < count; j++) {
         add_dots(&operands[j], line,
                  _mm_sub_epi32(add_lanes(dots[j]), _mm_set1_epi32(128 * operands[j].total)));
-    }
-}
-
-/* Eight values take `bits` bytes, and each lies in two neighbouring words of them. */
-TARGET SHOAL_INLINE void read_eights(const uint8_t *data, size_t length, unsigned bits, unsigned shift,
-                                     int64_t *vector) {
-    const __m512i starts =
-        _mm512_mul_epu32(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(bits));
-    const __m512i low_word = _mm512_srli_epi64(starts, 6),
-                  high_word = _mm512_add_epi64(low_word, _mm512_set1_epi64(1));
-    const __m512i low_skip = _mm512_and_si512(starts, _mm512_set1_epi64(63));
-    const __m512i high_place = _mm512_sub_epi64(_mm512_set1_epi64(64), low_skip);
-    const __m512i spare = _mm512_set1_epi64(64 - bits), shifts = _mm512_set1_epi64(shift);
-    for (size_t start = 0; start < length; start += 8, data += bits) {
-        const __m512i words = _mm512_maskz_loadu_epi8((UINT64_C(1) << bits) - 1, data);
-        const __m512i low = _mm512_srlv_epi64(_mm512_permutexvar_epi64(low_word, words), low_skip);
-        const __m512i high = _mm512_sllv_epi64(_mm512_permutexvar_epi64(high_word, words), high_place);
-        const __m512i stored = _mm512_srav_epi64(_mm512_sllv_epi64(_mm512_or_si512(low, high), spare), spare);
-        _mm512_storeu_si512(vector + start, _mm512_sllv_epi64(stored, shifts));
     }
 }
 

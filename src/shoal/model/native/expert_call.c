@@ -91,9 +91,9 @@ static uintptr_t lay_out(ShoalCall *call, uintptr_t next, size_t parts) {
     call->input_totals = carve(&next, call->rows * sizeof(int32_t));
     call->input_values = carve(&next, call->rows * call->hidden);
     call->activation_values = carve(&next, pieces * call->intermediate);
-    call->proofs = carve(&next, pieces * (SHOAL_SLOT_LEAD + accumulators) * sizeof(int64_t));
-    call->sums = carve(&next, call->rows * (SHOAL_SLOT_LEAD + call->hidden) * sizeof(int64_t));
-    call->floats = carve(&next, parts * accumulators * sizeof(float));
+    call->proofs = carve(&next, pieces * accumulators * sizeof(int64_t));
+    call->sums = carve(&next, call->rows * call->hidden * sizeof(int64_t));
+    call->rooms = carve(&next, parts * shoal_call_room_bytes(call));
     return next;
 }
 
@@ -128,11 +128,11 @@ ShoalStatus shoal_plan(ShoalCall *call, void *scratch, size_t parts) {
     return SHOAL_OK;
 }
 
-size_t shoal_gather(int64_t *slots, size_t count, size_t length, uint8_t *out) {
+size_t shoal_gather(const int64_t *vectors, size_t count, size_t length, uint8_t *out) {
     size_t size = 0;
     for (size_t i = 0; i < count; i++) {
-        const uint8_t *packed = (const uint8_t *)shoal_slot(slots, i, length);
-        const size_t packed_bytes = shoal_packed_bytes(length, packed[0]);
+        const uint8_t *packed = (const uint8_t *)(vectors + i * length);
+        const size_t packed_bytes = shoal_packed_bytes(packed, length);
         if (out) __builtin_memcpy(out + size, packed, packed_bytes);
         size += packed_bytes;
     }

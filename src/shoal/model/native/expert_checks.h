@@ -1,6 +1,6 @@
 /* proof_numpy.py in C, compiled for each path: see expert_path.h. */
 #include "expert_activation.h"
-#include "expert_packing.h"
+#include "expert_unpacking.h"
 
 #define P ((UINT64_C(1) << 61) - 1)
 #define WIDE_TERMS 256 /* so many products of a residue and a sum stay below 2^124 */
@@ -80,22 +80,25 @@ TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_
     return size == 0;
 }
 
+TARGET static size_t unpack_sum(const uint8_t *data, size_t size, size_t hidden, int64_t *vector) {
+    return unpack(data, size, hidden, SHOAL_SUM_BITS, vector);
+}
+
 TARGET static size_t read_sum(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size,
                               int64_t *vector, uint64_t *residue) {
-    const size_t used = unpack(data, size, hidden, SHOAL_SUM_BITS, vector);
+    const size_t used = unpack_sum(data, size, hidden, vector);
     if (used) *residue = dot_wide(r2, vector, hidden);
     return used;
 }
 
-/* Totals are unsigned, so that even those of unchecked lies wrap around as NumPy's do. */
-TARGET static bool add_sum(const uint8_t *data, size_t size, size_t hidden, int64_t *restrict vector,
-                           uint64_t *restrict total) {
-    if (!size || unpack(data, size, hidden, SHOAL_SUM_BITS, vector) != size) return false;
-    for (size_t i = 0; i < hidden; i++) total[i] += (uint64_t)vector[i];
-    return true;
+/* Only a total of lies, which are not checked yet, can wrap around. */
+TARGET static void add(int64_t *restrict total, const int64_t *restrict vector, size_t hidden) {
+    const int64_t half = INT64_C(1) << (SHOAL_SUM_BITS - 1);
+    for (size_t i = 0; i < hidden; i++) total[i] = ((total[i] + vector[i] + half) & (2 * half - 1)) - half;
 }
 
-TARGET static void mix(uint64_t *total, size_t hidden, float *mixed) {
+TARGET static void mix(int64_t *signed_total, size_t hidden, float *mixed) {
+    uint64_t *total = (uint64_t *)signed_total;
     const size_t block = shoal_hadamard_block(hidden);
     for (size_t start = 0; start < hidden; start += block) {
         if (block == SHOAL_MAX_BLOCK) { /* a constant block unrolls */

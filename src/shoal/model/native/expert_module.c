@@ -27,6 +27,7 @@ static const char *const COMPLAINTS[] = {
     [SHOAL_NOT_HELD] = "the work names an expert that is not held",
 };
 
+static const char MALFORMED_SUM[] = "a sum is malformed";
 static const char SLICE[] = "slice", KEYS[] = "keys";
 static const ShoalPath *path;
 static PyObject *bad_input, *native_name;
@@ -144,9 +145,9 @@ static bool open_call(OpenCall *open, PyObject *owners, const char *kind, PyObje
         shoal_read_header(&open->call, open->holders, count, open->work.buf, (size_t)open->work.len));
 }
 
-static PyObject *gather(int64_t *slots, size_t count, size_t length) {
-    PyObject *bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)shoal_gather(slots, count, length, NULL));
-    if (bytes) shoal_gather(slots, count, length, (uint8_t *)PyBytes_AS_STRING(bytes));
+static PyObject *gather(const int64_t *vectors, size_t count, size_t length) {
+    PyObject *bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)shoal_gather(vectors, count, length, NULL));
+    if (bytes) shoal_gather(vectors, count, length, (uint8_t *)PyBytes_AS_STRING(bytes));
     return bytes;
 }
 
@@ -199,17 +200,18 @@ static PyObject *list_of(const uint64_t *numbers, size_t count) {
 static PyObject *check_call(ShoalCall *call, const uint64_t *r1, size_t length, const Py_buffer *proofs) {
     if (length != 2 * call->intermediate) return refuse("the keys are of another shape than the secret");
     const size_t pieces = call->piece_count;
-    int64_t *vector = allocate(length * (8 + 4 + 1) + pieces * (8 + sizeof(ShoalPiece)));
-    if (!vector) return NULL;
-    const ShoalCheckScratch scratch = {vector, (float *)(vector + length),
-                                       (int8_t *)vector + length * (8 + 4)};
+    const size_t room_bytes = shoal_room_bytes(length);
+    uint8_t *memory = allocate(room_bytes + length * (4 + 1) + pieces * (8 + sizeof(ShoalPiece)));
+    if (!memory) return NULL;
+    float *floats = (float *)(memory + room_bytes);
+    const ShoalCheckScratch scratch = {(int64_t *)memory, floats, (int8_t *)(floats + length)};
     uint64_t *terms = (uint64_t *)(scratch.values + length);
     PyObject *result = NULL;
     if (is_ok(shoal_read_pieces(call, (ShoalPiece *)(terms + pieces)))) {
         const bool right = path->terms(call, r1, proofs->buf, (size_t)proofs->len, scratch, terms);
         result = right ? list_of(terms, pieces) : Py_NewRef(Py_None);
     }
-    PyMem_Free(vector);
+    PyMem_Free(memory);
     return result;
 }
 
@@ -255,43 +257,100 @@ FASTCALL(read_sums) {
     const Py_ssize_t rows = PyLong_AsSsize_t(args[2]);
     Py_buffer sums;
     if ((rows == -1 && PyErr_Occurred()) || PyObject_GetBuffer(args[1], &sums, PyBUF_SIMPLE)) return NULL;
-    int64_t *vector = allocate(hidden * sizeof *vector);
+    int64_t *vector = allocate(shoal_room_bytes(hidden));
     PyObject *result = vector ? split_sums(r2, hidden, &sums, rows, vector) : NULL;
     PyMem_Free(vector);
     PyBuffer_Release(&sums);
     return result;
 }
 
-/* `scratch` has room for two vectors. */
-static bool mix_row(PyObject *row, size_t hidden, int64_t *scratch, float *mixed) {
+static bool read_width(PyObject *number, size_t *width) {
+    const Py_ssize_t given = PyLong_AsSsize_t(number);
+    *width = (size_t)given;
+    return is_width(given) || (!PyErr_Occurred() && refuse("sums cannot have that width"));
+}
+
+/* The packed total of a row's sums. `total` is followed by the room for one more vector. */
+static PyObject *add_row(PyObject *row, size_t hidden, int64_t *total) {
     if (!PyList_Check(row)) return PyErr_Format(PyExc_TypeError, "expected a list of sums");
-    uint64_t *total = memset(scratch + hidden, 0, hidden * sizeof *total);
+    int64_t *vector = total + hidden;
+    memset(total, 0, hidden * sizeof *total);
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(row); i++) {
         char *sum;
         Py_ssize_t size;
-        if (PyBytes_AsStringAndSize(PyList_GET_ITEM(row, i), &sum, &size)) return false;
-        if (!path->add_sum((const uint8_t *)sum, (size_t)size, hidden, scratch, total)) {
-            return refuse("a sum to be mixed is malformed");
+        if (PyBytes_AsStringAndSize(PyList_GET_ITEM(row, i), &sum, &size)) return NULL;
+        if (!size || path->unpack_sum((const uint8_t *)sum, (size_t)size, hidden, vector) != (size_t)size) {
+            return refuse(MALFORMED_SUM);
         }
+        path->add(total, vector, hidden);
     }
-    path->mix(total, hidden, mixed);
-    return true;
+    return PyBytes_FromStringAndSize((char *)total, (Py_ssize_t)path->pack(total, hidden, (uint8_t *)vector));
 }
 
-FASTCALL(mix) {
-    if (!expect_arguments(count, 2)) return NULL;
-    const Py_ssize_t hidden = PyLong_AsSsize_t(args[1]);
-    if (!is_width(hidden)) return PyErr_Occurred() ? NULL : refuse("sums cannot have that width");
-    if (!PyList_Check(args[0])) return PyErr_Format(PyExc_TypeError, "expected a list of rows");
-    const Py_ssize_t rows = PyList_GET_SIZE(args[0]);
-    int64_t *scratch = allocate(2 * (size_t)hidden * sizeof *scratch);
-    PyObject *mixed = scratch ? PyBytes_FromStringAndSize(NULL, rows * hidden * 4) : NULL;
-    for (Py_ssize_t row = 0; mixed && row < rows; row++) {
-        float *out = (float *)PyBytes_AS_STRING(mixed) + row * hidden;
-        if (!mix_row(PyList_GET_ITEM(args[0], row), (size_t)hidden, scratch, out)) Py_CLEAR(mixed);
+FASTCALL(add_sums) {
+    size_t hidden;
+    if (!expect_arguments(count, 2) || !read_width(args[1], &hidden)) return NULL;
+    int64_t *total = allocate(hidden * sizeof *total + shoal_room_bytes(hidden));
+    PyObject *packed = total ? add_row(args[0], hidden, total) : NULL;
+    PyMem_Free(total);
+    return packed;
+}
+
+/* By their headers. The last may be cut short. */
+static size_t count_vectors(const uint8_t *data, size_t size, size_t length) {
+    size_t count = 0;
+    for (size_t at = 0; at < size; count++) {
+        at = size - at < SHOAL_PACKED_HEADER ? size : at + shoal_packed_bytes(data + at, length);
     }
-    PyMem_Free(scratch);
+    return count;
+}
+
+static PyObject *mix_all(const uint8_t *next, size_t left, size_t hidden, int64_t *vector) {
+    const size_t rows = count_vectors(next, left, hidden);
+    if (rows * hidden / 8 > left) return refuse(MALFORMED_SUM); /* a value takes at least a bit */
+    PyObject *mixed = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(rows * hidden * sizeof(float)));
+    for (size_t row = 0; mixed && row < rows; row++) {
+        const size_t used = path->unpack_sum(next, left, hidden, vector);
+        if (!used) {
+            Py_DECREF(mixed);
+            return refuse(MALFORMED_SUM);
+        }
+        path->mix(vector, hidden, (float *)PyBytes_AS_STRING(mixed) + row * hidden);
+        next += used;
+        left -= used;
+    }
     return mixed;
+}
+
+FASTCALL(mix_totals) {
+    size_t hidden;
+    Py_buffer totals;
+    if (!expect_arguments(count, 2) || !read_width(args[1], &hidden)) return NULL;
+    if (PyObject_GetBuffer(args[0], &totals, PyBUF_SIMPLE)) return NULL;
+    int64_t *vector = allocate(shoal_room_bytes(hidden));
+    PyObject *mixed = vector ? mix_all(totals.buf, (size_t)totals.len, hidden, vector) : NULL;
+    PyMem_Free(vector);
+    PyBuffer_Release(&totals);
+    return mixed;
+}
+
+static PyObject *pack_each(const Py_buffer *vectors, size_t length) {
+    const size_t count = (size_t)vectors->len / (length * sizeof(int64_t));
+    uint8_t *room = allocate(shoal_room_bytes(length));
+    if (!room) return NULL;
+    for (size_t i = 0; i < count; i++) path->pack((int64_t *)vectors->buf + i * length, length, room);
+    PyMem_Free(room);
+    return gather(vectors->buf, count, length);
+}
+
+static PyObject *pack_all(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer vectors;
+    Py_ssize_t length;
+    if (!PyArg_ParseTuple(args, "w*n", &vectors, &length)) return NULL;
+    const bool fits = is_width(length) || (length % 2 == 0 && is_width(length / 2));
+    PyObject *packed = fits ? pack_each(&vectors, (size_t)length) : refuse("vectors cannot have that length");
+    PyBuffer_Release(&vectors);
+    return packed;
 }
 
 static PyObject *project_matrix(const uint64_t *r, size_t lines, const Py_buffer *weights) {
@@ -346,8 +405,10 @@ static PyMethodDef METHODS[] = {
     FAST_METHOD(compute),
     FAST_METHOD(terms),
     FAST_METHOD(read_sums),
-    FAST_METHOD(mix),
+    FAST_METHOD(add_sums),
+    FAST_METHOD(mix_totals),
     FAST_METHOD(project),
+    {"pack_all", pack_all, METH_VARARGS, NULL},
     {"hold", hold, METH_VARARGS, NULL},
     {"paths", paths, METH_NOARGS, NULL},
     {"use_path", use_path, METH_O, NULL},
@@ -363,6 +424,7 @@ PyMODINIT_FUNC PyInit__expert_kernels(void) {
     bad_input = PyObject_GetAttrString(errors, "BadInput");
     Py_DECREF(errors);
     if (!bad_input || !(native_name = PyUnicode_InternFromString("native"))) return NULL;
+    shoal_fill_runs();
     path = PATHS[usable_paths() - 1];
     return PyModule_Create(&MODULE);
 }

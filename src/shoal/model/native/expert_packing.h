@@ -1,4 +1,4 @@
-/* packing.py in C, compiled for each path: see expert_path.h. */
+/* Writes the format of packing.py. It is compiled for each path: see expert_path.h. */
 #ifndef SHOAL_EXPERT_PACKING_H
 #define SHOAL_EXPERT_PACKING_H
 
@@ -6,20 +6,45 @@
 
 #define SHOAL_SUM_BITS 56
 #define SHOAL_PROOF_BITS 32
+#define SHOAL_HIGH_BITS 8
+
+#define MAX_FIELD_BITS 56
+#define EACH_HALF UINT64_C(0x0000000100000001)
+#define EACH_QUARTER UINT64_C(0x0001000100010001)
 
 typedef struct {
     unsigned bits, shift;
+    unsigned value_bits; /* of the widest value, with its sign */
 } Encoding;
 
+SHOAL_INLINE unsigned bit_length(uint64_t value) { return value ? 64 - (unsigned)__builtin_clzll(value) : 0; }
+
+SHOAL_INLINE unsigned larger(unsigned a, unsigned b) { return a > b ? a : b; }
+
+/* All ones for a negative value, else zeros. */
+SHOAL_INLINE uint64_t sign_of(int64_t value) { return -((uint64_t)value >> 63); }
+
 SHOAL_INLINE Encoding encoding_of(const int64_t *vector, size_t length) {
-    uint64_t ones = 0, magnitudes = 0;
+    uint64_t ones = 0, magnitudes = 0, low_total = 0, high_total = 0;
     for (size_t i = 0; i < length; i++) {
+        const uint64_t magnitude = (uint64_t)vector[i] ^ sign_of(vector[i]);
         ones |= (uint64_t)vector[i];
-        magnitudes |= (uint64_t)(vector[i] < 0 ? ~vector[i] : vector[i]);
+        magnitudes |= magnitude;
+        low_total += magnitude & UINT32_MAX;
+        high_total += magnitude >> 32;
     }
-    if (!ones) return (Encoding){0, 0};
-    const unsigned shift = (unsigned)__builtin_ctzll(ones);
-    return (Encoding){64 - (unsigned)__builtin_clzll(magnitudes >> shift << 1 | 1), shift};
+    const uint64_t mean = (high_total / length << 32) + ((high_total % length << 32) + low_total) / length;
+    const unsigned shift = ones ? (unsigned)__builtin_ctzll(ones) : 0;
+    const unsigned value_bits = bit_length(magnitudes) + 1;
+    const unsigned outlier_bits = larger(value_bits, SHOAL_HIGH_BITS) - SHOAL_HIGH_BITS;
+    return (Encoding){larger(larger(bit_length(mean), outlier_bits), shift) - shift, shift, value_bits};
+}
+
+/* Eight values of `bits` bits, one to a byte, moved together into the low `bits` bytes. */
+SHOAL_INLINE uint64_t squeeze(uint64_t word, unsigned bits) {
+    word = (word & 0xff * EACH_QUARTER) | (word >> 8 & 0xff * EACH_QUARTER) << bits;
+    word = (word & 0xffff * EACH_HALF) | (word >> 16 & 0xffff * EACH_HALF) << 2 * bits;
+    return (word & UINT32_MAX) | word >> 32 << 4 * bits;
 }
 
 typedef struct {
@@ -28,7 +53,7 @@ typedef struct {
     unsigned pending_bits; /* fewer than 8 */
 } BitWriter;
 
-/* Appends up to 56 bits. It always stores 8 bytes, which is cheaper than deciding when to. */
+/* Appends up to MAX_FIELD_BITS. It always stores 8 bytes, which is cheaper than deciding when to. */
 SHOAL_INLINE void write_bits(BitWriter *writer, uint64_t field, unsigned bits) {
     const unsigned filled = writer->pending_bits + bits;
     writer->pending |= field << writer->pending_bits;
@@ -38,69 +63,61 @@ SHOAL_INLINE void write_bits(BitWriter *writer, uint64_t field, unsigned bits) {
     writer->pending_bits = filled % 8;
 }
 
-/* Values have at most SHOAL_SUM_BITS bits. `out` needs 8 bytes to spare, or may begin 16 before `vector`. */
-SHOAL_INLINE void pack(const int64_t *vector, size_t length, uint8_t *out) {
-    const Encoding encoding = encoding_of(vector, length);
-    const unsigned bits = encoding.bits, shift = encoding.shift;
-    const uint64_t mask = (UINT64_C(1) << bits) - 1;
-    BitWriter writer = {out + SHOAL_PACKED_HEADER, 0, 0};
-    out[0] = (uint8_t)bits;
-    out[1] = (uint8_t)shift;
-    for (size_t i = 0; i < length; i += 2) {
-        const uint64_t first = (uint64_t)vector[i] >> shift & mask;
-        const uint64_t second = (uint64_t)vector[i + 1] >> shift & mask;
-        if (2 * bits <= SHOAL_SUM_BITS) {
-            write_bits(&writer, first | second << bits, 2 * bits);
-        } else {
-            write_bits(&writer, first, bits);
-            write_bits(&writer, second, bits);
+/* Returns the size. The codes of eight values nearly always fit one field. */
+SHOAL_INLINE size_t write_unary(const uint8_t *highs, size_t length, uint8_t *out) {
+    BitWriter writer = {out, 0, 0};
+    for (const uint8_t *eight = highs; eight < highs + length; eight += 8) {
+        uint64_t field = 0;
+        unsigned bits = 0;
+        for (unsigned i = 0; i < 8; i++) {
+            bits += eight[i];
+            field |= UINT64_C(1) << i << bits % 64;
+        }
+        if (bits + 8 <= MAX_FIELD_BITS) {
+            write_bits(&writer, field, bits + 8);
+            continue;
+        }
+        for (unsigned i = 0; i < 8; i++) {
+            for (unsigned zero = 0; zero < eight[i]; zero++) write_bits(&writer, 0, 1);
+            write_bits(&writer, 1, 1);
         }
     }
+    return (size_t)(writer.next - out) + (writer.pending_bits > 0);
 }
 
-#ifndef READ_VALUES
-#define READ_VALUES read_values
-
-/* The value whose bits begin at `position`. Reads the 8 bytes from there on. */
-SHOAL_INLINE int64_t read_value(const uint8_t *data, size_t position, Encoding encoding) {
-    uint64_t word;
-    __builtin_memcpy(&word, data + position / 8, 8);
-    const int64_t stored = (int64_t)(word >> position % 8 << (64 - encoding.bits)) >> (64 - encoding.bits);
-    return (int64_t)((uint64_t)stored << encoding.shift);
-}
-
-SHOAL_INLINE void read_values(const uint8_t *data, size_t length, unsigned bits, unsigned shift,
-                              int64_t *vector) {
-    const size_t size = length / 8 * bits;
-    /* Eight values take `bits` bytes. The last groups are read from a copy, so as not to read past the end.
-     */
-    uint8_t tail[SHOAL_SUM_BITS + 16] = {0};
-    const size_t tail_groups = bits >= 8 ? 1 : (bits + 7) / bits;
-    const size_t tail_bytes = tail_groups * bits < size ? tail_groups * bits : size;
-    const uint8_t *tail_start = data + size - tail_bytes;
-    __builtin_memcpy(tail, tail_start, tail_bytes);
-    for (size_t start = 0; start < length; start += 8, data += bits) {
-        if (data == tail_start) data = tail;
-        for (size_t i = 0; i < 8; i++)
-            vector[start + i] = read_value(data, i * bits, (Encoding){bits, shift});
+/* Puts the encoding in the vector's place, and returns its size. Values have at most SHOAL_SUM_BITS bits. */
+TARGET static size_t pack(int64_t *restrict vector, size_t length, uint8_t *restrict room) {
+    const Encoding encoding = encoding_of(vector, length);
+    const unsigned bits = encoding.bits, shift = encoding.shift, planes = bits / 8, rest_bits = bits % 8;
+    uint8_t *rests = room, *highs = rests + length, *packed = highs + length;
+    uint8_t *next = packed + SHOAL_PACKED_HEADER;
+    uint64_t *stored = (uint64_t *)vector;
+    for (size_t i = 0; i < length; i++) {
+        const uint64_t sign = sign_of(vector[i]);
+        stored[i] = (stored[i] ^ sign) >> shift << 1 | (sign & 1);
     }
-}
-#endif
-
-/* Reads the vector that `data` begins with, and returns its size, or 0 if it is malformed. */
-TARGET SHOAL_INLINE size_t unpack(const uint8_t *data, size_t size, size_t length, unsigned max_bits,
-                                  int64_t *vector) {
-    if (size < SHOAL_PACKED_HEADER) return 0;
-    const Encoding given = {data[0], data[1]};
-    const size_t packed_bytes = shoal_packed_bytes(length, given.bits);
-    if (given.bits + given.shift > max_bits || packed_bytes > size) return 0;
-    if (given.bits) {
-        READ_VALUES(data + SHOAL_PACKED_HEADER, length, given.bits, given.shift, vector);
-    } else {
-        __builtin_memset(vector, 0, length * sizeof *vector);
+    for (unsigned plane = 0; plane < planes; plane++, next += length) {
+        for (size_t i = 0; i < length; i++) next[i] = (uint8_t)(stored[i] >> 8 * plane);
     }
-    const Encoding canonical = encoding_of(vector, length);
-    return canonical.bits == given.bits && canonical.shift == given.shift ? packed_bytes : 0;
+    for (size_t i = 0; i < length; i++) {
+        const uint16_t top = (uint16_t)(stored[i] >> 8 * planes);
+        rests[i] = (uint8_t)(top & ((1 << rest_bits) - 1));
+        highs[i] = (uint8_t)(top >> rest_bits);
+    }
+    for (size_t i = 0; i < length; i += 8, next += rest_bits) {
+        uint64_t word;
+        __builtin_memcpy(&word, rests + i, 8);
+        word = squeeze(word, rest_bits);
+        __builtin_memcpy(next, &word, 8);
+    }
+    const size_t unary_bytes = write_unary(highs, length, next);
+    packed[0] = (uint8_t)bits;
+    packed[1] = (uint8_t)shift;
+    packed[2] = (uint8_t)unary_bytes;
+    packed[3] = (uint8_t)(unary_bytes >> 8);
+    const size_t size = shoal_packed_bytes(packed, length);
+    __builtin_memcpy(vector, packed, size);
+    return size;
 }
 
 #endif

@@ -3,7 +3,6 @@
  *     PATH, PATH_NAME   the ShoalPath to define, and its name
  *     TARGET            the attribute that allows the instructions
  *     TILE_OPERANDS     the most operands that multiply_tile takes
- *     READ_VALUES       optionally, a faster read_values
  *     multiply_tile(weights, width, operands, count, line, ahead)
  *         adds the products of SHOAL_TILE_LINES lines, shifted, to those of `count` operands from `line` on,
  *         and may prefetch a tile's worth of bytes from `ahead` */
@@ -13,5 +12,5 @@
 const ShoalPath PATH = {.name = PATH_NAME, .run = run};
 #else
 #include "expert_checks.h"
-const ShoalPath PATH = {PATH_NAME, run, terms, read_sum, add_sum, mix, project};
+const ShoalPath PATH = {PATH_NAME, run, terms, read_sum, unpack_sum, add, pack, mix, project};
 #endif

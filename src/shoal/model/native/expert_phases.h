@@ -64,10 +64,9 @@ TARGET static void multiply_all(const ShoalCall *call, ShoalPhase phase, Span li
     }
 }
 
-SHOAL_INLINE void clear(int64_t *slots, size_t count, size_t length, Span lines) {
+SHOAL_INLINE void clear(int64_t *vectors, size_t count, size_t length, Span lines) {
     for (size_t i = 0; i < count; i++) {
-        int64_t *vector = shoal_slot(slots, i, length) + SHOAL_SLOT_LEAD;
-        __builtin_memset(vector + lines.start, 0, (lines.end - lines.start) * sizeof *vector);
+        __builtin_memset(vectors + i * length + lines.start, 0, (lines.end - lines.start) * sizeof *vectors);
     }
 }
 
@@ -86,36 +85,33 @@ TARGET static void prepare_inputs(const ShoalCall *call) {
         call->inputs[place] = (ShoalOperand){
             .values = call->input_values + row * hidden,
             .total = call->input_totals[row],
-            .product = shoal_slot(call->proofs, index, 2 * call->intermediate) + SHOAL_SLOT_LEAD,
+            .product = call->proofs + index * 2 * call->intermediate,
         };
     }
 }
 
-TARGET static void pack_slot(int64_t *slot, size_t length) {
-    pack(slot + SHOAL_SLOT_LEAD, length, (uint8_t *)slot);
-}
-
-TARGET static void activate(const ShoalCall *call, Span places, float *floats) {
+TARGET static void activate(const ShoalCall *call, Span places, uint8_t *room) {
     const size_t intermediate = call->intermediate;
     for (size_t place = places.start; place < places.end; place++) {
         const ShoalPiece *piece = &call->pieces[piece_at(call, place)];
         int64_t *accumulators = call->inputs[place].product;
         if (call->wants & SHOAL_WANTS_SUMS) {
             int8_t *values = call->activation_values + place * intermediate;
-            const int shift = shoal_activate(piece, accumulators, call->floor, floats, values);
+            const int shift = shoal_activate(piece, accumulators, call->floor, (float *)room, values);
             call->activations[place] = (ShoalOperand){
                 .values = values,
                 .total = total_of(values, intermediate),
                 .shift = shift,
-                .product = shoal_slot(call->sums, piece->row, call->hidden) + SHOAL_SLOT_LEAD,
+                .product = call->sums + piece->row * call->hidden,
             };
         }
-        pack_slot(accumulators - SHOAL_SLOT_LEAD, 2 * intermediate);
+        pack(accumulators, 2 * intermediate, room);
     }
 }
 
 TARGET static void run(const ShoalCall *call, ShoalPhase phase, size_t part, size_t parts) {
     const size_t hidden = call->hidden, accumulators = 2 * call->intermediate;
+    uint8_t *room = call->rooms + part * shoal_call_room_bytes(call);
     if (phase == SHOAL_INPUTS) {
         if (part == 0) prepare_inputs(call);
     } else if (phase == SHOAL_GATE_UP) {
@@ -123,7 +119,7 @@ TARGET static void run(const ShoalCall *call, ShoalPhase phase, size_t part, siz
         clear(call->proofs, call->piece_count, accumulators, lines);
         multiply_all(call, phase, lines);
     } else if (phase == SHOAL_ACTIVATE) {
-        activate(call, share(call->piece_count, 1, part, parts), call->floats + part * accumulators);
+        activate(call, share(call->piece_count, 1, part, parts), room);
     } else if (!(call->wants & SHOAL_WANTS_SUMS)) {
         return;
     } else if (phase == SHOAL_DOWN) {
@@ -133,7 +129,6 @@ TARGET static void run(const ShoalCall *call, ShoalPhase phase, size_t part, siz
         multiply_all(call, phase, lines);
     } else {
         const Span rows = share(call->rows, 1, part, parts);
-        for (size_t row = rows.start; row < rows.end; row++)
-            pack_slot(shoal_slot(call->sums, row, hidden), hidden);
+        for (size_t row = rows.start; row < rows.end; row++) pack(call->sums + row * hidden, hidden, room);
     }
 }
