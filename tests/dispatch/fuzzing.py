@@ -13,7 +13,8 @@ from shoal.wire import frames, messages
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
 from tests.promises.lies import flip_bit
-from tests.promises.rig import Rig, SplitProofs
+from tests.promises.rig import Rig
+from tests.promises.station import SplitProofs
 
 HELLO = messages.encode(messages.Hello(messages.PROTOCOL, "5" * 64, 1, messages.Holdings(["a" * 64]), "n"))
 ODD_VALUES = [

@@ -4,7 +4,8 @@ import random
 import numpy as np
 
 from shoal.engine.cadence import LONGEST_DELAY_S, Cadence
-from tests.promises.rig import Rig, SplitProofs
+from tests.promises.rig import Rig
+from tests.promises.station import SplitProofs
 
 STRIDE_S = 0.2
 

@@ -12,7 +12,8 @@ from shoal.engine.convoys import CROWDED_ROWS, START_WAIT_S, Convoys
 from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire.row_messages import CellHealth, Mixed, Priority, Verdict
 from tests.promises.lies import add_to_sums, flip_bit
-from tests.promises.rig import Crowded, Rig
+from tests.promises.rig import Rig
+from tests.promises.station import Crowded
 from tests.promises.toys import SLICES, toy
 
 NEXT_DOOR_S = 0.0002

@@ -8,7 +8,8 @@ from collections import Counter
 
 from shoal.wire import frames
 from tests.promises.lies import add_to_sums, flip_bit
-from tests.promises.rig import Crowded, Rig, SplitProofs, WholeProofs
+from tests.promises.rig import Rig
+from tests.promises.station import Crowded, SplitProofs, WholeProofs
 from tests.promises.toys import SLICES
 from tests.promises.wires import LEASE_S
 from tests.store.fakes import Delay, away, direct

@@ -5,7 +5,8 @@ import pytest
 from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, messages
 from tests.promises.lies import flip_bit
-from tests.promises.rig import Rig, SplitProofs
+from tests.promises.rig import Rig
+from tests.promises.station import SplitProofs
 from tests.store.fakes import Delay, away, direct
 
 

@@ -5,7 +5,8 @@ import pytest
 from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire.row_messages import Verdict
 from tests.promises.lies import add_to_sums, flip_bit
-from tests.promises.rig import FAR_S, Crowded, Rig, SplitProofs
+from tests.promises.rig import FAR_S, Rig
+from tests.promises.station import Crowded, SplitProofs
 from tests.promises.toys import SLICES, toy, weights
 
 

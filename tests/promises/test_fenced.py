@@ -5,7 +5,8 @@ import pytest
 from shoal.dispatch.leases import Leases
 from shoal.wire import messages
 from shoal.wire.market_messages import Grant, Grants
-from tests.promises.rig import Rig, SplitProofs, WholeProofs
+from tests.promises.rig import Rig
+from tests.promises.station import SplitProofs, WholeProofs
 from tests.promises.wires import LEASE_S
 
 

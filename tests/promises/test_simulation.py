@@ -2,8 +2,8 @@ from collections import Counter
 
 import pytest
 
-from tests.promises.rig import Crowded
 from tests.promises.simulation import ConvoySimulation, Simulation
+from tests.promises.station import Crowded
 
 
 @pytest.mark.parametrize("planner", [None, Crowded])

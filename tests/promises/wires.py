@@ -6,6 +6,8 @@ from shoal.model.experts.work import HEADER
 from shoal.wire import frames, messages
 
 LEASE_S = 6.0
+TICK_S = 0.005
+NEAR_S, FAR_S = 0.001, 0.015  # One way.
 
 
 class Actor:
