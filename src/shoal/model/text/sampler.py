@@ -1,0 +1,105 @@
+"""One reply's sampler, for the reference and the engines alike.
+
+A token is a pure function of its logits and the tokens before it. So a caller may roll back, try
+drafts, or begin in the middle of a reply, and need never say so.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.model.arithmetic import TABLE_STEPS, Floats
+from shoal.model.text.grammar import Follower, Vocabulary
+from shoal.model.text.options import Options
+from shoal.model.text.sampling import MIN_TEMPERATURE, chain, sample
+from shoal.model.text.scores import least_of_best, score
+from shoal.model.trunk import native
+from shoal.model.trunk.softmax import EXP, softmax_levels
+
+
+class Pick(NamedTuple):
+    token: int
+    digest: bytes  # The logits digest up to and including this token.
+    scores: bytes = b""  # Packed `Scores`, if they were asked for.
+
+
+class Sampler:
+    """A position is an index into the whole sequence, prompt included. For one thread at a time."""
+
+    def __init__(
+        self,
+        vocabulary: Vocabulary,
+        prompt_tokens: int,
+        seed: int,
+        temperature: float,
+        top_p: float,
+        options: bytes = b"",
+        draw: native.Sampler = sample,
+    ) -> None:
+        self._vocabulary, self._draw = vocabulary, draw
+        self._seed, self._temperature, self._top_p = seed, temperature, top_p
+        self._is_plain = not options
+        self._options = Options.unpack(options)
+        self._dictation_start = prompt_tokens
+        self._reply_start = prompt_tokens + len(self._options.dictated)
+        self._prompt_seen: NDArray[np.bool_] | None = None
+
+    def pick(self, logits: Floats, tokens: Sequence[int], position: int, digest: bytes) -> Pick:
+        """The token at `position`. Only `tokens[:position]` is read. May raise `GrammarFailed`."""
+        if position < self._reply_start:
+            token = self._options.dictated[position - self._dictation_start]
+        else:
+            steered = logits if self._is_plain else self._steer(logits, tokens, position)
+            token = self._draw(steered, self._seed, position, self._temperature, self._top_p)
+            digest = chain(digest, logits)
+        count = self._options.logprobs
+        return Pick(token, digest, b"" if count is None else score(logits, token, count).pack())
+
+    def ends(self, token: int, position: int) -> bool:
+        return position >= self._reply_start and token in self._end_tokens
+
+    def dictated(self, position: int) -> list[int]:
+        """The tokens from `position` on that are known without their logits."""
+        return list(self._options.dictated[position - self._dictation_start :])
+
+    @cached_property
+    def _end_tokens(self) -> list[int]:
+        return self._vocabulary.end_tokens(self._options)
+
+    @cached_property
+    def _follower(self) -> Follower:
+        return Follower(self._vocabulary, self._options)
+
+    def _steer(self, logits: Floats, tokens: Sequence[int], position: int) -> Floats:
+        """Each step is one rounded float32 operation, so every machine gets the same bits."""
+        options, logits = self._options, logits.copy()
+        reply = list(tokens[self._reply_start : position])
+        if options.logit_bias:
+            biased, biases = zip(*options.logit_bias, strict=True)
+            logits[list(biased)] += np.array(biases, np.float32)
+        if options.repetition_penalty != 1:
+            self._penalize_repeats(logits, tokens, reply)
+        if options.frequency_penalty or options.presence_penalty:
+            used, counts = np.unique(np.array(reply, np.intp), return_counts=True)
+            logits[used] -= counts.astype(np.float32) * np.float32(options.frequency_penalty)
+            logits[used] -= np.float32(options.presence_penalty)
+        if options.grammar and (allowed := self._follower.allowed_after(reply)) is not None:
+            logits[~allowed] = -np.inf
+        if options.min_p and self._temperature >= MIN_TEMPERATURE:
+            weights = EXP[softmax_levels(logits, np.float32(TABLE_STEPS / self._temperature))]
+            logits[weights < np.float32(options.min_p) * EXP[0]] = -np.inf
+        if options.top_k:
+            logits[logits < least_of_best(logits, options.top_k)] = -np.inf
+        return logits
+
+    def _penalize_repeats(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> None:
+        if self._prompt_seen is None:
+            self._prompt_seen = np.zeros(len(logits), np.bool_)
+            self._prompt_seen[list(tokens[: self._reply_start])] = True
+        seen = self._prompt_seen.copy()
+        seen[reply] = True
+        penalty, repeated = np.float32(self._options.repetition_penalty), logits[seen]
+        logits[seen] = np.where(repeated > 0, repeated / penalty, repeated * penalty)
