@@ -14,11 +14,11 @@ Slot = tuple[int, str]  # A cell's id and a slice's hash.
 
 
 class Speed(msgspec.Struct, array_like=True, frozen=True):
-    """Measured. A call takes `rtt_s`, and keeps the device busy for its rows and its pieces."""
+    """Measured. A call takes `rtt_s`, and keeps the device busy for the rest."""
 
     rtt_s: float
-    row_s: float  # 0 until the device has answered a call.
-    piece_s: float
+    row_s: float  # To send one row's sum. 0 until the device has answered a call.
+    piece_s: float  # To compute one expert and send its proof.
 
 
 class DeviceReport(msgspec.Struct, array_like=True):
@@ -30,12 +30,13 @@ class DeviceReport(msgspec.Struct, array_like=True):
     loaded_bytes: int
     granted: list[Slot] | None  # The last grant that this dispatcher had for it.
     proven: list[str]  # Leased here, and it has answered a checked call for each.
-    answering: bool  # False while it is silent or its leases have expired.
+    answering: bool  # False while it is silent or slow, or its leases have expired.
     leaving: bool
     barred_s: float  # Above 0 when it has failed a check: for how much longer it is barred.
     speed: Speed
     name: str = ""
     owner: str = ""
+    slow: bool = False  # It is there, but answers too late to be of use.
 
 
 class Lead(Message):
@@ -50,6 +51,9 @@ class Report(Message):
     devices: list[DeviceReport]
     gone: list[str]  # Devices whose connection ended.
     demand: list[tuple[int, str, float]]  # Cell, slice, pieces asked of it since the last report.
+    # Cell, slice, and how long its queued proofs or replies now wait for a holder, in the cell's mean
+    # round trips. A slice that is not listed has no queue. Only a cell's primary lists its slices.
+    waits: list[tuple[int, str, float]] = msgspec.field(default_factory=list)
 
 
 class Grant(msgspec.Struct, array_like=True):
