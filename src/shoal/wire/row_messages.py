@@ -27,6 +27,14 @@ class Rows(Message, gc=False):
     priority: Priority
     may_run_ahead: bool  # The engine takes a result before its check, and can roll it back.
     rows: bytes
+    prompt_tokens: int = 0  # The new tokens of the whole prompt. A short one's rows go before a long one's.
+
+
+class Keep(Message, gc=False):
+    """Only the first so many rows of an answered job still matter. Its verdict need not wait for the rest."""
+
+    job: int
+    rows: int
 
 
 class Drop(Message, gc=False):
@@ -60,14 +68,18 @@ class CellHealth(msgspec.Struct, array_like=True):
     cell: int
     strength: int  # Leases that can take calls; 0 unless they cover a version's layer.
     reply_s: float  # What a reply's row would take if nothing queued.
-    prompt_wait_s: float  # How long the oldest short prompt has waited for a free holder.
+    prompt_wait_s: float = 0.0  # How long the oldest short prompt has waited for a free holder.
     shares_calls: bool = False  # A job's reply rows go in the same calls, and read the weights once.
     crowded: bool = False  # It gets so many reply rows that it would rather have several in a job.
+    unit_s: float = 0.0  # The mean time of a holder's smallest call, weighted by how much each can carry.
+    rows_per_s: float = 0.0  # What the holders could carry, for all engines together.
+    backlog_s: float = 0.0  # The rows and proofs that wait here, at that rate.
+    fullness: float = 0.0  # The share of it that has been in use lately.
 
 
 class Health(Message):
     cells: list[CellHealth]
 
 
-ToDispatcher = Attach | Rows | Drop
+ToDispatcher = Attach | Rows | Keep | Drop
 FromDispatcher = Mixed | Verdict | Stuck | Health
