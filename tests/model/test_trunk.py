@@ -1,24 +1,33 @@
 """The same bits from every build of the trunk, however rows are batched, chunked or cached."""
 
+import itertools
 import math
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from threadpoolctl import threadpool_limits
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import EXP_ONE, EXP_SIZE, TABLE_STEPS
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.experts.work import read_rows
-from shoal.model.format import Architecture
+from shoal.model.format import Architecture, Latent, SigmoidRouter
 from shoal.model.noise import float_noise
 from shoal.model.text.sampling import sample_numpy
 from shoal.model.trunk.check import check_known_answer, random_weights
-from shoal.model.trunk.kv_cache import KVCache, kv_bytes_per_token
+from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, kv_bytes_per_token
 from shoal.model.trunk.native import BUILDS, NativeTrunk, native_sampler
 from shoal.model.trunk.spec import NumpyTrunk
 
 every_build = pytest.mark.parametrize("build", ["numpy", *BUILDS])
+
+
+@pytest.fixture(autouse=True, scope="module")
+def one_blas_thread():
+    with threadpool_limits(1, "blas"):  # More only spin.
+        yield
 
 
 def make_trunk(weights, build, threads=1):
@@ -44,6 +53,28 @@ def random_shape(rng, **fixed):
         "renormalize_gates": rng.random() < 0.5,
     }
     return Architecture(**drawn | fixed)
+
+
+def mixed_recipes(rng, **fixed):
+    """Any of the recipes that DeepSeek-V3 has, with any of the others."""
+    drawn = {
+        "dense_layers": rng.choice([0, 1, 2]),
+        "dense_intermediate": rng.choice([16, 80, 1200]),
+        "shared_intermediate": rng.choice([0, 16, 96]),
+    }
+    if rng.random() < 0.7:
+        ranks = {"query_rank": rng.choice([0, 16, 96]), "rank": rng.choice([16, 48, 128, 512])}
+        latent = Latent(**ranks, key_dim=rng.choice([16, 48, 128]), value_dim=rng.choice([16, 80]))
+        drawn |= {"latent": latent, "heads": rng.choice([1, 3, 8, 35]), "kv_heads": 1, "qk_norm": False}
+    if rng.random() < 0.7:
+        groups, size = rng.choice([1, 3, 8]), rng.choice([2, 5, 32])
+        router = SigmoidRouter(groups=groups, top_groups=rng.randint(1, groups))
+        top_k = rng.randint(1, min(size * router.top_groups, 9))
+        drawn |= {"sigmoid_router": router, "experts": groups * size, "top_k": top_k}
+    return random_shape(rng, **drawn | fixed)
+
+
+every_kind = pytest.mark.parametrize("draw_shape", [random_shape, mixed_recipes])
 
 
 class Sequence:
@@ -110,10 +141,11 @@ def test_no_exp_entry_is_near_a_tie():
     assert min(abs(fraction - 0.5) for fraction in fractions) > 1e-6
 
 
+@every_kind
 @pytest.mark.parametrize("seed", range(24))
-def test_same_bits_for_any_build_batch_and_chunking(seed):
+def test_same_bits_for_any_build_batch_and_chunking(draw_shape, seed):
     rng = random.Random(seed)
-    shape = random_shape(rng)
+    shape = draw_shape(rng)
     weights = random_weights(str(seed), shape)
     lengths = [1, rng.randint(2, 40), rng.randint(41, 600 if seed % 6 == 0 else 140)]
     specification = NumpyTrunk(weights)
@@ -128,10 +160,10 @@ def test_same_bits_for_any_build_batch_and_chunking(seed):
 
 
 @pytest.mark.parametrize("build", BUILDS)
-def test_threads_change_no_bit(build):
-    shape = random_shape(
-        random.Random(0), layers=2, hidden=1024, heads=8, kv_heads=2, head_dim=64, vocab=13000
-    )
+@pytest.mark.parametrize("latent", [None, Latent(query_rank=256, rank=256, key_dim=64, value_dim=64)])
+def test_threads_change_no_bit(build, latent):
+    sizes = {"layers": 2, "hidden": 1024, "heads": 8, "head_dim": 64, "vocab": 13000, "qk_norm": False}
+    shape = random_shape(random.Random(0), **sizes, kv_heads=1 if latent else 2, latent=latent)
     weights = random_weights("wide", shape)
     trunks = NumpyTrunk(weights), NativeTrunk(weights, build, threads=3)
     expected, threaded = (Sequence(shape, "long", 150).run(trunk).outcome(trunk) for trunk in trunks)
@@ -150,33 +182,95 @@ def test_the_largest_products_do_not_overflow(build):
     assert NativeTrunk(weights, build).logits(lasts).tobytes() == NumpyTrunk(weights).logits(lasts).tobytes()
 
 
+@pytest.mark.parametrize("latent", [None, Latent(query_rank=0, rank=16, key_dim=16, value_dim=16)])
+def test_a_long_context_of_the_largest_values_does_not_overflow(latent):
+    """Every position has the same key, so all have the greatest weight, and values at their limit."""
+    sizes = {"layers": 1, "hidden": 16, "heads": 2, "kv_heads": 1, "head_dim": 16, "qk_norm": False}
+    shape = random_shape(random.Random(0), **sizes, context=40_000, attention_scale=1e-20, latent=latent)
+    weights = random_weights("long", shape)
+    token = bytes([127] * (kv_bytes_per_token(shape) - 8)) + np.float32([0.99, 0.99]).tobytes()
+    outcomes = set()
+    for build in ["numpy", *BUILDS]:
+        cache, hidden = KVCache(shape, shape.context), float_noise("last", 5, shape.hidden)
+        cache.load(0, token * (shape.context - 5))
+        make_trunk(weights, build).advance([(cache, hidden, shape.context - 5, 0, None)])
+        outcomes.add(hidden.tobytes())
+    assert len(outcomes) == 1
+
+
 @every_build
+@every_kind
 @pytest.mark.parametrize("seed", range(4))
-def test_a_copied_or_exported_prefix_gives_the_same_bits(build, seed):
+def test_a_shared_or_exported_prefix_gives_the_same_bits(build, draw_shape, seed):
     rng = random.Random(seed)
-    shape, prefix = random_shape(rng), rng.randint(1, 49)
+    shape, prefix = draw_shape(rng), rng.randint(PAGE_TOKENS, 149)
     trunk = make_trunk(random_weights(str(seed), shape), build)
-    whole = Sequence(shape, "chat", 50).run(trunk)
-    sibling = Sequence(shape, "chat", 50)
+    whole = Sequence(shape, "chat", 150).run(trunk)
+    sibling = Sequence(shape, "chat", 150)
     sibling.hidden[prefix:] *= -3  # It shares the prefix only.
-    sibling.run(trunk)
-    copied, loaded = Sequence(shape, "chat", 50), Sequence(shape, "chat", 50)
-    copied.cache, loaded.cache = KVCache(shape, 99), KVCache(shape, 70)
-    copied.cache.copy_from(sibling.cache, prefix)
-    exported = b"".join(sibling.cache.export(at, at + 1) for at in range(prefix))
+    siblings_own = sibling.run(trunk).cache.export(0, 150)
+    sharing, loaded = Sequence(shape, "chat", 150), Sequence(shape, "chat", 150)
+    full = prefix // PAGE_TOKENS
+    sharing.cache.pages[: full + 1] = [*sibling.cache.pages[:full], sibling.cache.pages[full].copy()]
+    exported = b"".join(sibling.cache.export(at, min(at + 7, prefix)) for at in range(0, prefix, 7))
     assert len(exported) == prefix * kv_bytes_per_token(shape)
     loaded.cache.load(0, exported)
-    for sequence in (copied, loaded):
+    for sequence in (sharing, loaded):
         sequence.done = [prefix] * shape.layers
         sequence.run(trunk)
         assert sequence.hidden[prefix:].tobytes() == whole.hidden[prefix:].tobytes()
-        assert sequence.cache.export(0, 50) == whole.cache.export(0, 50)
+        assert sequence.cache.export(0, 150) == whole.cache.export(0, 150)
+    assert sibling.cache.export(0, 150) == siblings_own
 
 
 @every_build
+def test_logits_of_several_rows_are_those_of_each(build):
+    shape = random_shape(random.Random(0), vocab=33)
+    trunk = make_trunk(random_weights("chain", shape), build)
+    hidden, mixed = float_noise("chain", 2, 80, shape.hidden)
+    each = trunk.logits([(hidden[: row + 1], mixed[row].tobytes()) for row in range(80)])
+    chains = trunk.logits([(hidden[:9], mixed[3:9].tobytes()), (hidden, mixed[9:].tobytes())])
+    assert chains.shape == (77, 33) and chains.tobytes() == each[3:].tobytes()
+    for wrong in (None, b"", mixed[0].tobytes()[:-1], mixed[:3].tobytes()):
+        with pytest.raises(BadInput, match="`mixed`"):
+            trunk.logits([(hidden[:2], wrong)])
+
+
 @pytest.mark.parametrize("seed", range(4))
-def test_any_floats_in_mixed_give_valid_rows_and_can_be_undone(build, seed):
-    shape = random_shape(random.Random(seed), layers=3)
+def test_a_model_without_experts_takes_one_step(seed):
+    no_experts = {"layers": 0, "experts": 0, "top_k": 0, "intermediate": 0, "sigmoid_router": None}
+    shape = mixed_recipes(random.Random(seed), **no_experts, dense_layers=3)
+    weights, outcomes = random_weights("dense", shape), set()
+    for build in ["numpy", *BUILDS]:
+        for cuts in ([0, 100], [0, 1, 70, 100]):
+            trunk, cache = make_trunk(weights, build), KVCache(shape, 100)
+            hidden = float_noise("dense", 100, shape.hidden)
+            steps = [(cache, hidden[start:end], start, 0, None) for start, end in itertools.pairwise(cuts)]
+            assert not any(trunk.advance(steps))
+            outcomes.add(trunk.logits([(hidden, None)]).tobytes())
+    assert len(outcomes) == 1
+
+
+@pytest.mark.parametrize("build", BUILDS)
+def test_other_threads_run_during_a_long_step_and_may_drop_its_pages(build):
+    shape = random_shape(random.Random(0), layers=1, hidden=64, context=4000)
+    trunk = make_trunk(random_weights("long", shape), build)
+    expected, sequence = Sequence(shape, "long", 4000).run(trunk), Sequence(shape, "long", 4000)
+    first, last = sequence.hidden[[0, -1]].copy()
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(sequence.run, trunk)
+        while (sequence.hidden[0] == first).all():
+            pass
+        was_midway = (sequence.hidden[-1] == last).all()
+        sequence.cache.pages.clear()
+    assert was_midway and running.result().rows == expected.rows
+
+
+@every_build
+@every_kind
+@pytest.mark.parametrize("seed", range(4))
+def test_any_floats_in_mixed_give_valid_rows_and_can_be_undone(build, draw_shape, seed):
+    shape = draw_shape(random.Random(seed), layers=3)
     weights = random_weights(str(seed), shape)
     trunk, specification = make_trunk(weights, build), NumpyTrunk(weights)
     lied_to, expected = Sequence(shape, "chat", 30), Sequence(shape, "chat", 30)
@@ -200,7 +294,7 @@ def test_any_floats_in_mixed_give_valid_rows_and_can_be_undone(build, seed):
 def test_router_ties_go_to_the_lowest_expert(build):
     shape = random_shape(random.Random(0), layers=1, experts=40, top_k=4)
     weights = random_weights("ties", shape)
-    router = weights.layers[0].router
+    router = weights.layers[0].routing.router
     router.scales[:], router.bias[:], router.bias[[30, 7]] = 0, 0, 1
     (row,) = read_rows(Sequence(shape, "one", 1).run(make_trunk(weights, build)).rows[0], shape.hidden)
     assert [expert for expert, _ in row.picks] == [7, 30, 0, 1]
@@ -210,7 +304,7 @@ def test_router_ties_go_to_the_lowest_expert(build):
 @pytest.mark.parametrize(
     ("position", "layer", "mixed_bytes", "cause"),
     [
-        (9, 0, None, "fit its cache"),
+        (PAGE_TOKENS - 1, 0, None, "fit its cache"),
         (-1, 0, None, "fit its cache"),
         (0, 2, 128, "layer of the model"),
         (0, -1, 128, "layer of the model"),
@@ -232,6 +326,6 @@ def test_a_cache_refuses_what_does_not_fit():
     with pytest.raises(BadInput, match="whole number"):
         cache.load(0, token[1:])
     with pytest.raises(BadInput, match="do not fit"):
-        cache.load(3, token * 2)
+        cache.load(PAGE_TOKENS - 1, token * 2)
     with pytest.raises(BadInput, match="do not fit"):
-        cache.copy_from(KVCache(shape, 9), 5)
+        cache.export(0, PAGE_TOKENS + 1)

@@ -32,6 +32,12 @@ def command() -> None:
 @click.option("--hot-share", default=0.4, help="The share of the router's picks that go to them.")
 @click.option("--hot-layout", type=click.Choice(["scattered", "adjacent"]), default="scattered")
 @click.option("--context", default=8192, help="In tokens.")
+@click.option(
+    "--architecture",
+    type=click.Choice(["plain", "deepseek_v3"]),
+    default="plain",
+    help="deepseek_v3 has latent attention, a sigmoid router, shared experts and an added dense layer.",
+)
 def toy(out: Path, **options: Any) -> None:
     """Make a model with random weights in the folder OUT."""
     _describe(make_toy(out, **options))

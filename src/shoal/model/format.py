@@ -17,25 +17,61 @@ Hash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Size = Annotated[int, msgspec.Meta(ge=1)]
 Index = Annotated[int, msgspec.Meta(ge=0)]
 
-# The ranges keep every integer sum exact, and every count within its field on the wire.
+# The ranges keep every integer sum exact, and every count within its field on the wire: least, most, step.
 _RANGES = {
-    "layers": (1, 1024),
-    "experts": (1, 4096),
-    "top_k": (1, 64),
-    "hidden": (16, 16384),
-    "intermediate": (16, 16384),
-    "heads": (1, 256),
-    "kv_heads": (1, 256),
-    "head_dim": (16, 256),
-    "vocab": (1, 2**20),
-    "context": (2, 2**20),
+    "layers": (0, 1024, 1),
+    "hidden": (16, 16384, 16),
+    "heads": (1, 256, 1),
+    "kv_heads": (1, 256, 1),
+    "head_dim": (16, 256, 16),
+    "vocab": (1, 2**20, 1),
+    "context": (2, 2**20, 1),
+    "dense_layers": (0, 1024, 1),
+    "dense_intermediate": (0, 65536, 16),
+    "shared_intermediate": (0, 65536, 16),
+}
+_EXPERT_RANGES = {"experts": (1, 4096, 1), "top_k": (1, 64, 1), "intermediate": (16, 16384, 16)}
+_LATENT_RANGES = {
+    "query_rank": (0, 16384, 16),
+    "rank": (16, 512, 16),
+    "key_dim": (16, 256, 16),
+    "value_dim": (16, 256, 16),
 }
 
 
-class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+def _check_ranges(struct: msgspec.Struct, ranges: dict[str, tuple[int, int, int]]) -> None:
+    for name, (least, most, step) in ranges.items():
+        value = getattr(struct, name)
+        if not least <= value <= most:
+            raise BadInput(f"{name} must be from {least} to {most}, not {value}")
+        if value % step:
+            raise BadInput(f"{name} must be a multiple of {step}, not {value}")
+
+
+class Latent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Latent attention. The architecture's `head_dim` is then the width of the RoPE key."""
+
+    query_rank: int  # 0 if the queries are not compressed.
+    rank: int
+    key_dim: int  # Of a head's query, the part that meets the latent.
+    value_dim: int
+
+    def __post_init__(self) -> None:
+        _check_ranges(self, _LATENT_RANGES)
+
+
+class SigmoidRouter(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    groups: int
+    top_groups: int
+
+    def __post_init__(self) -> None:
+        _check_ranges(self, {"groups": (1, 64, 1), "top_groups": (1, self.groups, 1)})
+
+
+class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """The forward pass's shape. Constant multipliers are folded into the weights' scales."""
 
-    layers: int
+    layers: int  # Those with experts. Outside the trunk, a layer is always one of these.
     experts: int
     top_k: int
     hidden: int
@@ -48,22 +84,48 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     norm_epsilon: float
     attention_scale: float
     qk_norm: bool  # Each head's query and key pass through an RMSNorm.
-    renormalize_gates: bool  # The softmax runs over the chosen experts, not over all.
+    renormalize_gates: bool  # The chosen experts' gates add up to 1.
+    dense_layers: int = 0  # They have no experts, and come first.
+    dense_intermediate: int = 0
+    shared_intermediate: int = 0  # Of an expert that every token takes, and that the trunk computes.
+    latent: Latent | None = None  # None for grouped attention.
+    sigmoid_router: SigmoidRouter | None = None  # None for a softmax.
 
     def __post_init__(self) -> None:
-        for name, (least, most) in _RANGES.items():
-            if not least <= getattr(self, name) <= most:
-                raise BadInput(f"{name} must be from {least} to {most}, not {getattr(self, name)}")
-        for name in ("hidden", "intermediate", "head_dim"):
-            if getattr(self, name) % 16:
-                raise BadInput(f"{name} must be a multiple of 16, not {getattr(self, name)}")
+        _check_ranges(self, _RANGES)
+        if not self.depth:
+            raise BadInput("a model needs one or more layers")
+        _check_ranges(self, _EXPERT_RANGES if self.layers else dict.fromkeys(_EXPERT_RANGES, (0, 0, 1)))
         for name in ("norm_epsilon", "attention_scale"):
             if not 1e-20 <= getattr(self, name) <= 1e3:
                 raise BadInput(f"{name} must be from 1e-20 to 1000, not {getattr(self, name)}")
+        if self.dense_layers and not self.dense_intermediate:
+            raise BadInput("dense layers need a dense_intermediate")
         if self.top_k > self.experts:
             raise BadInput(f"top_k ({self.top_k}) must not exceed experts ({self.experts})")
         if self.heads % self.kv_heads:
             raise BadInput(f"heads ({self.heads}) must be a multiple of kv_heads ({self.kv_heads})")
+        if self.latent and (self.kv_heads > 1 or self.qk_norm):
+            raise BadInput("latent attention has one of kv_heads, and no qk_norm")
+        if router := self.sigmoid_router:
+            size, spare = divmod(self.experts, router.groups)
+            if spare or size < 2 or size * router.top_groups < self.top_k:
+                raise BadInput(
+                    f"{self.experts} experts must make {router.groups} equal groups of two or more, "
+                    f"and {router.top_groups} of those must hold top_k ({self.top_k})"
+                )
+
+    @property
+    def depth(self) -> int:
+        return self.dense_layers + self.layers
+
+    @property
+    def uses_sigmoid(self) -> bool:
+        return bool(self.dense_layers or self.shared_intermediate or self.sigmoid_router)
+
+    def swiglu_width(self, index: int) -> int:
+        """Of what the trunk computes after attention, or 0. `index` counts the dense layers too."""
+        return self.dense_intermediate if index < self.dense_layers else self.shared_intermediate
 
 
 class FileInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -97,7 +159,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     architecture: Architecture
     slices: list[list[SliceInfo]]  # By layer, in order of expert.
     floors: list[Annotated[int, msgspec.Meta(ge=-100, le=60)]]  # A layer's sums count units of 2^floor.
-    layers: list[FileInfo]  # Each layer's norms, attention and router.
+    layers: list[FileInfo]  # The trunk's part of each layer, the dense ones first.
     ends: FileInfo  # The embedding, the RoPE tables, the last norm and the head.
     tokenizer: FileInfo
     chat: Chat
@@ -112,8 +174,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
                 f"it needs revision {self.arithmetic} of the arithmetic, "
                 f"and this Shoal has revision {ARITHMETIC_REVISION}"
             )
-        for name in ("slices", "floors", "layers"):
-            if len(getattr(self, name)) != self.architecture.layers:
+        shape = self.architecture
+        for name, count in (("slices", shape.layers), ("floors", shape.layers), ("layers", shape.depth)):
+            if len(getattr(self, name)) != count:
                 raise BadInput(f"{name} must have one entry for each layer")
         for layer, slices in enumerate(self.slices):
             starts = [(info.layer, info.first_expert) for info in slices]

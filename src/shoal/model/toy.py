@@ -15,23 +15,22 @@ from shoal.model.format import (
     Architecture,
     FileInfo,
     FolderWriter,
+    Latent,
     Manifest,
     Model,
+    SigmoidRouter,
     SliceInfo,
 )
-from shoal.model.noise import NOISE_RMS, float_noise, noise, random_linear, shuffled
+from shoal.model.noise import NOISE_RMS, noise, shuffled
 from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
-from shoal.model.trunk.weights import Ends, Layer, Weights, encode_weights, rope_table
+from shoal.model.toy_trunk import ROUTER_GAIN, SWIGLU_RMS, toy_ends, toy_layer
+from shoal.model.trunk.weights import Layer, Weights, encode_weights
 
 __all__ = ["make_toy", "toy_words", "vary_toy"]
 
 MAX_EXPERT_BYTES = 16 * 2**30
 
 _HEAD_DIM = 16
-_SWIGLU_RMS = 0.6  # Of silu(g) * u, for standard normal g and u.
-_ROUTER_GAIN = 0.5  # Low, so that every chosen expert has a gate that matters.
-_HEAD_GAIN = 1.5
-_NEVER = -1000  # The bias of tokens that are not words. No temperature up to 2 overcomes it.
 _SKEW_SAMPLES = 4096
 
 
@@ -61,9 +60,14 @@ def make_toy(
     hot_share: float = 0.4,
     hot_layout: Literal["scattered", "adjacent"] = "scattered",
     context: int = 8192,
+    architecture: Literal["plain", "deepseek_v3"] = "plain",
 ) -> Model:
     """Each router sends `hot_share` of its picks to `hot_experts` of the layer, or all they can take."""
     shape = _architecture(layers, experts, top_k, hidden, intermediate, context)
+    if architecture == "deepseek_v3":
+        shape = _like_deepseek(shape)
+    elif architecture != "plain":
+        raise BadInput(f"architecture must be 'plain' or 'deepseek_v3', not {architecture!r}")
     skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
     if experts_per_slice < 1:
         raise BadInput(f"experts_per_slice must be at least 1, not {experts_per_slice}")
@@ -72,7 +76,7 @@ def make_toy(
         (first, min(experts_per_slice, experts - first)) for first in range(0, experts, experts_per_slice)
     ]
     floor = _floor(shape)
-    toy_layers = [_layer(f"{seed} layer {layer}", shape, floor) for layer in range(layers)]
+    toy_layers = [toy_layer(f"{seed} layer {index}", shape, index, floor) for index in range(shape.depth)]
     return writer.finish(
         Manifest(
             name="shoal-toy",
@@ -84,7 +88,7 @@ def make_toy(
             ],
             floors=[floor] * layers,
             layers=_add_layers(writer, str(seed), shape, toy_layers, skew),
-            ends=writer.add(encode_weights(_ends(str(seed), shape))),
+            ends=writer.add(encode_weights(toy_ends(str(seed), shape))),
             tokenizer=writer.add(toy_tokenizer()),
             chat=CHAT,
             stop_tokens=[],
@@ -150,9 +154,25 @@ def _architecture(
     return shape
 
 
+def _like_deepseek(shape: Architecture) -> Architecture:
+    """One dense layer comes before the others. As there, half of up to 8 groups of experts take part."""
+    fitting = (n for n in (8, 4, 2) if shape.experts % n == 0 and shape.experts >= 2 * max(n, shape.top_k))
+    groups = next(fitting, 1)
+    return msgspec.structs.replace(
+        shape,
+        kv_heads=1,
+        attention_scale=1 / math.sqrt(2 * _HEAD_DIM),
+        dense_layers=1,
+        dense_intermediate=4 * shape.intermediate,
+        shared_intermediate=shape.intermediate,
+        latent=Latent(query_rank=32, rank=32, key_dim=_HEAD_DIM, value_dim=_HEAD_DIM),
+        sigmoid_router=SigmoidRouter(groups=groups, top_groups=max(groups // 2, 1)),
+    )
+
+
 def _floor(shape: Architecture) -> int:
     """As calibration would find it: two below the exponent that the most heavily gated expert needs."""
-    usual_peak = 4 * _SWIGLU_RMS * math.sqrt(hadamard_block(shape.intermediate)) / shape.top_k
+    usual_peak = 4 * SWIGLU_RMS * math.sqrt(hadamard_block(shape.intermediate)) / shape.top_k
     return math.frexp(usual_peak)[1] - 7 - 2
 
 
@@ -173,24 +193,6 @@ def _add_slice(
     return writer.add_slice(data, layer, first, count)
 
 
-def _layer(label: str, shape: Architecture, floor: int) -> Layer:
-    # All layers together add about as much as the embedding holds. Much more, and every token's hidden
-    # state would drift to the same direction, and so to the same experts.
-    gain = 1 / math.sqrt(shape.layers)
-    blocks = hadamard_block(shape.intermediate) * hadamard_block(shape.hidden)
-    experts_rms = _SWIGLU_RMS * NOISE_RMS * math.sqrt(shape.intermediate * blocks / shape.top_k)
-    return Layer(
-        attention_norm=np.ones(shape.hidden, np.float32),
-        qkv=random_linear(f"{label} qkv", (shape.heads + 2 * shape.kv_heads) * _HEAD_DIM, shape.hidden, 1.25),
-        query_norm=np.ones(_HEAD_DIM, np.float32),
-        key_norm=np.ones(_HEAD_DIM, np.float32),
-        output=random_linear(f"{label} output", shape.hidden, shape.heads * _HEAD_DIM, gain),
-        experts_norm=np.ones(shape.hidden, np.float32),
-        router=random_linear(f"{label} router", shape.experts, shape.hidden, _ROUTER_GAIN),
-        experts_scale=np.full(shape.hidden, math.ldexp(gain / experts_rms, floor), np.float32),
-    )
-
-
 def _add_layers(
     writer: FolderWriter, label: str, shape: Architecture, layers: list[Layer], skew: _Skew
 ) -> list[FileInfo]:
@@ -199,11 +201,14 @@ def _add_layers(
     lead = _lead_for_share(shape, hot_count, skew.hot_share)
     files = []
     for index, layer in enumerate(layers):
-        order = shuffled(f"{label} hot {index}", shape.experts)
-        first = order[0] % (shape.experts - hot_count + 1)
-        bias = np.zeros(shape.experts, np.float32)
-        bias[order[:hot_count] if skew.hot_layout == "scattered" else slice(first, first + hot_count)] = lead
-        files.append(writer.add(encode_weights(layer._replace(router=layer.router._replace(bias=bias)))))
+        if routing := layer.routing:
+            order = shuffled(f"{label} hot {index}", shape.experts)
+            first = order[0] % (shape.experts - hot_count + 1)
+            hot = order[:hot_count] if skew.hot_layout == "scattered" else slice(first, first + hot_count)
+            bias = np.zeros(shape.experts, np.float32)
+            bias[hot] = lead
+            layer = layer._replace(routing=routing._replace(router=routing.router._replace(bias=bias)))
+        files.append(writer.add(encode_weights(layer)))
     return files
 
 
@@ -221,15 +226,4 @@ def _lead_for_share(shape: Architecture, hot_count: int, share: float) -> float:
         return 0.0
     needed = np.sort(cold[:, shape.top_k - 1 - ranks] - hot[:, ranks], axis=None)
     index = min(max(round((share * shape.top_k - sure) * _SKEW_SAMPLES), 0), len(needed) - 1)
-    return float(needed[index]) * _ROUTER_GAIN / (NOISE_RMS * math.sqrt(terms))
-
-
-def _ends(label: str, shape: Architecture) -> Ends:
-    head = random_linear(f"{label} head", shape.vocab, shape.hidden, _HEAD_GAIN)
-    head.bias[len(toy_words()) :] = _NEVER
-    return Ends(
-        embedding=float_noise(f"{label} embedding", shape.vocab, shape.hidden),
-        rope=rope_table(shape.context, _HEAD_DIM, 10_000.0),
-        norm=np.ones(shape.hidden, np.float32),
-        head=head,
-    )
+    return float(needed[index]) * ROUTER_GAIN / (NOISE_RMS * math.sqrt(terms))

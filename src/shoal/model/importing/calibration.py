@@ -34,9 +34,10 @@ class Calibration:
         trunk = NumpyTrunk(Weights(self._shape, [layer], self._ends))
         (rows,) = trunk.advance([(KVCache(self._shape, len(self._hidden)), self._hidden, 0, 0, None)])
         floor = self._usual_exponent(slices, rows) - _BITS_BELOW_MEDIAN
-        layer = layer._replace(experts_scale=layer.experts_scale * pow2(floor))
-        self._hidden = add_experts(self._hidden, run_experts(slices, floor, rows, self._shape.top_k), layer)
-        return layer, floor
+        assert layer.routing is not None
+        routing = layer.routing._replace(experts_scale=layer.routing.experts_scale * pow2(floor))
+        self._hidden = add_experts(self._hidden, run_experts(slices, floor, rows, self._shape.top_k), routing)
+        return layer._replace(routing=routing), floor
 
     def _usual_exponent(self, slices: tuple[Slice, ...], rows: bytes) -> int:
         """The median over tokens of the exponent that a token's loudest expert needs."""

@@ -6,7 +6,8 @@ from numpy.typing import NDArray
 from shoal.model.arithmetic import TINY, Floats, hadamard, hadamard_block, quant, sigmoid_table
 from shoal.model.experts.slices import encode_slice
 from shoal.model.importing.checkpoint import EMBEDDING, HEAD, LAST_NORM, Checkpoint
-from shoal.model.trunk.weights import Ends, Layer, Linear, rope_table
+from shoal.model.trunk.rope import rope_frequencies, rope_table
+from shoal.model.trunk.weights import Ends, GroupedAttention, Layer, Linear, Routing
 
 _HEAD_ROWS = 8192  # Converted at once.
 
@@ -23,7 +24,7 @@ def convert_ends(checkpoint: Checkpoint) -> Ends:
     embedding *= config.embedding_factor
     return Ends(
         embedding=embedding,
-        rope=rope_table(shape.context, shape.head_dim, config.rope_theta),
+        rope=rope_table(shape.context, rope_frequencies(shape.head_dim, config.rope_theta)),
         norm=checkpoint.tensor(LAST_NORM),
         head=Linear.from_rows(rows, scales * config.logits_factor),
     )
@@ -49,13 +50,14 @@ def convert_layer(checkpoint: Checkpoint, layer: int, column_scales: Floats) -> 
 
     return Layer(
         attention_norm=checkpoint.of_layer(layer, "input_layernorm.weight"),
-        qkv=attention("qkv", 1.0),
-        query_norm=head_norm("q"),
-        key_norm=head_norm("k"),
-        output=attention("o", config.residual_factor),
+        attention=GroupedAttention(
+            attention("qkv", 1.0), head_norm("q"), head_norm("k"), attention("o", config.residual_factor)
+        ),
         experts_norm=checkpoint.of_layer(layer, "post_attention_layernorm.weight"),
-        router=Linear.from_rows(*_quantize_rows(checkpoint.router(layer))),
-        experts_scale=column_scales * config.residual_factor,
+        routing=Routing(
+            Linear.from_rows(*_quantize_rows(checkpoint.router(layer))),
+            column_scales * config.residual_factor,
+        ),
     )
 
 

@@ -1,4 +1,4 @@
-/* The trunk's kernels: trunk_numpy.py and sampling.py in C, with the same bits. */
+/* The trunk's kernels: trunk/spec.py and text/sampling.py in C, with the same bits. */
 #ifndef SHOAL_TRUNK_H
 #define SHOAL_TRUNK_H
 
@@ -7,8 +7,12 @@
 #include "arithmetic.h"
 
 #define PANEL 16
+#define PAGE_TOKENS 64
 #define MAX_HEAD_DIM 256
+#define MAX_RANK 512
+#define MAX_EXPERTS 4096
 #define MAX_TOP_K 64
+#define MAX_GROUPS 64
 #define MAX_BATCH_ROWS 64
 #define MAX_THREADS 64
 
@@ -18,26 +22,32 @@ typedef struct {
     size_t outputs, inputs;
 } Linear;
 
+/* As in weights.py. What a layer's recipes don't use is zero. */
 typedef struct {
-    const float *attention_norm, *query_norm, *key_norm, *experts_norm, *experts_scale;
-    Linear qkv, output, router;
+    const float *attention_norm, *query_norm, *key_norm, *latent_norm;
+    Linear qkv, compress, queries, keys, values, output;
+    const float *experts_norm, *experts_scale, *choice_bias;
+    Linear router, gate_up, down;
 } Layer;
 
 typedef struct {
-    size_t layer_count, experts, top_k, hidden, heads, kv_heads, head_dim, vocab, context, threads;
-    float norm_epsilon, attention_factor;
-    int qk_norm, renormalize_gates;
-    const float *exp, *rope, *norm;
+    size_t dense_layers, expert_layers, experts, top_k, hidden, heads, kv_heads, head_dim, vocab, context;
+    size_t query_rank, rank, key_dim, value_dim; /* zero without latent attention */
+    size_t groups, top_groups;                   /* zero without a sigmoid router */
+    float norm_epsilon, attention_scale, attention_factor;
+    bool qk_norm, renormalize_gates;
+    size_t threads, widest; /* the most values that a row has between two projections */
+    const float *exp, *sigmoid, *rope, *norm;
     Linear head;
-    Layer layers[];
+    Layer layers[]; /* the dense ones first */
 } Trunk;
 
-/* One token on its way through one layer. */
+/* One token on its way through one layer. The rows of one step have the same `pages`. */
 typedef struct {
     float *hidden;
-    const char *mixed; /* float32, perhaps unaligned; NULL at layer 0 */
-    int8_t *cache;     /* this layer's part of a KVCache */
-    size_t slots, position;
+    const char *mixed; /* float32, perhaps unaligned; NULL if no experts come before */
+    int8_t *const *pages;
+    size_t position;
     char *out; /* receives the row for the experts, or the logits */
 } Row;
 
@@ -62,11 +72,23 @@ extern const Kernels trunk_avx512, trunk_avx2, trunk_portable;
 SHOAL_INLINE size_t smaller(size_t a, size_t b) { return a < b ? a : b; }
 SHOAL_INLINE size_t larger(size_t a, size_t b) { return a > b ? a : b; }
 SHOAL_INLINE size_t whole_panels(size_t n) { return (n + PANEL - 1) / PANEL * PANEL; }
+SHOAL_INLINE size_t whole_parts(size_t n, size_t part) { return (n + part - 1) / part; }
 
-/* Of one layer and head in a KVCache: keys, values, the keys' scales and the values' scales. */
-SHOAL_INLINE size_t head_bytes(const Trunk *trunk, size_t slots) { return slots * 2 * (trunk->head_dim + 4); }
+SHOAL_INLINE size_t depth(const Trunk *trunk) { return trunk->dense_layers + trunk->expert_layers; }
 
-SHOAL_INLINE size_t row_bytes(const Trunk *trunk) { return 4 + trunk->hidden + 2 + trunk->top_k * 6; }
+/* A page has a stretch for each layer and head: keys, values and two scales a token. See kv_cache.py. */
+SHOAL_INLINE size_t stretch_bytes(const Trunk *trunk) {
+    return PAGE_TOKENS * (trunk->head_dim + (trunk->rank ? trunk->rank : trunk->head_dim) + 2 * sizeof(float));
+}
+
+/* What one cached position costs a row at one layer, in products of a projection. */
+SHOAL_INLINE size_t products_a_position(const Trunk *trunk) {
+    return trunk->heads * (3 * (trunk->rank ? trunk->rank : trunk->head_dim) + 128);
+}
+
+SHOAL_INLINE size_t row_bytes(const Trunk *trunk) {
+    return trunk->expert_layers ? 4 + trunk->hidden + 2 + trunk->top_k * 6 : 0;
+}
 
 /* Does every part of a job, on as many of the trunk's threads as so many products can keep busy. */
 typedef void (*PartWork)(const void *job, size_t part, size_t thread);

@@ -24,6 +24,20 @@ TARGET SHOAL_INLINE Lanes multiply_add(Lanes sums, Pairs weights, const int16_t 
                    _mm256_add_epi32(sums.high, _mm256_madd_epi16(weights.high, inputs))};
 }
 
+TARGET SHOAL_INLINE Lanes load_lanes(const int32_t *sums) {
+    const __m256i *halves = (const __m256i *)sums;
+    return (Lanes){_mm256_loadu_si256(halves), _mm256_loadu_si256(halves + 1)};
+}
+
+TARGET SHOAL_INLINE void store_lanes(int32_t *sums, Lanes lanes) {
+    _mm256_storeu_si256((__m256i *)sums, lanes.low);
+    _mm256_storeu_si256((__m256i *)sums + 1, lanes.high);
+}
+
+TARGET SHOAL_INLINE void look_up(const float *table, const int32_t *indexes, float *out) {
+    for (size_t i = 0; i < PANEL; i++) out[i] = table[indexes[i]];
+}
+
 #include "trunk_pass.h"
 #include "trunk_sample.h"
 

@@ -18,6 +18,14 @@ TARGET SHOAL_INLINE Lanes multiply_add(Lanes sums, Pairs weights, const int16_t 
     return _mm512_dpwssd_epi32(sums, weights, _mm512_broadcastd_epi32(_mm_loadu_si32(pair)));
 }
 
+TARGET SHOAL_INLINE Lanes load_lanes(const int32_t *sums) { return _mm512_loadu_si512(sums); }
+
+TARGET SHOAL_INLINE void store_lanes(int32_t *sums, Lanes lanes) { _mm512_storeu_si512(sums, lanes); }
+
+TARGET SHOAL_INLINE void look_up(const float *table, const int32_t *indexes, float *out) {
+    _mm512_storeu_ps(out, _mm512_i32gather_ps(_mm512_loadu_si512(indexes), table, sizeof(float)));
+}
+
 #include "trunk_pass.h"
 #include "trunk_sample.h"
 

@@ -22,13 +22,33 @@ KERNEL int32_t softmax_level(float best, float score, float steps_per_unit) {
     return shoal_rint(gap < SHOAL_EXP_SIZE - 1 ? gap : SHOAL_EXP_SIZE - 1) & (SHOAL_EXP_SIZE - 1);
 }
 
-/* Replaces the scores by their softmax weights, and returns the sum of those. */
+/* Replaces the scores by their softmax weights, and returns the sum of those. n is a multiple of 16. */
 KERNEL float softmax_weights(const float *restrict exp, float *restrict scores, size_t n) {
+    enum { RUN = 256 }; /* so many weights add up within int32 */
     const float best = maximum(scores, n);
-    for (size_t i = 0; i < n; i++) scores[i] = exp[softmax_level(best, scores[i], SHOAL_TABLE_STEPS)];
     int64_t total = 0;
-    for (size_t i = 0; i < n; i++) total += shoal_rint(scores[i]);
+    for (float *run = scores; run < scores + n; run += RUN) {
+        const size_t count = smaller(RUN, (size_t)(scores + n - run)) / PANEL * PANEL;
+        int32_t levels[PANEL], sum = 0;
+        for (float *at = run; at < run + count; at += PANEL) {
+#pragma GCC unroll 1
+            for (size_t i = 0; i < PANEL; i++) levels[i] = softmax_level(best, at[i], SHOAL_TABLE_STEPS);
+            look_up(exp, levels, at);
+        }
+        for (size_t i = 0; i < count; i++) sum += (int32_t)run[i];
+        total += sum;
+    }
     return (float)total;
+}
+
+/* The scores from `end` up to `span` get no weight. */
+KERNEL float softmax_of_first(const float *exp, float *scores, size_t end, size_t span) {
+    for (size_t i = end; i < span; i++) scores[i] = -__builtin_inff();
+    return softmax_weights(exp, scores, span);
+}
+
+KERNEL float sigmoid(const float *table, float x) {
+    return table[SHOAL_SIGMOID_MIDDLE + shoal_rint(shoal_clip(x * SHOAL_TABLE_STEPS, SHOAL_SIGMOID_MIDDLE))];
 }
 
 /* `x` and `out` may be the same array. */

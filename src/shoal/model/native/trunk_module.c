@@ -1,11 +1,8 @@
-/* shoal.model._trunk_kernels. Every size is checked here, so the kernels trust what they are given. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
+/* shoal.model._trunk_kernels: from Python's steps to batches of rows. */
+#include "trunk_module.h"
 
-#include "trunk.h"
-
-#define CAPSULE_NAME "shoal.trunk"
-#define PRODUCTS_WITHOUT_GIL (1 << 20) /* for less, handing over the lock costs more than it gives */
+#define PRODUCTS_WITHOUT_GIL (4 << 20) /* for less, handing over the lock costs more than it gives */
+#define HEAD SIZE_MAX                  /* in place of a layer */
 
 static const Kernels *const builds[] = {
 #ifdef __x86_64__
@@ -15,9 +12,9 @@ static const Kernels *const builds[] = {
     &trunk_portable,
 };
 
-static PyObject *bad_input, *memory_name, *capacity_name;
+static PyObject *bad_input, *pages_name;
 
-static bool refuse(const char *message) {
+bool trunk_refuse(const char *message) {
     if (!PyErr_Occurred()) PyErr_SetString(bad_input, message);
     return false;
 }
@@ -30,7 +27,7 @@ static size_t as_size(PyObject *number) {
 static const Kernels *find_build(PyObject *index) {
     const size_t i = as_size(index);
     if (i < Py_ARRAY_LENGTH(builds) && builds[i]->is_supported()) return builds[i];
-    refuse("this CPU has no such build of the kernels");
+    trunk_refuse("this CPU has no such build of the kernels");
     return NULL;
 }
 
@@ -39,89 +36,13 @@ static bool expect_arguments(Py_ssize_t given, Py_ssize_t expected) {
     return given == expected;
 }
 
-/* ---- The weights ---- */
-
-typedef struct {
-    PyObject *arrays; /* a tuple, in the order of the fields of weights.py */
-    Py_ssize_t next;
-} Reader;
-
-/* The capsule keeps the arrays alive, and they are never resized. */
-static const void *read_array(Reader *reader, size_t bytes) {
-    Py_buffer view;
-    PyObject *array = PyErr_Occurred() ? NULL : PyTuple_GetItem(reader->arrays, reader->next++);
-    if (!array || PyObject_GetBuffer(array, &view, PyBUF_SIMPLE) < 0) return NULL;
-    const void *data = view.buf;
-    if ((size_t)view.len != bytes) refuse("a weight's size does not match the architecture");
-    PyBuffer_Release(&view);
-    return data;
-}
-
-static const float *read_floats(Reader *reader, size_t count) {
-    return read_array(reader, count * sizeof(float));
-}
-
-static Linear read_linear(Reader *reader, size_t outputs, size_t inputs) {
-    Linear linear = {.outputs = outputs, .inputs = inputs};
-    linear.panels = read_array(reader, whole_panels(outputs) * inputs);
-    linear.scales = read_floats(reader, outputs);
-    linear.bias = read_floats(reader, outputs);
-    return linear;
-}
-
-static void read_weights(Reader *reader, Trunk *trunk) {
-    for (Layer *layer = trunk->layers; layer < trunk->layers + trunk->layer_count; layer++) {
-        layer->attention_norm = read_floats(reader, trunk->hidden);
-        layer->qkv =
-            read_linear(reader, (trunk->heads + 2 * trunk->kv_heads) * trunk->head_dim, trunk->hidden);
-        layer->query_norm = read_floats(reader, trunk->head_dim);
-        layer->key_norm = read_floats(reader, trunk->head_dim);
-        layer->output = read_linear(reader, trunk->hidden, trunk->heads * trunk->head_dim);
-        layer->experts_norm = read_floats(reader, trunk->hidden);
-        layer->router = read_linear(reader, trunk->experts, trunk->hidden);
-        layer->experts_scale = read_floats(reader, trunk->hidden);
-    }
-    read_floats(reader, trunk->vocab * trunk->hidden); /* the embedding is looked up in Python */
-    trunk->rope = read_floats(reader, trunk->context * trunk->head_dim);
-    trunk->norm = read_floats(reader, trunk->hidden);
-    trunk->head = read_linear(reader, trunk->vocab, trunk->hidden);
-    trunk->exp = read_floats(reader, SHOAL_EXP_SIZE);
-}
-
-static void release_trunk(PyObject *capsule) {
-    Py_XDECREF((PyObject *)PyCapsule_GetContext(capsule));
-    PyMem_Free(PyCapsule_GetPointer(capsule, CAPSULE_NAME));
-}
-
-/* The numbers come from an Architecture, which has checked their ranges. */
-static PyObject *bind(PyObject *module, PyObject *args) {
-    Trunk shape;
-    PyObject *arrays;
-    if (!PyArg_ParseTuple(args, "(nnnnnnnnnffpp)O!n", &shape.layer_count, &shape.experts, &shape.top_k,
-                          &shape.hidden, &shape.heads, &shape.kv_heads, &shape.head_dim, &shape.vocab,
-                          &shape.context, &shape.norm_epsilon, &shape.attention_factor, &shape.qk_norm,
-                          &shape.renormalize_gates, &PyTuple_Type, &arrays, &shape.threads)) {
-        return NULL;
-    }
-    shape.threads = larger(1, smaller(shape.threads, MAX_THREADS));
-    Trunk *trunk = PyMem_Malloc(sizeof shape + shape.layer_count * sizeof(Layer));
-    if (!trunk) return PyErr_NoMemory();
-    *trunk = shape;
-    read_weights(&(Reader){arrays, 0}, trunk);
-    PyObject *capsule = PyErr_Occurred() ? NULL : PyCapsule_New(trunk, CAPSULE_NAME, release_trunk);
-    if (capsule) {
-        PyCapsule_SetContext(capsule, Py_NewRef(arrays));
-    } else {
-        PyMem_Free(trunk);
-    }
-    return capsule;
-}
-
 /* ---- Steps ---- */
 
 typedef struct {
-    Py_buffer hidden, mixed, memory;
-    size_t layer, rows, order;
+    Py_buffer hidden, mixed;
+    PyObject *pages;    /* those that the step needs, as they were when it began */
+    int8_t **addresses; /* of their bytes */
+    size_t layer, rows, out_bytes, order;
     Row first;
 } Step;
 
@@ -129,7 +50,8 @@ static void release_steps(Step *steps, size_t count) {
     for (Step *step = steps; step < steps + count; step++) {
         PyBuffer_Release(&step->hidden);
         PyBuffer_Release(&step->mixed);
-        PyBuffer_Release(&step->memory);
+        Py_XDECREF(step->pages);
+        PyMem_Free(step->addresses);
     }
     PyMem_Free(steps);
 }
@@ -141,63 +63,77 @@ static bool read_hidden(const Trunk *trunk, PyObject *hidden, int flags, Step *s
     const Py_buffer *view = &step->hidden;
     if (view->ndim != 2 || view->itemsize != sizeof(float) || (size_t)view->shape[1] != trunk->hidden ||
         !view->shape[0] || !is_aligned(view)) {
-        return refuse("a hidden state must be float32, of shape [rows, hidden]");
+        return trunk_refuse("a hidden state must be float32, of shape [rows, hidden]");
     }
     step->rows = (size_t)view->shape[0];
     step->first.hidden = view->buf;
     return true;
 }
 
-static bool read_mixed(const Trunk *trunk, PyObject *mixed, Step *step) {
+static bool read_mixed(PyObject *mixed, Step *step) {
     if (PyObject_GetBuffer(mixed, &step->mixed, PyBUF_SIMPLE) < 0) return false;
     step->first.mixed = step->mixed.buf;
-    return (size_t)step->mixed.len == step->rows * trunk->hidden * sizeof(float) ||
-           refuse("`mixed` must have one float32 for each value of the hidden state");
+    return true;
 }
 
-static bool read_cache(const Trunk *trunk, PyObject *cache, Step *step) {
-    PyObject *capacity = PyObject_GetAttr(cache, capacity_name);
-    PyObject *memory = capacity ? PyObject_GetAttr(cache, memory_name) : NULL;
-    const bool is_held = memory && PyObject_GetBuffer(memory, &step->memory, PyBUF_WRITABLE) == 0;
-    const size_t tokens = as_size(capacity);
-    Py_XDECREF(capacity);
-    Py_XDECREF(memory);
-    if (!is_held || PyErr_Occurred()) return false;
+static bool mixed_fits(const Trunk *trunk, const Step *step) {
+    return (step->rows && (size_t)step->mixed.len == step->rows * trunk->hidden * sizeof(float)) ||
+           trunk_refuse("`mixed` must have one float32 for each value of the hidden state");
+}
 
-    const size_t slots =
-        (size_t)step->memory.len / (trunk->layer_count * trunk->kv_heads * head_bytes(trunk, 1));
-    const size_t limit = smaller(tokens, trunk->context);
-    if (slots != whole_panels(slots) || slots < limit || !is_aligned(&step->memory) ||
-        step->first.position >= limit || step->rows > limit - step->first.position) {
-        return refuse("a step's rows must fit its cache and the model's context");
+/* A page is a bytearray that is never resized. Taking a buffer of each would cost a long context dearly. */
+static bool read_pages(const Trunk *trunk, PyObject *cache, Step *step) {
+    const size_t position = step->first.position, count = whole_parts(position + step->rows, PAGE_TOKENS);
+    const bool fits_context = position < trunk->context && step->rows <= trunk->context - position;
+    PyObject *all = fits_context ? PyObject_GetAttr(cache, pages_name) : NULL;
+    step->pages = all && PyList_Check(all) ? PyList_GetSlice(all, 0, (Py_ssize_t)count) : NULL;
+    Py_XDECREF(all);
+    if (!step->pages || (size_t)PyList_GET_SIZE(step->pages) < count) {
+        return trunk_refuse("a step's rows must fit its cache and the model's context");
     }
-    step->first.slots = slots;
-    step->first.cache = (int8_t *)step->memory.buf + step->layer * trunk->kv_heads * head_bytes(trunk, slots);
+    if (!(step->addresses = PyMem_Malloc(count * sizeof(int8_t *)))) return PyErr_NoMemory();
+    const size_t page_bytes = depth(trunk) * trunk->kv_heads * stretch_bytes(trunk);
+    for (size_t i = 0; i < count; i++) {
+        PyObject *page = PyList_GET_ITEM(step->pages, i);
+        if (!PyByteArray_CheckExact(page) || (size_t)PyByteArray_GET_SIZE(page) != page_bytes) {
+            return trunk_refuse("a cache's pages must be of this model");
+        }
+        step->addresses[i] = (int8_t *)PyByteArray_AS_STRING(page);
+    }
+    step->first.pages = step->addresses;
     return true;
 }
 
 static bool read_step(const Trunk *trunk, PyObject *tuple, Step *step) {
     if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 5)
-        return refuse("a step must be a tuple of five");
+        return trunk_refuse("a step must be a tuple of five");
     PyObject **items = PySequence_Fast_ITEMS(tuple);
     step->first.position = as_size(items[2]);
     step->layer = as_size(items[3]);
-    if (step->layer >= trunk->layer_count || (items[4] == Py_None) != (step->layer == 0)) {
-        return refuse("a step needs a layer of the model, and `mixed` unless that is layer 0");
+    step->out_bytes = row_bytes(trunk);
+    if (step->layer >= larger(trunk->expert_layers, 1) || (items[4] == Py_None) != (step->layer == 0)) {
+        return trunk_refuse("a step needs a layer of the model, and `mixed` unless that is layer 0");
     }
-    return read_hidden(trunk, items[1], PyBUF_WRITABLE, step) && read_cache(trunk, items[0], step) &&
-           (step->layer == 0 || read_mixed(trunk, items[4], step));
+    return read_hidden(trunk, items[1], PyBUF_WRITABLE, step) && read_pages(trunk, items[0], step) &&
+           (step->layer == 0 || (read_mixed(items[4], step) && mixed_fits(trunk, step)));
 }
 
-/* The head counts as the layer after the last. */
 static bool read_last(const Trunk *trunk, PyObject *tuple, Step *step) {
     if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 2)
-        return refuse("expected a pair of hidden and mixed");
+        return trunk_refuse("expected a pair of hidden and mixed");
+    PyObject *mixed = PyTuple_GET_ITEM(tuple, 1);
+    step->layer = HEAD;
+    step->out_bytes = trunk->vocab * sizeof(float);
+    if ((mixed == Py_None) != (trunk->expert_layers == 0)) {
+        return trunk_refuse("the logits need `mixed`, unless the model has no experts");
+    }
     if (!read_hidden(trunk, PyTuple_GET_ITEM(tuple, 0), PyBUF_SIMPLE, step)) return false;
-    step->first.hidden += (step->rows - 1) * trunk->hidden;
-    step->rows = 1;
-    step->layer = trunk->layer_count;
-    return read_mixed(trunk, PyTuple_GET_ITEM(tuple, 1), step);
+    if (mixed == Py_None) return true;
+    if (!read_mixed(mixed, step)) return false;
+    const size_t rows = smaller(step->rows, (size_t)step->mixed.len / (trunk->hidden * sizeof(float)));
+    step->first.hidden += (step->rows - rows) * trunk->hidden;
+    step->rows = rows;
+    return mixed_fits(trunk, step);
 }
 
 static int by_layer(const void *left, const void *right) {
@@ -208,8 +144,7 @@ static int by_layer(const void *left, const void *right) {
 
 static bool run_batch(const Kernels *kernels, const Trunk *trunk, size_t layer, const Row *rows,
                       size_t count) {
-    return layer < trunk->layer_count ? kernels->advance(trunk, layer, rows, count)
-                                      : kernels->logits(trunk, rows, count);
+    return layer == HEAD ? kernels->logits(trunk, rows, count) : kernels->advance(trunk, layer, rows, count);
 }
 
 /* Rows of one layer share a pass over its weights, whichever steps they are of. */
@@ -223,7 +158,7 @@ static bool run_batches(const Kernels *kernels, const Trunk *trunk, const Step *
             *row = step->first;
             row->hidden += i * trunk->hidden;
             row->position += i;
-            row->out += i * row_bytes(trunk);
+            row->out += i * step->out_bytes;
             if (row->mixed) row->mixed += i * trunk->hidden * sizeof(float);
             if (filled == MAX_BATCH_ROWS || (ends_layer && i + 1 == step->rows)) {
                 if (!run_batch(kernels, trunk, step->layer, rows, filled)) return false;
@@ -234,11 +169,22 @@ static bool run_batches(const Kernels *kernels, const Trunk *trunk, const Step *
     return true;
 }
 
+/* Roughly. */
+static size_t products_of(const Trunk *trunk, const Step *step) {
+    if (step->layer == HEAD) return step->rows * trunk->hidden * trunk->vocab;
+    const size_t attention = (step->first.position + step->rows) * products_a_position(trunk);
+    const size_t layers = step->layer ? 1 : trunk->dense_layers + 1;
+    return step->rows * layers * (2 * trunk->hidden * trunk->widest + attention);
+}
+
 static bool run_steps(const Kernels *kernels, const Trunk *trunk, Step *steps, size_t count) {
-    size_t rows = 0;
-    for (size_t i = 0; i < count; i++) steps[i].order = i, rows += steps[i].rows;
+    size_t products = 0;
+    for (size_t i = 0; i < count; i++) {
+        steps[i].order = i;
+        products += products_of(trunk, &steps[i]);
+    }
     qsort(steps, count, sizeof *steps, by_layer);
-    const bool is_long = rows * trunk->hidden * trunk->layers->qkv.outputs >= PRODUCTS_WITHOUT_GIL;
+    const bool is_long = products >= PRODUCTS_WITHOUT_GIL;
     PyThreadState *state = is_long ? PyEval_SaveThread() : NULL;
     const bool is_done = run_batches(kernels, trunk, steps, count);
     if (is_long) PyEval_RestoreThread(state);
@@ -257,7 +203,7 @@ typedef struct {
 
 static bool open_call(Call *call, PyObject *const *args, bool (*read)(const Trunk *, PyObject *, Step *)) {
     *call = (Call){.kernels = find_build(args[0])};
-    if (!call->kernels || !(call->trunk = PyCapsule_GetPointer(args[1], CAPSULE_NAME))) return false;
+    if (!call->kernels || !(call->trunk = PyCapsule_GetPointer(args[1], TRUNK_CAPSULE))) return false;
     if (!(call->items = PySequence_Tuple(args[2]))) return false;
     if (!(call->steps = PyMem_Calloc((size_t)PyTuple_GET_SIZE(call->items), sizeof(Step)))) {
         return PyErr_NoMemory();
@@ -280,7 +226,7 @@ static PyObject *advance(PyObject *module, PyObject *const *args, Py_ssize_t giv
     PyObject *results = open_call(&call, args, read_step) ? PyList_New((Py_ssize_t)call.count) : NULL;
     for (size_t i = 0; results && i < call.count; i++) {
         PyObject *rows =
-            PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(call.steps[i].rows * row_bytes(call.trunk)));
+            PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(call.steps[i].rows * call.steps[i].out_bytes));
         if (rows) {
             call.steps[i].first.out = PyBytes_AS_STRING(rows);
             PyList_SET_ITEM(results, i, rows);
@@ -294,22 +240,24 @@ static PyObject *advance(PyObject *module, PyObject *const *args, Py_ssize_t giv
 }
 
 static PyObject *logits(PyObject *module, PyObject *const *args, Py_ssize_t given) {
-    Py_buffer out;
-    if (!expect_arguments(given, 4) || PyObject_GetBuffer(args[3], &out, PyBUF_WRITABLE) < 0) return NULL;
+    if (!expect_arguments(given, 3)) return NULL;
     Call call;
+    PyObject *result = NULL;
     if (open_call(&call, args, read_last)) {
-        const size_t step_bytes = call.trunk->vocab * sizeof(float);
-        if ((size_t)out.len == call.count * step_bytes && is_aligned(&out)) {
-            for (size_t i = 0; i < call.count; i++)
-                call.steps[i].first.out = (char *)out.buf + i * step_bytes;
-            run_steps(call.kernels, call.trunk, call.steps, call.count);
-        } else {
-            refuse("the logits must be float32, of shape [rows, vocab]");
+        size_t bytes = 0;
+        for (size_t i = 0; i < call.count; i++) bytes += call.steps[i].rows * call.steps[i].out_bytes;
+        result = PyByteArray_FromStringAndSize(NULL, (Py_ssize_t)bytes);
+    }
+    if (result) {
+        char *out = PyByteArray_AS_STRING(result);
+        for (Step *step = call.steps; step < call.steps + call.count; step++) {
+            step->first.out = out;
+            out += step->rows * step->out_bytes;
         }
+        if (!run_steps(call.kernels, call.trunk, call.steps, call.count)) Py_CLEAR(result);
     }
     close_call(&call);
-    PyBuffer_Release(&out);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+    return result;
 }
 
 /* ---- Sampling ---- */
@@ -327,7 +275,7 @@ static PyObject *sample(PyObject *module, PyObject *args) {
     size_t token = 0;
     if (exp.len != SHOAL_EXP_SIZE * sizeof(float) || row.itemsize != sizeof(float) || !draw.vocab ||
         !is_aligned(&exp) || !is_aligned(&row)) {
-        refuse("sampling needs the table and a row of logits, both float32");
+        trunk_refuse("sampling needs the table and a row of logits, both float32");
     } else if (kernels && !kernels->sample(&draw, &token)) {
         PyErr_NoMemory();
     }
@@ -349,7 +297,7 @@ static PyObject *supported_builds(PyObject *module, PyObject *unused) {
 
 static PyMethodDef methods[] = {
     {"supported_builds", supported_builds, METH_NOARGS, NULL},
-    {"bind", bind, METH_VARARGS, NULL},
+    {"bind", trunk_bind, METH_VARARGS, NULL},
     {"advance", (PyCFunction)(void (*)(void))advance, METH_FASTCALL, NULL},
     {"logits", (PyCFunction)(void (*)(void))logits, METH_FASTCALL, NULL},
     {"sample", sample, METH_VARARGS, NULL},
@@ -363,7 +311,6 @@ PyMODINIT_FUNC PyInit__trunk_kernels(void) {
     PyObject *errors = PyImport_ImportModule("shoal.errors");
     bad_input = errors ? PyObject_GetAttrString(errors, "BadInput") : NULL;
     Py_XDECREF(errors);
-    memory_name = bad_input ? PyUnicode_InternFromString("memory") : NULL;
-    capacity_name = memory_name ? PyUnicode_InternFromString("capacity") : NULL;
-    return capacity_name ? PyModule_Create(&definition) : NULL;
+    pages_name = bad_input ? PyUnicode_InternFromString("pages") : NULL;
+    return pages_name ? PyModule_Create(&definition) : NULL;
 }

@@ -17,6 +17,14 @@ SHOAL_INLINE Lanes multiply_add(Lanes sums, Pairs weights, const int16_t *pair) 
     return sums;
 }
 
+SHOAL_INLINE Lanes load_lanes(const int32_t *sums) { return *(const Lanes *)sums; }
+
+SHOAL_INLINE void store_lanes(int32_t *sums, Lanes lanes) { *(Lanes *)sums = lanes; }
+
+SHOAL_INLINE void look_up(const float *table, const int32_t *indexes, float *out) {
+    for (size_t i = 0; i < PANEL; i++) out[i] = table[indexes[i]];
+}
+
 #include "trunk_pass.h"
 #include "trunk_sample.h"
 

@@ -3,16 +3,19 @@
 import hashlib
 from collections.abc import Callable
 
+import msgspec
+import numpy as np
+
+from shoal.model.arithmetic import Floats
 from shoal.model.experts.expert import WrongArithmetic
-from shoal.model.format import Architecture
+from shoal.model.format import Architecture, Latent, SigmoidRouter
 from shoal.model.noise import float_noise, random_linear
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.native import NativeTrunk, Sampler
 from shoal.model.trunk.spec import NumpyTrunk
-from shoal.model.trunk.weights import Ends, Layer, Linear, Weights
+from shoal.model.trunk.weights import Linear, Weights, build_ends, build_layer
 
-_KNOWN_ANSWER = "eed8d27020176832bc3fbccda4a29f61a54be45d9ee3121ddc4498726c8df100"
-_SHAPE = Architecture(
+_GROUPED = Architecture(
     layers=2,
     experts=20,
     top_k=3,
@@ -28,46 +31,59 @@ _SHAPE = Architecture(
     qk_norm=True,
     renormalize_gates=False,
 )
+_LATENT = msgspec.structs.replace(
+    _GROUPED,
+    kv_heads=1,
+    context=70,
+    qk_norm=False,
+    renormalize_gates=True,
+    dense_layers=1,
+    dense_intermediate=80,
+    shared_intermediate=32,
+    latent=Latent(query_rank=48, rank=64, key_dim=16, value_dim=32),
+    sigmoid_router=SigmoidRouter(groups=5, top_groups=2),
+)
+KNOWN_ANSWERS = {
+    _GROUPED: "eed8d27020176832bc3fbccda4a29f61a54be45d9ee3121ddc4498726c8df100",
+    _LATENT: "6de89abce97d6ebe8446006c94e4ec735ed4608a5098d6d9c30e154234fdce78",
+}
 
 
 def check_known_answer(make_trunk: Callable[[Weights], NumpyTrunk | NativeTrunk], sample: Sampler) -> None:
-    weights = random_weights("known", _SHAPE)
-    trunk, cache = make_trunk(weights), KVCache(_SHAPE, _SHAPE.context)
-    hidden, mixed = (
-        weights.ends.embedding[: _SHAPE.context],
-        float_noise("mixed", _SHAPE.context, _SHAPE.hidden),
-    )
-    rows = trunk.advance([(cache, hidden, 0, 0, None)]) + trunk.advance(
-        [(cache, hidden, 0, 1, mixed.tobytes())]
-    )
+    for shape, expected in KNOWN_ANSWERS.items():
+        if _answer(make_trunk, sample, shape) != expected:
+            raise WrongArithmetic("the trunk's arithmetic failed its known-answer test")
+
+
+def _answer(
+    make_trunk: Callable[[Weights], NumpyTrunk | NativeTrunk], sample: Sampler, shape: Architecture
+) -> str:
+    weights = random_weights("known", shape)
+    trunk, cache = make_trunk(weights), KVCache(shape, shape.context)
+    hidden = weights.ends.embedding[: shape.context]
+    mixed = float_noise("mixed", shape.context, shape.hidden)
+    rows = trunk.advance([(cache, hidden, 0, 0, None)])
+    rows += trunk.advance([(cache, hidden, 0, 1, mixed.tobytes())])
     (logits,) = trunk.logits([(hidden, mixed[0].tobytes())])
     tokens = bytes(sample(logits, -7, position, 0.1 * position, 0.9) for position in range(20))
-    if hashlib.sha256(b"".join([*rows, logits.tobytes(), tokens])).hexdigest() != _KNOWN_ANSWER:
-        raise WrongArithmetic("the trunk's arithmetic failed its known-answer test")
+    return hashlib.sha256(b"".join([*rows, logits.tobytes(), tokens])).hexdigest()
 
 
 def random_weights(label: str, shape: Architecture) -> Weights:
-    """Unlike a toy's, its norms, biases and rotations are random too, so a mistake in any of them shows."""
+    """Unlike a toy's, its norms, biases and tables are random too, so a mistake in any of them shows."""
+    layers = [build_layer(_Noise(f"{label} {index}"), shape, index) for index in range(shape.depth)]
+    return Weights(shape, layers, build_ends(_Noise(label), shape))
 
-    def linear(name: str, outputs: int, inputs: int) -> Linear:
-        return random_linear(name, outputs, inputs, 1.0)._replace(bias=float_noise(f"{name} bias", outputs))
 
-    def layer(name: str) -> Layer:
-        return Layer(
-            attention_norm=float_noise(f"{name} attention", shape.hidden),
-            qkv=linear(f"{name} qkv", (shape.heads + 2 * shape.kv_heads) * shape.head_dim, shape.hidden),
-            query_norm=float_noise(f"{name} query", shape.head_dim),
-            key_norm=float_noise(f"{name} key", shape.head_dim),
-            output=linear(f"{name} output", shape.hidden, shape.heads * shape.head_dim),
-            experts_norm=float_noise(f"{name} experts", shape.hidden),
-            router=linear(f"{name} router", shape.experts, shape.hidden),
-            experts_scale=float_noise(f"{name} scale", shape.hidden),
-        )
+class _Noise:
+    def __init__(self, label: str) -> None:
+        self._label = label
 
-    ends = Ends(
-        embedding=float_noise(f"{label} embedding", shape.vocab, shape.hidden),
-        rope=float_noise(f"{label} rope", shape.context, shape.head_dim),
-        norm=float_noise(f"{label} norm", shape.hidden),
-        head=linear(f"{label} head", shape.vocab, shape.hidden),
-    )
-    return Weights(shape, [layer(f"{label} {index}") for index in range(shape.layers)], ends)
+    def floats(self, name: str, *size: int) -> Floats:
+        short = name.removesuffix("_norm").removeprefix("experts_")
+        values = float_noise(f"{self._label} {short}", *size)
+        return abs(values / np.float32(2)) if name == "sigmoid" else values
+
+    def linear(self, name: str, outputs: int, inputs: int) -> Linear:
+        label = f"{self._label} {name}"
+        return random_linear(label, outputs, inputs, 1.0)._replace(bias=float_noise(f"{label} bias", outputs))

@@ -7,12 +7,12 @@ from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
 from shoal.model.text.sampling import sample
 from shoal.model.trunk.check import check_known_answer
-from shoal.model.trunk.kv_cache import KVCache, kv_bytes_per_token
+from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, Page, kv_bytes_per_token, new_page
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
-from shoal.model.trunk.spec import Hidden, NumpyTrunk, Step
+from shoal.model.trunk.spec import Hidden, Last, NumpyTrunk, Step
 from shoal.model.trunk.weights import Weights
 
-__all__ = ["Hidden", "KVCache", "Step", "Trunk", "self_test"]
+__all__ = ["PAGE_TOKENS", "Hidden", "KVCache", "Last", "Page", "Step", "Trunk", "self_test"]
 
 
 @functools.cache
@@ -35,9 +35,16 @@ class Trunk:
         self._embedding = weights.ends.embedding
         self._kernels = _fastest_kernels(weights, threads)
         self.kv_bytes_per_token = kv_bytes_per_token(self._shape)
+        self.page_bytes = PAGE_TOKENS * self.kv_bytes_per_token
 
-    def new_cache(self, capacity: int) -> KVCache:
-        return KVCache(self._shape, capacity)
+    def new_cache(self, tokens: int = 0) -> KVCache:
+        return KVCache(self._shape, tokens)
+
+    def new_page(self) -> Page:
+        return new_page(self._shape)
+
+    def copy_page(self, page: Page) -> Page:
+        return page.copy()
 
     def embed(self, tokens: Sequence[int]) -> Hidden:
         return self._embedding.take(tokens, axis=0)
@@ -48,9 +55,15 @@ class Trunk:
         A step is (cache, hidden, the position of its first row, layer, mixed). `mixed` is the output of the
         experts of the layer before, or None at layer 0. `hidden` and `cache` change in place. Steps may be
         of different chats and layers; those of one chat and layer come in order of position.
+
+        A step at layer 0 first goes through the dense layers. In a model without experts that is all, and
+        its rows are empty. Other threads run during a long call, and may change the caches' lists of pages.
         """
         return self._kernels.advance(steps)
 
-    def logits(self, lasts: Sequence[tuple[Hidden, bytes]]) -> Floats:
-        """[len(lasts), vocab]. Each is a hidden state, whose last row counts, and that row's last `mixed`."""
+    def logits(self, lasts: Sequence[Last]) -> Floats:
+        """[rows, vocab]. Each is a hidden state, and the last layer's `mixed` for its last one or more rows.
+
+        In a model without experts `mixed` is None, and all rows count.
+        """
         return self._kernels.logits(lasts)

@@ -1,6 +1,8 @@
-"""The keys and values of one sequence, for all layers."""
+"""What attention remembers of a sequence, in pages that sequences can share."""
 
-from typing import Any, Self
+import functools
+from collections.abc import Iterator
+from typing import Any, NamedTuple, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,82 +12,134 @@ from shoal.model.arithmetic import Floats
 from shoal.model.format import Architecture
 from shoal.model.trunk.weights import PANEL
 
+PAGE_TOKENS = 64
+
+Page: TypeAlias = bytearray  # PAGE_TOKENS positions of every layer.
+
+
+class Entries(NamedTuple):
+    """One layer's part of some positions. Each is [tokens, kv_heads, ...]."""
+
+    keys: NDArray[np.int8]
+    values: NDArray[np.int8]  # Of width 0 in latent attention, whose keys serve as values too.
+    scales: Floats  # The key's and the value's; or the latent's and the RoPE key's.
+
+
+class _Layout(NamedTuple):
+    page: np.dtype[Any]
+    token: np.dtype[Any]
+
+
+@functools.cache
+def _layout(shape: Architecture) -> _Layout:
+    """A page has one stretch for each layer and head, in which both of attention's products read panels.
+
+    For the keys a panel's outputs are tokens, and for the values its inputs are. An int16 is a pair of keys.
+    """
+    heads = shape.depth, shape.kv_heads
+    key_pairs = (shape.head_dim + (shape.latent.rank if shape.latent else 0)) // 2
+    value_width = 0 if shape.latent else shape.head_dim
+    stretch = [
+        ("keys", "<i2", (PAGE_TOKENS // PANEL, key_pairs, PANEL)),
+        ("values", "i1", (PAGE_TOKENS // 2, value_width, 2)),
+        ("scales", "<f4", (2, PAGE_TOKENS)),
+    ]
+    token = [
+        ("keys", "<i2", (*heads, key_pairs)),
+        ("values", "i1", (*heads, value_width)),
+        ("scales", "<f4", (*heads, 2)),
+    ]
+    return _Layout(np.dtype((stretch, heads)), np.dtype(token))
+
 
 def kv_bytes_per_token(shape: Architecture) -> int:
-    """int8 keys and values, and a float32 scale for each."""
-    return shape.layers * shape.kv_heads * 2 * (shape.head_dim + 4)
+    return _layout(shape).token.itemsize
+
+
+def new_page(shape: Architecture) -> Page:
+    return bytearray(_layout(shape).page.itemsize)
 
 
 class KVCache:
-    """Each layer and head has one stretch of `memory`, laid out for the C kernels.
+    """A list of pages, which its owner may extend, cut or share. It does not know how much of it is filled.
 
-    Both products of attention then read panels, as a `Linear` does: for the keys the outputs are tokens,
-    and for the values the inputs are.
+    A step writes its own positions and reads those before them. What lies beyond changes no bit.
     """
 
-    __slots__ = ("_keys", "_record", "_scales", "_values", "capacity", "memory", "nbytes")
+    __slots__ = ("_layout", "_shape", "pages")
 
-    def __init__(self, shape: Architecture, capacity: int) -> None:
-        self.capacity = capacity
-        slots, width = -(-max(capacity, 1) // PANEL) * PANEL, shape.head_dim
-        heads = shape.layers, shape.kv_heads
-        self.memory = np.zeros((*heads, slots * 2 * (width + 4)), np.int8)
-        self.nbytes = self.memory.nbytes
-        size = slots * width
-        self._keys = self.memory[..., :size].reshape(*heads, -1, width // 2, PANEL, 2)
-        self._values = self.memory[..., size : 2 * size].reshape(*heads, -1, width, 2)
-        self._scales = self.memory[..., 2 * size :].view(np.float32).reshape(*heads, 2, slots)
-        self._record: np.dtype[Any] = np.dtype(
-            [
-                ("keys", "i1", (*heads, width // 2, 2)),
-                ("values", "i1", (*heads, width)),
-                ("scales", "<f4", (*heads, 2)),
-            ]
-        )
+    def __init__(self, shape: Architecture, tokens: int = 0) -> None:
+        self._shape = shape
+        self._layout = _layout(shape)
+        self.pages: list[Page] = []
+        self.reserve(tokens)
 
-    def export(self, start: int, end: int) -> bytes:
-        """One record a token, so the exports of adjacent ranges can be joined."""
-        at = self._positions(start, end)
-        records = np.empty(len(at), self._record)
-        records["keys"] = self._keys[:, :, at // PANEL, :, at % PANEL]
-        records["values"] = self._values[:, :, at // 2, :, at % 2]
-        records["scales"] = self._scales[..., start:end].transpose(3, 0, 1, 2)
-        return records.tobytes()
+    @property
+    def capacity(self) -> int:
+        return len(self.pages) * PAGE_TOKENS
 
-    def load(self, start: int, data: bytes) -> None:
-        if len(data) % self._record.itemsize:
-            raise BadInput("exported keys and values must be a whole number of tokens")
-        records = np.frombuffer(data, self._record)
-        at = self._positions(start, start + len(records))
-        self._keys[:, :, at // PANEL, :, at % PANEL] = records["keys"]
-        self._values[:, :, at // 2, :, at % 2] = records["values"]
-        self._scales[..., start : start + len(at)] = records["scales"].transpose(1, 2, 3, 0)
+    @property
+    def nbytes(self) -> int:
+        return len(self.pages) * self._layout.page.itemsize
+
+    def reserve(self, tokens: int) -> None:
+        while self.capacity < tokens:
+            self.pages.append(new_page(self._shape))
 
     def copy_from(self, other: Self, tokens: int) -> None:
         """Take over the first `tokens` positions. What this cache held after them is lost."""
         if not 0 <= tokens <= min(self.capacity, other.capacity):
             raise BadInput(f"{tokens} tokens do not fit both caches")
-        panels, pairs = -(-tokens // PANEL), -(-tokens // 2)
-        self._keys[:, :, :panels] = other._keys[:, :, :panels]
-        self._values[:, :, :pairs] = other._values[:, :, :pairs]
-        self._scales[..., :tokens] = other._scales[..., :tokens]
+        for index in range(-(-tokens // PAGE_TOKENS)):
+            self.pages[index][:] = other.pages[index]
 
-    def write(self, layer: int, start: int, quantized: NDArray[np.int32], scales: Floats) -> None:
-        """quantized: [tokens, 2, kv_heads, head_dim], keys before values; scales: [tokens, 2, kv_heads]"""
-        tokens, _, kv_heads, _ = quantized.shape
-        at = self._positions(start, start + tokens)
-        self._keys[layer][:, at // PANEL, :, at % PANEL] = quantized[:, 0].reshape(tokens, kv_heads, -1, 2)
-        self._values[layer][:, at // 2, :, at % 2] = quantized[:, 1]
-        self._scales[layer, ..., start : start + tokens] = scales.T
+    def export(self, start: int, end: int) -> bytes:
+        """One record a token, so exports can be joined and cut."""
+        records = np.empty(max(end - start, 0), self._layout.token)
+        for page, at, part in self._spans(start, end):
+            records["keys"][part] = page["keys"][:, :, at // PANEL, :, at % PANEL]
+            records["values"][part] = page["values"][:, :, at // 2, :, at % 2]
+            records["scales"][part] = page["scales"].transpose(3, 0, 1, 2)[at]
+        return records.tobytes()
 
-    def read(self, layer: int, end: int) -> tuple[NDArray[np.int8], NDArray[np.int8], Floats]:
-        """Keys: [kv_heads, head_dim, end]; values: [kv_heads, end, head_dim]; scales: [kv_heads, 2, end]"""
-        _, kv_heads, _, width, _ = self._values.shape
-        keys = self._keys[layer, :, : -(-end // PANEL)].transpose(0, 2, 4, 1, 3).reshape(kv_heads, width, -1)
-        values = self._values[layer, :, : -(-end // 2)].transpose(0, 1, 3, 2).reshape(kv_heads, -1, width)
-        return keys[..., :end], values[:, :end], self._scales[layer, ..., :end]
+    def load(self, start: int, data: bytes | memoryview) -> None:
+        if len(data) % self._layout.token.itemsize:
+            raise BadInput("exported keys and values must be a whole number of tokens")
+        records = np.frombuffer(data, self._layout.token)
+        self._store(slice(None), start, records["keys"], records["values"], records["scales"])
 
-    def _positions(self, start: int, end: int) -> NDArray[np.intp]:
+    def write(self, layer: int, start: int, entries: Entries) -> None:
+        keys, values, scales = entries
+        self._store(
+            slice(layer, layer + 1), start, keys[:, None].view("<i2"), values[:, None], scales[:, None]
+        )
+
+    def read(self, layer: int, end: int) -> Entries:
+        pages = np.stack([self._view(page)[layer] for page in self.pages[: -(-end // PAGE_TOKENS)]])
+        by_slot: list[NDArray[Any]] = [
+            np.ascontiguousarray(pages["keys"].transpose(0, 2, 4, 1, 3)).view(np.int8),
+            pages["values"].transpose(0, 2, 4, 1, 3),
+            pages["scales"].transpose(0, 3, 1, 2),
+        ]
+        return Entries(*(part.reshape(len(pages) * PAGE_TOKENS, *part.shape[-2:])[:end] for part in by_slot))
+
+    def _store(
+        self, layers: slice, start: int, keys: NDArray[Any], values: NDArray[np.int8], scales: Floats
+    ) -> None:
+        for page, at, part in self._spans(start, start + len(keys)):
+            page["keys"][layers, :, at // PANEL, :, at % PANEL] = keys[part]
+            page["values"][layers, :, at // 2, :, at % 2] = values[part]
+            page["scales"][layers].transpose(3, 0, 1, 2)[at] = scales[part]
+
+    def _spans(self, start: int, end: int) -> Iterator[tuple[NDArray[Any], NDArray[np.intp], slice]]:
+        """Each page that the positions touch, their places in it, and which of them those are."""
         if not 0 <= start <= end <= self.capacity:
             raise BadInput(f"positions {start} to {end} do not fit a cache of {self.capacity}")
-        return np.arange(start, end)
+        for base in range(start - start % PAGE_TOKENS, end, PAGE_TOKENS):
+            first, last = max(start, base), min(end, base + PAGE_TOKENS)
+            page = self._view(self.pages[base // PAGE_TOKENS])
+            yield page, np.arange(first - base, last - base), slice(first - start, last - start)
+
+    def _view(self, page: Page) -> NDArray[Any]:
+        """[layers, kv_heads] stretches."""
+        return np.ndarray((), self._layout.page, page)

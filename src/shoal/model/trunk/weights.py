@@ -1,17 +1,18 @@
 """The trunk's weights, and the files that hold them."""
 
 from pathlib import Path
-from typing import Any, NamedTuple, Self
+from typing import Any, NamedTuple, Protocol, Self
 
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from shoal.model.arithmetic import Floats
-from shoal.model.experts.slices import Tensors, take, view_tensors
+from shoal.model.arithmetic import SIGMOID_SIZE, Floats
+from shoal.model.experts.slices import take, view_tensors
 from shoal.model.format import Architecture, Model, read_verified
 
 PANEL = 16
+ABSENT: Floats = np.empty(0, np.float32)  # For a weight that the architecture has no use for.
 
 
 class Linear(NamedTuple):
@@ -28,24 +29,54 @@ class Linear(NamedTuple):
     @classmethod
     def from_rows(cls, rows: NDArray[np.int8], scales: Floats, bias: Floats | None = None) -> Self:
         """rows: [outputs, inputs]"""
-        padded = np.pad(rows, ((0, -len(rows) % PANEL), (0, 0)))
-        panels = padded.reshape(-1, PANEL, rows.shape[1] // 2, 2).transpose(0, 2, 1, 3)
-        return cls(np.ascontiguousarray(panels), scales, np.zeros_like(scales) if bias is None else bias)
+        pairs = np.pad(rows, ((0, -len(rows) % PANEL), (0, 0))).view(np.int16)
+        panels = np.ascontiguousarray(pairs.reshape(-1, PANEL, pairs.shape[1]).transpose(0, 2, 1))
+        return cls(panels[..., None].view(np.int8), scales, np.zeros_like(scales) if bias is None else bias)
 
-    def rows(self) -> NDArray[np.int8]:
-        pairs = np.ascontiguousarray(self.panels.view(np.int16)[..., 0].transpose(0, 2, 1))
-        return pairs.view(np.int8).reshape(len(pairs) * PANEL, -1)[: len(self.scales)]
+    def rows(self, start: int = 0, end: int | None = None) -> NDArray[np.int8]:
+        """`start` is a multiple of PANEL."""
+        count = len(self.scales[start:end])
+        panels = self.panels[start // PANEL :][: -(-count // PANEL)]
+        pairs = np.ascontiguousarray(panels.view(np.int16)[..., 0].transpose(0, 2, 1))
+        return pairs.view(np.int8).reshape(len(pairs) * PANEL, -1)[:count]
 
 
-class Layer(NamedTuple):
-    attention_norm: Floats
+class GroupedAttention(NamedTuple):
     qkv: Linear  # The outputs of all queries, then keys, then values.
     query_norm: Floats  # This and the next are unused without `qk_norm`.
     key_norm: Floats
     output: Linear
-    experts_norm: Floats
+
+
+class LatentAttention(NamedTuple):
+    compress: Linear  # The outputs of the compressed query, then the latent, then the RoPE key.
+    query_norm: Floats
+    latent_norm: Floats
+    queries: Linear  # For each head: the part that meets the latent, then the part that meets the RoPE key.
+    keys: Linear  # For each head: from the first of those parts to the rotated latent's space.
+    values: Linear  # For each head: from the rotated latent's space to its output.
+    output: Linear
+
+
+class SwiGLU(NamedTuple):
+    gate_up: Linear  # The gate's outputs first.
+    down: Linear
+
+
+class Routing(NamedTuple):
     router: Linear
     experts_scale: Floats  # From the experts' mixed sums to the hidden state's units.
+    choice_bias: Floats = ABSENT  # A sigmoid router's.
+
+
+class Layer(NamedTuple):
+    """Its parts name its recipes."""
+
+    attention_norm: Floats
+    attention: GroupedAttention | LatentAttention
+    experts_norm: Floats
+    routing: Routing | None  # None in a dense layer.
+    swiglu: SwiGLU | None = None  # A dense layer's own, or the shared expert.
 
 
 class Ends(NamedTuple):
@@ -53,28 +84,93 @@ class Ends(NamedTuple):
     rope: Floats  # [context, head_dim]: a position's cosines, then its sines.
     norm: Floats
     head: Linear
+    sigmoid: Floats = ABSENT  # The table, if a layer needs it.
 
 
 class Weights(NamedTuple):
     architecture: Architecture
-    layers: list[Layer]
+    layers: list[Layer]  # The dense ones too.
     ends: Ends
 
     @classmethod
     def load(cls, model: Model) -> Self:
         """Into this process's own memory, since a mapped file could change under it. Raises Damaged."""
         shape = model.manifest.architecture
-        layers = [_load_layer(model.path(info.hash), shape) for info in model.manifest.layers]
+        paths = [model.path(info.hash) for info in model.manifest.layers]
+        layers = [load_layer(path, shape, index) for index, path in enumerate(paths)]
         return cls(shape, layers, load_ends(model.path(model.manifest.ends.hash), shape))
 
 
-def named_tensors(part: Layer | Ends) -> dict[str, NDArray[Any]]:
-    """In the order of the fields."""
+class Source(Protocol):
+    """Where weights come from, by name and size."""
+
+    def floats(self, name: str, *size: int) -> Floats: ...
+    def linear(self, name: str, outputs: int, inputs: int) -> Linear: ...
+
+
+def build_layer(source: Source, shape: Architecture, index: int) -> Layer:
+    """`index` counts the dense layers too."""
+    routing, swiglu = None, None
+    if index >= shape.dense_layers:
+        routing = Routing(
+            router=source.linear("router", shape.experts, shape.hidden),
+            experts_scale=source.floats("experts_scale", shape.hidden),
+            choice_bias=source.floats("choice_bias", shape.experts) if shape.sigmoid_router else ABSENT,
+        )
+    if width := shape.swiglu_width(index):
+        swiglu = SwiGLU(
+            gate_up=source.linear("gate_up", 2 * width, shape.hidden),
+            down=source.linear("down", shape.hidden, width),
+        )
+    return Layer(
+        attention_norm=source.floats("attention_norm", shape.hidden),
+        attention=_build_attention(source, shape),
+        experts_norm=source.floats("experts_norm", shape.hidden),
+        routing=routing,
+        swiglu=swiglu,
+    )
+
+
+def _build_attention(source: Source, shape: Architecture) -> GroupedAttention | LatentAttention:
+    hidden, heads, head_dim, latent = shape.hidden, shape.heads, shape.head_dim, shape.latent
+    if latent is None:
+        return GroupedAttention(
+            qkv=source.linear("qkv", (heads + 2 * shape.kv_heads) * head_dim, hidden),
+            query_norm=source.floats("query_norm", head_dim),
+            key_norm=source.floats("key_norm", head_dim),
+            output=source.linear("output", hidden, heads * head_dim),
+        )
+    return LatentAttention(
+        compress=source.linear("compress", latent.query_rank + latent.rank + head_dim, hidden),
+        query_norm=source.floats("query_norm", latent.query_rank) if latent.query_rank else ABSENT,
+        latent_norm=source.floats("latent_norm", latent.rank),
+        queries=source.linear("queries", heads * (latent.key_dim + head_dim), latent.query_rank or hidden),
+        keys=source.linear("keys", heads * latent.rank, latent.key_dim),
+        values=source.linear("values", heads * latent.value_dim, latent.rank),
+        output=source.linear("output", hidden, heads * latent.value_dim),
+    )
+
+
+def build_ends(source: Source, shape: Architecture) -> Ends:
+    return Ends(
+        embedding=source.floats("embedding", shape.vocab, shape.hidden),
+        rope=source.floats("rope", shape.context, shape.head_dim),
+        norm=source.floats("norm", shape.hidden),
+        head=source.linear("head", shape.vocab, shape.hidden),
+        sigmoid=source.floats("sigmoid", SIGMOID_SIZE) if shape.uses_sigmoid else ABSENT,
+    )
+
+
+def named_tensors(
+    part: Layer | Ends | GroupedAttention | LatentAttention | Routing | SwiGLU,
+) -> dict[str, NDArray[Any]]:
     tensors: dict[str, NDArray[Any]] = {}
     for name, value in part._asdict().items():
         if isinstance(value, Linear):
             tensors |= {f"{name}.{field}": tensor for field, tensor in value._asdict().items()}
-        else:
+        elif isinstance(value, GroupedAttention | LatentAttention | Routing | SwiGLU):
+            tensors |= named_tensors(value)
+        elif value is not None and value.size:
             tensors[name] = np.ascontiguousarray(value)
     return tensors
 
@@ -83,38 +179,21 @@ def encode_weights(part: Layer | Ends) -> bytes:
     return safetensors.numpy.save(named_tensors(part))
 
 
-def rope_table(context: int, head_dim: int, theta: float) -> Floats:
-    angles = np.outer(np.arange(context), theta ** (-np.arange(0, head_dim, 2) / head_dim))
-    return np.hstack([np.cos(angles), np.sin(angles)]).astype(np.float32)
-
-
-def _read_linear(tensors: Tensors, name: str, outputs: int, inputs: int) -> Linear:
-    return Linear(
-        take(tensors, f"{name}.panels", np.int8, -(-outputs // PANEL), inputs // 2, PANEL, 2),
-        take(tensors, f"{name}.scales", np.float32, outputs),
-        take(tensors, f"{name}.bias", np.float32, outputs),
-    )
-
-
-def _load_layer(path: Path, shape: Architecture) -> Layer:
-    tensors = view_tensors(read_verified(path))
-    return Layer(
-        attention_norm=take(tensors, "attention_norm", np.float32, shape.hidden),
-        qkv=_read_linear(tensors, "qkv", (shape.heads + 2 * shape.kv_heads) * shape.head_dim, shape.hidden),
-        query_norm=take(tensors, "query_norm", np.float32, shape.head_dim),
-        key_norm=take(tensors, "key_norm", np.float32, shape.head_dim),
-        output=_read_linear(tensors, "output", shape.hidden, shape.heads * shape.head_dim),
-        experts_norm=take(tensors, "experts_norm", np.float32, shape.hidden),
-        router=_read_linear(tensors, "router", shape.experts, shape.hidden),
-        experts_scale=take(tensors, "experts_scale", np.float32, shape.hidden),
-    )
+def load_layer(path: Path, shape: Architecture, index: int) -> Layer:
+    return build_layer(_File(path), shape, index)
 
 
 def load_ends(path: Path, shape: Architecture) -> Ends:
-    tensors = view_tensors(read_verified(path))
-    return Ends(
-        embedding=take(tensors, "embedding", np.float32, shape.vocab, shape.hidden),
-        rope=take(tensors, "rope", np.float32, shape.context, shape.head_dim),
-        norm=take(tensors, "norm", np.float32, shape.hidden),
-        head=_read_linear(tensors, "head", shape.vocab, shape.hidden),
-    )
+    return build_ends(_File(path), shape)
+
+
+class _File:
+    def __init__(self, path: Path) -> None:
+        self._tensors = view_tensors(read_verified(path))
+
+    def floats(self, name: str, *size: int) -> Floats:
+        return take(self._tensors, name, np.float32, *size)
+
+    def linear(self, name: str, outputs: int, inputs: int) -> Linear:
+        panels = take(self._tensors, f"{name}.panels", np.int8, -(-outputs // PANEL), inputs // 2, PANEL, 2)
+        return Linear(panels, self.floats(f"{name}.scales", outputs), self.floats(f"{name}.bias", outputs))

@@ -1,0 +1,129 @@
+/* A batch of rows on its way through a layer: its scratch memory, and its projections. */
+#pragma once
+#include <stdlib.h>
+
+#include "trunk_floats.h"
+
+#define CACHE_LINE 64
+#define BLOCK (16 * PANEL) /* outputs of a projection that one thread takes at a time */
+#define TILE_QUERIES 8     /* of a run of rows attend together, so that the keys are read once for all */
+#define TILE_HEADS 32      /* of one row attend to the latents together */
+
+/* One thread's, for the queries of a tile. */
+typedef struct {
+    float *scores;      /* [queries, span] */
+    float *page_scales; /* [span]: a scale of each position */
+    float *scales, *totals; /* [queries] */
+    int16_t *inputs;    /* [2 * queries, width or PAGE_TOKENS] */
+    int32_t *parts;     /* the same */
+    double *sums;       /* [queries, width] */
+} AttentionScratch;
+
+typedef struct {
+    const Trunk *trunk;
+    const Layer *layer;
+    const Row *rows;
+    size_t count, span; /* span exceeds every position */
+    int16_t *inputs;    /* of the next projection: [count, widest] */
+    float input_scales[MAX_BATCH_ROWS];
+    float *outputs;     /* of the last one: [count, widest] */
+    float *vector;      /* scratch for one row: [widest] */
+    int16_t *latents;   /* what each row and head has in the latent's space: [count, heads, rank + head_dim] */
+    float *latent_scales; /* [count, heads, 2] */
+    size_t tile_starts[MAX_BATCH_ROWS + 1], tiles;
+    AttentionScratch attention[MAX_THREADS];
+} Batch;
+
+KERNEL float *outputs_of(const Batch *batch, size_t row) { return batch->outputs + row * batch->trunk->widest; }
+
+KERNEL size_t tile_rows(const Trunk *trunk) { return larger(1, TILE_QUERIES * trunk->kv_heads / trunk->heads); }
+
+/* Hands out aligned parts of one allocation. With no memory yet, it only adds up their sizes. */
+typedef struct {
+    uintptr_t next;
+} Arena;
+
+KERNEL void *carve(Arena *arena, size_t count, size_t size) {
+    const uintptr_t start = whole_parts(arena->next, CACHE_LINE) * CACHE_LINE;
+    arena->next = start + count * size;
+    return (void *)start;
+}
+
+TARGET static void lay_out(Batch *batch, Arena *arena) {
+    const Trunk *trunk = batch->trunk;
+    const size_t heads = trunk->rank ? batch->count * trunk->heads : 0;
+    batch->inputs = carve(arena, batch->count * trunk->widest, sizeof(int16_t));
+    batch->outputs = carve(arena, batch->count * trunk->widest, sizeof(float));
+    batch->vector = carve(arena, trunk->widest, sizeof(float));
+    batch->latents = carve(arena, heads * (trunk->rank + trunk->head_dim), sizeof(int16_t));
+    batch->latent_scales = carve(arena, heads * 2, sizeof(float));
+
+    const size_t group = trunk->heads / trunk->kv_heads;
+    const size_t queries = trunk->rank ? smaller(TILE_HEADS, group) : group * smaller(tile_rows(trunk), batch->count);
+    const size_t width = larger(PAGE_TOKENS, larger(trunk->rank, trunk->head_dim));
+    for (AttentionScratch *s = batch->attention; s < batch->attention + trunk->threads; s++) {
+        s->scores = carve(arena, queries * batch->span, sizeof(float));
+        s->page_scales = carve(arena, batch->span, sizeof(float));
+        s->scales = carve(arena, queries, sizeof(float));
+        s->totals = carve(arena, queries, sizeof(float));
+        s->inputs = carve(arena, 2 * queries * width, sizeof(int16_t));
+        s->parts = carve(arena, 2 * queries * width, sizeof(int32_t));
+        s->sums = carve(arena, queries * width, sizeof(double));
+    }
+}
+
+/* Returns the memory to free, or NULL. */
+TARGET static void *open_batch(Batch *batch, const Trunk *trunk, const Row *rows, size_t count) {
+    batch->trunk = trunk;
+    batch->rows = rows;
+    batch->count = count;
+    batch->span = 0;
+    for (size_t row = 0; row < count; row++) {
+        batch->span = larger(batch->span, whole_panels(rows[row].position + 1));
+    }
+    Arena measure = {0};
+    lay_out(batch, &measure);
+    void *memory = malloc(measure.next + CACHE_LINE);
+    lay_out(batch, &(Arena){(uintptr_t)memory});
+    return memory;
+}
+
+/* Makes x the row's input to the next projection, and leaves rot(x) in `vector`. */
+TARGET static void set_input(Batch *batch, size_t row, const float *x, size_t n) {
+    shoal_rot(x, batch->vector, n);
+    batch->input_scales[row] = shoal_quant_i16(batch->vector, batch->inputs + row * batch->trunk->widest, n, 16);
+}
+
+TARGET static void set_normed_input(Batch *batch, size_t row, const float *x, const float *weight) {
+    rms_norm(x, weight, batch->trunk->norm_epsilon, batch->vector, batch->trunk->hidden);
+    set_input(batch, row, batch->vector, batch->trunk->hidden);
+}
+
+TARGET static void project_block(const void *job, size_t block, size_t thread) {
+    Projection part = *(const Projection *)job;
+    const size_t first = block * BLOCK;
+    part.outputs += first;
+    project_range(&part, first, smaller(BLOCK, part.linear->outputs - first));
+}
+
+TARGET static void project_into(Batch *batch, const Linear *linear, float *outputs, size_t output_step) {
+    const Projection job = {linear, batch->count, batch->inputs, batch->trunk->widest, batch->input_scales, 1,
+                            outputs, output_step};
+    const size_t products = batch->count * linear->outputs * linear->inputs;
+    trunk_spread(batch->trunk, project_block, &job, whole_parts(linear->outputs, BLOCK), products);
+}
+
+KERNEL void project(Batch *batch, const Linear *linear) {
+    project_into(batch, linear, batch->outputs, batch->trunk->widest);
+}
+
+/* Projects the last outputs, and adds the result to the hidden state. */
+TARGET static void add_projection(Batch *batch, const Linear *linear) {
+    for (size_t row = 0; row < batch->count; row++) set_input(batch, row, outputs_of(batch, row), linear->inputs);
+    project(batch, linear);
+    for (size_t row = 0; row < batch->count; row++) {
+        float *restrict hidden = batch->rows[row].hidden;
+        const float *outputs = outputs_of(batch, row);
+        for (size_t i = 0; i < linear->outputs; i++) hidden[i] += outputs[i];
+    }
+}

@@ -1,0 +1,153 @@
+/* Latent attention, as in attention.py. A cached key is the latent, and then the RoPE key. */
+#pragma once
+#include "trunk_pages.h"
+
+#define LATENT_NORM_EPSILON 1e-6f
+#define BELOW_ONE (1 - 0x1p-22f)
+#define MOVED_ROWS 16 /* of one head are moved into the latent's space at once */
+
+KERNEL size_t key_width(const Trunk *trunk) { return trunk->rank + trunk->head_dim; }
+
+KERNEL int16_t *latents_of(const Batch *batch, size_t row, size_t head) {
+    return batch->latents + (row * batch->trunk->heads + head) * key_width(batch->trunk);
+}
+
+KERNEL float *latent_scales_of(const Batch *batch, size_t row, size_t head) {
+    return batch->latent_scales + (row * batch->trunk->heads + head) * 2;
+}
+
+/* Stores the row's latent and RoPE key, and makes its compressed query the next input. */
+TARGET static void place_latent(Batch *batch, size_t index) {
+    const Trunk *trunk = batch->trunk;
+    const Row *row = &batch->rows[index];
+    float *query = outputs_of(batch, index), *latent = query + trunk->query_rank, *key = latent + trunk->rank;
+    int8_t whole[MAX_RANK + MAX_HEAD_DIM];
+    rms_norm(latent, batch->layer->latent_norm, LATENT_NORM_EPSILON, latent, trunk->rank);
+    shoal_rot(latent, latent, trunk->rank);
+    const float latent_scale = shoal_quant_i8(latent, whole, trunk->rank);
+    rope(key, trunk->rope + row->position * trunk->head_dim, trunk->head_dim);
+    shoal_rot(key, key, trunk->head_dim);
+    const float key_scale = shoal_quant_i8(key, whole + trunk->rank, trunk->head_dim);
+    store_key(stretches_of(batch, row, 0), whole, key_width(trunk), latent_scale, key_scale);
+    if (trunk->query_rank) {
+        rms_norm(query, batch->layer->query_norm, LATENT_NORM_EPSILON, query, trunk->query_rank);
+        set_input(batch, index, query, trunk->query_rank);
+    }
+}
+
+/* Makes one head's queries, of all rows, ready to meet the cached keys. */
+TARGET static void move_queries(const void *job, size_t head, size_t thread) {
+    const Batch *batch = job;
+    const Trunk *trunk = batch->trunk;
+    const size_t rank = trunk->rank, key_dim = trunk->key_dim, head_dim = trunk->head_dim;
+    int16_t inputs[MOVED_ROWS * MAX_HEAD_DIM];
+    float input_scales[MOVED_ROWS], moved[MOVED_ROWS * MAX_RANK];
+    for (size_t first = 0; first < batch->count; first += MOVED_ROWS) {
+        const size_t rows = smaller(MOVED_ROWS, batch->count - first);
+        for (size_t i = 0, row = first; i < rows; i++, row++) {
+            float *query = outputs_of(batch, row) + head * (key_dim + head_dim), *turned = query + key_dim;
+            shoal_rot(query, query, key_dim);
+            input_scales[i] = shoal_quant_i16(query, inputs + i * key_dim, key_dim, 16);
+            rope(turned, trunk->rope + batch->rows[row].position * head_dim, head_dim);
+            shoal_rot(turned, turned, head_dim);
+            const float scale = shoal_quant_i16(turned, latents_of(batch, row, head) + rank, head_dim, 16);
+            latent_scales_of(batch, row, head)[1] = scale * trunk->attention_factor;
+        }
+        project_range(&(Projection){&batch->layer->keys, rows, inputs, key_dim, input_scales, 1, moved, rank},
+                      head * rank, rank);
+        for (size_t i = 0, row = first; i < rows; i++, row++) {
+            const float scale = shoal_quant_i16(moved + i * rank, latents_of(batch, row, head), rank, 16);
+            latent_scales_of(batch, row, head)[0] = scale * trunk->attention_scale;
+        }
+    }
+}
+
+/* Each query has two scales. The latents' scales go to `page_scales`. */
+KERNEL void score_latents(const Trunk *trunk, Stretches s, const int16_t *queries, const float *query_scales,
+                          size_t count, const AttentionScratch *scratch) {
+    const size_t width = key_width(trunk), span = whole_panels(s.end);
+    int32_t *moved = scratch->parts, *turned = moved + count * PAGE_TOKENS;
+    for (size_t start = 0; start < s.end; start += PAGE_TOKENS) {
+        const size_t slots = slots_at(s, start);
+        const float *latent_scales = scales_at(s, start), *key_scales = latent_scales + PAGE_TOKENS;
+        multiply_keys(s, start, width, 0, trunk->rank, queries, count, moved);
+        multiply_keys(s, start, width, trunk->rank, trunk->head_dim, queries, count, turned);
+        for (size_t query = 0, at = 0; query < count; query++, at += PAGE_TOKENS) {
+            const float moved_scale = query_scales[2 * query], turned_scale = query_scales[2 * query + 1];
+            float *restrict scores = scratch->scores + query * span + start;
+            for (size_t i = 0; i < slots; i++) {
+                scores[i] = (float)moved[at + i] * latent_scales[i] * moved_scale +
+                            (float)turned[at + i] * key_scales[i] * turned_scale;
+            }
+        }
+        memcpy(scratch->page_scales + start, latent_scales, slots * sizeof(float));
+    }
+}
+
+/* A page holds each latent once, laid out as keys. A word is two values of two tokens, in either layout. */
+KERNEL void lay_out_as_values(const int8_t *keys, size_t slots, size_t width, size_t rank, uint32_t *values) {
+    for (size_t pair = 0; pair < slots / 2; pair++, values += rank / 2) {
+        const int8_t *words = keys + 2 * pair / PANEL * PANEL * width + 2 * pair % PANEL * 2;
+        for (size_t i = 0; i < rank / 2; i++) {
+            uint32_t word;
+            memcpy(&word, words + i * 2 * PANEL, sizeof word);
+            values[i] = (word & 0xff0000ff) | (word >> 8 & 0xff00) | (word << 8 & 0xff0000);
+        }
+    }
+}
+
+/* Replaces some of a row's queries by what they attend to, as inputs of a projection. */
+TARGET static void attend_to_latents(const void *job, size_t part, size_t thread) {
+    const Batch *batch = job;
+    const Trunk *trunk = batch->trunk;
+    const AttentionScratch *scratch = &batch->attention[thread];
+    const size_t tiles = whole_parts(trunk->heads, TILE_HEADS), row = part / tiles;
+    const size_t first = part % tiles * TILE_HEADS, count = smaller(TILE_HEADS, trunk->heads - first);
+    const Stretches s = stretches_of(batch, &batch->rows[row], 0);
+    const size_t rank = trunk->rank, span = whole_panels(s.end);
+    score_latents(trunk, s, latents_of(batch, row, first), latent_scales_of(batch, row, first), count, scratch);
+
+    const float f = BELOW_ONE / maximum(scratch->page_scales, s.end);
+    for (size_t i = 0; i < span; i++) scratch->page_scales[i] = i < s.end ? scratch->page_scales[i] * f : 0;
+    for (size_t query = 0; query < count; query++) {
+        float *restrict weights = scratch->scores + query * span;
+        scratch->totals[query] = softmax_of_first(trunk->exp, weights, s.end, span);
+        for (size_t i = 0; i < span; i++) weights[i] *= scratch->page_scales[i];
+        scratch->scales[query] = 1;
+    }
+    for (size_t start = 0; start < s.end; start += PAGE_TOKENS) {
+        uint32_t values[PAGE_TOKENS * MAX_RANK / sizeof(uint32_t)];
+        lay_out_as_values(keys_at(s, start), slots_at(s, start), key_width(trunk), rank, values);
+        sum_values(s, start, (const int8_t *)values, 0, rank, scratch, count, span);
+    }
+    for (size_t query = 0; query < count; query++) {
+        const float down = 1 / (f * scratch->totals[query]);
+        float attended[MAX_RANK];
+        for (size_t i = 0; i < rank; i++) attended[i] = (float)scratch->sums[query * rank + i] * down;
+        const float scale = shoal_quant_i16(attended, latents_of(batch, row, first + query), rank, 16);
+        latent_scales_of(batch, row, first + query)[0] = scale;
+    }
+}
+
+TARGET static void expand_values(const void *job, size_t head, size_t thread) {
+    const Batch *batch = job;
+    const Trunk *trunk = batch->trunk;
+    const Projection values = {&batch->layer->values, batch->count,
+                               latents_of(batch, 0, head), trunk->heads * key_width(trunk),
+                               latent_scales_of(batch, 0, head), trunk->heads * 2,
+                               batch->outputs + head * trunk->value_dim, trunk->widest};
+    project_range(&values, head * trunk->value_dim, trunk->value_dim);
+}
+
+/* From the rows' inputs to their heads' outputs. */
+TARGET static void latent_attention(Batch *batch) {
+    const Trunk *trunk = batch->trunk;
+    const size_t latent_values = batch->count * trunk->heads * trunk->rank;
+    const size_t tiles = batch->count * whole_parts(trunk->heads, TILE_HEADS);
+    project(batch, &batch->layer->compress);
+    for (size_t row = 0; row < batch->count; row++) place_latent(batch, row);
+    project(batch, &batch->layer->queries);
+    trunk_spread(trunk, move_queries, batch, trunk->heads, latent_values * trunk->key_dim);
+    trunk_spread(trunk, attend_to_latents, batch, tiles, attention_products(batch));
+    trunk_spread(trunk, expand_values, batch, trunk->heads, latent_values * trunk->value_dim);
+}
