@@ -1,0 +1,1 @@
+"""Drafters: they guess a chat's next tokens from its own text alone."""
