@@ -15,6 +15,7 @@ import psutil
 import tomli_w
 
 from shoal.cluster.local import SHOAL, ProcessGroup, wait_for_status
+from shoal.cluster.supervisor import MODULES
 from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.text.request import parse_request, resolve
@@ -69,6 +70,17 @@ async def status_when(url, holds=lambda status: True, **options):
         return await wait_for_status([url], holds, **options)
 
 
+async def readiness_when(url, status, ca=None):
+    connector = aiohttp.TCPConnector(ssl=client_context(ca))
+    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession(connector=connector) as session:
+        while True:
+            with contextlib.suppress(aiohttp.ClientError):
+                async with session.get(f"{url}/readyz") as response:
+                    if response.status == status:
+                        return
+            await asyncio.sleep(0.05)
+
+
 async def eventually(holds):
     async with asyncio.timeout(PATIENCE_S):
         while not (outcome := holds()):
@@ -84,6 +96,14 @@ def members_of(pgid):
             if os.getpgid(process.pid) == pgid and process.status() != psutil.STATUS_ZOMBIE:
                 members.append(process)
     return members
+
+
+def roles_of(coordinator, *kinds):
+    """The processes of these kinds in an entry of cluster.json. One kind is "supervisor"."""
+    supervisor = psutil.Process(coordinator["pgid"])
+    modules = [MODULES[kind] for kind in kinds if kind != "supervisor"]
+    roles = [child for child in supervisor.children() if child.cmdline()[2] in modules]
+    return [supervisor] * ("supervisor" in kinds) + roles
 
 
 class Cluster:

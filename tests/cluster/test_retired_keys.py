@@ -14,6 +14,7 @@ from shoal.cluster import keeper
 from shoal.cluster.depot import DAY_S, Depot
 from shoal.cluster.library import Library
 from shoal.cluster.retired_keys import RetiredKeys
+from shoal.cluster.secrets import derive
 from tests.clusters import eventually
 
 RETIRED, EXPIRED, DAMAGED, SERVING = (digit * 64 for digit in "0123")
@@ -67,8 +68,11 @@ async def test_a_keeper_goes_on_to_the_next_peer_if_one_has_none_to_offer(
 async def test_a_machine_that_returns_empty_gets_them_from_its_peers(up):
     cluster = up("--coordinators", 3, "--workers", 0)
     kept, _, replaced = cluster.coordinators
-    Library(Path(kept["dir"]) / "library").save_keys(RETIRED, b"keys")
+    secret = derive(Path(kept["dir"]).parent / "secret", "check")
+    Library(Path(kept["dir"]) / "library", secret).save_keys(RETIRED, b"keys")
     await cluster.kill(replaced)
     shutil.rmtree(replaced["dir"])
     cluster.restart(replaced)
-    assert await eventually(lambda: Library(Path(replaced["dir"]) / "library").keys(RETIRED)) == b"keys"
+    assert (
+        await eventually(lambda: Library(Path(replaced["dir"]) / "library", secret).keys(RETIRED)) == b"keys"
+    )

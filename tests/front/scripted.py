@@ -224,6 +224,9 @@ class Rig:
         async def metrics() -> dict[str, dict[str, float]]:
             return {f"{name}/front-0": role.read_metrics()}
 
+        async def serving() -> str | None:
+            return role.map and role.map.serving
+
         role = SimpleNamespace(
             settings=settings,
             security=SECURITY,
@@ -236,6 +239,9 @@ class Rig:
             open_store=lambda: self.store,
             follow_map=self._followers.append,
             report_metrics=lambda read: setattr(role, "read_metrics", read),
+            load_versions=lambda load: None,
+            serving=serving,
+            obstacle=lambda: None if role.map and role.map.serving else "it has no model to serve yet",
             status=status,
             metrics=metrics,
         )

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import random
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -39,6 +40,7 @@ MAX_THREADS = 8
 CORES_FOR_TWO = 8
 DRAIN_S = 2.0
 WATCH_S = 0.2
+REPAIR_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -84,8 +86,9 @@ class LoopbackCluster:
         # What was published into the cluster since the last run stays, unless a model is asked for.
         if self._wishes.model or status["wanted"] in (None, self._model.version):
             self._say(f"Publishing {self._model.manifest.name}")
-            first = self.coordinators[0]
-            await publish(Path(self._choices.model_dir), first.url, secrets.admin_key(first.settings))
+            await self._publish(self.coordinators[0])
+        else:
+            self._say(f"Resuming version {status['wanted']}. If its files are lost, publish it again")
         self._say(f"Starting {len(self.workers)} worker(s)")
         for worker in self.workers:
             worker.start()
@@ -97,7 +100,35 @@ class LoopbackCluster:
         self._write_index()
 
     async def watch(self) -> None:
-        """Report the parts that stop, and leave them stopped."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._repair_forever())
+            await self._report_stops()
+
+    async def _repair_forever(self) -> None:
+        """A file that no coordinator has whole is sent again from the model's folder."""
+        version, last_failure = self._model.version, ""
+        while True:
+            await asyncio.sleep(REPAIR_S)
+            try:
+                front = random.choice(self.coordinators)
+                async with asyncio.timeout(REPAIR_S):
+                    status = await wait_for_status([front.url])
+                live = [each for each in status["coordinators"] if each["live"]]
+                if status["wanted"] == version and live and all(version in each["lost"] for each in live):
+                    await self._publish(front)
+                    self._say(f"Repaired the model's files from {self._choices.model_dir}")
+            except TimeoutError:
+                continue
+            except BadInput as failure:
+                if last_failure != str(failure):
+                    last_failure = str(failure)
+                    self._say(f"Cannot repair the model's files: {failure}")
+
+    async def _publish(self, front: LocalCoordinator) -> None:
+        await publish(Path(self._choices.model_dir), front.url, secrets.admin_key(front.settings))
+
+    async def _report_stops(self) -> None:
+        """Parts that stop are left stopped."""
         running = [*self.coordinators, *self.workers]
         while True:
             for group in [group for group in running if not group.running]:

@@ -1,6 +1,8 @@
 """`shoal model publish`."""
 
 import asyncio
+import math
+import time
 from pathlib import Path
 
 import click
@@ -8,6 +10,8 @@ from tqdm import tqdm
 
 from shoal.cli.remote import admin_key_option, ca_option, url_option
 from shoal.cluster.publishing import publish
+
+LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
 
 
 @click.command("publish")
@@ -22,10 +26,16 @@ def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_w
     To roll back, publish the older folder.
     """
     with tqdm(unit_scale=True, unit="", disable=None, leave=False) as bar:
+        said, said_at = "", -math.inf
 
         def show(stage: str, done: int, total: int) -> None:
+            nonlocal said, said_at
             bar.desc, bar.total = stage, total
             bar.update(done - bar.n)
+            is_new_wait = not total and stage != said
+            if bar.disable and is_new_wait and time.monotonic() - said_at > LINE_EVERY_S:
+                click.echo(stage, err=True)
+                said, said_at = stage, time.monotonic()
 
         version = asyncio.run(
             publish(folder, url, admin_key, ca=ca, until_serving=not no_wait, on_progress=show)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import hashlib
 import logging
 import math
@@ -21,6 +22,9 @@ SPARE_BYTES = 256 << 20  # Left free, so that a model does not starve the store.
 KEYS_SHARE = 0.02  # Check keys weigh less than this share of real slices.
 CHUNK_BYTES = 1 << 20
 CHUNK_PATIENCE_S = 20.0
+UNREADABLE = errno.EIO, errno.EACCES, errno.ENOENT  # Other errors say nothing about the file.
+
+Looks = tuple[int, int, int]
 
 
 class Interrupted(Exception):
@@ -39,32 +43,72 @@ def hash_file(path: Path) -> str:
         return hashlib.file_digest(file, "sha256").hexdigest()
 
 
+class Vouched:
+    """The files that were verified within a day, and look untouched since."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._verified: dict[str, tuple[Looks, float]] = {}
+
+    def __contains__(self, name: str) -> bool:
+        looks, at = self._verified.get(name, (None, 0.0))
+        return looks is not None and looks == self.looks(name) and time.monotonic() - at < DAY_S
+
+    def looks(self, name: str) -> Looks | None:
+        try:
+            stat = (self._folder / name).stat()
+        except OSError:
+            return None
+        return stat.st_ino, stat.st_size, stat.st_ctime_ns  # Unlike mtime, no program can set it back.
+
+    def add(self, name: str, looks: Looks | None) -> None:
+        """`looks` are from before the file was read."""
+        if looks:
+            self._verified[name] = looks, time.monotonic()
+
+    def discard(self, name: str) -> None:
+        self._verified.pop(name, None)
+
+
 class Depot:
     def __init__(self, library: Library) -> None:
         self.library = library
+        self.files, self.keys = Vouched(library.files), Vouched(library.keys_dir)
         self._partial = library.root / "partial"
-        self._partial.mkdir(exist_ok=True)
-        self._verified: dict[str, tuple[tuple[int, int], float]] = {}  # Its size and mtime then, and when.
         self._receiving: set[str] = set()
+        self.make_folders()
 
-    def trusts(self, file_hash: str) -> bool:
-        """Whether it was verified within a day, and looks untouched since."""
-        looks, at = self._verified.get(file_hash, (None, 0.0))
-        return looks is not None and looks == self._looks(file_hash) and time.monotonic() - at < DAY_S
+    def make_folders(self) -> None:
+        self.library.make_folders()
+        self._partial.mkdir(exist_ok=True)
 
     async def verify(self, file_hash: str) -> bool:
         """Whether the file is here and right. A damaged one is removed."""
-        if self.trusts(file_hash):
+        if file_hash in self.files:
             return True
-        path, looks = self.library.files / file_hash, self._looks(file_hash)
+        path, looks = self.library.files / file_hash, self.files.looks(file_hash)
         if looks is None:
             return False
-        if await asyncio.to_thread(hash_file, path) != file_hash:
+        try:
+            whole = await asyncio.to_thread(hash_file, path) == file_hash
+        except OSError as error:
+            if error.errno not in UNREADABLE:
+                raise
+            whole = False
+        if whole:
+            self.files.add(file_hash, looks)
+        elif looks == self.files.looks(file_hash):  # Otherwise a good copy may have come meanwhile.
             log.error("removed %s, which was damaged", path)
             path.unlink(missing_ok=True)
-            return False
-        self._verified[file_hash] = looks, time.monotonic()
-        return True
+        return whole
+
+    async def verify_keys(self, slice_hash: str) -> bool:
+        if slice_hash in self.keys:
+            return True
+        looks = self.keys.looks(slice_hash)
+        if whole := await asyncio.to_thread(self.library.keys, slice_hash) is not None:
+            self.keys.add(slice_hash, looks)
+        return whole
 
     def received_bytes(self, file_hash: str) -> int:
         try:
@@ -73,7 +117,7 @@ class Depot:
             return 0
 
     def check_room(self, sizes: Mapping[str, int]) -> None:
-        lacking = [name for name in sizes if self._looks(name) is None]
+        lacking = [name for name in sizes if self.files.looks(name) is None]
         needed = sum(sizes[name] * (1 + KEYS_SHARE) - self.received_bytes(name) for name in lacking)
         free = shutil.disk_usage(self.library.root).free
         if lacking and needed + SPARE_BYTES > free:
@@ -94,8 +138,7 @@ class Depot:
                 error = Interrupted if offset else BadInput  # The part from before may be the bad one.
                 raise error(f"the file {file_hash} does not have that hash")
             partial.replace(self.library.files / file_hash)
-            if looks := self._looks(file_hash):
-                self._verified[file_hash] = looks, time.monotonic()
+            self.files.add(file_hash, self.files.looks(file_hash))
         finally:
             self._receiving.discard(file_hash)
 
@@ -107,18 +150,12 @@ class Depot:
                     with contextlib.suppress(FileNotFoundError):
                         os.utime(self.library.keys_dir / path.name)
                     path.unlink()
-                    self._verified.pop(path.name, None)
+                    self.files.discard(path.name)
+                    self.keys.discard(path.name)
         for path in self.library.keys_dir.iterdir():
             with contextlib.suppress(FileNotFoundError):  # A draft may be renamed meanwhile.
                 if path.name not in kept and time.time() - path.stat().st_mtime > DAY_S:
                     path.unlink()
-
-    def _looks(self, file_hash: str) -> tuple[int, int] | None:
-        try:
-            stat = (self.library.files / file_hash).stat()
-        except FileNotFoundError:
-            return None
-        return stat.st_size, stat.st_mtime_ns
 
 
 async def _next_chunk(stream: AsyncIterator[bytes]) -> bytes:

@@ -5,9 +5,10 @@ from functools import partial
 
 import msgspec
 
+from shoal.cluster.hub import Hub
 from shoal.cluster.role import Role
-from shoal.cluster.settings import Address, Kind, load_settings
-from shoal.cluster.state import MEMBERS_PREFIX, Member, State, overwrite
+from shoal.cluster.settings import WORKING_KINDS, Address, Kind, load_settings
+from shoal.cluster.state import MEMBERS_PREFIX, MISSING_DISK_METRIC, Member, State, overwrite
 from shoal.errors import BadInput
 from shoal.store.base import Store
 from shoal.wire.chat_messages import FromEngine, Load, Watch
@@ -16,8 +17,8 @@ from shoal.wire.peers import Dialer, Link
 
 
 class Heartbeat:
-    def __init__(self, role: Role, store: Store) -> None:
-        self._role, self._store = role, store
+    def __init__(self, role: Role, store: Store, hub: Hub) -> None:
+        self._role, self._store, self._hub = role, store, hub
         self._key = MEMBERS_PREFIX + role.settings.name
         self._origin_gbit = role.settings.origin_gbit
         self._running: dict[int, list[str]] = {}  # By engine: the versions that have chats.
@@ -33,18 +34,21 @@ class Heartbeat:
             for index, engine in enumerate(self._processes("engine"))
         ]
 
-    async def beat(self, state: State | None, missing_disk_bytes: int) -> None:
-        member = self._member(state, missing_disk_bytes)
-        await overwrite(self._store, self._key, msgspec.msgpack.encode(member))
+    async def beat(self, state: State | None) -> None:
+        await overwrite(self._store, self._key, msgspec.msgpack.encode(self._member(state)))
 
-    def _member(self, state: State | None, missing_disk_bytes: int) -> Member:
+    def _member(self, state: State | None) -> Member:
         settings = self._role.settings
         with contextlib.suppress(BadInput):  # The file may be in the middle of an edit.
             self._origin_gbit = load_settings(self._role.config).origin_gbit
         own_origin_url = settings.public_url("http", settings.public_port("origin"))
         busy = {version for versions in self._running.values() for version in versions}
-        if state and state.map.serving:
-            busy.add(state.map.serving)
+        if serving := state.map.serving if state else None:
+            busy.add(serving)
+        reports, ready = self._hub.reports(), self._role.library.ready_versions()
+        origin = reports.get(settings.process_name("origin", 0))
+        working = [reports[name] for name in settings.process_names(WORKING_KINDS) if name in reports]
+        unfit = self._hub.unfit(serving) + ([] if origin else settings.process_names(["origin"]))
         return Member(
             coordinator=Coordinator(
                 settings.name,
@@ -56,9 +60,13 @@ class Heartbeat:
             engines=self._processes("engine"),
             dispatchers=self._processes("dispatcher"),
             origin_gbit=self._origin_gbit,
-            ready=self._role.library.ready_versions(),
+            ready=ready,
             busy=sorted(busy),
-            missing_disk_bytes=missing_disk_bytes,
+            missing_disk_bytes=int(origin.values.get(MISSING_DISK_METRIC, 0)) if origin else 0,
+            lost=origin.lost if origin else {},
+            loading=[version for version in ready if any(version not in each.runnable for each in working)],
+            unfit=unfit,
+            serving=serving if all(each.serving == serving for each in working) else None,
         )
 
     def _processes(self, kind: Kind) -> list[Process]:

@@ -9,12 +9,12 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.cluster.role import Role
-from shoal.cluster.settings import STEWARD, Address
-from shoal.cluster.state import Answer, Ask, Follow, Metrics, State, ToSteward, Uncovered, View
+from shoal.cluster.settings import STEWARD, WORKING_KINDS, Address
+from shoal.cluster.state import Answer, Ask, Confirmed, Follow, Metrics, State, ToSteward, Uncovered, View
 from shoal.cluster.steward_link import News, StewardLink
 from shoal.wire.peers import Link, serve
 
-METRICS_KEPT_S = 5.0
+METRICS_KEPT_S = 3.0
 
 
 class Hub:
@@ -25,7 +25,7 @@ class Hub:
         self._followers: dict[Link, str] = {}
         self._peers: dict[Address, StewardLink] = {}
         self._leader: StewardLink | None = None
-        self._metrics: dict[str, tuple[float, dict[str, float]]] = {}
+        self._metrics: dict[Link, tuple[float, Metrics]] = {}
         self._news: dict[tuple[str, type], News] = {}  # The latest of each kind, for each audience.
         self._answering: set[asyncio.Task[None]] = set()
 
@@ -44,7 +44,12 @@ class Hub:
         self._tell("state", state)
         versions = [version for version in state.map.versions if version in ready]
         serving = state.map.serving if state.map.serving in versions else None
-        self._tell("view", View(replace(state.map, versions=versions, serving=serving)))
+        own = self._role.settings.process_names(WORKING_KINDS)
+        unfit = [name for name in state.unfit if name not in own] + self.unfit(state.map.serving)
+        self._tell("view", View(replace(state.map, versions=versions, serving=serving), unfit))
+
+    def confirm(self, at_s: float) -> None:
+        self._tell("view", Confirmed(at_s))
 
     def announce_uncovered(self, names: list[str]) -> None:
         for audience in ("state", "view"):
@@ -52,8 +57,20 @@ class Hub:
 
     def metrics(self) -> dict[str, dict[str, float]]:
         """The latest of each of this coordinator's processes that runs."""
+        return {name: report.values for name, report in self.reports().items()}
+
+    def reports(self) -> dict[str, Metrics]:
         oldest = time.monotonic() - METRICS_KEPT_S
-        return {name: values for name, (at, values) in self._metrics.items() if at > oldest}
+        return {report.process: report for at, report in self._metrics.values() if at > oldest}
+
+    def unfit(self, version: str | None) -> list[str]:
+        """This coordinator's fronts, engines and dispatchers that are silent, or cannot run the version."""
+        reports = self.reports()
+        return [
+            name
+            for name in self._role.settings.process_names(WORKING_KINDS)
+            if name not in reports or version not in (None, *reports[name].runnable)
+        ]
 
     def dial_peers(self, state: State | None) -> None:
         """Keep links to the leader and to the store's members, which are known even to an empty disk."""
@@ -73,7 +90,7 @@ class Hub:
         def hear(news: News) -> None:
             if isinstance(news, State):
                 self._on_rumour(news)
-            elif link is self._leader:
+            elif link is self._leader and isinstance(news, Uncovered):
                 self._tell("view", news)
 
         link = StewardLink(
@@ -95,7 +112,7 @@ class Hub:
                 if audience == message.what:
                     link.send(news)
         elif isinstance(message, Metrics):
-            self._metrics[message.process] = time.monotonic(), message.values
+            self._metrics[link] = time.monotonic(), message
         else:
             task = asyncio.create_task(self._answer(link, message))
             self._answering.add(task)
@@ -103,6 +120,7 @@ class Hub:
 
     def _lose(self, link: Link) -> None:
         self._followers.pop(link, None)
+        self._metrics.pop(link, None)
 
     async def _answer(self, link: Link, question: Ask) -> None:
         answer = None

@@ -18,7 +18,7 @@ from shoal.cluster.steward_link import News
 from shoal.errors import BadInput
 from shoal.model.experts.proof import Checker
 from shoal.model.experts.slices import Slice
-from shoal.model.format import MAX_MANIFEST_BYTES, Manifest, SliceInfo
+from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest, SliceInfo, read_verified
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +38,6 @@ class Keeper:
         self._changed = asyncio.Event()
         self._slices: dict[str, set[str]] = {}  # Of each version that this process has installed.
         self._installing = asyncio.Lock()
-        self._complaints: dict[str, str] = {}
         self._failed_at: dict[str, float] = {}
         self._missing_bytes: dict[str, int] = {}  # Of disk, for each needed version that does not fit.
         role.report_metrics(lambda: {MISSING_DISK_METRIC: max(self._missing_bytes.values(), default=0)})
@@ -79,15 +78,24 @@ class Keeper:
             if self._state is None or self._state.wanted is None:
                 continue
             needed = _needed(self._state)
+            self._make_folders()
+            complaints: dict[str, str] = {}
             # Manifests come first: a leader needs them all for its market.
             for step in (self._fetch_manifest, self.install, self._scrub):
                 for version in needed:
                     try:
                         await step(version)
                     except (BadInput, OSError) as error:
-                        self._complain(version, str(error))
+                        complaints.setdefault(version, str(error))
+            self._complain(complaints)
             async with self._installing:
                 self._sweep(self._state)
+
+    def _make_folders(self) -> None:
+        self._depot.make_folders()
+        self._offers.mkdir(exist_ok=True)
+        for version in self._slices.keys() - self._library.ready_versions():
+            self._library.mark_ready(version)
 
     async def install(self, version: str) -> None:
         """Make a version ready. Slices that have their keys are left for the scrub to verify:
@@ -101,7 +109,7 @@ class Keeper:
 
             async def work() -> None:
                 for name in waiting:
-                    if name not in slices or not await asyncio.to_thread(self._has_slice, name):
+                    if name not in slices or not await self._has_slice(name):
                         await self._tend(manifest, name, sizes[name], slices.get(name))
 
             for outcome in await asyncio.gather(
@@ -111,7 +119,7 @@ class Keeper:
                     raise outcome
             self._slices[version] = set(slices)
             self._library.mark_ready(version)
-            self._complaints.pop(version, None)
+            self._role.lost.pop(version, None)
             log.info("version %s is ready here", version)
 
     def _check_room(self, version: str, sizes: dict[str, int]) -> None:
@@ -122,39 +130,54 @@ class Keeper:
             self._missing_bytes[version] = shortage.missing_bytes
             raise
 
-    def _has_slice(self, file_hash: str) -> bool:
-        return (self._library.files / file_hash).exists() and self._library.keys(file_hash) is not None
+    async def _has_slice(self, file_hash: str) -> bool:
+        return (self._library.files / file_hash).exists() and await self._depot.verify_keys(file_hash)
 
     async def _scrub(self, version: str) -> None:
+        """What a token rests on comes first: the trunk and the keys, and only then the slices."""
         if version not in self._slices:
             return
-        manifest = self._library.model(version).manifest
-        slices, deadline = _slices_by_hash(manifest), time.monotonic() + SCRUB_S
-        doubtful = [item for item in manifest.files().items() if not self._depot.trusts(item[0])]
-        random.shuffle(doubtful)  # One that cannot be repaired must not hide the others.
-        for name, size_bytes in doubtful:
-            await self._tend(manifest, name, size_bytes, slices.get(name))
+        manifest, depot = self._library.model(version).manifest, self._depot
+        sizes, slices = manifest.files(), _slices_by_hash(manifest)
+        keyless = {name for name in slices if name not in depot.keys}
+        doubtful = [name for name in sizes if name in keyless or name not in depot.files]
+        random.shuffle(doubtful)
+        doubtful.sort(key=lambda name: name in slices and name not in keyless)
+        deadline, failure = time.monotonic() + SCRUB_S, None
+        for name in doubtful:
+            try:
+                await self._tend(manifest, name, sizes[name], slices.get(name))
+            except BadInput as error:  # One that cannot be repaired must not hide the others.
+                failure = error
             if time.monotonic() > deadline:
-                return
+                break
+        if failure:
+            raise failure
 
     async def _fetch_manifest(self, version: str) -> None:
+        if not await self._depot.verify(version) and self._library.manifest(version):
+            remembered = self._library.model(version).manifest_bytes
+            (self._library.files / version).write_bytes(remembered)
         await self._fetch(version, MAX_MANIFEST_BYTES)
 
     async def _tend(
         self, manifest: Manifest, file_hash: str, size_bytes: int, info: SliceInfo | None
     ) -> None:
         await self._fetch(file_hash, size_bytes)
-        if info:
+        if info and not await self._depot.verify_keys(file_hash):
             await asyncio.to_thread(self._make_keys, manifest, info)
 
     def _make_keys(self, manifest: Manifest, info: SliceInfo) -> None:
-        if self._library.keys(info.hash) is None:
-            shape = manifest.architecture.hidden, manifest.architecture.intermediate
-            loaded = Slice.load(self._library.files / info.hash)
-            place = loaded.layer, loaded.first_expert, loaded.experts, loaded.hidden, loaded.intermediate
-            if place != (info.layer, info.first_expert, info.experts, *shape):
-                raise BadInput(f"the file {info.hash} is not {info.name}, as the manifest says")
-            self._library.save_keys(info.hash, Checker(self._role.secret("check"), *shape).make_keys(loaded))
+        shape = manifest.architecture.hidden, manifest.architecture.intermediate
+        try:
+            loaded = Slice.from_bytes(read_verified(self._library.files / info.hash))
+        except Damaged as damage:
+            self._library.doubt(damage.path)
+            raise
+        place = loaded.layer, loaded.first_expert, loaded.experts, loaded.hidden, loaded.intermediate
+        if place != (info.layer, info.first_expert, info.experts, *shape):
+            raise BadInput(f"the file {info.hash} is not {info.name}, as the manifest says")
+        self._library.save_keys(info.hash, Checker(self._role.secret("check"), *shape).make_keys(loaded))
 
     async def _fetch(self, file_hash: str, limit_bytes: int) -> None:
         if await self._depot.verify(file_hash):
@@ -206,10 +229,10 @@ class Keeper:
                 versions.union(*(manifest.files() for manifest in manifests.values() if manifest))
             )
 
-    def _complain(self, version: str, complaint: str) -> None:
-        if self._complaints.get(version) != complaint:
-            self._complaints[version] = complaint
-            log.error("version %s is not whole here: %s", version, complaint)
+    def _complain(self, complaints: dict[str, str]) -> None:
+        for version in complaints.keys() - self._role.lost.keys():
+            log.error("version %s is not whole here: %s", version, complaints[version])
+        self._role.lost = complaints
 
 
 def _needed(state: State) -> list[str]:

@@ -20,6 +20,7 @@ log = logging.getLogger(__name__)
 
 # A round that took longer was held up by the store or by a pause, and so were the heartbeats.
 MAX_COUNTED_ROUND_S = 1.0
+WAIT_LOGGED_EVERY_S = 10.0
 MARKET_STATUS_KEPT_S = 0.25  # Every front asks for it, and it lists every slice.
 
 
@@ -32,7 +33,8 @@ class Leader:
         self._planner: Planner | None = None
         self._state = FIRST_STATE
         self._followed = FIRST_STATE.map
-        self._market_rebuilt = False
+        self._market_rebuilt = self._lacks_manifest = False
+        self._wait_due_at = 0.0
         self._kept_status: tuple[float, dict[str, Any]] | None = None  # And when it was made.
 
     async def run(self) -> None:
@@ -56,8 +58,9 @@ class Leader:
         return [info.name for info in self._market.uncovered(serving)] if serving else []
 
     def status(self) -> dict[str, Any] | None:
-        """None until the market knows the map."""
-        if self._planner is None or self._followed != self._state.map:
+        """None until the market knows the map, unless that waits for a manifest, which publishing brings."""
+        behind = self._followed != self._state.map
+        if self._planner is None or (behind and not self._lacks_manifest):
             return None
         state, roster = self._state, self._planner.roster
         coordinators = {
@@ -67,10 +70,15 @@ class Leader:
                 "live": name in roster.live,
                 "versions": member.ready,
                 "missing_disk_bytes": member.missing_disk_bytes,
+                "lost": member.lost,
+                "loading": member.loading,
+                "unfit": member.unfit,
+                "serving": member.serving,
             }
             for name, member in roster.members.items()
         }
-        return self._market_status() | {
+        market = self._market_status() | ({"settled": False} if behind else {})
+        return market | {
             "leader": state.map.leader,
             "epoch": self.epoch,
             "coordinators": [each for name, each in coordinators.items() if name in state.members],
@@ -116,6 +124,7 @@ class Leader:
 
     def _inform_market(self, origin_gbit: float) -> None:
         self._market.origin_bytes_per_s = origin_gbit * 1e9 / 8
+        self._log_wait()
         self._market_rebuilt = self._market_rebuilt or self._market.status()["rebuilt"]
         cluster_map = self._state.map
         if cluster_map == self._followed:
@@ -123,11 +132,18 @@ class Leader:
         manifests: dict[str, Manifest] = {}
         for version in cluster_map.versions:
             manifest = self._role.library.manifest(version)
-            if manifest is None:  # It is on its way. A map without it would end the version's grants.
+            self._lacks_manifest = manifest is None
+            if manifest is None:  # A map without it would end the version's grants.
                 return
             manifests[version] = manifest
         self._market.follow(cluster_map, manifests)
         self._followed, self._kept_status = cluster_map, None
+
+    def _log_wait(self) -> None:
+        if self._state.wanted != self._state.map.serving and time.monotonic() >= self._wait_due_at:
+            self._wait_due_at = time.monotonic() + WAIT_LOGGED_EVERY_S
+            if cause := self._market_status().get("rollout_wait"):
+                log.info("version %s waits: %s", self._state.wanted, cause)
 
     def _layers_of(self, version: str) -> int | None:
         manifest = self._role.library.manifest(version)

@@ -1,56 +1,102 @@
 """A coordinator's models on disk. The origin writes them, and every role reads them.
 
 files/<hash>      slices, trunk weights and manifests, shared by all versions
-keys/<hash>       a slice's check keys, after a checksum
+keys/<hash>       a slice's check keys, after a seal that ties them to that slice and to the secret
 ready/<version>   empty; says that the version was whole when it was checked
 """
 
+import contextlib
 import hashlib
+import hmac
 import os
+from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
 
 from shoal.errors import BadInput
-from shoal.model.format import Manifest, Model
+from shoal.model.format import Manifest, Model, read_verified
 
-CHECKSUM_BYTES = 32
+SEAL_BYTES = 32
 CACHED_MODELS = 8
 
 
 class Library:
-    def __init__(self, root: Path) -> None:
-        self.root = root
+    def __init__(self, root: Path, check_secret: bytes = b"") -> None:
+        self.root, self._check_secret = root, check_secret
         self.files, self.keys_dir, self.ready = root / "files", root / "keys", root / "ready"
+        self._missed_keys: set[str] | None = None
+        self.make_folders()
+
+    def make_folders(self) -> None:
         for folder in (self.files, self.keys_dir, self.ready):
             folder.mkdir(parents=True, exist_ok=True)
 
     def model(self, version: str) -> Model:
+        """Raises Damaged."""
         return _open_model(self.files, version)
 
     def manifest(self, version: str) -> Manifest | None:
         """It may be here before the version's other files are."""
         try:
             return self.model(version).manifest
-        except (FileNotFoundError, BadInput):
+        except BadInput:
             return None
 
     def keys(self, slice_hash: str) -> bytes | None:
         """None if they are gone or damaged. With damaged keys, honest devices would look like liars."""
+        path, keys = self.keys_dir / slice_hash, None
+        with contextlib.suppress(OSError):
+            keys = self.unseal(slice_hash, path.read_bytes())
+        if keys is None:
+            self.doubt(path)
+            if self._missed_keys is not None:
+                self._missed_keys.add(slice_hash)
+        return keys
+
+    @contextlib.contextmanager
+    def noting_missed_keys(self) -> Iterator[set[str]]:
+        self._missed_keys = set()
         try:
-            return unseal((self.keys_dir / slice_hash).read_bytes())
-        except FileNotFoundError:
-            return None
+            yield self._missed_keys
+        finally:
+            self._missed_keys = None
+
+    def doubt(self, path: Path) -> None:
+        """Have the origin check a file again. It goes by the time of change, which a rotting disk keeps."""
+        with contextlib.suppress(OSError):
+            path.chmod(path.stat().st_mode)
 
     def save_keys(self, slice_hash: str, keys: bytes) -> None:
         """Durably: they outlive their slice, for late claims, and cannot be made again then."""
         draft = self.keys_dir / f"{slice_hash}.draft"
-        draft.write_bytes(hashlib.sha256(keys).digest() + keys)
+        draft.write_bytes(self._seal(slice_hash, keys) + keys)
         _sync(draft)
         draft.replace(self.keys_dir / slice_hash)
         _sync(self.keys_dir)
 
+    def unseal(self, slice_hash: str, stored: bytes) -> bytes | None:
+        """The keys in a file of them, unless it is damaged, another slice's, or made with another secret."""
+        keys = stored[SEAL_BYTES:]
+        return keys if self._seal(slice_hash, keys) == stored[:SEAL_BYTES] else None
+
+    def upgrade_seals(self) -> None:
+        """Once: 0.1.0 put a plain checksum before the keys."""
+        done = self.root / "sealed"
+        if done.exists():
+            return
+        for path in list(self.keys_dir.iterdir()):
+            with contextlib.suppress(OSError):
+                stored, stat = path.read_bytes(), path.stat()
+                if hashlib.sha256(stored[SEAL_BYTES:]).digest() == stored[:SEAL_BYTES]:
+                    self.save_keys(path.name, stored[SEAL_BYTES:])
+                    os.utime(path, (stat.st_atime, stat.st_mtime))  # When its slice retired.
+        done.touch()
+
     def ready_versions(self) -> list[str]:
-        return sorted(path.name for path in self.ready.iterdir())
+        try:
+            return sorted(path.name for path in self.ready.iterdir())
+        except FileNotFoundError:
+            return []
 
     def mark_ready(self, version: str) -> None:
         (self.ready / version).touch()
@@ -58,11 +104,8 @@ class Library:
     def unmark(self, version: str) -> None:
         (self.ready / version).unlink(missing_ok=True)
 
-
-def unseal(stored: bytes) -> bytes | None:
-    """The keys in a file of them, unless it is damaged."""
-    keys = stored[CHECKSUM_BYTES:]
-    return keys if hashlib.sha256(keys).digest() == stored[:CHECKSUM_BYTES] else None
+    def _seal(self, slice_hash: str, keys: bytes) -> bytes:
+        return hmac.digest(self._check_secret, slice_hash.encode() + hashlib.sha256(keys).digest(), "sha256")
 
 
 def _sync(path: Path) -> None:
@@ -75,7 +118,4 @@ def _sync(path: Path) -> None:
 
 @lru_cache(CACHED_MODELS)
 def _open_model(files: Path, version: str) -> Model:
-    model = Model((files / version).read_bytes(), files)
-    if model.version != version:
-        raise BadInput(f"the manifest of version {version} is damaged")
-    return model
+    return Model(read_verified(files / version), files)

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from shoal.cluster.state import Member
 
 LIVE_S = 4.0
+BYPASS_S = 10.0  # Longer than it takes to notice a hung process and start it again.
 
 
 class Roster:
@@ -18,6 +19,7 @@ class Roster:
         self._revisions: dict[str, int] = {}
         self._silent_s = dict.fromkeys(expected, 0.0)
         self._unfit_s = dict.fromkeys(expected, 0.0)
+        self._ailing_s: dict[str, float] = {}  # Processes that are unfit on a coordinator that is well.
 
     def observe(self, beats: Mapping[str, tuple[int, Member]], serving: str | None, elapsed_s: float) -> None:
         """Take in one reading of all heartbeats, each with its record's revision."""
@@ -32,6 +34,12 @@ class Roster:
                     self._unfit_s[name] = 0.0
         self._revisions = {name: revision for name, (revision, _) in beats.items()}
         self.members = {name: member for name, (_, member) in sorted(beats.items())}
+        self._ailing_s = {
+            process: self._ailing_s.get(process, 0.0) + elapsed_s
+            for member in self._live_members()
+            if serving in member.ready
+            for process in member.unfit
+        }
 
     @property
     def live(self) -> list[str]:
@@ -45,6 +53,33 @@ class Roster:
     @property
     def gone(self) -> list[str]:
         return [name for name in self.members if self._silent_s[name] >= self._away_s + LIVE_S]
+
+    @property
+    def bypassed(self) -> set[str]:
+        """Processes that a restart has not mended, whose work should go to others."""
+        return {process for process, ailing_s in self._ailing_s.items() if ailing_s >= BYPASS_S}
+
+    def unfit(self, names: Iterable[str]) -> list[str]:
+        """The engines and dispatchers of these coordinators that cannot work now."""
+        live = self.live
+        return [
+            process.name
+            for name in names
+            for process in (*self.members[name].engines, *self.members[name].dispatchers)
+            if name not in live or process.name in self.members[name].unfit
+        ]
+
+    def all_live_run(self, version: str) -> bool:
+        return not any(version in member.loading for member in self._live_members())
+
+    def is_lost(self, version: str) -> bool:
+        """Whether no coordinator has it or can get it. One that is silent may have it."""
+        return bool(self.members) and all(
+            version in member.lost and version not in member.ready for member in self.members.values()
+        )
+
+    def _live_members(self) -> list[Member]:
+        return [self.members[name] for name in self.live if name in self.members]
 
     def all_live_have(self, version: str) -> bool:
         live = self.live

@@ -15,7 +15,7 @@ from shoal.cluster.role import Role, run_role
 from shoal.cluster.secrets import admin_key
 from shoal.cluster.state import WANTED_KEY, Follow, overwrite
 from shoal.errors import BadInput
-from shoal.model.format import MAX_MANIFEST_BYTES, Manifest
+from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest
 from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.weights import Weights
 from shoal.store.base import StoreAway
@@ -69,7 +69,11 @@ class Publishing:
                 raise Interrupted(f"the file {name} has not arrived")
         # A model that engines or fronts cannot load must never get as far as them.
         for load in (Weights.load, Text):
-            await asyncio.to_thread(load, self._depot.library.model(version))
+            try:
+                await asyncio.to_thread(load, self._depot.library.model(version))
+            except Damaged as damage:
+                self._depot.library.doubt(damage.path)
+                raise Interrupted(str(damage)) from None
         await self._keeper.install(version)
         if not await overwrite(self._store, WANTED_KEY, version.encode()):
             raise Interrupted("another version was published at the same moment")
@@ -78,7 +82,7 @@ class Publishing:
     def _manifest(self, request: web.Request) -> Manifest:
         try:
             return self._depot.library.model(request.match_info["version"]).manifest
-        except FileNotFoundError:
+        except Damaged:
             raise Interrupted("send the manifest first") from None
 
 

@@ -43,15 +43,15 @@ class Planner:
         names = roster.mapped or [name for name in state.members if name in roster.members]
         members = [roster.members[name] for name in names]
         versions, serving = self._rollout.step(
-            before.versions,
-            before.serving,
+            *self._without_lost(before, wanted),
             wanted,
             copied=roster.all_live_have,
-            carries=self._carries,
+            carries=lambda version: roster.all_live_run(version) and self._carries(version),
             busy={version for member in members for version in member.busy},
             elapsed_s=elapsed_s,
         )
         dispatchers = [process for member in members for process in member.dispatchers]
+        dispatchers = [each for each in dispatchers if each.name not in roster.bypassed] or dispatchers
         after = ClusterMap(
             epoch=self._epoch,
             serial=before.serial,
@@ -64,8 +64,19 @@ class Planner:
             serving=serving,
         )
         addresses = {name: member.address for name, member in roster.members.items()}
-        planned = State(after, names, addresses, wanted)
-        return state if planned == state else replace(planned, map=replace(after, serial=before.serial + 1))
+        planned = State(after, names, addresses, wanted, tuple(roster.unfit(names)))
+        if planned == state:
+            return state
+        if planned == replace(state, unfit=planned.unfit):  # A new serial is news for every device.
+            return planned
+        return replace(planned, map=replace(after, serial=before.serial + 1))
+
+    def _without_lost(self, before: ClusterMap, wanted: str | None) -> tuple[list[str], str | None]:
+        """The versions and the serving one. A version whose files are gone must not hold up its successor."""
+        if wanted is None or not self.roster.all_live_have(wanted):
+            return before.versions, before.serving
+        kept = [version for version in before.versions if not self.roster.is_lost(version)]
+        return kept, before.serving if before.serving in kept else None
 
     def _place(
         self, before: ClusterMap, versions: Sequence[str], dispatchers: Sequence[Process], elapsed_s: float

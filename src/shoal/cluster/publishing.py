@@ -28,6 +28,17 @@ class _Coordinator(msgspec.Struct):
     live: bool
     versions: list[str]
     missing_disk_bytes: int = 0
+    lost: dict[str, str] = {}
+    loading: list[str] = []
+    unfit: list[str] = []
+    serving: str | None = None
+
+    @property
+    def takes_files(self) -> bool:
+        return f"{self.name}/origin-0" not in self.unfit
+
+    def has(self, version: str) -> bool:
+        return version in self.versions and version not in self.lost
 
 
 class _Status(msgspec.Struct):
@@ -36,14 +47,32 @@ class _Status(msgspec.Struct):
     versions: list[str]
     serving: str | None
     wanted: str | None
+    rollout_wait: str = ""
 
     @property
     def live(self) -> list[_Coordinator]:
         return [coordinator for coordinator in self.coordinators if coordinator.live]
 
-    def check_disks(self, version: str) -> None:
+    @property
+    def receivers(self) -> list[_Coordinator]:
+        """Newcomers too: after a loss of every copy, all are newcomers."""
+        return [each for each in (*self.live, *self.joining) if each.takes_files]
+
+    def wait_for_serving(self, version: str) -> str | None:
+        """What stands between a version in the map and its serving on every front."""
+        if loading := [each.name for each in self.live if version in each.loading]:
+            return f"waiting for {', '.join(loading)} to load it"
+        if self.serving != version:
+            return f"waiting for the fleet: {self.rollout_wait}".removesuffix(": ")
+        if behind := [each.name for each in self.live if each.serving != version]:
+            return f"waiting for {', '.join(behind)} to serve it"
+        return None
+
+    def check_origins(self, version: str) -> None:
         """A version is rolled out only once every live coordinator has it, newcomers too."""
         for each in (*self.live, *self.joining):
+            if not each.takes_files and not each.has(version):
+                raise _Setback(f"the origin of {each.name} does not answer")
             if each.missing_disk_bytes and version not in each.versions:
                 raise _Setback(
                     f"{each.name} needs {each.missing_disk_bytes / 1e9:.2f} GB more disk; "
@@ -108,22 +137,24 @@ class _Publisher:
 
     async def _step(self, status: _Status, until_serving: bool) -> bool:
         version = self._model.version
-        if not status.live:
+        if not status.receivers:
             raise _Setback("no coordinator is ready")
         if self._acknowledged and status.wanted != version:
             raise BadInput(f"version {status.wanted} was published in the meantime, and replaces this one")
         self._acknowledged = self._committed and status.wanted == version
         if self._committed and not self._acknowledged:
             raise _Setback(f"the cluster wants version {status.wanted}")
-        if self._acknowledged and version in status.versions:
-            self._on_progress("waiting for the fleet", 0, 1)
-            return status.serving == version or not until_serving
-        holders = [coordinator for coordinator in status.live if version in coordinator.versions]
-        stranded = not holders and self._source not in [coordinator.name for coordinator in status.live]
+        holders = [each for each in status.live if each.has(version)]
+        if self._acknowledged and version in status.versions and holders and holders == status.live:
+            wait = status.wait_for_serving(version) if until_serving else None
+            if wait:
+                self._on_progress(wait, 0, 0)
+            return wait is None
+        stranded = not holders and self._source not in [each.name for each in status.receivers]
         if not self._committed or stranded:
             await self._send_while_live(status)
         else:
-            status.check_disks(version)
+            status.check_origins(version)
         self._on_progress("copying to coordinators", len(holders), len(status.live))
         return False
 
@@ -146,8 +177,8 @@ class _Publisher:
         try:
             while not (await asyncio.wait([sending], timeout=WATCH_S))[0]:
                 with contextlib.suppress(aiohttp.ClientError, TimeoutError, _Setback):
-                    live = {coordinator.name for coordinator in (await self._status()).live}
-                    if any(coordinator.name not in live for coordinator in before.live):
+                    still = {each.name for each in (await self._status()).receivers}
+                    if any(each.name not in still for each in before.receivers):
                         return
             await sending
         finally:
@@ -156,7 +187,7 @@ class _Publisher:
     async def _send_version(self, status: _Status) -> None:
         """Every coordinator checks its disk first. The one that lacks least gets the rest."""
         offers = []
-        for coordinator in status.live:
+        for coordinator in status.receivers:
             url = f"{coordinator.publish_url}/{self._model.version}"
             received = msgspec.json.decode(
                 await self._put(url, self._model.manifest_bytes), type=dict[str, int]

@@ -14,7 +14,7 @@ import msgspec
 from aiohttp import web
 
 from shoal.cluster.depot import DAY_S
-from shoal.cluster.library import Library, unseal
+from shoal.cluster.library import Library
 
 Ages = dict[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")], float]  # Clocks may differ.
 
@@ -35,7 +35,7 @@ class RetiredKeys:
         for name, age_s in ages.items():
             if age_s < DAY_S and await asyncio.to_thread(self._lacks, name):
                 async with self._session.get(f"{url}/keys/{name}") as got:
-                    keys = unseal(await got.read())
+                    keys = self._library.unseal(name, await got.read())
                 if keys is not None:
                     await asyncio.to_thread(self._save, name, keys, age_s)
 

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
 import os
 import signal
+import socket
 import ssl
 import sys
 import threading
@@ -19,12 +21,15 @@ import psutil
 import uvloop
 
 from shoal.cluster import secrets
+from shoal.cluster.fitness import cluster_obstacle
 from shoal.cluster.library import Library
 from shoal.cluster.logs import start_logging
 from shoal.cluster.settings import Kind, load_settings
-from shoal.cluster.state import Follow, Metrics, Uncovered, View
+from shoal.cluster.state import STATE_KEY, Confirmed, Follow, Metrics, State, Uncovered, View
 from shoal.cluster.steward_link import News, StewardLink
 from shoal.cluster.stores import open_store
+from shoal.cluster.versions import Versions
+from shoal.cluster.vigil import pulse_forever
 from shoal.cores import pin_to
 from shoal.store.base import Store, StoreAway
 from shoal.wire.cluster_map import ClusterMap
@@ -32,6 +37,7 @@ from shoal.wire.cluster_map import ClusterMap
 log = logging.getLogger(__name__)
 
 METRICS_PERIOD_S = 1.0
+MAP_TRUSTED_S = 4.0  # Half of the least time from a version's last request to its retirement.
 # The token path makes few cycles, and a collection holds up every chat of the process.
 GC_THRESHOLDS = 20_000, 10, 100
 
@@ -42,12 +48,19 @@ class Role:
         self.settings = load_settings(config)
         self.name = self.settings.process_name(kind, index)
         self.security = secrets.peer_security(self.settings)
-        self.library = Library(self.settings.library_dir)
-        self.map: ClusterMap | None = None
+        self.library = Library(self.settings.library_dir, self.secret("check"))
         self.uncovered: list[str] = []
-        self._followers: list[Callable[[ClusterMap], None]] = []
+        self.lost: dict[str, str] = {}  # The origin's: versions that it cannot make whole, and why.
+        self._report_due = asyncio.Event()
+        self._versions = Versions(self.library, self._report_due.set)
+        self._unfit: list[str] = []
+        self._confirmed_at = -math.inf
         self._metric_readers: list[Callable[[], dict[str, float]]] = []
         self._steward = self.dial_steward(Follow("view"), self._hear)
+
+    @property
+    def map(self) -> ClusterMap | None:
+        return self._versions.map
 
     @property
     def peer_port(self) -> int:
@@ -67,15 +80,45 @@ class Role:
     def open_store(self) -> Store:
         return open_store(self.settings)
 
+    @cached_property
+    def _store(self) -> Store:
+        return self.open_store()
+
     def dial_steward(self, follow: Follow, on_news: Callable[[News], None]) -> StewardLink:
         port = self.settings.peer_port("steward")
         return StewardLink(self.settings.local_host, port, self.security, follow, on_news)
 
     def follow_map(self, callback: Callable[[ClusterMap], None]) -> None:
-        """Calls back now if there is a map, and on each change. A change may keep the serial."""
-        self._followers.append(callback)
-        if self.map is not None:
-            callback(self.map)
+        """Calls back now if there is a map, and on each change. The same map may come again.
+
+        It does come again, every second, while the callback finds a manifest or check keys damaged.
+        """
+        self._versions.add_follower(callback)
+
+    def load_versions(self, load: Callable[[str], Awaitable[object]]) -> None:
+        """Awaits `load` for each version that enters the map, and again while it raises Damaged.
+
+        Until then this process counts as unable to run that version. Afterwards the map comes again.
+        """
+        self._versions.add_load(load)
+
+    async def serving(self) -> str | None:
+        """The version for a new request. A map that the steward has not confirmed may name a retired one."""
+        if time.monotonic() - self._confirmed_at < MAP_TRUSTED_S:
+            return self.map.serving if self.map else None
+        record = await self._store.get(STATE_KEY)
+        serving = msgspec.msgpack.decode(record.value, type=State).map.serving if record else None
+        return serving if self.map and serving in self.map.versions else None
+
+    def obstacle(self) -> str | None:
+        """Why no request could be answered here, however many devices there were."""
+        if not (self.map and self.map.serving):
+            return "it has no model to serve yet"
+        if self.map.serving not in self._versions.runnable:
+            return "it has not loaded the model"
+        if not self._steward.open:
+            return "its steward does not answer"
+        return cluster_obstacle(self.map, self._unfit)
 
     async def status(self) -> bytes:
         """The leader's account of the cluster, as JSON. Raises StoreAway if none can be reached."""
@@ -92,28 +135,41 @@ class Role:
         answer = await self._steward.ask("metrics")
         return msgspec.json.decode(answer or b"{}", type=dict[str, dict[str, float]])
 
-    async def send_metrics(self) -> None:
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._versions.run())
+            await self._report_forever()
+
+    async def _report_forever(self) -> None:
         process = psutil.Process()
         while True:
             values = {"cpu_seconds_total": time.process_time(), "resident_bytes": process.memory_info().rss}
             for read in self._metric_readers:
                 values |= read()
-            self._steward.send(Metrics(self.name, values))
-            await asyncio.sleep(METRICS_PERIOD_S)
+            serving = self.map.serving if self.map else None
+            self._steward.send(Metrics(self.name, values, self._versions.runnable, serving, self.lost))
+            self._report_due.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(METRICS_PERIOD_S):
+                    await self._report_due.wait()
 
     def _hear(self, news: News) -> None:
         if isinstance(news, Uncovered):
             self.uncovered = news.names
-        elif isinstance(news, View) and news.map != self.map:
-            self.map = news.map
-            for callback in self._followers:
-                callback(news.map)
+        elif isinstance(news, Confirmed):
+            self._confirmed_at = news.at_s
+        elif isinstance(news, View):
+            self._unfit = news.unfit
+            self._report_due.set()
+            if news.map != self.map:
+                self._versions.follow(news.map)
 
 
 def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
     """Run `main` as the process `python -m MODULE CONFIG INDEX`, until SIGTERM cancels it."""
     config, index = Path(sys.argv[1]), int(sys.argv[2])
-    threading.Thread(target=_die_with_supervisor, daemon=True).start()
+    supervisor = socket.socket(fileno=os.dup(sys.stdin.fileno()))
+    threading.Thread(target=_die_with_supervisor, args=[supervisor], daemon=True).start()
 
     async def run() -> None:
         role = Role(config, kind, index)
@@ -123,10 +179,11 @@ def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
         work = asyncio.ensure_future(main(role))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, work.cancel)
         async with asyncio.TaskGroup() as tasks:
-            reporter = tasks.create_task(role.send_metrics())
+            chores = [tasks.create_task(role.run()), tasks.create_task(pulse_forever(supervisor))]
             with contextlib.suppress(asyncio.CancelledError):
                 await work
-            reporter.cancel()
+            for chore in chores:
+                chore.cancel()
 
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
@@ -139,9 +196,9 @@ def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
         sys.exit(1)
 
 
-def _die_with_supervisor() -> None:
-    """Standard input is a pipe that the supervisor holds open, so it ends when the supervisor does."""
-    os.read(sys.stdin.fileno(), 1)
+def _die_with_supervisor(supervisor: socket.socket) -> None:
+    with contextlib.suppress(ConnectionError):
+        supervisor.recv(1)
     for child in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.NoSuchProcess):
             child.kill()

@@ -15,6 +15,7 @@ from shoal.cores import usable_cores
 from shoal.errors import BadInput
 
 Kind = Literal["front", "engine", "dispatcher", "steward", "origin", "store"]
+WORKING_KINDS: tuple[Kind, ...] = "front", "engine", "dispatcher"  # Those that a request passes through.
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Port = Annotated[int, Meta(ge=1, le=65535)]
 Count = Annotated[int, Meta(ge=1, le=1024)]
@@ -155,6 +156,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     def process_name(self, kind: Kind, index: int) -> str:
         return f"{self.name}/{kind}-{index}"
+
+    def process_names(self, kinds: Iterable[Kind]) -> list[str]:
+        return [self.process_name(kind, index) for kind in kinds for index in range(self.count(kind))]
 
     def peer_port(self, kind: Kind, index: int = 0) -> int:
         dispatchers = ORIGIN + 1 + self.count("dispatcher")

@@ -27,6 +27,10 @@ class Member(msgspec.Struct, frozen=True):
     ready: list[str]  # Versions that are whole on its disk.
     busy: list[str]  # Versions that it runs chats on, or would start one on.
     missing_disk_bytes: int = 0  # How much more it needs for a version that it should have.
+    lost: dict[str, str] = {}  # Versions that it cannot make whole by itself, each with the cause.
+    loading: list[str] = []  # Ready versions that one of its processes cannot run yet.
+    unfit: list[str] = []  # Its processes that are silent, or cannot run the serving version.
+    serving: str | None = None  # The version that it binds new requests to.
 
 
 class State(Message):
@@ -36,6 +40,7 @@ class State(Message):
     members: list[str]  # The coordinators in the map.
     addresses: dict[str, Address]  # Also of newcomers, which join once they have the model.
     wanted: str | None  # The version that was published last.
+    unfit: tuple[str, ...] = ()  # Processes in the map that cannot work. The serial ignores these.
 
 
 class Follow(Message):
@@ -48,6 +53,13 @@ class View(Message):
     """The map, less the versions that this coordinator cannot run yet."""
 
     map: ClusterMap
+    unfit: list[str]
+
+
+class Confirmed(Message):
+    """The last `View` had the store's serving version at this time, by the machine's monotonic clock."""
+
+    at_s: float
 
 
 class Uncovered(Message):
@@ -57,6 +69,9 @@ class Uncovered(Message):
 class Metrics(Message):
     process: str
     values: dict[str, float]
+    runnable: list[str]  # Versions.
+    serving: str | None  # In its map.
+    lost: dict[str, str]  # The origin's, for `Member`.
 
 
 class Ask(Message):
@@ -70,7 +85,7 @@ class Answer(Message):
 
 
 ToSteward = Follow | Metrics | Ask
-FromSteward = State | View | Uncovered | Answer
+FromSteward = State | View | Confirmed | Uncovered | Answer
 
 
 def round_s(state: State | None) -> float:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -12,7 +13,7 @@ from shoal.cluster.heartbeat import Heartbeat
 from shoal.cluster.hub import Hub
 from shoal.cluster.leader import Leader
 from shoal.cluster.role import Role, run_role
-from shoal.cluster.state import MISSING_DISK_METRIC, STATE_KEY, State, round_s
+from shoal.cluster.state import STATE_KEY, State, round_s
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.service import MarketService
@@ -33,12 +34,12 @@ class Steward:
         self._store = role.open_store()
         self._election = Election(self._store, role.settings.name)
         self._hub = Hub(role, self._hear_rumour, self._status)
-        self._heartbeat = Heartbeat(role, self._store)
+        self._heartbeat = Heartbeat(role, self._store, self._hub)
         self._leader: Leader | None = None
         self._store_answers = False
         self._saved = role.settings.dir / "state"
         self._state: State | None = None
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             self._state = msgspec.msgpack.decode(self._saved.read_bytes(), type=State)
         role.report_metrics(self._metrics)
 
@@ -54,8 +55,9 @@ class Steward:
     async def _visit_store(self) -> None:
         while True:
             try:
-                await self._heartbeat.beat(self._state, self._missing_disk_bytes())
-                known, record = self._state, await self._store.get(STATE_KEY)
+                await self._heartbeat.beat(self._state)
+                known, asked_at = self._state, time.monotonic()
+                record = await self._store.get(STATE_KEY)
             except StoreAway as error:
                 if self._store_answers:
                     log.warning("the store is away, so the map stands still: %s", error)
@@ -66,10 +68,9 @@ class Steward:
                 self._store_answers = True
                 if record and self._state is known:  # Otherwise something newer came during the read.
                     self._adopt(msgspec.msgpack.decode(record.value, type=State))
+                self._announce()
+                self._hub.confirm(asked_at)
             await asyncio.sleep(round_s(self._state))
-
-    def _missing_disk_bytes(self) -> int:
-        return int(sum(values.get(MISSING_DISK_METRIC, 0) for values in self._hub.metrics().values()))
 
     def _hear_rumour(self, state: State) -> None:
         """A peer's word counts only without the store's, whose serial goes back after a restore."""
@@ -87,11 +88,14 @@ class Steward:
         except OSError as error:
             log.error("cannot save the map: %s", error)
 
+    def _announce(self) -> None:
+        if self._state:
+            self._hub.announce(self._state, self._role.library.ready_versions())
+
     async def _spread_news(self) -> None:
         while True:
             self._hub.dial_peers(self._state)
-            if self._state:
-                self._hub.announce(self._state, self._role.library.ready_versions())
+            self._announce()
             if (leader := self._sure_leader()) and (uncovered := leader.uncovered()) is not None:
                 self._hub.announce_uncovered(uncovered)
             await asyncio.sleep(TICK_S)

@@ -1,4 +1,4 @@
-"""Runs a coordinator's roles as child processes, restarts those that crash, and stops them in order."""
+"""Runs a coordinator's roles as children, restarts those that crash or hang, and stops them in order."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ import logging
 import os
 import resource
 import signal
+import socket
 import sys
 import time
 from collections.abc import Iterable, Iterator
@@ -19,6 +20,7 @@ from shoal.cluster.logs import start_logging
 from shoal.cluster.ports import check_free
 from shoal.cluster.settings import Kind, Settings, load_settings
 from shoal.cluster.stores import open_store
+from shoal.cluster.vigil import until_hung
 from shoal.cores import check_pinnable
 from shoal.errors import BadInput
 from shoal.store.mongod import find_mongod
@@ -63,11 +65,13 @@ class Child:
             str(index),
         ]
         self._process: asyncio.subprocess.Process | None = None
+        self._stopping = False
         self._keeper = asyncio.create_task(self._keep_running())
 
     async def stop(self, grace_s: float) -> None:
-        self._keeper.cancel()
+        self._stopping = True
         if self._process is None or self._process.returncode is not None:
+            self._keeper.cancel()
             return
         self._process.terminate()
         try:
@@ -85,18 +89,34 @@ class Child:
         while True:
             started = time.monotonic()
             try:
-                # The role watches this pipe, and exits when it closes.
-                self._process = await asyncio.create_subprocess_exec(
-                    *self._command, stdin=asyncio.subprocess.PIPE, env=os.environ | ENVIRONMENT
-                )
-                outcome = f"exited with status {await self._process.wait()}"
+                outcome = await self._run_once()
             except OSError as error:
                 outcome = f"could not start: {error}"
+            if self._stopping:
+                return
             if time.monotonic() - started > HEALTHY_AFTER_S:
                 backoff_s = FIRST_BACKOFF_S
             log.error("%s %s; starting it again in %g s", self._name, outcome, backoff_s)
             await asyncio.sleep(backoff_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    async def _run_once(self) -> str:
+        """The role sends its pulse over its standard input, and exits when that closes."""
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            self._process = await asyncio.create_subprocess_exec(
+                *self._command, stdin=theirs.fileno(), env=os.environ | ENVIRONMENT
+            )
+            vigil = asyncio.create_task(self._kill_when_hung(self._process, ours))
+            try:
+                return f"exited with status {await self._process.wait()}"
+            finally:
+                vigil.cancel()
+
+    async def _kill_when_hung(self, process: asyncio.subprocess.Process, line: socket.socket) -> None:
+        log.error("%s %s, so it is killed", self._name, await until_hung(process.pid, line))
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
 
 
 def supervise(config: Path, bootstrap: bool) -> None:
@@ -117,7 +137,8 @@ def supervise(config: Path, bootstrap: bool) -> None:
         if bootstrap and settings.count("store"):
             settings.bootstrap_file.touch()
         # The disk may have changed while nothing ran, so the origin checks each version again.
-        library = Library(settings.library_dir)
+        library = Library(settings.library_dir, secrets.derive(settings.secret_file, "check"))
+        library.upgrade_seals()
         for version in library.ready_versions():
             library.unmark(version)
         asyncio.run(_run(config.absolute(), settings))

@@ -38,11 +38,13 @@ class Service:
         self._step_due = False
         self._alarm_at = math.inf
 
+    async def load(self, version: str) -> None:
+        model = self._role.library.model(version)
+        trunk = await asyncio.to_thread(Trunk, model, self._role.settings.engine_threads)
+        self.engine.models[version] = model.manifest, trunk
+
     def on_map(self, cluster: ClusterMap) -> None:
-        engine, settings = self.engine, self._role.settings
-        for version in set(cluster.versions) - engine.models.keys():
-            model = self._role.library.model(version)
-            engine.models[version] = model.manifest, Trunk(model, settings.engine_threads)
+        engine = self.engine
         engine.retire(set(cluster.versions), monotonic())
         engine.routes.follow(cluster.cells)
         serving = {name for cell in cluster.cells for name in cell.dispatchers}
@@ -189,6 +191,7 @@ def _keep_dialled(
 
 async def main(role: Role, service_type: type[Service] = Service) -> None:
     service = service_type(role)
+    role.load_versions(service.load)
     role.follow_map(service.on_map)
     role.report_metrics(service.metrics)
     accepts = ToEngine | mirror.Copy

@@ -102,7 +102,7 @@ class Admission:
         return hashlib.blake2b(_pack(content), key=self._content_secret, digest_size=16).digest()
 
     async def _bind(self, asked: Asked, content: bytes, opening: bytes) -> tuple[Binding, Binding, Prompt]:
-        version = self._role.map.serving if self._role.map else None
+        version = await patiently(self._role.serving)
         ranked = self._engines.ranked(opening)
         engine = choose(ranked)
         if self._role.uncovered and (engine is None or asked.deadline_s < MIN_WAIT_S):

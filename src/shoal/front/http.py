@@ -12,6 +12,7 @@ from aiohttp.typedefs import Handler
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.errors import ApiError
+from shoal.model.format import Damaged
 from shoal.model.text.request import MAX_BODY_BYTES, RequestError
 from shoal.store.base import StoreAway
 
@@ -65,6 +66,8 @@ def as_api_error(failure: Exception) -> ApiError:
             return failure
         case RequestError():
             return ApiError(400, "bad_input", str(failure), param=failure.param)
+        case Damaged():
+            return errors.unavailable("a file of the model is damaged, and awaits its repair")
         case BadInput():
             return ApiError(400, "bad_input", str(failure))
         case StoreAway():

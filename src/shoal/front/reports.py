@@ -96,8 +96,8 @@ class Reports:
     async def _ready(self, request: web.Request) -> web.Response:
         if self._completions.draining:
             raise errors.unavailable("it is stopping")
-        if not (self._role.map and self._role.map.serving):
-            raise errors.unavailable("it has no model to serve yet")
+        if obstacle := self._role.obstacle():
+            raise errors.unavailable(obstacle)
         if not self._engines.up:
             raise errors.unavailable("no engine can be reached")
         return web.Response(text="ok\n")

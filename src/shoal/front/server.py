@@ -45,6 +45,7 @@ class Front:
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
         accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"))
         prompts = Prompts(role.library)
+        role.load_versions(prompts.load)
         admission = Admission(role, engines, records, checkpoints, prompts, traffic)
         self._completions = Completions(role, accounts, admission, records, checkpoints, engines, traffic)
 

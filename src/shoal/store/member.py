@@ -87,12 +87,14 @@ class Member:
         self._connect()
 
     async def run(self) -> None:
+        vigil = asyncio.create_task(self._mongod.kill_whenever_stopped())
         try:
             await self._mongod.end_orphan()
             async with serve_gate(self._settings, lambda: self._report, self._force):
                 while True:
                     await _pause(await self._tick())
         finally:
+            vigil.cancel()
             await self._mongod.stop()
             await asyncio.gather(self._gates.aclose(), self._own.aclose(), self._set.aclose())
 

@@ -20,6 +20,7 @@ MIN_FREE_BYTES = 512 << 20
 MAX_LOG_BYTES = 64 << 20
 STOP_PATIENCE_S = 10.0
 MAX_CLOCK_STEP_S = 3.0
+LOOK_S, MAX_STOPPED_LOOKS = 0.5, 10
 # Exits that say nothing about the data: asked to stop, killed, bad options, port in use.
 BLAMELESS_EXITS = {0, -signal.SIGTERM, -signal.SIGINT, -signal.SIGKILL, 1, 2, 48}
 PARAMETERS = {
@@ -76,6 +77,19 @@ class Mongod:
         offset_s = _clock_offset_s()
         self._highest_offset_s = max(self._highest_offset_s, offset_s)
         return self._highest_offset_s - offset_s > MAX_CLOCK_STEP_S
+
+    async def kill_whenever_stopped(self) -> None:
+        """A pause of the whole coordinator never shows here, since this process is paused with it."""
+        looks = 0
+        while True:
+            await asyncio.sleep(LOOK_S)
+            with contextlib.suppress(psutil.Error, ProcessLookupError):
+                process = self._process
+                stopped = process and psutil.Process(process.pid).status() == psutil.STATUS_STOPPED
+                looks = looks + 1 if stopped else 0
+                if process and looks >= MAX_STOPPED_LOOKS:
+                    log.error("mongod has been stopped for %g s, so it is killed", looks * LOOK_S)
+                    process.kill()
 
     async def end_orphan(self) -> None:
         """If the gate alone was killed, its mongod still runs, and votes."""

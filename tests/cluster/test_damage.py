@@ -1,0 +1,77 @@
+"""Damaged and lost files cost time, never a right answer, and heal without a restart."""
+
+import contextlib
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from shoal.model.format import Model
+from tests.clusters import chat, chat_body, eventually, readiness_when, roles_of
+
+pytestmark = pytest.mark.cluster
+
+
+def library_of(coordinator):
+    return Path(coordinator["dir"]) / "library"
+
+
+def spoil(path):
+    """In place, and with the time of modification kept."""
+    stat = path.stat()
+    with path.open("r+b") as file:
+        file.seek(stat.st_size // 2)
+        file.write(b"\xa5" * min(4096, stat.st_size // 4))
+    os.utime(path, ns=(stat.st_atime_ns, stat.st_mtime_ns))
+
+
+def holds(path, content):
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes() == content
+
+
+async def check_replies(cluster, seed):
+    for url in cluster.urls:
+        await readiness_when(url, 200)
+        assert await chat(url, chat_body(seed)) == cluster.expected(chat_body(seed))
+
+
+async def test_every_kind_of_file_heals_under_running_and_restarting_roles(up):
+    cluster = up("--workers", 3)
+    [coordinator], model = cluster.coordinators, Model.open(cluster.model_dir)
+    files, keys = library_of(coordinator) / "files", library_of(coordinator) / "keys"
+    manifest, (one, other, *_) = model.manifest, model.manifest.slices[0]
+    hashes = manifest.layers[0].hash, manifest.ends.hash, manifest.tokenizer.hash, model.version, one.hash
+    whole = {path: path.read_bytes() for path in (*(files / name for name in hashes), *keys.iterdir())}
+    harms = (
+        lambda: [spoil(path) for path in whole if path.parent == files],
+        lambda: [os.truncate(path, 9) for path in whole],
+        lambda: shutil.copy(keys / other.hash, keys / one.hash),
+        lambda: shutil.rmtree(library_of(coordinator)),
+    )
+    for seed, harm in enumerate(harms):
+        harm()
+        if seed == 0:
+            assert await chat(cluster.url, chat_body(99)) == cluster.expected(chat_body(99))
+        for process in roles_of(coordinator, "engine", "dispatcher", "front"):
+            process.kill()
+        await eventually(lambda: all(holds(path, content) for path, content in whole.items()))
+        await check_replies(cluster, seed)
+
+
+@pytest.mark.parametrize("kind", ["engine", "dispatcher", "front"])
+async def test_a_role_that_lacks_a_file_fails_readiness_until_the_repair(up, kind):
+    cluster = up("--workers", 3)
+    [coordinator], manifest = cluster.coordinators, Model.open(cluster.model_dir).manifest
+    needs = {"engine": manifest.layers[1], "dispatcher": manifest.slices[1][0], "front": manifest.tokenizer}
+    source, aside = cluster.model_dir / "files" / needs[kind].hash, cluster.folder / "aside"
+    source.rename(aside)
+    spoil(library_of(coordinator) / "files" / source.name)
+    (library_of(coordinator) / "keys" / source.name).unlink(missing_ok=True)
+    for process in roles_of(coordinator, kind):
+        process.kill()
+    await eventually(lambda: "Cannot repair" in cluster.up.log.read_text())
+    await readiness_when(cluster.url, 503)
+    aside.rename(source)
+    await check_replies(cluster, 1)

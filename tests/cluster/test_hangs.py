@@ -1,0 +1,81 @@
+"""A hung process is started again, and a busy one is left alone."""
+
+import asyncio
+
+import pytest
+
+from shoal.cluster import vigil
+from shoal.cluster.publishing import publish
+from shoal.model.format import Model
+from shoal.model.toy import vary_toy
+from tests.clusters import PATIENCE_S, chat, chat_body, eventually, readiness_when, roles_of, status_when
+
+
+def silent_seconds_until_hung(working):
+    watch, looks = vigil.Vigil(), 1
+    while watch.look(pulsed=False, working=working) is None:
+        looks += 1
+    return looks * vigil.PULSE_S
+
+
+def test_a_silent_process_gets_far_longer_while_it_works():
+    assert silent_seconds_until_hung(working=False) == vigil.HUNG_S
+    assert silent_seconds_until_hung(working=True) == vigil.BUSY_S
+
+
+def test_a_pulse_forgives_all_before_it():
+    watch = vigil.Vigil()
+    assert not any(watch.look(pulsed=look % 10 == 0, working=False) for look in range(10_000))
+
+
+@pytest.mark.cluster
+async def test_hung_roles_of_every_kind_start_again(up):
+    cluster = up("--coordinators", 3, "--workers", 3)
+    first, second, third = cluster.coordinators
+    hung = [
+        *roles_of(first, "dispatcher", "engine", "steward"),
+        *roles_of(second, "dispatcher", "front", "origin", "store"),
+        *roles_of(third, "store")[0].children(),
+    ]
+    for process in hung:
+        process.suspend()
+    await eventually(lambda: not any(process.is_running() for process in hung))
+    await status_when(cluster.url, lambda status: status["settled"])
+    for seed, url in enumerate(cluster.urls):
+        await readiness_when(url, 200)
+        assert await chat(url, chat_body(seed)) == cluster.expected(chat_body(seed))
+
+
+@pytest.mark.cluster
+async def test_publishing_outlasts_a_hung_origin(up, tmp_path):
+    cluster = up("--workers", 3)
+    new = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=2)
+    roles_of(cluster.coordinators[0], "origin")[0].suspend()
+    async with asyncio.timeout(PATIENCE_S):
+        await publish(tmp_path / "new", cluster.url, until_serving=True)
+    assert (await chat(cluster.url, chat_body(1))).version == new.version
+
+
+@pytest.mark.cluster
+async def test_what_nobody_restarts_is_routed_around_and_binds_no_retired_version(up, tmp_path):
+    cluster = up("--coordinators", 3, "--workers", 3, away_s=3)
+    first, second, third = cluster.coordinators
+    new = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=2)
+    stuck = [
+        *roles_of(first, "supervisor", "dispatcher"),
+        *roles_of(second, "supervisor", "dispatcher", "steward"),
+    ]
+    for process in stuck:
+        process.suspend()
+    try:
+        await status_when(third["url"], lambda status: len(status["coordinators"]) == 2)
+        async with asyncio.timeout(PATIENCE_S):
+            await publish(tmp_path / "new", third["url"], until_serving=True)
+        await status_when(third["url"], lambda status: status["versions"] == [new.version])
+        assert (await chat(first["url"], chat_body(1))).version == new.version
+        with pytest.raises(AssertionError, match="no model to serve"):
+            await chat(second["url"], chat_body(1))
+        await readiness_when(second["url"], 503)
+    finally:
+        for process in stuck:
+            process.resume()
