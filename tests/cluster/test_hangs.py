@@ -48,8 +48,8 @@ async def test_hung_roles_of_every_kind_start_again(up):
 
 @pytest.mark.cluster
 async def test_publishing_outlasts_a_hung_origin(up, tmp_path):
-    cluster = up("--workers", 3)
-    new = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=2)
+    cluster = up()
+    new = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=2, changed=0.25)
     roles_of(cluster.coordinators[0], "origin")[0].suspend()
     async with asyncio.timeout(PATIENCE_S):
         await publish(tmp_path / "new", cluster.url, until_serving=True)
@@ -58,9 +58,9 @@ async def test_publishing_outlasts_a_hung_origin(up, tmp_path):
 
 @pytest.mark.cluster
 async def test_what_nobody_restarts_is_routed_around_and_binds_no_retired_version(up, tmp_path):
-    cluster = up("--coordinators", 3, "--workers", 3, away_s=3)
+    cluster = up("--coordinators", 3, away_s=3)
     first, second, third = cluster.coordinators
-    new = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=2)
+    new = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=2, changed=0.25)
     stuck = [
         *roles_of(first, "supervisor", "dispatcher"),
         *roles_of(second, "supervisor", "dispatcher", "steward"),

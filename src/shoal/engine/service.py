@@ -42,6 +42,7 @@ class Service:
         model = self._role.library.model(version)
         trunk = await asyncio.to_thread(Trunk, model, self._role.settings.engine_threads)
         self.engine.models[version] = model.manifest, trunk
+        self._send_load()
 
     def on_map(self, cluster: ClusterMap) -> None:
         engine = self.engine
@@ -85,9 +86,7 @@ class Service:
                 for peer in self.engine.routes.tick():
                     self._experts.on_quiet(peer)
             self.engine.review(monotonic())
-            load = self.engine.load()
-            for link in self._watchers:
-                link.send(load)
+            self._send_load()
             for chat in self.engine.chats.values():
                 if mirror.is_behind(chat.sequence):
                     self.copy(chat)
@@ -104,6 +103,11 @@ class Service:
             "layer_delay_seconds": engine.admission.delay_s,
             "prompt_wait_seconds": engine.admission.prompt_wait_s,
         }
+
+    def _send_load(self) -> None:
+        load = self.engine.load()
+        for link in self._watchers:
+            link.send(load)
 
     def _trunk_of(self, version: str) -> Trunk | None:
         return self.engine.models[version][1] if version in self.engine.models else None
