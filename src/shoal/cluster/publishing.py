@@ -19,6 +19,7 @@ POLL_S = 0.1
 RETRY_S = 0.2
 STATUS_TIMEOUT = aiohttp.ClientTimeout(5)
 WATCH_S = 2.0
+REPORTED_WITHIN_S = 5.0  # A repair shows in the status by then.
 
 
 class _Coordinator(msgspec.Struct):
@@ -116,7 +117,7 @@ class _Publisher:
         self._sizes = model.manifest.files()
         self._urls = [url]
         self._contacted = self._committed = self._acknowledged = False
-        self._progressed_at = time.monotonic()
+        self._progressed_at = self._committed_at = time.monotonic()
         self._sent_bytes = 0
         self._source = ""  # The coordinator that the files go to.
 
@@ -150,13 +151,18 @@ class _Publisher:
             if wait:
                 self._on_progress(wait, 0, 0)
             return wait is None
-        stranded = not holders and self._source not in [each.name for each in status.receivers]
-        if not self._committed or stranded:
+        if not self._committed or (not holders and self._is_stranded(status)):
             await self._send_while_live(status)
         else:
             status.check_origins(version)
         self._on_progress("copying to coordinators", len(holders), len(status.live))
         return False
+
+    def _is_stranded(self, status: _Status) -> bool:
+        """Whether the coordinator that got the files is gone, or has lost some since."""
+        source = next((each for each in status.receivers if each.name == self._source), None)
+        is_news = time.monotonic() - self._committed_at > REPORTED_WITHIN_S
+        return source is None or (is_news and self._model.version in source.lost)
 
     async def _status(self) -> _Status:
         self._urls.append(self._urls.pop(0))
@@ -202,7 +208,7 @@ class _Publisher:
         for name, offset in offsets.items():
             await self._put(f"{url}/{name}?offset={offset}", self._stream(name, offset))
         await self._put(f"{url}/wanted", b"")
-        self._committed = True
+        self._committed, self._committed_at = True, time.monotonic()
 
     async def _stream(self, name: str, offset: int) -> AsyncIterator[bytes]:
         total_bytes = sum(self._sizes.values())
