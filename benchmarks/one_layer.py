@@ -19,6 +19,7 @@ import numpy as np
 
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.dispatcher import Dispatcher
+from shoal.dispatch.handshake import Venue
 from shoal.dispatch.jobs import Client
 from shoal.dispatch.keyring import Keyring
 from shoal.engine.convoys import CROWDED_ROWS
@@ -36,6 +37,7 @@ from shoal.model.format import Model
 from shoal.model.trunk.forward import Trunk
 from shoal.wire import frames, messages
 from shoal.wire.cluster_map import Cell, ClusterMap
+from shoal.wire.credentials import Credentials
 from shoal.wire.market_messages import Grant
 from shoal.wire.row_messages import Mixed, Priority, Rows, Verdict
 
@@ -77,7 +79,8 @@ class Holder:
         self.world, self.profile, self.slices = world, profile, tuple(slices.values())
         self.timeline = Timeline(profile, world.rng)
         self.session = dispatcher.connect(self, profile.network, world.now)
-        self.say(messages.Hello(messages.PROTOCOL, profile.secret, 0, messages.Holdings(list(slices))))
+        self.credentials = Credentials(profile.secret)
+        self.say(self.credentials.hello(0, messages.Holdings(list(slices))))
         world.at(1.0, dispatcher.roster.grant, Grant(profile.id, [(0, held) for held in slices]), (1, 1), 1.0)
         world.every(lambda: world.rng.uniform(4, 5), lambda: self.say(messages.Heartbeat()))
 
@@ -93,6 +96,8 @@ class Holder:
         if frame[0] != frames.CALL:
             if isinstance(message := messages.decode_to_device(frame), messages.Ping):
                 self.say(messages.Pong(message.nonce))
+            elif isinstance(message, messages.Challenge):
+                self.say(self.credentials.sign("", message))
             return
         call, flags, _, _, work = frames.unpack_call(frame)
         rows, pieces, _, wants = HEADER.unpack_from(work)
@@ -139,7 +144,10 @@ def assemble(scenario, folder, planner):
     slices = {info.hash: Slice.load(model.path(info.hash)) for info in infos}
     checker = Checker(SECRET, shape.hidden, shape.intermediate)
     keyring = Keyring(SECRET, lambda held: checker.make_keys(slices[held]))
-    world, dispatcher = World(scenario), Dispatcher(CreditWriter(None), keyring, SECRET, 30, planner)
+    world, dispatcher = (
+        World(scenario),
+        Dispatcher(CreditWriter(None), keyring, [SECRET], Venue("", SECRET), 30, planner),
+    )
     cluster = ClusterMap(1, 1, "", [], [], [], [Cell(0, ("d",))], [model.version], model.version)
     dispatcher.follow(Catalog("d", cluster, lambda _: model.manifest))
     load = Load(world, dispatcher, model)

@@ -17,6 +17,7 @@ import secrets
 import statistics
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -28,6 +29,7 @@ from shoal.cluster.local import wait_for_status
 from shoal.cluster.secrets import write_private
 from shoal.model.experts.expert import compute
 from shoal.wire import messages, sockets
+from shoal.wire.credentials import Credentials
 from shoal.wire.tls import client_context
 from shoal.worker.core import Worker
 from shoal.worker.disk_shelf import DiskShelf
@@ -50,7 +52,8 @@ async def join(url, secret, tls):
             connection = await sockets.dial(url, line, tls=tls)
         except OSError:
             continue
-        line.open(connection, messages.Hello(messages.PROTOCOL, secret, 0, messages.Holdings([])))
+        credentials = Credentials(secret)
+        line.open(connection, credentials.hello(0, messages.Holdings([])), partial(credentials.sign, url))
         line.heartbeat()
         await line.caught_up.wait()
         if line.welcomed:
@@ -118,7 +121,7 @@ async def measure(url, folder, devices):
         for number in range(HEALTHY_DEVICES):
             shelf = DiskShelf(folder / f"healthy{number}", BUDGET_BYTES, session, None)
             machine = Machine([url], session, shelf, compute, Uplink(None))
-            workers.append(Worker(machine, secrets.token_hex(32), BUDGET_BYTES))
+            workers.append(Worker(machine, Credentials(secrets.token_hex(32)), BUDGET_BYTES))
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(worker.run()) for worker in workers]
             await wait_for_status([url], lambda s: s["devices"] == len(workers) and s["settled"], ready=True)

@@ -15,6 +15,7 @@ from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.work import COUNT, HEADER, SUMS, input_bytes, row_bytes
 from shoal.model.format import Model
 from shoal.wire.connection import Connection, Listener
+from shoal.wire.credentials import Credentials
 from shoal.wire.messages import Offer
 from shoal.wire.tls import client_context
 from shoal.worker.core import Worker
@@ -113,7 +114,7 @@ def run_devices(folder: Path, url: str, ca: Path, profiles: list[Profile], core:
             for profile in profiles:
                 machine = DistantMachine(url, session, model, answers, profile)
                 devices.create_task(
-                    Worker(machine, secrets.token_hex(32), profile.slices * slice_bytes).run()
+                    Worker(machine, Credentials(secrets.token_hex(32)), profile.slices * slice_bytes).run()
                 )
 
     uvloop.run(run())

@@ -16,6 +16,7 @@ from checks.work import PROOFS, SUMS, read_wants
 from shoal.model.experts.expert import Slice, compute
 from shoal.wire import frames
 from shoal.worker.line import Line
+from shoal.worker.receipts import split_hashes
 
 OWN_CLAIM_IDS = itertools.count(1 << 31)  # Far from the worker's own.
 FIRST_VALUE_AT = 2  # In a packed vector, after its width and shift.
@@ -62,7 +63,9 @@ class Honest(Tap):
 
     def as_claim(self, result: bytes) -> frames.Claim | None:
         receipt = self.line.awaiting.calls.get(RESULT.unpack_from(result)[1])
-        return frames.Claim(next(OWN_CLAIM_IDS), *receipt) if receipt else None
+        if receipt is None:
+            return None
+        return receipt.claim(next(OWN_CLAIM_IDS), *compute(receipt.slices, receipt.work))
 
     def may_lapse(self) -> bool:
         """Whether it is time to miss a whole term. If so, the next time is set."""
@@ -110,7 +113,7 @@ class Impostor(Liar):
     trick = "other_version"
 
     def falsify(self, sums: bytes, proofs: bytes, claim: frames.Claim) -> tuple[bytes, bytes]:
-        hashes = [claim.hashes[at : at + 32].hex() for at in range(0, len(claim.hashes), 32)]
+        hashes = split_hashes(claim.hashes)
         others = tuple(Slice.load(self.habits.other_version[each]) for each in hashes)
         other_sums, other_proofs = compute(others, claim.work)
         return other_sums, other_proofs if proofs else b""

@@ -12,6 +12,7 @@ from checks.findings import Findings
 from checks.records import Called, DeviceEvent, Interval, Reading, Record
 
 CREDITED = ("used", "late", "stale", "claims_credited")
+PROBES = ("probes", "claims_probes")
 LIES = {"flipped": "lies: refused", "other_version": "lies: other version"}
 BARRED_MS = 50_000
 ROUNDING_MS = 20
@@ -24,6 +25,7 @@ class Account:
     issued: list[Interval] = field(default_factory=list)
     worked: dict[Interval, int] = field(default_factory=dict)
     acknowledged: dict[Interval, int] = field(default_factory=dict)
+    probes: dict[Interval, int] = field(default_factory=dict)  # Acknowledged, and earning nothing.
     replayed: bool = False
     killed: bool = False
 
@@ -120,17 +122,20 @@ class Conversation:
 
     def _on_fate(self, sent: Sent, event: records.Told, evidence: tuple[object, ...]) -> None:
         credited, account, expect = event.fate in CREDITED, self._account, self._out.expect
+        accepted = credited or event.fate in PROBES
         if sent.fence:
             expect(sent.fence, event.fate != "used", *evidence)
         if sent.trick in LIES:
-            expect(LIES[sent.trick], not credited, *evidence)
+            expect(LIES[sent.trick], not accepted, *evidence)
         elif sent.trick in ("forged", "stolen"):
-            expect("credit: false claims", not credited, *evidence)
+            expect("credit: false claims", not accepted, *evidence)
         else:
             expect("honest: never refused", event.fate not in ("wrong", "claims_refused"), *evidence)
             if credited:
                 account.acknowledged.setdefault(sent.interval, event.at)
                 account.replayed |= sent.trick == "repeated"
+            elif accepted:
+                account.probes.setdefault(sent.interval, event.at)
 
 
 class RunningTotal:
@@ -199,17 +204,19 @@ def _judge_life(
     if how == "killed":
         return
     claimed = {each.interval for each in life if isinstance(each, records.Claimed) and not each.trick}
+    settled = account.acknowledged.keys() | account.probes
     for interval in set().union(*(line.owed for line in lines.values())):
         check = "credit: claimed" if interval in claimed else "credit: all work"
-        out.expect(check, interval in account.acknowledged, name, interval, account.worked[interval])
+        out.expect(check, interval in settled, name, interval, account.worked[interval])
     for interval in orphans & claimed:
-        out.expect("credit: dispatcher died", interval in account.acknowledged, name, interval)
+        out.expect("credit: dispatcher died", interval in settled, name, interval)
 
 
 def _judge_readings(
     device: str, account: Account, readings: list[Reading], skew_ms: int, out: Findings
 ) -> None:
-    acknowledged, worked = RunningTotal(account.acknowledged), RunningTotal(account.worked)
+    earning = {interval: at for interval, at in account.worked.items() if interval not in account.probes}
+    acknowledged, worked = RunningTotal(account.acknowledged), RunningTotal(earning)
     for reading in readings:
         shown = reading.credits.get(device, 0)
         least, most = acknowledged.before(reading.began - skew_ms), worked.before(reading.ended + skew_ms + 1)

@@ -1,6 +1,5 @@
 """The join page against a scripted dispatcher."""
 
-import json
 import subprocess
 
 import numpy as np
@@ -157,7 +156,7 @@ async def test_a_second_tab_waits_its_turn_and_takes_over(phone, script, rng):
     await shows(second, "#detail", "Another tab")
     await first.close()
     successor = await script.welcome()
-    assert (successor.hello.secret, successor.hello.holdings.cached) == (peer.hello.secret, [*script.files])
+    assert (successor.hello.key, successor.hello.holdings.cached) == (peer.hello.key, [*script.files])
 
 
 async def test_the_screen_stays_awake_until_stop(phone, script):
@@ -218,7 +217,7 @@ async def test_an_identity_moves_between_the_page_and_the_command(phone, script,
     await page.set_input_files("#identity-file", other)
     await shows(page, "#device", identity("show", folder="b").strip())
     await page.tap("#start")
-    assert (await script.welcome()).hello.secret == json.loads(other.read_text())["secret"]
+    assert (await script.welcome()).hello.key == load_identity(tmp_path / "b").credentials().public_key
 
 
 async def test_without_https_it_says_what_is_missing(script, tmp_path):

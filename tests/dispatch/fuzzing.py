@@ -10,13 +10,15 @@ from types import SimpleNamespace
 
 from shoal.model.experts.expert import compute
 from shoal.wire import frames, messages
+from shoal.wire.credentials import Credentials
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
 from tests.promises.lies import flip_bit
 from tests.promises.rig import Rig
 from tests.promises.station import SplitProofs
 
-HELLO = messages.encode(messages.Hello(messages.PROTOCOL, "5" * 64, 1, messages.Holdings(["a" * 64]), "n"))
+CREDENTIALS = Credentials("5" * 64)
+HELLO = messages.encode(CREDENTIALS.hello(1, messages.Holdings(["a" * 64]), "n"))
 ODD_VALUES = [
     None,
     True,
@@ -35,7 +37,7 @@ ODD_VALUES = [
 
 
 class Stranger:
-    """A connection that says just what it is given."""
+    """A connection that says just what it is given, and signs a challenge."""
 
     def __init__(self, rig, *said):
         self.heard, self.closed, self._rig = [], False, rig
@@ -49,6 +51,8 @@ class Stranger:
     def say(self, *said):
         for frame in said:
             self.session.on_frame(frame, self._rig.now)
+            if self.heard and isinstance(self.heard[-1], messages.Challenge):
+                self.say(messages.encode(CREDENTIALS.sign(self._rig.station.name, self.heard.pop())))
 
     def send(self, frame):
         self.heard.append(messages.decode_to_device(frame))
@@ -86,7 +90,7 @@ def fuzz(seed, connections):
         rig.chat(seed=rng.getrandbits(8))
         rig.run(0.05)
         claims = [
-            frames.pack_claim(frames.Claim(1, *kept)) for kept in honest.wire.listener.awaiting.calls.values()
+            frames.pack_claim(honest.claim_of(kept)) for kept in honest.wire.listener.awaiting.calls.values()
         ]
         samples = [HELLO, *claims[:3], *honest.sent[:8], *rng.choices(honest.sent, k=8)]
         for _ in range(40):
@@ -110,7 +114,7 @@ def _babbler(rig):
 
     def intercept(wire, frame):
         damaged = rig.now > due and rig.rng.random() < 0.3
-        wire.post(mangle(frame, rig.rng) if damaged and device.secret.encode() not in frame else frame)
+        wire.post(mangle(frame, rig.rng) if damaged and b"hello" not in frame else frame)
         return True
 
     due, device.intercept = rig.now + 1, intercept
@@ -130,7 +134,8 @@ def _record_calls(device):
 def _fuzz_a_line(device, heard, rng):
     host = SimpleNamespace(shelf=device.shelf, compute=lambda *call: call[2](*compute(*call[:2])))
     line = Line(host, Receipts(), lambda assignment: None)
-    line.open(SimpleNamespace(send=len, close=lambda: None), messages.Heartbeat())
+    line.open(SimpleNamespace(send=len, close=lambda: None), messages.Heartbeat(), None)
+    line.on_frame(messages.encode(messages.Welcome(5, 30)))
     leases = messages.encode(device.wire.told(messages.Leases)[-1])
     for frame in rng.choices(heard, k=200):
         line.on_frame(leases)

@@ -99,7 +99,9 @@ def test_a_second_connection_of_one_identity_ends_the_first(rig):
 
 @pytest.mark.parametrize("said", [(), (HELLO,)])
 def test_an_unfinished_greeting_is_ended(rig, said):
-    stranger = Stranger(rig, *said)
+    stranger = Stranger(rig)
+    for frame in said:
+        stranger.session.on_frame(frame, rig.now)
     rig.run(20)
     assert "greeting" in stranger.refusal.reason
 

@@ -8,6 +8,7 @@ import hashlib
 import heapq
 import itertools
 import random
+from functools import partial
 from types import SimpleNamespace
 
 from shoal.engine.engine import Engine
@@ -17,6 +18,7 @@ from shoal.model.experts.work import HEADER, PROOFS
 from shoal.model.trunk.forward import Trunk
 from shoal.wire import frames, messages
 from shoal.wire.cluster_map import Cell
+from shoal.wire.credentials import Credentials
 from shoal.wire.market_messages import Grant, Grants
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
@@ -32,8 +34,8 @@ class Device(Actor):
     def __init__(self, rig, name, slots, delay_s):
         super().__init__(rig)
         self.name, self.slots, self.delay_s = name, slots, delay_s
-        self.secret = hashlib.sha256(name.encode()).hexdigest()
-        self.id = messages.device_id(self.secret)
+        self.credentials = Credentials(hashlib.sha256(name.encode()).hexdigest())
+        self.id = self.credentials.id
         every_slice = weights(toy()) | weights(toy(1))
         self.shelf = SimpleNamespace(slices={held: every_slice[held] for _, held in slots})
         self.receipts, self.wires, self.claims = Receipts(), {}, True
@@ -41,15 +43,28 @@ class Device(Actor):
         self.withholds, self.withheld = lambda wants: False, []
         self.right_pieces = self.lies_told = 0
         self.sent, self.works = [], []
+        self.told, self._is_called = {}, False
 
     @property
     def wire(self):
         return next(iter(self.wires.values()))
 
     def receive(self, wire, frame):
+        self._is_called = True
         wire.listener.on_frame(frame)
+        self._is_called = False
+
+    def claim_of(self, receipt, claim_id=10**6):
+        return receipt.claim(claim_id, *self.told[id(receipt.work)])
+
+    @property
+    def earned_pieces(self):
+        return self.right_pieces - self.receipts.probe_pieces
 
     def compute(self, slices, work, done):
+        if not self._is_called:  # A claim tells what the result told.
+            done(*self.told.get(id(work)) or compute(slices, work))
+            return
         _, pieces, _, wants = HEADER.unpack_from(work)
         self.works.append(work)
         right = compute(slices, work)
@@ -57,6 +72,7 @@ class Device(Actor):
         told = sums, proofs if wants & PROOFS else right[1]
         self.right_pieces += pieces * (told == right)
         self.lies_told += told != right
+        self.told[id(work)] = told  # Equal works may be told differently. `works` keeps each alive.
         done(*told)
 
     def intercept(self, wire, frame):
@@ -76,9 +92,8 @@ class Device(Actor):
             if station.alive and (name not in self.wires or self.wires[name].listener.closed.is_set()):
                 self._dial(station)
         lines = [wire.listener for wire in self.wires.values() if wire.listener.takes_claims]
-        for _ in range(min(len(self.receipts.unclaimed), 500) if lines and self.claims else 0):
-            line = self.rig.rng.choice(lines)
-            line.send(frames.pack_claim(self.receipts.claim_next(line.awaiting)))
+        if lines and self.claims and self.receipts.unclaimed:
+            self.rig.rng.choice(lines).claim(min(len(self.receipts.unclaimed), 500))
         for wire in self.wires.values():
             wire.listener.heartbeat()
 
@@ -86,8 +101,10 @@ class Device(Actor):
         line = Line(self, self.receipts, lambda assignment: None)
         wire = self.wires[station.name] = Wire(station, self, line)
         holdings = messages.Holdings(list(self.shelf.slices))
-        line.open(wire, messages.Hello(messages.PROTOCOL, self.secret, 1 << 30, holdings))
-        self.rig.after(2 * self.delay_s, self.rig.grant, self)
+        line.open(
+            wire, self.credentials.hello(1 << 30, holdings), partial(self.credentials.sign, station.name)
+        )
+        self.rig.after(4 * self.delay_s, self.rig.grant, self)
 
 
 class Rig:
@@ -199,6 +216,6 @@ class Rig:
                 wire.listener.say(messages.Goodbye())
         self.run(1)
         self.run_until(lambda: not any(device.receipts.count for device in self.devices))
-        right = {device.name: device.right_pieces for device in self.devices}
+        right = {device.name: device.earned_pieces for device in self.devices}
         assert self.balances() == right
         assert {device.name: device.receipts.credited_pieces for device in self.devices} == right

@@ -5,6 +5,7 @@ from functools import cache
 
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.dispatcher import Dispatcher
+from shoal.dispatch.handshake import Venue
 from shoal.dispatch.jobs import Client
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.planner import Planner
@@ -48,7 +49,9 @@ class Station(Actor):
         self.name, self.wires, self.answers, self.store = name, [], 0, rig.store.client()
         self.withholds, self.withheld = lambda message: False, []
         writer = CreditWriter(self.store, lambda: rig.now)
-        self.dispatcher = Dispatcher(writer, Keyring(SECRET, _keys), SECRET, LEASE_S, rig.planner)
+        self.dispatcher = Dispatcher(
+            writer, Keyring(SECRET, _keys), [SECRET], Venue(name, SECRET), LEASE_S, rig.planner
+        )
         self.follow(rig.models)
         self.dispatcher.reports.follow(rig, rig.epoch)
         self.commit()

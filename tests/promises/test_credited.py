@@ -33,7 +33,7 @@ def claim(rig):
     for device in rig.devices:
         device.wire.listener.say(messages.Goodbye())
     rig.run(3)
-    return frames.Claim(10**6, *rig.holder.receipts.unclaimed[-1])
+    return rig.holder.claim_of(max(rig.holder.receipts.unclaimed, key=lambda receipt: len(receipt.work)))
 
 
 def test_a_hedges_loser_is_credited_once(rig):
@@ -133,7 +133,7 @@ def test_a_claim_with_any_part_changed_earns_nothing(rig, claim, field):
     for forged in forgeries:
         if forged.ljust(len(right), b"\0") != right:
             rig.holder.wire.post(frames.pack_claim(claim._replace(**{field: forged})))
-    rig.run(3)
+    rig.run(5)
     assert rig.balances() == before
     assert len(fates(rig.holder, "claims_refused")) >= len(forgeries) - 1
 
@@ -141,7 +141,7 @@ def test_a_claim_with_any_part_changed_earns_nothing(rig, claim, field):
 def test_someone_elses_claim_earns_nothing(rig, claim):
     before = rig.balances()
     rig.spare.wire.post(frames.pack_claim(claim))
-    rig.run(3)
+    rig.run(5)
     assert rig.balances() == before
     assert fates(rig.spare, "claims_refused") == [claim.id]
 
@@ -154,8 +154,8 @@ def test_a_claim_never_feeds_a_token():
     reply = rig.chat([5], max_tokens=1)
     rig.run(1)
     for receipt in holder.wire.listener.awaiting.calls.values():
-        holder.wire.post(frames.pack_claim(frames.Claim(10**6, *receipt)))
-    rig.run(3)
+        holder.wire.post(frames.pack_claim(holder.claim_of(receipt)))
+    rig.run(5)
     assert fates(holder, "claims_credited")
     assert rig.station.answers == 0
     holder.let_go()

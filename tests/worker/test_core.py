@@ -10,7 +10,7 @@ from shoal.ledger.balances import Balances
 from shoal.wire import frames, messages
 from shoal.wire.messages import Fates
 from shoal.worker.core import Worker
-from shoal.worker.receipts import Awaiting, Receipts
+from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from tests.promises.rig import NEAR_S, Device, Rig
 from tests.promises.toys import toy
 from tests.promises.wires import Wire
@@ -24,7 +24,7 @@ class Volunteer(Device):
         slots = [(info.layer, info.hash) for layer in toy().manifest.slices for info in layer]
         super().__init__(rig, "volunteer", slots, NEAR_S)
         self.dialled_at = []
-        self.worker = Worker(self, self.secret, 1 << 30, rng=random.Random(0))
+        self.worker = Worker(self, self.credentials, 1 << 30, rng=random.Random(0))
         self.receipts, self.running = self.worker.receipts, asyncio.create_task(self.worker.run())
         rig.devices.append(self)
 
@@ -60,7 +60,9 @@ class Volunteer(Device):
     async def drain(self):
         await self.play(until=asyncio.create_task(self.worker.drain()).done)
         assert self.worker.unsettled == 0
-        assert self.worker.credited == self.right_pieces == (await Balances(self.rig.store).of(self.id)).total
+        assert (
+            self.worker.credited == self.earned_pieces == (await Balances(self.rig.store).of(self.id)).total
+        )
 
 
 @pytest.fixture
@@ -156,10 +158,9 @@ async def test_it_declines_a_call_that_it_cannot_answer(volunteer, leases, work)
 def test_receipts_are_bounded_and_a_fate_counts_once():
     receipts, awaiting = Receipts(max_bytes=100_000), Awaiting()
     ticket = frames.INTERVAL.pack(bytes(16), 0, 3)
-    for call in range(1000):
-        receipts.keep(awaiting, call, (ticket, b"", bytes(1000), b"", b""))
-    kept = receipts.count
-    assert 0 < kept == len(awaiting.calls) <= 100
-    receipts.settle(awaiting, Fates(used=[999, 999], late=[999, 0], wrong=[998], unchecked=[997]))
+    kept = sum(receipts.keep(awaiting, call, Receipt(ticket, b"", bytes(1000), ())) for call in range(1000))
+    assert 0 < kept == receipts.count <= 100
+    assert list(awaiting.calls) == list(range(kept))
+    receipts.settle(awaiting, Fates(used=[0, 0], late=[0, 999], wrong=[1], unchecked=[2]))
     assert (receipts.credited_pieces, receipts.refused_pieces) == (3, 3)
     assert (receipts.count, len(receipts.unclaimed)) == (kept - 2, 1)

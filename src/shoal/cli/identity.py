@@ -6,7 +6,7 @@ import click
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.worker.identity import FILE_NAME, Identity, read_identity, save_identity
+from shoal.worker.identity import FILE_NAME, Identity, load_identity, read_identity, save_identity
 
 folder_option = click.option(
     "--dir",
@@ -31,10 +31,18 @@ def show(folder: Path) -> None:
 
 
 @command.command()
+@click.argument("file", required=False, type=click.Path(dir_okay=False, path_type=Path))
 @folder_option
-def export(folder: Path) -> None:
-    """Print the identity. Whoever has it can act as this device."""
-    click.echo(msgspec.json.encode(_find_identity(folder)))
+def export(file: Path | None, folder: Path) -> None:
+    """Write the identity to FILE, or print it. Whoever has it can act as this device."""
+    _find_identity(folder)
+    identity = load_identity(folder)
+    if file is None:
+        click.echo(msgspec.json.encode(identity))
+    elif file.exists() and read_identity(file).id != identity.id:
+        raise BadInput(f"{file} holds another identity: choose another name")
+    else:
+        save_identity(identity, file)
 
 
 @command.command("import")
@@ -43,9 +51,10 @@ def export(folder: Path) -> None:
 def import_(file: Path, folder: Path) -> None:
     """Take the identity in FILE, from `export` or from the join page."""
     identity, kept = read_identity(file), folder / FILE_NAME
-    if kept.exists() and read_identity(kept) != identity:
+    if kept.exists() and read_identity(kept).id != identity.id:
         raise BadInput(f"{kept} holds another identity: export and delete it first, or use another --dir")
-    save_identity(identity, folder)
+    if identity.key or not kept.exists():  # An older file of this device must not take its key away.
+        save_identity(identity, kept)
     click.echo(identity.id)
 
 

@@ -19,6 +19,7 @@ from shoal.wire.messages import MAX_NAME_CHARS
 from shoal.wire.tls import client_context
 from shoal.worker.backend import choose_backend
 from shoal.worker.core import Worker
+from shoal.worker.deed import fetch_deed
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.display import show
 from shoal.worker.downlink import Downlink
@@ -31,8 +32,8 @@ BYTES_PER_MBIT = 125_000
 _megabits = click.FloatRange(min=0, min_open=True)
 
 
-def _check_name(ctx: click.Context, param: click.Parameter, name: str) -> str:
-    if len(name) > MAX_NAME_CHARS or name.encode(errors="ignore").decode() != name:
+def _check_name(ctx: click.Context, param: click.Parameter, name: str | None) -> str | None:
+    if name and (len(name) > MAX_NAME_CHARS or name.encode(errors="ignore").decode() != name):
         raise click.BadParameter(f"at most {MAX_NAME_CHARS} characters of valid text")
     return name
 
@@ -41,8 +42,8 @@ def _check_name(ctx: click.Context, param: click.Parameter, name: str) -> str:
 @click.argument("urls", metavar="URL...", nargs=-1, required=True, type=coordinator_url)
 @click.option("--budget", type=ByteSize(), required=True, help="Most memory and disk for slices: 1GB.")
 @folder_option
-@click.option("--name", default="", callback=_check_name, help="Shown beside this device's credit.")
-@click.option("--owner", default="", callback=_check_name, help="Devices of one owner add up.")
+@click.option("--name", callback=_check_name, help="Shown beside this device's credit.")
+@click.option("--owner", callback=_check_name, help="Devices of one owner add up.")
 @click.option("--cores", type=click.IntRange(min=1), help="Cores to compute on.  [default: half]")
 @click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
 @click.option("--up-mbit", type=_megabits, help="Limit on results sent, in Mbit/s.")
@@ -52,8 +53,8 @@ def command(
     urls: tuple[str, ...],
     budget: int,
     folder: Path,
-    name: str,
-    owner: str,
+    name: str | None,
+    owner: str | None,
     cores: int | None,
     device: str,
     up_mbit: float | None,
@@ -71,8 +72,14 @@ def command(
             uplink = Uplink(up_mbit and up_mbit * BYTES_PER_MBIT)
             downlink = Downlink(down_mbit and down_mbit * BYTES_PER_MBIT)
             shelf = DiskShelf(folder / "slices", budget, session, downlink)
-            machine = Machine(list(urls), session, shelf, compute, uplink, downlink)
-            worker = Worker(machine, identity.secret, budget, name, owner)
+            credentials = identity.credentials()
+
+            async def enrol(url: str) -> None:
+                if identity.secret:
+                    credentials.deed = await fetch_deed(session, url, identity.secret, credentials.public_key)
+
+            machine = Machine(list(urls), session, shelf, compute, uplink, downlink, enrol)
+            worker = Worker(machine, credentials, budget, name, owner)
             showing = asyncio.create_task(show(worker, shelf))
             await _serve_until_stopped(worker)
             showing.cancel()

@@ -1,42 +1,80 @@
-"""Records each judged call in the ledger, and tells devices their fates only once those are durable."""
+"""Records each judged call in the ledger, and tells devices their fates only once those are durable.
+
+Only work that a chat asked for earns credit. A probe earns none, since a device can provoke probes at
+will, and nor does a call that its device declined or answered wrongly, whatever it claims later.
+"""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache
+from typing import NamedTuple
 
 from shoal.dispatch.device import Device
 from shoal.dispatch.jobs import Call
 from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.tickets import Tickets
+from shoal.dispatch.tickets import Ticket, verify_ticket
+from shoal.ledger import intervals
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.frames import HASH_BYTES, Claim
+from shoal.wire.messages import Refusal
 
 # Fewer fates than this wait for the device's next heartbeat, which saves a frame.
 FATES_WORTH_A_FRAME = 64
 # After this many failed commits, a device is told to keep its oldest calls and claim them later.
 MAX_FAILED_COMMITS = 60
+# A right claim waits this many commits, in which the call's dispatcher stores whether it was declined.
+CLAIM_WAITS_COMMITS = 2
+MAX_CALLS_GIVEN_UP = 4096
 
 # The ids of calls or claims, by device, fate and run.
 Pending = defaultdict[tuple[Device, str, bytes], list[int]]
 
 
+class RightClaim(NamedTuple):
+    device: Device
+    id: int
+    ticket: Ticket
+
+
 class Credit:
-    def __init__(self, writer: CreditWriter, keyring: Keyring, secret: bytes) -> None:
-        self._writer, self._keyring, self._secret = writer, keyring, secret
+    def __init__(self, writer: CreditWriter, keyring: Keyring, ticket_secrets: Sequence[bytes]) -> None:
+        self._writer, self._keyring, self._secrets = writer, keyring, ticket_secrets
         self._recent: Pending = defaultdict(list)
         self._committing: deque[Pending] = deque()  # More than one only while the store is away.
+        self._claims: deque[list[RightClaim]] = deque([[]])  # By the commit that they came before.
         self._overfull = False
         self.issue = writer.issue
         self.describe = writer.describe
 
     def accept(self, call: Call, fate: str) -> None:
-        device = call.holding.device
-        self._writer.credit(device.id, call.run, call.first, call.pieces)
+        device = call.device
+        if call.is_probe:
+            fate = "probes"
+        else:
+            self._writer.credit(device.id, call.run, call.first, call.pieces)
         self._recent[device, fate, call.run].append(call.id)
 
     def refuse(self, call: Call) -> None:
-        self._writer.refuse(call.holding.device.id, call.pieces)
-        self.tell(call.holding.device, "wrong", call.id)
+        self._writer.refuse(call.device.id, call.pieces)
+        self._writer.void(call.device.id, call.run, call.first, call.pieces)
+        self.tell(call.device, "wrong", call.id)
+
+    def decline(self, call: Call) -> None:
+        self._writer.void(call.device.id, call.run, call.first, call.pieces)
+
+    def give_up(self, call: Call) -> None:
+        """Its result may still come, and must get a fate. Hanging up makes a device claim all it is owed."""
+        device = call.device
+        device.forgotten.add(call.id)
+        if len(device.forgotten) == MAX_CALLS_GIVEN_UP:
+            device.say(Refusal("too many calls were not answered", 0.0))
+            device.connection.close()
+
+    def on_stray(self, device: Device, call_id: int) -> None:
+        """A result has come that is not awaited."""
+        if call_id in device.forgotten:
+            device.forgotten.remove(call_id)
+            self.tell(device, "unchecked", call_id)
 
     def tell(self, device: Device, fate: str, *ids: int) -> None:
         """With the next fates that the device gets. Those that promise credit must be durable by now."""
@@ -45,44 +83,71 @@ class Credit:
         if len(untold) >= FATES_WORTH_A_FRAME:
             self.flush(device)
 
-    def judge(self, device: Device, claim: Claim) -> None:
-        """A claim earns credit, and never feeds a token."""
-        interval = Tickets(self._secret, device.id, claim.hashes).verify(claim.ticket, claim.work)
-        if interval is None:
+    def judge(self, device: Device, claim: Claim) -> bool:
+        """A claim earns credit, and never feeds a token. Returns False if it is a lie."""
+        ticket = verify_ticket(self._secrets, device.id, claim)
+        if ticket is None:
             self.tell(device, "claims_refused", claim.id)
-            return
+            return False
         starts = range(0, len(claim.hashes), HASH_BYTES)
         found = [self._keyring.get(claim.hashes[at : at + HASH_BYTES].hex()) for at in starts]
         known = [entry for entry in found if entry]
         if len(known) < len(found) or self._overfull:
             self.tell(device, "claims_deferred", claim.id)
         elif known[0][0].check(tuple(keys for _, keys in known), claim.work, claim.sums, claim.proofs):
-            self._writer.credit(device.id, *interval)
-            self._recent[device, "claims_credited", interval[0]].append(claim.id)
+            self._claims[-1].append(RightClaim(device, claim.id, ticket))
         else:
+            self._writer.refuse(device.id, ticket.pieces)
             self.tell(device, "claims_refused", claim.id)
+            return False
+        return True
 
     async def commit(self) -> None:
         """Raises StoreAway, and then keeps all that is unacknowledged for the next try."""
         self._committing.append(self._recent)
         self._recent = defaultdict(list)
+        self._claims.append([])
         self._overfull = len(self._committing) > MAX_FAILED_COMMITS
         if self._overfull:
-            for (device, fate, _), ids in self._committing.popleft().items():
-                self.tell(device, "claims_deferred" if fate == "claims_credited" else "unchecked", *ids)
+            self._hand_back_oldest()
+        while len(self._claims) > CLAIM_WAITS_COMMITS + 1:
+            await self._pay(self._claims[0], self._committing[-1])
+            self._claims.popleft()
         may_acknowledge = cache(await self._writer.commit())
         while self._committing:
             self._acknowledge(self._committing.popleft(), may_acknowledge)
         self._overfull = False
 
-    def _acknowledge(self, committed: Pending, may_acknowledge: Callable[[bytes], bool]) -> None:
-        for (device, fate, run), ids in committed.items():
-            if not may_acknowledge(run):
-                fate = "claims_refused" if fate == "claims_credited" else "unchecked"
-            self.tell(device, fate, *ids)
-            if device.leaving or fate == "claims_credited":
-                self.flush(device)
-
     def flush(self, device: Device) -> None:
         if fates := device.take_fates():
             device.say(fates)
+
+    async def _pay(self, claims: list[RightClaim], pending: Pending) -> None:
+        voided = {run: await self._writer.voided(run) for run in sorted({each.ticket.run for each in claims})}
+        for device, claim_id, (run, first, pieces, is_probe) in claims:
+            if intervals.holds(voided[run].get(device.id, []), first):
+                fate = "claims_refused"
+            elif is_probe:
+                fate = "claims_probes"
+            else:
+                fate = "claims_credited"
+                self._writer.credit(device.id, run, first, pieces)
+            pending[device, fate, run].append(claim_id)
+
+    def _hand_back_oldest(self) -> None:
+        for (device, fate, _), ids in self._committing.popleft().items():
+            self.tell(device, "claims_deferred" if _is_of_claims(fate) else "unchecked", *ids)
+        for claim in self._claims.popleft():
+            self.tell(claim.device, "claims_deferred", claim.id)
+
+    def _acknowledge(self, committed: Pending, may_acknowledge: Callable[[bytes], bool]) -> None:
+        for (device, fate, run), ids in committed.items():
+            if not may_acknowledge(run):
+                fate = "claims_refused" if _is_of_claims(fate) else "unchecked"
+            self.tell(device, fate, *ids)
+            if device.leaving or _is_of_claims(fate):
+                self.flush(device)
+
+
+def _is_of_claims(fate: str) -> bool:
+    return fate.startswith("claims_")

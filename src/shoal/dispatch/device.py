@@ -7,6 +7,7 @@ from shoal.dispatch.leases import Leases
 from shoal.dispatch.pace import Pace
 from shoal.wire import messages
 from shoal.wire.connection import Connection
+from shoal.wire.credentials import device_id
 from shoal.wire.market_messages import Grant
 
 if TYPE_CHECKING:
@@ -21,8 +22,8 @@ class Device:
     def __init__(
         self, hello: messages.Hello, connection: Connection, domain: str, leases: Leases, now: float
     ):
-        self.id = messages.device_id(hello.secret)
-        self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name, hello.owner
+        self.id = device_id(hello.key, hello.deed)
+        self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
         self.shelf = hello.holdings
         self.connected = True

@@ -9,6 +9,7 @@ from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
 from shoal.dispatch.gather import Gatherer
+from shoal.dispatch.handshake import Venue
 from shoal.dispatch.jobs import Client
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.planner import Planner
@@ -33,15 +34,17 @@ class Dispatcher:
         self,
         writer: CreditWriter,
         keyring: Keyring,
-        ticket_secret: bytes,
+        ticket_secrets: list[bytes],
+        venue: Venue,
         lease_s: float,
         planner: Callable[..., Planner] = Planner,
     ) -> None:
         self.lease_s, self.heartbeat_s = lease_s, lease_s / HEARTBEATS_A_TERM
-        self.credit = Credit(writer, keyring, ticket_secret)
+        self.venue = venue
+        self.credit = Credit(writer, keyring, ticket_secrets)
         self.gatherer = Gatherer(self.credit, self._on_proven, self._on_wrong)
         self.router = Router(self.credit, self.gatherer)
-        self.roster = Roster(self.router, ticket_secret)
+        self.roster = Roster(self.router, ticket_secrets[0])
         self.reports = Reports(self.roster, self.router)
         self.sessions: dict[Session, None] = {}
         self.clients: set[Client] = set()
@@ -98,12 +101,12 @@ class Dispatcher:
 
     def _look_after(self, session: Session, now: float) -> None:
         device = session.device
-        if device is None or not device.timed:
+        if device is None:
             if now - session.opened_at > HELLO_TIMEOUT_S:
                 session.refuse("the greeting took too long", RETRY_AFTER_S, now)
         elif now - device.heard_at > max(SILENT_TERMS * self.lease_s, LEAST_SILENCE_S):
             session.refuse("the device was silent for too long", 0.0, now)
-        else:
+        elif device.timed:
             self._watch(device, now)
 
     def _watch(self, device: Device, now: float) -> None:

@@ -158,6 +158,14 @@ class Call:
         self.passed_on = not attempt  # Others are now responsible for its picks.
 
     @property
+    def device(self) -> Device:
+        return self.holding.device
+
+    @property
+    def is_probe(self) -> bool:
+        return not self.attempt
+
+    @property
     def owed_by(self) -> Device | None:
         """Its device, unless that has answered or declined it."""
         device = self.holding.device

@@ -12,7 +12,6 @@ from shoal.wire import frames
 from shoal.wire.row_messages import Rows, Stuck
 
 CALL_TIMEOUT_S = 60.0
-MAX_FORGOTTEN_CALLS = 4096
 STUCK_S = 0.5
 
 PoolKey = tuple[int, str]  # A cell and a version.
@@ -53,9 +52,7 @@ class Router:
         """Returns False if the device owed no such result."""
         call = device.calls.pop(call_id, None)
         if call is None:
-            if call_id in device.forgotten:
-                device.forgotten.remove(call_id)
-                self._credit.tell(device, "unchecked", call_id)
+            self._credit.on_stray(device, call_id)
             return False
         pace = device.pace
         expected_at = call.expected_at + (pace.drift_s - call.drift_s if call.queued else 0.0)
@@ -74,6 +71,7 @@ class Router:
 
     def on_decline(self, device: Device, call_id: int, now: float) -> None:
         if call := device.calls.pop(call_id, None):
+            self._credit.decline(call)
             device.strike(now)
             self._pass_on(call, now)
 
@@ -86,8 +84,7 @@ class Router:
     def give_up_old_calls(self, device: Device, now: float) -> None:
         while device.calls and (call := next(iter(device.calls.values()))).sent_at < now - CALL_TIMEOUT_S:
             del device.calls[call.id]
-            if len(device.forgotten) < MAX_FORGOTTEN_CALLS:
-                device.forgotten.add(call.id)
+            self._credit.give_up(call)
             self._pass_on(call, now)
 
     def tick(self, due_by: float, now: float) -> None:
@@ -131,7 +128,7 @@ class Router:
         work = call.work = HEADER.pack(count, pieces, layer.floor, wants) + rows
         call.id = device.last_call = (device.last_call + 1) & 0xFFFFFFFF
         call.run, call.first = self._credit.issue(device.id, pieces)
-        ticket = holding.tickets.issue(call.run, call.first, pieces, work)
+        ticket = holding.tickets.issue(call.run, call.first, pieces, work, call.is_probe)
         call.queued = pace.book(count if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
         call.sent_at = device.called_at = now
         call.expected_at, call.drift_s = pace.free_at, pace.drift_s

@@ -14,6 +14,7 @@ from shoal.dispatch import clock
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.domains import Address, Domains
+from shoal.dispatch.handshake import Venue
 from shoal.dispatch.jobs import Client
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.planner import Planner
@@ -179,7 +180,9 @@ async def main(role: Role, planner: Callable[..., Planner] = Planner) -> None:
     settings = role.settings
     keyring = Keyring(role.secret("check"), role.library.keys)
     writer = CreditWriter(role.open_store())
-    service = Service(role, Dispatcher(writer, keyring, role.secret("tickets"), settings.lease_s, planner))
+    venue = Venue(settings.public_url("ws", role.public_port), role.secret("cluster id"))
+    dispatcher = Dispatcher(writer, keyring, [role.secret("tickets")], venue, settings.lease_s, planner)
+    service = Service(role, dispatcher)
     role.follow_map(service.on_map)
     role.report_metrics(service.metrics)
     accepts = ToDispatcher | FromMarket

@@ -6,6 +6,7 @@ import msgspec
 
 from shoal.allowance import Allowance
 from shoal.dispatch.device import MAX_STRIKES, Device
+from shoal.dispatch.handshake import Handshake, TooOld
 from shoal.dispatch.leases import Leases
 from shoal.errors import BadInput
 from shoal.wire import frames, messages
@@ -23,18 +24,13 @@ CONTROL_BYTES_A_UNIT, FRAME_BYTES_A_UNIT = 1 << 10, 32 << 10
 HOLDINGS_UNITS = 10
 
 
-class Greeting(msgspec.Struct):
-    """The one field of a hello that every version of the protocol has."""
-
-    protocol: int
-
-
 class Session:
     def __init__(self, dispatcher: "Dispatcher", connection: Connection, domain: str, now: float) -> None:
         self.device: Device | None = None
         self.opened_at = now
         self._dispatcher, self._connection, self._domain = dispatcher, connection, domain
         self._allowance = Allowance(ALLOWANCE, ALLOWANCE_PER_S, now)
+        self._handshake = Handshake(dispatcher.venue, connection)
         self._closed = False
 
     def on_frame(self, frame: bytes, now: float) -> None:
@@ -43,7 +39,8 @@ class Session:
             if self._closed:
                 return
             if device is None:
-                self._on_hello(frame, now)
+                if hello := self._handshake.on_frame(_bounded(frame)):
+                    self._admit(hello, now)
             elif not device.connected:
                 return
             elif frame and frame[0] == frames.RESULT:
@@ -52,11 +49,14 @@ class Session:
                     self._spend(len(frame) / FRAME_BYTES_A_UNIT, now)
             elif frame and frame[0] == frames.CLAIM:
                 self._spend(len(frame) / FRAME_BYTES_A_UNIT, now)
-                self._dispatcher.credit.judge(device, frames.unpack_claim(frame))
+                if not self._dispatcher.credit.judge(device, frames.unpack_claim(frame)):
+                    self._dispatcher.roster.on_wrong(device, now)
             else:
                 self._spend(len(frame) / CONTROL_BYTES_A_UNIT, now)
                 device.heard_at = now
                 self._on_control(device, messages.decode_from_device(_bounded(frame)), now)
+        except TooOld as error:
+            self.refuse(str(error), None, now)
         except (BadInput, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             self.refuse(str(error)[:200], RETRY_AFTER_S, now)
 
@@ -71,21 +71,13 @@ class Session:
         if self.device:
             self._dispatcher.roster.remove(self.device, now)
 
-    def _on_hello(self, frame: bytes, now: float) -> None:
-        protocol = msgspec.json.decode(_bounded(frame), type=Greeting).protocol
-        if protocol < messages.PROTOCOL:
-            upgrade = "upgrade the package shoal-moe, or reload the page"
-            self.refuse(
-                f"this worker speaks protocol {protocol}, not {messages.PROTOCOL}: {upgrade}", None, now
-            )
-            return
-        hello = msgspec.json.decode(frame, type=messages.Hello)
+    def _admit(self, hello: messages.Hello, now: float) -> None:
         dispatcher = self._dispatcher
         device = Device(hello, self._connection, self._domain, Leases(dispatcher.lease_s, now), now)
         self.device = device
         dispatcher.roster.admit(device, now)
-        dispatcher.credit.describe(device.id, device.name, device.owner)
-        device.say(messages.Welcome(dispatcher.heartbeat_s, dispatcher.lease_s))
+        dispatcher.credit.describe(device.id, hello.name, hello.owner)
+        device.say(messages.Welcome(dispatcher.heartbeat_s, dispatcher.lease_s, dispatcher.venue.cluster))
         device.send_ping(now)
 
     def _on_control(self, device: Device, message: messages.FromDevice, now: float) -> None:

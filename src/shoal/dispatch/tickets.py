@@ -2,8 +2,17 @@
 
 import hashlib
 import hmac
+from collections.abc import Iterable
+from typing import NamedTuple
 
-from shoal.wire.frames import AUTHENTICATOR_BYTES, INTERVAL
+from shoal.wire.frames import AUTHENTICATOR_BYTES, INTERVAL, Claim
+
+
+class Ticket(NamedTuple):
+    run: bytes
+    first: int
+    pieces: int
+    is_probe: bool  # Only the authenticator says so, and a device can't read that.
 
 
 class Tickets:
@@ -15,17 +24,19 @@ class Tickets:
         subject = device.encode() + hashlib.sha256(slice_hashes).digest()
         self._keyed = hashlib.blake2b(subject, key=secret, digest_size=AUTHENTICATOR_BYTES)
 
-    def issue(self, run: bytes, first: int, pieces: int, work: bytes) -> bytes:
+    def issue(self, run: bytes, first: int, pieces: int, work: bytes, is_probe: bool) -> bytes:
         interval = INTERVAL.pack(run, first, pieces)
         authenticator = self._keyed.copy()
-        authenticator.update(interval + work)
+        authenticator.update((b"p" if is_probe else b"c") + interval + hashlib.sha256(work).digest())
         return interval + authenticator.digest()
 
-    def verify(self, ticket: bytes, work: bytes) -> tuple[bytes, int, int] | None:
-        """The run, the first piece and the count, if the ticket is genuine."""
-        run, first, pieces = INTERVAL.unpack_from(ticket)
-        return (
-            (run, first, pieces)
-            if hmac.compare_digest(ticket, self.issue(run, first, pieces, work))
-            else None
-        )
+
+def verify_ticket(secrets: Iterable[bytes], device: str, claim: Claim) -> Ticket | None:
+    """None unless it was issued to this device, for this work, under one of these secrets."""
+    run, first, pieces = INTERVAL.unpack_from(claim.ticket)
+    for secret in secrets:
+        tickets = Tickets(secret, device, claim.hashes)
+        for is_probe in (False, True):
+            if hmac.compare_digest(claim.ticket, tickets.issue(run, first, pieces, claim.work, is_probe)):
+                return Ticket(run, first, pieces, is_probe)
+    return None

@@ -76,7 +76,13 @@ class View:
         return self.devices[first : first + limit]
 
     def label(self, device: str) -> Label:
-        return self.recent.labels.get(device) or self.folded.labels.get(device) or Label()
+        return self.recent.labels.get(device, Label()).over(self.folded.labels.get(device, Label()))
+
+    def name(self, device: str) -> str:
+        return self.label(device).name or ""
+
+    def owner(self, device: str) -> str:
+        return self.label(device).owner or ""
 
     async def recent_counts(self, devices: set[str]) -> dict[str, Count]:
         counts: dict[str, Count] = {}
@@ -148,9 +154,9 @@ class Balances:
 
         def credit(device: str) -> DeviceCredit:
             total = view.folded.totals.get(device, 0) + recent.get(device, Count()).credited
-            counts, label = sorted(days[device].items()), view.label(device)
+            counts = sorted(days[device].items())
             history = [DayCredit(day, n.credited, n.refused) for day, n in counts if n != Count()]
-            return DeviceCredit(device, total, label.name, label.owner, history)
+            return DeviceCredit(device, total, view.name(device), view.owner(device), history)
 
         return [credit(device) for device in devices]
 
@@ -160,12 +166,12 @@ class Balances:
         async with self._turn() as view:
             totals = Counter(await view.totals(set(view.devices)))
         self._top = [
-            Volunteer(device, total, view.label(device).name, view.label(device).owner)
+            Volunteer(device, total, view.name(device), view.owner(device))
             for device, total in totals.most_common(RANKING_LENGTH)
         ]
         owners: dict[str, Owner] = {}
         for device, total in totals.items():
-            if name := view.label(device).owner:
+            if name := view.owner(device):
                 owner = owners.setdefault(name, Owner(name, 0, 0))
                 owner.total += total
                 owner.devices += 1

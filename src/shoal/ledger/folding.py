@@ -76,7 +76,7 @@ class Folder:
                 self._offset_s = clock.now_s - monotonic_s
             return encode(Clock(clock.round + 1, round(monotonic_s + self._offset_s)))
 
-        return decode(await _update(self._store, records.CLOCK, advance), Clock)
+        return decode(await update(self._store, records.CLOCK, advance), Clock)
 
     async def _seal_batches(self, round: int) -> dict[str, Batch]:
         """Take batches of earlier rounds away from their writers, as many as one fold may hold."""
@@ -90,7 +90,7 @@ class Folder:
         async def same_value(record: Record | None) -> bytes | None:
             return record.value if record else None
 
-        sealed = await for_each(keys, lambda key: _update(self._store, key, same_value))
+        sealed = await for_each(keys, lambda key: update(self._store, key, same_value))
         return {key: decode(record, Batch) for key, record in zip(keys, sealed, strict=True) if record}
 
     async def _plan(self, head: Head, batches: dict[str, Batch], day: str) -> Fold:
@@ -173,7 +173,7 @@ async def _extend_run(store: Store, run: bytes, pieces: Pieces) -> None:
         records.unite(counted, pieces)
         return encode(counted)
 
-    await _update(store, records.run_key(run), extend)
+    await update(store, records.run_key(run), extend)
 
 
 async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devices: list[str]) -> None:
@@ -191,13 +191,13 @@ async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devic
                 shard.totals[device] = shard.totals.get(device, 0) + count.credited
                 shard.counts.setdefault(device, Count()).add(count)
             if label := fold.labels.get(device):
-                shard.labels[device] = label
+                records.relabel(shard.labels, device, label)
         return encode(shard)
 
-    await _update(store, records.shard_key(index), add)
+    await update(store, records.shard_key(index), add)
 
 
-async def _update(
+async def update(
     store: Store, key: str, change: Callable[[Record | None], Awaitable[bytes | None]]
 ) -> Record | None:
     """Write what `change` makes of the record, unless that is None. Returns the record as it then is."""

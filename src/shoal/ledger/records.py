@@ -26,6 +26,7 @@ CLAIM_WINDOW_S = 86_400
 RUN_S = 600
 UNDATED = 0xFFFFFFFF  # The stamp of a run begun before its writer first reached the store.
 REFUSALS = b"!"  # A run's id with this appended numbers the pieces that its dispatcher refused.
+VOIDS = b"?"  # With this, it names those that can't be claimed.
 
 Pieces = dict[str, Edges]  # By device.
 T = TypeVar("T")
@@ -47,8 +48,15 @@ class Clock(Stored):
 
 
 class Label(Stored):
-    name: str = ""
-    owner: str = ""
+    """A part that is None was not stated, and stays as it was."""
+
+    name: str | None = None
+    owner: str | None = None
+
+    def over(self, earlier: "Label") -> "Label":
+        name = earlier.name if self.name is None else self.name
+        owner = earlier.owner if self.owner is None else self.owner
+        return Label(name, owner)
 
 
 class Count(Stored):
@@ -70,7 +78,8 @@ class Batch(Stored):
         for run, pieces in other.runs.items():
             if self.runs.setdefault(run, pieces) is not pieces:
                 unite(self.runs[run], pieces)
-        self.labels |= other.labels
+        for device, label in other.labels.items():
+            relabel(self.labels, device, label)
 
     def forget(self, durable: "Batch") -> None:
         for run, pieces in durable.runs.items():
@@ -144,6 +153,10 @@ def unite(pieces: Pieces, others: Pieces) -> None:
         intervals.add_all(pieces.setdefault(device, []), edges)
 
 
+def relabel(labels: dict[str, Label], device: str, label: Label) -> None:
+    labels[device] = label.over(labels.get(device, Label()))
+
+
 def new_run(stamp_s: int) -> bytes:
     return stamp_s.to_bytes(4) + secrets.token_bytes(12)
 
@@ -158,6 +171,10 @@ def batch_prefix(round: int) -> str:
 
 def run_key(run: bytes) -> str:
     return RUNS + run.hex()
+
+
+def voids_key(run: bytes) -> str:
+    return run_key(run + VOIDS)
 
 
 def date_key(run: bytes) -> str:

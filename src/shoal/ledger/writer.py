@@ -7,11 +7,13 @@ from collections.abc import Callable
 
 from shoal.ledger import intervals, records
 from shoal.ledger.dating import date_run
-from shoal.ledger.records import Batch, Clock, Label, decode, encode
+from shoal.ledger.records import Batch, Clock, Label, Pieces, decode, encode
+from shoal.ledger.voids import Voids
 from shoal.store.base import Record, Store, StoreAway
 
 # A run's record grows with its holes. Were every other call one, it would still stay under 8 MB.
 MAX_RUN_CALLS = 1_500_000
+MAX_RUN_VOIDS = 20_000  # Their record is rewritten whole.
 MAX_BATCH_BYTES = 512 << 10
 MAX_WAITING_LABELS = 100_000
 CLOCK_FRESH_S = 300.0
@@ -29,6 +31,7 @@ class CreditWriter:
         self._store, self._monotonic = store, monotonic
         self._committing = asyncio.Lock()
         self._batch = Batch()
+        self._voids = Voids(store)
         self._changed = False
         self._waiting_labels: dict[str, Label] = {}
         self._key: str | None = None  # Of the open batch, while its revision is known.
@@ -68,11 +71,19 @@ class CreditWriter:
         self._refused[device] = first + pieces
         self.credit(device, self._run + records.REFUSALS, first, pieces)
 
-    def describe(self, device: str, name: str, owner: str) -> None:
+    def void(self, device: str, run: bytes, first: int, pieces: int) -> None:
+        """Record that these pieces, which this writer issued, are not to be credited."""
+        self._voids.add(device, run, first, pieces)
+        self._voided_calls += 1
+
+    async def voided(self, run: bytes) -> Pieces:
+        return await self._voids.of(run)
+
+    def describe(self, device: str, name: str | None, owner: str | None) -> None:
         """The label is stored with the device's work, so one that does none leaves nothing behind."""
         if len(self._waiting_labels) >= MAX_WAITING_LABELS:
             self._waiting_labels.clear()
-        self._waiting_labels[device] = Label(name, owner)
+        records.relabel(self._waiting_labels, device, Label(name, owner))
         if device in self._batch.runs.get(self._run, ()):
             self._attach_label(device)
             self._changed = True
@@ -83,8 +94,10 @@ class CreditWriter:
         On StoreAway nothing is lost: the next commit writes it again.
         """
         async with self._committing:
-            if self._calls > MAX_RUN_CALLS or self._monotonic() - self._run_began_at > records.RUN_S:
+            is_full = self._calls > MAX_RUN_CALLS or self._voided_calls > MAX_RUN_VOIDS
+            if is_full or self._monotonic() - self._run_began_at > records.RUN_S:
                 self._begin_run()
+            await self._voids.commit()
             if self._changed:
                 self._changed = False
                 try:
@@ -141,8 +154,8 @@ class CreditWriter:
         self._run = records.new_run(self._clock.now_s + since_s if self._clock else records.UNDATED)
         self._issued: dict[str, int] = {}
         self._refused: dict[str, int] = {}
-        self._calls = 0
+        self._calls = self._voided_calls = 0
 
     def _attach_label(self, device: str) -> None:
         if label := self._waiting_labels.pop(device, None):
-            self._batch.labels[device] = label
+            records.relabel(self._batch.labels, device, label)

@@ -1,23 +1,19 @@
 """Control messages between a device and a dispatcher: JSON objects, named by their `type`."""
 
-import hashlib
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
-PROTOCOL = 1
+PROTOCOL = 2
 MAX_SLICES = 4096
 MAX_NAME_CHARS = 64
+ID_CHARS = 24
 
 Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+DeviceId = Annotated[str, Meta(pattern=rf"^[0-9a-f]{{{ID_CHARS}}}\Z")]
 Size = Annotated[int, Meta(ge=0, le=1 << 50)]
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
-
-
-def device_id(secret: str) -> str:
-    """A device's public name. Only the holder of the secret can act under it."""
-    return hashlib.sha256(secret.encode()).hexdigest()[:24]
 
 
 class Control(msgspec.Struct, tag=str.lower, omit_defaults=True):
@@ -32,13 +28,27 @@ class Holdings(Control):
     loaded_bytes: Size = 0
 
 
+class Deed(msgspec.Struct, frozen=True):
+    """One cluster's word that a key holds an id from protocol 1, which was the hash of a secret."""
+
+    device: DeviceId
+    seal: Hash
+
+
 class Hello(Control):
     protocol: int
-    secret: Hash
+    key: Hash  # Ed25519, public.
     budget_bytes: Size
     holdings: Holdings
-    name: Name = ""
-    owner: Name = ""
+    name: Name | None = None  # None keeps the one that the ledger has.
+    owner: Name | None = None
+    deed: Deed | None = None
+
+
+class Signature(Control):
+    """The answer to a `Challenge`."""
+
+    ed25519: Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")]
 
 
 class Heartbeat(Control):
@@ -59,9 +69,14 @@ class Goodbye(Control):
     """Send no more calls, and settle those that were answered."""
 
 
+class Challenge(Control):
+    nonce: Hash
+
+
 class Welcome(Control):
     heartbeat_s: float
     lease_s: float
+    cluster: str = ""  # Tickets are good only in the cluster that issued them.
 
 
 class Ping(Control):
@@ -95,10 +110,12 @@ class Fates(Control):
     used: list[int] = []
     late: list[int] = []  # Credited only: another answer came first, or nobody needed it.
     stale: list[int] = []  # Credited only: its lease had ended.
+    probes: list[int] = []  # Right, and not credited: the dispatcher had made the work up.
     wrong: list[int] = []  # Refused: it failed the check.
     unchecked: list[int] = []  # The dispatcher cannot judge it any more. Claim it.
     claims_credited: list[int] = []
-    claims_refused: list[int] = []  # Wrong, forged, someone else's or over a day old.
+    claims_probes: list[int] = []
+    claims_refused: list[int] = []  # Wrong, declined, forged, someone else's or over a day old.
     claims_deferred: list[int] = []  # Claim it again, later or elsewhere.
 
 
@@ -122,8 +139,8 @@ class Directory(msgspec.Struct):
     coordinators: list[str]
 
 
-FromDevice = Hello | Holdings | Heartbeat | Pong | Decline | Goodbye
-ToDevice = Welcome | Ping | Assignment | Leases | Fates | Renewal | Refusal
+FromDevice = Hello | Signature | Holdings | Heartbeat | Pong | Decline | Goodbye
+ToDevice = Challenge | Welcome | Ping | Assignment | Leases | Fates | Renewal | Refusal
 
 encode = msgspec.json.Encoder().encode
 decode_from_device = msgspec.json.Decoder(FromDevice).decode

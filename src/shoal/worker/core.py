@@ -3,9 +3,11 @@
 import asyncio
 import logging
 import random
+from functools import partial
 
 from shoal.errors import BadInput
-from shoal.wire import frames, messages
+from shoal.wire import messages
+from shoal.wire.credentials import Credentials
 from shoal.worker.downloads import Downloads
 from shoal.worker.host import Host
 from shoal.worker.line import Line
@@ -24,19 +26,21 @@ class Worker:
     def __init__(
         self,
         host: Host,
-        secret: str,
+        credentials: Credentials,
         budget_bytes: int,
-        name: str = "",
-        owner: str = "",
+        name: str | None = None,
+        owner: str | None = None,
         rng: random.Random | None = None,
+        receipts: Receipts | None = None,
     ) -> None:
         self.lines: dict[str, Line] = {}
         self.assignment = messages.Assignment((), [], [], [], "waiting for the market's first grant")
-        self.receipts = Receipts()
+        self.receipts = receipts or Receipts()
         self.trouble = ""
         self._host, self._rng = host, rng or random.Random()
-        self.downloads = Downloads(host, budget_bytes, self._rng, self._report_holdings)
-        self._introduction = secret, budget_bytes, name, owner
+        self.downloads = Downloads(host, budget_bytes, self._rng, self.receipts, self._report_holdings)
+        self._credentials = credentials
+        self._hello = partial(credentials.hello, budget_bytes, name=name, owner=owner)
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._claimer: asyncio.Task[None] | None = None
         self._stirred = asyncio.Event()
@@ -142,9 +146,7 @@ class Worker:
             self.trouble = f"cannot reach {url}: {error}"
             return
         self.trouble = ""
-        secret, budget_bytes, name, owner = self._introduction
-        holdings = self.downloads.holdings()
-        line.open(connection, messages.Hello(messages.PROTOCOL, secret, budget_bytes, holdings, name, owner))
+        line.open(connection, self._hello(self.downloads.holdings()), partial(self._credentials.sign, url))
         if self._leaving:
             line.say(messages.Goodbye())
         self.lines[url] = line
@@ -201,9 +203,7 @@ class Worker:
                 line = self._rng.choice(lines)
                 calls = sum(line.calls for line in self.lines.values())
                 count = min(CLAIMS_WHEN_IDLE if calls == calls_seen else 1, len(self.receipts.unclaimed))
-                for _ in range(count):
-                    line.send(frames.pack_claim(self.receipts.claim_next(line.awaiting)))
-                line.heartbeat()
+                line.claim(count)
                 await line.caught_up.wait()
                 calls_seen, turns = calls, turns - count
             await self._host.sleep(CLAIM_PAUSE_S if lines else LOOK_AROUND_S / 4)

@@ -8,21 +8,29 @@ from collections.abc import Callable
 from shoal.errors import BadInput
 from shoal.wire.messages import Assignment, Holdings, Offer
 from shoal.worker.host import Host
+from shoal.worker.receipts import Receipts
 
 log = logging.getLogger(__name__)
 
 RETRY_S = (1.0, 4.0)
 PROGRESS_EVERY_S = 2.0
+SETTLING_S = 0.5
 
 
 class Downloads:
     def __init__(
-        self, host: Host, budget_bytes: int, rng: random.Random, on_change: Callable[[], None]
+        self,
+        host: Host,
+        budget_bytes: int,
+        rng: random.Random,
+        receipts: Receipts,
+        on_change: Callable[[], None],
     ) -> None:
         self.loading: Offer | None = None
         self.loaded_bytes = 0
         self.trouble = ""
         self._host, self._budget_bytes, self._rng, self._on_change = host, budget_bytes, rng, on_change
+        self._receipts = receipts
         self._wanted: dict[str, Offer] = {}
         self._origins: list[str] = []
         self._assigned = asyncio.Event()
@@ -48,7 +56,9 @@ class Downloads:
             if offer is None or not self._origins:
                 await self._assigned.wait()
                 continue
-            self._make_room(offer.size_bytes)
+            if not self._make_room(offer.size_bytes):
+                await self._host.sleep(SETTLING_S)
+                continue
             self.loading, self.loaded_bytes = offer, 0
             self._on_change()
             try:
@@ -57,14 +67,19 @@ class Downloads:
                 self.loading, self.loaded_bytes = None, 0
             self._on_change()
 
-    def _make_room(self, size_bytes: int) -> None:
+    def _make_room(self, size_bytes: int) -> bool:
+        """A slice stays while a claim may need it, so there may be no room yet."""
         shelf = self._host.shelf
-        used_bytes = sum(map(shelf.size_bytes, shelf.slices))
-        for spare in [slice_hash for slice_hash in shelf.slices if slice_hash not in self._wanted]:
-            if used_bytes + size_bytes <= self._budget_bytes:
-                break
-            used_bytes -= shelf.size_bytes(spare)
-            shelf.remove(spare)
+        kept = self._wanted.keys() | self._receipts.needed_slices()
+        spares = [slice_hash for slice_hash in shelf.slices if slice_hash not in kept]
+        lacking_bytes = sum(map(shelf.size_bytes, shelf.slices)) + size_bytes - self._budget_bytes
+        if lacking_bytes > sum(map(shelf.size_bytes, spares)):
+            return False
+        for spare in spares:
+            if lacking_bytes > 0:
+                lacking_bytes -= shelf.size_bytes(spare)
+                shelf.remove(spare)
+        return True
 
     async def _download(self, offer: Offer) -> None:
         """Returns when the slice is on the shelf, or is no longer wanted."""

@@ -7,6 +7,8 @@ from shoal.model.experts.expert import Slice
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.messages import Offer
 
+NO_RESULT = b"", b""
+
 
 class Shelf(Protocol):
     """The slices on this device."""
@@ -36,4 +38,7 @@ class Host(Protocol):
         """Raises OSError. Before this returns, the listener may hear a refusal, but nothing else."""
 
     def compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
-        """Call `done` with the sums and the proofs, now or later. Calls are computed in order."""
+        """Call `done`, now or later, with the sums and the proofs or with NO_RESULT, or raise BadInput.
+
+        Calls are computed in order.
+        """

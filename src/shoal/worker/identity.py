@@ -1,49 +1,61 @@
-"""A device's secret, kept in its folder so that its credit adds up."""
+"""A device's key, kept in its folder so that its credit adds up."""
 
-import os
+import json
 import secrets
 from pathlib import Path
 
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.wire.messages import Hash, device_id
+from shoal.wire.credentials import Credentials
+from shoal.wire.messages import Hash
+from shoal.wire.preimage import id_of_secret
+from shoal.worker.files import write_private
 
 FILE_NAME = "identity.json"
+MAX_FILE_BYTES = 4096
 
 
-class Identity(msgspec.Struct, frozen=True):
-    secret: Hash
+class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
+    key: Hash | None = None  # Ed25519, private. A file from protocol 1 has none.
+    secret: Hash | None = None  # Only such a file has one. The device keeps the id that is its hash.
+
+    def __post_init__(self) -> None:
+        if not (self.key or self.secret):
+            raise ValueError("it has no `key`")
 
     @property
     def id(self) -> str:
-        return device_id(self.secret)
+        return id_of_secret(self.secret.encode()) if self.secret else self.credentials().id
+
+    def credentials(self) -> Credentials:
+        assert self.key
+        return Credentials(self.key)
 
 
 def read_identity(path: Path) -> Identity:
     try:
-        return msgspec.json.decode(path.read_text("utf-8-sig"), type=Identity)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        with path.open("rb") as file:
+            # The standard parser also reads UTF-16, which PowerShell's `>` writes.
+            return msgspec.convert(json.loads(file.read(MAX_FILE_BYTES)), Identity)
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise BadInput(f"{path} is not a device's identity: {error}") from None
     except OSError as error:
         raise BadInput(f"cannot read {path}: {error.strerror}") from None
 
 
-def save_identity(identity: Identity, folder: Path) -> None:
-    folder.mkdir(parents=True, exist_ok=True)
-    draft = folder / f"{FILE_NAME}.new"
-    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        file.write(msgspec.json.encode(identity))
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(folder / FILE_NAME)
+def save_identity(identity: Identity, path: Path) -> None:
+    write_private(path, msgspec.json.encode(identity))
 
 
 def load_identity(folder: Path) -> Identity:
-    """Makes one if the folder has none."""
+    """Makes a key if the folder has none. It is random, since clusters have seen an old secret."""
+    path = folder / FILE_NAME
     try:
-        if not (folder / FILE_NAME).exists():
-            save_identity(Identity(secrets.token_hex(32)), folder)
-        return read_identity(folder / FILE_NAME)
+        identity = read_identity(path) if path.exists() else None
+        if identity is None or identity.key is None:
+            identity = Identity(secrets.token_hex(32), identity.secret if identity else None)
+            save_identity(identity, path)
     except OSError as error:
         raise BadInput(f"cannot keep an identity in {folder}: {error.strerror}; use another --dir") from None
+    return identity

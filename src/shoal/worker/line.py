@@ -11,12 +11,13 @@ from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
-from shoal.worker.host import Host
-from shoal.worker.receipts import Awaiting, Receipts
+from shoal.worker.host import NO_RESULT, Host
+from shoal.worker.receipts import Awaiting, Receipt, Receipts
 
 log = logging.getLogger(__name__)
 
 FIRST_HEARTBEAT_S = 5.0
+MAX_CALLS_IN_HAND = 1024  # Behind more than these, a result would be of use to nobody.
 WANTS_AT = 6  # Where the work's header says what is wanted.
 
 
@@ -34,24 +35,42 @@ class Line:
         self.caught_up = asyncio.Event()  # The dispatcher has read all that was sent before.
         self._host, self._receipts, self._on_assignment = host, receipts, on_assignment
         self._connection: Connection | None = None
+        self._unsent: list[bytes] = []  # What waits for the welcome.
+        self._in_hand = self._claims_in_hand = 0
         self._leased: dict[bytes, tuple[tuple[Slice, ...], bytes]] = {}
 
     @property
     def takes_claims(self) -> bool:
-        return self.welcomed and not self.unanswered_heartbeats and not self.closed.is_set()
+        busy = self.unanswered_heartbeats or self._claims_in_hand
+        return self.welcomed and not busy and not self.closed.is_set()
 
-    def open(self, connection: Connection, hello: messages.Hello) -> None:
-        self._connection = connection
-        self.say(hello)
+    def open(
+        self,
+        connection: Connection,
+        hello: messages.Hello,
+        sign: Callable[[messages.Challenge], messages.Signature],
+    ) -> None:
+        self._connection, self._sign = connection, sign
         if self.closed.is_set():
             connection.close()
+        else:
+            connection.send(messages.encode(hello))
 
     def say(self, message: messages.Control) -> None:
         self.send(messages.encode(message))
 
     def send(self, frame: bytes) -> None:
-        if self._connection and not self.closed.is_set():
+        if not self.welcomed:
+            self._unsent.append(frame)
+        elif self._connection and not self.closed.is_set():
             self._connection.send(frame)
+
+    def claim(self, count: int) -> None:
+        """Claims so many receipts. `caught_up` is set when the dispatcher has read them."""
+        self.caught_up.clear()
+        self._claims_in_hand += count
+        for _ in range(count):
+            self._claim(self._receipts.unclaimed.popleft())
 
     def heartbeat(self) -> None:
         if not self.closed.is_set():  # Otherwise nothing would ever set `caught_up` again.
@@ -88,25 +107,46 @@ class Line:
     def _on_call(self, frame: bytes) -> None:
         call, _, ticket, lease_ids, work = frames.unpack_call(frame)
         leased = self._leased.get(lease_ids) or self._look_up(lease_ids)
-        if leased is None:
+        if leased is None or self._in_hand >= MAX_CALLS_IN_HAND:
             self.say(messages.Decline(call))
             return
         slices, hashes = leased
+        if not self._receipts.keep(self.awaiting, call, Receipt(ticket, hashes, work, slices)):
+            self.say(messages.Decline(call))
+            return
         self.calls += 1
+        self._in_hand += 1
 
         def done(sums: bytes, proofs: bytes) -> None:
-            self._receipts.keep(self.awaiting, call, (ticket, hashes, work, sums, proofs))
-            if self.closed.is_set():
-                self._receipts.orphan(self.awaiting)
-            else:
-                wanted_proofs = proofs if work[WANTS_AT] & PROOFS else b""
-                self.send(frames.pack_result(call, sums, wanted_proofs))
+            self._in_hand -= 1
+            if (sums, proofs) != NO_RESULT:
+                self.send(frames.pack_result(call, sums, proofs if work[WANTS_AT] & PROOFS else b""))
+            elif receipt := self.awaiting.calls.pop(call, None):
+                self._receipts.forget(receipt)
+                self.say(messages.Decline(call))
 
+        self._compute(slices, work, done)
+
+    def _claim(self, receipt: Receipt) -> None:
+        claim = self._receipts.begin_claim(self.awaiting, receipt)
+
+        def done(sums: bytes, proofs: bytes) -> None:
+            if (sums, proofs) != NO_RESULT:
+                self.send(frames.pack_claim(receipt.claim(claim, sums, proofs)))
+            elif self.awaiting.claims.pop(claim, None):
+                self._receipts.forget(receipt)
+            self._claims_in_hand -= 1
+            if not self._claims_in_hand:
+                self.heartbeat()
+
+        self._compute(receipt.slices, receipt.work, done)
+
+    def _compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
         try:
             self._host.compute(slices, work, done)
-        except BadInput:
-            self.say(messages.Decline(call))
-            raise
+        except BadInput as error:
+            log.warning("could not compute a call: %s", error)
+            done(*NO_RESULT)
 
     def _look_up(self, lease_ids: bytes) -> tuple[tuple[Slice, ...], bytes] | None:
         try:
@@ -133,8 +173,14 @@ class Line:
                 self._leased.clear()
             case messages.Assignment():
                 self._on_assignment(message)
-            case messages.Welcome(heartbeat_s):
+            case messages.Challenge() if not self.welcomed and self._connection:
+                self._connection.send(messages.encode(self._sign(message)))
+            case messages.Welcome(heartbeat_s, _, cluster):
                 self.welcomed, self.heartbeat_s = True, heartbeat_s
+                self._receipts.follow(cluster)
+                unsent, self._unsent = self._unsent, []
+                for frame in unsent:
+                    self.send(frame)
             case messages.Refusal():
                 self.refusal = message
                 self.close()

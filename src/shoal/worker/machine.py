@@ -6,7 +6,7 @@ import logging
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
@@ -20,7 +20,7 @@ from shoal.wire.frames import MAX_FRAME_BYTES
 from shoal.wire.messages import Directory
 from shoal.worker.backend import Compute
 from shoal.worker.downlink import Downlink
-from shoal.worker.host import Shelf
+from shoal.worker.host import NO_RESULT, Shelf
 
 log = logging.getLogger(__name__)
 
@@ -117,9 +117,10 @@ class Machine:
         compute: Compute,
         uplink: Uplink,
         downlink: Downlink | None = None,
+        enrol: Callable[[str], Awaitable[None]] | None = None,
     ) -> None:
-        """`downlink` is the one that paces the shelf."""
-        self._downlink = downlink or Downlink()
+        """`downlink` is the one that paces the shelf. `enrol` is given each coordinator that answers."""
+        self._downlink, self._enrol = downlink or Downlink(), enrol
         self.shelf = shelf
         self._given_urls = self._urls = urls
         self._session, self._compute, self._uplink = session, compute, uplink
@@ -136,6 +137,8 @@ class Machine:
             async with asyncio.timeout(DIAL_TIMEOUT_S), self._session.get(f"{url}/v1/directory") as response:
                 response.raise_for_status()
                 directory = msgspec.json.decode(await response.read(), type=Directory)
+            if self._enrol:
+                await self._enrol(url)
         except (aiohttp.ClientError, msgspec.DecodeError) as error:
             raise ConnectionError(f"{url}: {error}") from error
         self._urls = list({*self._given_urls, *directory.coordinators})
@@ -168,7 +171,8 @@ class Machine:
             try:
                 done(*result.result())
             except BadInput as error:
-                log.warning("ignored a call: %s", error)
+                log.warning("could not compute a call: %s", error)
+                done(*NO_RESULT)
 
         self._calls_in_thread += 1
         loop = asyncio.get_running_loop()

@@ -1,19 +1,33 @@
-"""Answered calls whose credit is not yet acknowledged, kept so that they can be claimed."""
+"""Calls whose credit is not yet acknowledged, kept so that they can be claimed.
 
-from collections import deque
+A receipt has the work and not its result, which is up to sixteen times as large: the rare claim computes
+it again. None is dropped to make room. A device that has no room declines calls.
+"""
 
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from shoal.model.experts.expert import Slice
 from shoal.wire import frames
 from shoal.wire.messages import Fates
 
 MAX_KEPT_BYTES = 256 << 20
 BOOKKEEPING_BYTES = 400
 
-# The fields of a claim, after its id: the ticket, slice hashes, work, sums and proofs.
-Receipt = tuple[bytes, bytes, bytes, bytes, bytes]
+
+class Receipt(NamedTuple):
+    ticket: bytes
+    hashes: bytes  # Of the call's slices, in the order of its leases.
+    work: bytes
+    slices: tuple[Slice, ...]
+
+    def claim(self, claim_id: int, sums: bytes, proofs: bytes) -> frames.Claim:
+        return frames.Claim(claim_id, self.ticket, self.hashes, self.work, sums, proofs)
 
 
-def _weight_bytes(receipt: Receipt) -> int:
-    return BOOKKEEPING_BYTES + len(receipt[2]) + len(receipt[3]) + len(receipt[4])
+def split_hashes(hashes: bytes) -> list[str]:
+    return hashes.hex(" ", frames.HASH_BYTES).split()
 
 
 class Awaiting:
@@ -25,30 +39,55 @@ class Awaiting:
 
 
 class Receipts:
-    def __init__(self, max_bytes: int = MAX_KEPT_BYTES) -> None:
+    def __init__(self, max_bytes: int = MAX_KEPT_BYTES, work_bytes: Callable[[bytes], int] = len) -> None:
         self.unclaimed: deque[Receipt] = deque()
+        self.cluster = ""  # The one that issued their tickets.
         self.count = 0
-        self.credited_pieces = self.refused_pieces = 0
-        self._free_bytes = max_bytes
+        self.credited_pieces = self.refused_pieces = self.probe_pieces = 0
+        self._free_bytes, self._work_bytes = max_bytes, work_bytes
+        self._counts: Counter[bytes] = Counter()  # By `hashes`.
         self._next_claim = 0
 
-    def keep(self, awaiting: Awaiting, call: int, receipt: Receipt) -> None:
+    def keep(self, awaiting: Awaiting, call: int, receipt: Receipt) -> bool:
+        """Returns False if there is no room for it."""
+        if call in awaiting.calls or self._free_bytes < BOOKKEEPING_BYTES + len(receipt.work):
+            return False
         awaiting.calls[call] = receipt
-        self.count += 1
-        self._free_bytes -= _weight_bytes(receipt)
-        while self._free_bytes < 0:
-            # A live dispatcher still credits a call that is forgotten here; an unclaimed one would be lost.
-            self._forget(awaiting.calls.pop(next(iter(awaiting.calls))))
+        self._tally(receipt, 1)
+        return True
 
-    def claim_next(self, awaiting: Awaiting) -> frames.Claim:
+    def restore(self, cluster: str, receipts: Iterable[Receipt]) -> None:
+        """Those that an earlier run left unsettled."""
+        self.cluster = cluster
+        for receipt in receipts:
+            self.unclaimed.append(receipt)
+            self._tally(receipt, 1)
+
+    def forget(self, receipt: Receipt) -> None:
+        self._tally(receipt, -1)
+
+    def follow(self, cluster: str) -> None:
+        """Another cluster would take these tickets for forgeries, and bar the device."""
+        if cluster != self.cluster:
+            self.cluster = cluster
+            while self.unclaimed:
+                self.forget(self.unclaimed.pop())
+
+    def needed_slices(self) -> set[str]:
+        """Those that receipts keep in use."""
+        self._counts = +self._counts
+        return {slice_hash for hashes in self._counts for slice_hash in split_hashes(hashes)}
+
+    def begin_claim(self, awaiting: Awaiting, receipt: Receipt) -> int:
         self._next_claim += 1
-        receipt = awaiting.claims[self._next_claim] = self.unclaimed.popleft()
-        return frames.Claim(self._next_claim, *receipt)
+        awaiting.claims[self._next_claim] = receipt
+        return self._next_claim
 
     def settle(self, awaiting: Awaiting, fates: Fates) -> None:
         calls, claims = awaiting.calls, awaiting.claims
         self.credited_pieces += self._settle(calls, fates.used + fates.late + fates.stale)
         self.credited_pieces += self._settle(claims, fates.claims_credited)
+        self.probe_pieces += self._settle(calls, fates.probes) + self._settle(claims, fates.claims_probes)
         self.refused_pieces += self._settle(calls, fates.wrong) + self._settle(claims, fates.claims_refused)
         self.unclaimed.extend(calls.pop(call) for call in fates.unchecked if call in calls)
         self.unclaimed.extend(claims.pop(claim) for claim in fates.claims_deferred if claim in claims)
@@ -63,10 +102,11 @@ class Receipts:
         pieces = 0
         for settled in ids:
             if receipt := receipts.pop(settled, None):
-                self._forget(receipt)
-                pieces += frames.INTERVAL.unpack_from(receipt[0])[2]
+                self._tally(receipt, -1)
+                pieces += frames.INTERVAL.unpack_from(receipt.ticket)[2]
         return pieces
 
-    def _forget(self, receipt: Receipt) -> None:
-        self.count -= 1
-        self._free_bytes += _weight_bytes(receipt)
+    def _tally(self, receipt: Receipt, sign: int) -> None:
+        self.count += sign
+        self._counts[receipt.hashes] += sign
+        self._free_bytes -= sign * (BOOKKEEPING_BYTES + self._work_bytes(receipt.work))

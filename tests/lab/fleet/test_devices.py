@@ -20,7 +20,8 @@ from shoal.lab.fleet.roster import draw_roster
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.fleet.world import World
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
-from shoal.wire.messages import Fates, Leases, device_id
+from shoal.wire.credentials import device_id
+from shoal.wire.messages import Fates, Leases
 from tests.lab.fleet.scenarios import group, make_scenario
 from tests.lab.fleet.stage import Stage, until
 
@@ -68,7 +69,7 @@ async def test_devices_answer_under_their_own_addresses_and_share_one_fetch(
         calls = [peer.call() for peer in stage.peers]
         await until(lambda: all(peer.results for peer in stage.peers))
     assert [peer.results for peer in stage.peers] == [[(call, *stage.right_answer())] for call in calls]
-    assert {(device_id(peer.hello.secret), peer.forwarded) for peer in stage.peers} == {
+    assert {(device_id(peer.hello.key), peer.forwarded) for peer in stage.peers} == {
         (device.profile.id, device.profile.address) for device in devices
     }
     assert stage.fetches == {stage.first_slice.hash: 1}
@@ -112,7 +113,7 @@ async def test_after_an_outage_a_device_returns_as_itself_and_claims(
             assert not device.sessions[0].holding
         second = await stage.peer(1)
         await until(lambda: device.worker.credited)
-    assert second.hello.secret == first.hello.secret
+    assert second.hello.key == first.hello.key
     assert second.hello.holdings.cached == ([] if wiped else [stage.first_slice.hash])
     assert (len(first.results), len(second.claims)) == (1, 1)
     assert device.book.account == Account(sent=1, acknowledged=1)
@@ -205,7 +206,7 @@ async def test_shards_run_a_scenario_and_leave_records_that_add_up(stage: Stage,
         await until(lambda: all(peer.results for peer in stage.peers))
         fleet.begin(time.time())
         await fleet.finished()
-    balances = {device_id(peer.hello.secret): len(peer.claims) for peer in stage.peers}
+    balances = {device_id(peer.hello.key): len(peer.claims) for peer in stage.peers}
     versions = [Serving(0, frozenset([stage.first_slice.hash, "never held"]))]
     report = summarize(scenario, read_records([tmp_path]), balances, versions, {stage.device_url: "only"})
     assert sum(balances.values()) == 4

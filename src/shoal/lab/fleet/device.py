@@ -16,10 +16,12 @@ from shoal.lab.fleet.tap import Book, Call
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
 from shoal.model.experts.expert import Slice, compute
-from shoal.model.experts.work import PROOFS
+from shoal.model.experts.work import HEADER, PROOFS
 from shoal.wire.connection import Connection, Listener
+from shoal.wire.credentials import Credentials
 from shoal.wire.messages import MAX_NAME_CHARS, Directory
 from shoal.worker.core import Worker
+from shoal.worker.receipts import Receipts
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +39,7 @@ def corrupt(data: bytes, rng: random.Random) -> bytes:
 
 
 class Device:
-    call: Call  # The one that the worker is reading; it computes and answers before it returns.
+    call: Call | None = None  # The one that the worker is reading. It answers before it returns.
     answer_due: float
 
     def __init__(self, profile: Profile, world: World) -> None:
@@ -53,7 +55,9 @@ class Device:
         self._started = self._lost_connections = False
         budget_bytes = world.scale.budget_bytes(profile.group.budget_gb)
         name = f"{profile.group.name}-{profile.number}"[-MAX_NAME_CHARS:]
-        self.worker = Worker(self, profile.secret, budget_bytes, name, rng=world.rng)
+        receipts = Receipts(work_bytes=self._full_work_bytes)
+        credentials = Credentials(profile.secret)
+        self.worker = Worker(self, credentials, budget_bytes, name, rng=world.rng, receipts=receipts)
 
     async def run(self, delay_s: float) -> None:
         await self.sleep(delay_s)
@@ -93,8 +97,11 @@ class Device:
         """Computes at once. The result's frame is then held back until the device would have sent it."""
         call, charges = self.call, self._charges
         sums, proofs = compute(slices, work)
+        if call is None:  # For a claim.
+            done(sums, proofs)
+            return
         if self._lies or self.shelf.faked:
-            sums, proofs = self._cheat(slices, work, sums, proofs)
+            sums, proofs = self._cheat(call, slices, work, sums, proofs)
         call.result_bytes = charges.result_bytes(call.rows, call.pieces, call.wants, sums, proofs)
         expert_times = charges.expert_times(work, call.rows, call.pieces)
         self.answer_due = self.timeline.answer(expert_times, call.result_bytes)
@@ -133,11 +140,14 @@ class Device:
             place_of(held) for slice_hash in leased if (held := self.shelf.slices.get(slice_hash))
         )
 
+    def _full_work_bytes(self, work: bytes) -> int:
+        return self._charges.call_bytes(len(work), rows=HEADER.unpack_from(work)[0])
+
     def _cheat(
-        self, slices: tuple[Slice, ...], work: bytes, sums: bytes, proofs: bytes
+        self, call: Call, slices: tuple[Slice, ...], work: bytes, sums: bytes, proofs: bytes
     ) -> tuple[bytes, bytes]:
-        """Only what is sent is corrupted, so that a result and its claim are both right or both wrong."""
-        rng, shelf, sends_proofs = self._world.rng, self.shelf, self.call.wants & PROOFS
+        """Only what is sent is corrupted."""
+        rng, shelf, sends_proofs = self._world.rng, self.shelf, call.wants & PROOFS
         told_sums, told_proofs = sums, proofs
         if shelf.faked:
             old = {id(shelf.slices[slice_hash]): weights for slice_hash, weights in shelf.faked.items()}
@@ -147,8 +157,11 @@ class Device:
                 told_sums = corrupt(told_sums, rng)
             else:
                 told_proofs = corrupt(told_proofs, rng)
-        self.call.corrupt = told_sums != sums or bool(sends_proofs and told_proofs != proofs)
-        return (told_sums, told_proofs) if self.call.corrupt else (sums, proofs)
+        call.corrupt = told_sums != sums or bool(sends_proofs and told_proofs != proofs)
+        if not call.corrupt:
+            return sums, proofs
+        call.lie = told_sums, told_proofs
+        return call.lie
 
     def _note_holdings(self) -> None:
         for session in self.sessions:

@@ -4,7 +4,7 @@ from ipaddress import IPv4Address
 from typing import NamedTuple
 
 from shoal.lab.scenario import DeviceGroup, Scenario
-from shoal.wire.messages import device_id
+from shoal.wire.credentials import Credentials
 
 PREFIX_BITS = 22
 PREFIX_ADDRESSES = 1 << (32 - PREFIX_BITS)
@@ -24,7 +24,7 @@ class Profile(NamedTuple):
 
     @property
     def id(self) -> str:
-        return device_id(self.secret)
+        return Credentials(self.secret).id
 
 
 def draw_roster(scenario: Scenario) -> list[Profile]:

@@ -24,6 +24,7 @@ class Session:
         self._device, self._timeline, self._url, self._worker = device, device.timeline, url, worker
         self._timers, self._tally, self._charges = world.timers, world.tally, world.charges
         self._socket_open = True
+        self._has_queued = False  # A call or a claim.
         self._unread: list[tuple[bytes, Call | None]] = []
         self._unsent: list[Call | tuple[bytes, float]] = []
 
@@ -65,11 +66,16 @@ class Session:
     def send(self, frame: bytes) -> None:
         if frame[0] == frames.RESULT:
             call = self._device.call
+            assert call
             call.result = frame
             self.tap.answered[call.id] = call
             self._timers.at(self._device.answer_due, self._emit_result, call)
         elif frame[0] == frames.CLAIM:
-            size_bytes = self._charges.claim_bytes(len(frame), frames.unpack_claim(frame))
+            claim = frames.unpack_claim(frame)
+            if (call := self._device.book.claimable.get(claim.ticket)) and call.corrupt:
+                sums, proofs = call.lie  # A liar keeps to its story.
+                frame = frames.pack_claim(claim._replace(sums=sums, proofs=proofs))
+            size_bytes = self._charges.claim_bytes(len(frame), claim)
             self.say(frame, size_bytes)
             self._device.replay(frame, size_bytes)
         else:
@@ -82,7 +88,11 @@ class Session:
 
     def say(self, frame: bytes, size_bytes: float) -> None:
         """Sends any frame but a call's first result."""
-        self._timers.at(self._timeline.say(monotonic(), size_bytes), self._emit, (frame, size_bytes))
+        now = monotonic()
+        self._has_queued |= frame[0] != frames.CONTROL
+        # Connections share a link, so a new one does not wait for the backlog of another.
+        due = self._timeline.say(now, size_bytes) if self._has_queued else now + self._timeline.rtt_s
+        self._timers.at(due, self._emit, (frame, size_bytes))
 
     def wake(self) -> None:
         """Sends what was on its way, then lets the worker read what came meanwhile."""
@@ -111,8 +121,9 @@ class Session:
             self._timeline.receive(now, len(frame))
         else:
             self._timeline.receive(now, self._charges.call_bytes(len(frame), call.rows))
-            self._device.call = call
+            self._device.call, self._has_queued = call, True
         self._worker.on_frame(frame)
+        self._device.call = None
 
     def _emit_result(self, call: Call, now: float) -> None:
         if self._device.absences:

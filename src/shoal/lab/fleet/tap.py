@@ -27,6 +27,7 @@ class Call(msgspec.Struct, gc=False):
     result: bytes = b""  # The frame, until it is sent.
     result_bytes: float = 0.0  # At full size.
     corrupt: bool = False
+    lie: tuple[bytes, bytes] = (b"", b"")  # The sums and proofs that it told, if it is corrupt.
     stale: bool = False
     sent: bool = False
 
@@ -147,6 +148,10 @@ class Tap:
         verdicts.stale_refused += len(stale)
         credited = used + stale + self._take(fates.late) + self._take_claimed(fates.claims_credited)
         self._book.account.acknowledged += sum([call.pieces for call in credited if not call.corrupt])
+        for call in self._take(fates.probes) + self._take_claimed(fates.claims_probes):
+            verdicts.corrupt_used += call.corrupt
+            if not call.corrupt:
+                self._book.account.sent -= call.pieces  # It is owed nothing for these, and may get nothing.
         for call in self._take(fates.wrong) + self._take_claimed(fates.claims_refused):
             verdicts.corrupt_refused += call.corrupt
         for call in self._take(fates.unchecked):

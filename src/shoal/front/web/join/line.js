@@ -2,9 +2,12 @@
 
 import { fromJson } from "./bytes.js";
 import { CALL, packClaim, packResult, unpackCall } from "./frames.js";
+import { take } from "./receipts.js";
 
 const DIAL_TIMEOUT_MS = 10_000;
 const FIRST_HEARTBEAT_MS = 5000;
+const GREETING = ["hello", "signature"];
+const MAX_CALLS_IN_HAND = 1024;
 const MAX_UNSENT_BYTES = 16 << 20;
 
 export class Line {
@@ -19,9 +22,13 @@ export class Line {
   #volunteer;
   #catchingUp = [];
   #onEnd;
+  #url;
+  #inHand = 0;
+  #unsent = []; // What waits for the welcome.
 
-  /** `volunteer` has `receipts`, `greet(line)`, `compute(hashes, work)` and `onAssignment(message)`. */
+  /** `volunteer` has `receipts`, `greet(line)`, `sign(url, nonce)`, `compute(hashes, work)` and `onAssignment(message)`. */
   constructor(url, volunteer) {
+    this.#url = url;
     this.#volunteer = volunteer;
     this.ended = new Promise((resolve) => (this.#onEnd = resolve));
     this.#socket = Object.assign(new WebSocket(url), {
@@ -42,7 +49,9 @@ export class Line {
   }
 
   say(type, fields = {}) {
-    this.#send(new TextEncoder().encode(JSON.stringify({ type, ...fields })));
+    const frame = new TextEncoder().encode(JSON.stringify({ type, ...fields }));
+    if (this.welcomed || GREETING.includes(type)) this.#send(frame);
+    else if (this.open) this.#unsent.push(frame);
   }
 
   /** Resolves when the dispatcher has read all that was sent before, or never will. */
@@ -55,8 +64,13 @@ export class Line {
     });
   }
 
-  claimNext() {
-    if (this.open) this.#send(packClaim(...this.#volunteer.receipts.claimNext(this.awaiting)));
+  async claimNext() {
+    const { receipts } = this.#volunteer;
+    if (!this.open || !receipts.unclaimed.length) return;
+    const [id, receipt] = receipts.beginClaim(this.awaiting);
+    const result = await this.#volunteer.compute(receipt.hashes, receipt.work);
+    if (result) this.#send(packClaim(id, { ...receipt, ...result }));
+    else receipts.forget(take(this.awaiting.claims, [id]));
   }
 
   close() {
@@ -74,25 +88,27 @@ export class Line {
   async #onFrame(frame) {
     try {
       if (frame[0] === CALL) await this.#onCall(unpackCall(frame));
-      else this.#onControl(fromJson(frame));
+      else await this.#onControl(fromJson(frame));
     } catch (error) {
       console.warn("ignored a message from a dispatcher:", error);
     }
   }
 
   async #onCall({ id, ticket, leaseIds, work }) {
-    this.calls++;
-    const hashes = leaseIds.map((lease) => this.leases.get(lease));
-    const result = await this.#volunteer.compute(hashes, work);
-    if (!result) return this.say("decline", { call: id });
     const { receipts } = this.#volunteer;
-    const receipt = { ticket, hashes, work, ...result };
-    receipts.keep(this.awaiting, id, receipt);
-    if (this.open) this.#send(packResult(id, receipt));
-    else receipts.orphan(this.awaiting);
+    const hashes = leaseIds.map((lease) => this.leases.get(lease));
+    const taken = this.#inHand < MAX_CALLS_IN_HAND && receipts.keep(this.awaiting, id, { ticket, hashes, work });
+    if (!taken) return this.say("decline", { call: id });
+    this.calls++;
+    this.#inHand++;
+    const result = await this.#volunteer.compute(hashes, work);
+    this.#inHand--;
+    if (result) return this.#send(packResult(id, { work, ...result }));
+    receipts.forget(take(this.awaiting.calls, [id]));
+    this.say("decline", { call: id });
   }
 
-  #onControl(message) {
+  async #onControl(message) {
     switch (message.type) {
       case "renewal":
         this.unansweredHeartbeats = 0;
@@ -106,8 +122,12 @@ export class Line {
         return void (this.leases = new Map(message.leases));
       case "assignment":
         return this.#volunteer.onAssignment(message);
+      case "challenge":
+        return this.say("signature", { ed25519: await this.#volunteer.sign(this.#url, message.nonce) });
       case "welcome":
         this.welcomed = true;
+        this.#volunteer.receipts.follow(message.cluster ?? "");
+        for (const frame of this.#unsent.splice(0)) this.#send(frame);
         return void (this.heartbeatMs = 1000 * message.heartbeat_s);
       case "refusal":
         this.refusal = message;

@@ -1,7 +1,8 @@
 // The join page's controls.
 
 import { byId, getJson } from "../page.js";
-import { deviceId, exportSecret, loadSecret, readSecret, saveSecret } from "./identity.js";
+import { openCredentials } from "./credentials.js";
+import { exportIdentity, isPartOf, loadIdentity, readIdentity, saveIdentity } from "./identity.js";
 import { lend } from "./session.js";
 import { canRemember, recall, remember } from "./settings.js";
 import { showLending, showNotice, showState, showStatus } from "./view.js";
@@ -12,19 +13,21 @@ const FIELDS = ["budget", "name", "owner"];
 // Kept for this tab alone, so that it resumes when the browser has reloaded or discarded it.
 const setLending = (lending) => remember("lending", lending, "sessionStorage");
 
+const deviceId = async (identity) => (await openCredentials(identity)).id;
+
 async function showIdentity() {
-  byId("device").textContent = await deviceId(loadSecret());
+  byId("device").textContent = await deviceId(loadIdentity());
   const warning = "This browser blocks storage. Export the identity, or its credit can't be added to later.";
   showNotice("identity-notice", canRemember() ? "" : warning);
 }
 
-async function earlierCredit(secret) {
-  return getJson(`/v1/credits/${await deviceId(secret)}`).then(({ total }) => total, () => null);
+async function earlierCredit(identity) {
+  return getJson(`/v1/credits/${await deviceId(identity)}`).then(({ total }) => total, () => null);
 }
 
 async function start() {
   const { budget, name, owner } = Object.fromEntries(new FormData(form));
-  const introduction = { secret: loadSecret(), budget_bytes: Number(budget), name, owner };
+  const introduction = { identity: loadIdentity(), budget_bytes: Number(budget), name, owner };
   const stop = new AbortController();
   byId("stop").onclick = () => {
     byId("stop").disabled = true;
@@ -38,7 +41,7 @@ async function start() {
   showState("Starting", "warn");
   showIdentity();
   try {
-    const earlier = await earlierCredit(introduction.secret);
+    const earlier = await earlierCredit(introduction.identity);
     await lend(introduction, stop.signal, {
       onStatus: (status) => showStatus(status, introduction.budget_bytes, earlier),
       onWaiting: () => showState("Waiting", "warn", "Another tab is lending this device. This one is next."),
@@ -54,9 +57,9 @@ async function start() {
 
 async function importIdentity({ target }) {
   try {
-    const secret = await readSecret(target.files[0]);
+    const identity = await readIdentity(target.files[0]);
     const question = "Replace this device's identity? Its credit stays with the old one: export that first.";
-    if (secret !== loadSecret() && confirm(question)) saveSecret(secret);
+    if (!isPartOf(identity, loadIdentity()) && confirm(question)) saveIdentity(identity);
     await showIdentity();
   } catch (error) {
     showNotice("identity-notice", error.message);
@@ -79,7 +82,7 @@ if (obstacle()) {
     event.preventDefault();
     start();
   };
-  byId("export").onclick = () => exportSecret(loadSecret());
+  byId("export").onclick = () => exportIdentity(loadIdentity());
   byId("import").onclick = () => byId("identity-file").click();
   byId("identity-file").onchange = importIdentity;
   if (recall("lending", "sessionStorage")) start();

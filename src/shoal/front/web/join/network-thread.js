@@ -1,12 +1,12 @@
 // The Web Worker that talks to the cluster. Browsers slow a hidden page's timers, but not a worker's.
 
+import { openCredentials } from "./credentials.js";
 import { answer, startThread, tell } from "./threads.js";
 import { Volunteer } from "./volunteer.js";
 
 const TICK_MS = 250;
 const PROGRESS_EVERY_MS = 2000;
 const ASLEEP_MS = 10_000; // After a pause this long, a connection that looks open may well be dead.
-const MAX_QUEUED_CALLS = 1024;
 
 const fail = (error) => tell(self, "failure", error.message);
 const queued = []; // Results come in the order of the calls.
@@ -38,7 +38,6 @@ function onStock(news) {
 }
 
 async function compute(hashes, work) {
-  if (queued.length >= MAX_QUEUED_CALLS) return null;
   tell(computer, "compute", { hashes, work });
   return new Promise((resolve) => queued.push(resolve));
 }
@@ -62,9 +61,9 @@ function tick() {
 }
 
 answer(self, {
-  start(introduction) {
+  async start({ identity, ...introduction }) {
     const follow = (assignment) => tell(computer, "follow", assignment);
-    volunteer = new Volunteer(introduction, { holdings, compute, follow, fail, busy: () => queued.length > 0 });
+    volunteer = new Volunteer(await openCredentials(identity), introduction, { holdings, compute, follow, fail, busy: () => queued.length > 0 });
     tell(computer, "start", introduction.budget_bytes);
     setInterval(tick, TICK_MS);
   },

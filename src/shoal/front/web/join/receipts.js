@@ -1,14 +1,14 @@
-// Answered calls whose credit is not yet acknowledged, kept so that they can be claimed.
+// Calls whose credit is not yet acknowledged, kept so that they can be claimed: shoal/worker/receipts.py.
 
 import { piecesOf } from "./frames.js";
 
 const MAX_KEPT_BYTES = 64 << 20;
 const BOOKKEEPING_BYTES = 1000;
 
-const weightBytes = ({ work, sums, proofs }) => BOOKKEEPING_BYTES + work.length + sums.length + proofs.length;
+const weightBytes = ({ work }) => BOOKKEEPING_BYTES + work.length;
 
 /** Removes the receipts with these ids, and returns them. */
-function take(receipts, ...lists) {
+export function take(receipts, ...lists) {
   return lists.flatMap((ids = []) => ids).flatMap((id) => {
     const receipt = receipts.get(id);
     return receipts.delete(id) ? [receipt] : [];
@@ -18,31 +18,53 @@ function take(receipts, ...lists) {
 /** `awaiting` is what one connection still owes: `{calls, claims}`, each a Map from ids to receipts. */
 export class Receipts {
   unclaimed = [];
-  count = 0;
   creditedPieces = 0;
   refusedPieces = 0;
+  cluster = ""; // The one that issued their tickets.
+  all = new Set();
   #freeBytes = MAX_KEPT_BYTES;
   #lastClaim = 0;
 
-  keep({ calls }, id, receipt) {
-    calls.set(id, receipt);
-    this.count++;
-    this.#freeBytes -= weightBytes(receipt);
-    while (this.#freeBytes < 0) {
-      // A live dispatcher still credits a call that is forgotten here; an unclaimed one is lost.
-      this.#forget(calls.size ? take(calls, [calls.keys().next().value]) : this.unclaimed.splice(0, 1));
-    }
+  get count() {
+    return this.all.size;
   }
 
-  claimNext({ claims }) {
+  /** Without these, some receipts could not be claimed. */
+  get neededSlices() {
+    return new Set([...this.all].flatMap(({ hashes }) => hashes));
+  }
+
+  /** Returns false if there is no room for it. None is dropped to make room. */
+  keep({ calls }, id, receipt) {
+    if (calls.has(id) || weightBytes(receipt) > this.#freeBytes) return false;
+    calls.set(id, receipt);
+    this.#count(receipt);
+    return true;
+  }
+
+  /** Those that an earlier visit left unsettled. */
+  restore({ cluster, receipts }) {
+    this.cluster = cluster;
+    this.unclaimed = receipts;
+    for (const receipt of receipts) this.#count(receipt);
+  }
+
+  /** Another cluster would take these tickets for forgeries, and bar the device. */
+  follow(cluster) {
+    if (cluster !== this.cluster) this.forget(this.unclaimed.splice(0));
+    this.cluster = cluster;
+  }
+
+  beginClaim({ claims }) {
     claims.set(++this.#lastClaim, this.unclaimed[0]);
     return [this.#lastClaim, this.unclaimed.shift()];
   }
 
   settle({ calls, claims }, fates) {
-    this.creditedPieces += this.#forget(take(calls, fates.used, fates.late, fates.stale));
-    this.creditedPieces += this.#forget(take(claims, fates.claims_credited));
-    this.refusedPieces += this.#forget([...take(calls, fates.wrong), ...take(claims, fates.claims_refused)]);
+    this.creditedPieces += this.forget(take(calls, fates.used, fates.late, fates.stale));
+    this.creditedPieces += this.forget(take(claims, fates.claims_credited));
+    this.refusedPieces += this.forget([...take(calls, fates.wrong), ...take(claims, fates.claims_refused)]);
+    this.forget([...take(calls, fates.probes), ...take(claims, fates.claims_probes)]);
     this.unclaimed = this.unclaimed.concat(take(calls, fates.unchecked), take(claims, fates.claims_deferred));
   }
 
@@ -54,9 +76,16 @@ export class Receipts {
   }
 
   /** Returns their pieces. */
-  #forget(receipts) {
-    this.count -= receipts.length;
-    for (const receipt of receipts) this.#freeBytes += weightBytes(receipt);
+  forget(receipts) {
+    for (const receipt of receipts) {
+      this.all.delete(receipt);
+      this.#freeBytes += weightBytes(receipt);
+    }
     return receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
+  }
+
+  #count(receipt) {
+    this.all.add(receipt);
+    this.#freeBytes -= weightBytes(receipt);
   }
 }

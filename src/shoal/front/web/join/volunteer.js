@@ -1,11 +1,12 @@
 // Dials the dispatchers that it is assigned to, and claims what they left unsettled: shoal/worker/core.py.
 
 import { getJson, sleep } from "../page.js";
+import { IdTaken } from "./credentials.js";
 import { Line } from "./line.js";
 import { choice, uniform } from "./random.js";
 import { Receipts } from "./receipts.js";
 
-const PROTOCOL = 1;
+const PROTOCOL = 2;
 const MAX_UNANSWERED_HEARTBEATS = 4;
 const FIRST_REDIAL_MS = 500;
 const LONGEST_REDIAL_MS = 8000;
@@ -29,11 +30,15 @@ export class Volunteer {
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #coordinators = [location.origin];
   #claiming = false;
+  #credentials;
+  #deed;
   #introduction;
   #host;
 
   /** `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment)`, `busy()` and `fail(error)`. */
-  constructor(introduction, host) {
+  constructor(credentials, introduction, host) {
+    this.#credentials = credentials;
+    this.sign = credentials.sign;
     this.#introduction = introduction;
     this.#host = host;
     this.compute = host.compute;
@@ -75,7 +80,7 @@ export class Volunteer {
   greet(line) {
     this.trouble = "";
     const holdings = { type: "holdings", ...this.#host.holdings() };
-    line.say("hello", { protocol: PROTOCOL, ...this.#introduction, holdings });
+    line.say("hello", { protocol: PROTOCOL, key: this.#credentials.key, deed: this.#deed, ...this.#introduction, holdings });
     if (this.leaving) line.say("goodbye");
     this.#beat(line);
   }
@@ -102,8 +107,10 @@ export class Volunteer {
     try {
       const { dispatchers, coordinators } = await getJson(`${choice(this.#coordinators)}/v1/directory`);
       this.#coordinators = [...new Set([location.origin, ...coordinators])];
+      this.#deed = await this.#credentials.fetchDeed();
       if (dispatchers.length) this.#dial(choice(dispatchers));
     } catch (error) {
+      if (error instanceof IdTaken) throw error;
       this.trouble = `no coordinator answers: ${error.message}`;
     }
   }
@@ -154,7 +161,7 @@ export class Volunteer {
       if (!line) break;
       const calls = this.welcomedLines.reduce((sum, each) => sum + each.calls, 0);
       const count = Math.min(calls === callsSeen ? CLAIMS_WHEN_IDLE : 1, receipts.unclaimed.length);
-      for (let sent = 0; sent < count; sent++) line.claimNext();
+      await Promise.all(Array.from({ length: count }, () => line.claimNext()));
       await line.heartbeat();
       await sleep(CLAIM_PAUSE_MS);
       [callsSeen, turns] = [calls, turns - count];

@@ -1,0 +1,42 @@
+// How a device shows who it is, as in shoal/wire/credentials.py.
+
+import { fromBase64, fromHex, toHex } from "./bytes.js";
+
+const PKCS8_PREFIX = "302e020100300506032b657004220420";
+const ID_CHARS = 24;
+const NOT_FOUND = 404;
+const CONFLICT = 409;
+
+const encode = (text) => new TextEncoder().encode(text);
+const hashToId = async (bytes) =>
+  toHex(new Uint8Array(await crypto.subtle.digest("SHA-256", bytes))).slice(0, ID_CHARS);
+
+export class IdTaken extends Error {}
+
+/** `secret` is there only for a device from protocol 1, which keeps the id that is its hash. */
+export async function openCredentials({ key, secret }) {
+  const privateKey = await crypto.subtle.importKey("pkcs8", fromHex(PKCS8_PREFIX + key), "Ed25519", true, ["sign"]);
+  const { x } = await crypto.subtle.exportKey("jwk", privateKey);
+  const publicKey = fromBase64(x.replaceAll("-", "+").replaceAll("_", "/"));
+  const id = await hashToId(secret ? encode(secret) : publicKey);
+  return {
+    id,
+    key: toHex(publicKey),
+    fetchDeed: async () => (secret ? fetchDeed(`/v1/deeds/${id}/${toHex(publicKey)}`, secret) : undefined),
+    async sign(url, nonce) {
+      const signature = await crypto.subtle.sign("Ed25519", privateKey, encode(`shoal device\n${nonce}\n${url}`));
+      return toHex(new Uint8Array(signature));
+    },
+  };
+}
+
+/** The secret goes only to this page's own coordinator, whose code holds it anyway. */
+async function fetchDeed(url, secret) {
+  let response = await fetch(url);
+  if (response.status === NOT_FOUND) response = await fetch(url, { method: "POST", body: secret });
+  if (response.status === CONFLICT) {
+    throw new IdTaken("Another copy of this identity was upgraded first. Export it there, and import it here.");
+  }
+  if (!response.ok) throw new Error(`it answered ${response.status}`);
+  return response.json();
+}

@@ -1,0 +1,50 @@
+"""How a device shows who it is: it signs each dispatcher's challenge, and no secret leaves it."""
+
+import hashlib
+import hmac
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from shoal.wire.messages import ID_CHARS, PROTOCOL, Challenge, Deed, Hello, Holdings, Signature
+
+
+class Credentials:
+    def __init__(self, private_key: str) -> None:
+        self._key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(private_key))
+        self.public_key = self._key.public_key().public_bytes_raw().hex()
+        self.deed: Deed | None = None
+
+    @property
+    def id(self) -> str:
+        return device_id(self.public_key, self.deed)
+
+    def hello(
+        self, budget_bytes: int, holdings: Holdings, name: str | None = None, owner: str | None = None
+    ) -> Hello:
+        return Hello(PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.deed)
+
+    def sign(self, url: str, challenge: Challenge) -> Signature:
+        """`url` is the one that was dialled, so a cluster that relays another's challenge gains nothing."""
+        return Signature(self._key.sign(_statement(url, challenge)).hex())
+
+
+def device_id(public_key: str, deed: Deed | None = None) -> str:
+    return deed.device if deed else hashlib.sha256(bytes.fromhex(public_key)).hexdigest()[:ID_CHARS]
+
+
+def is_signed(public_key: str, url: str, challenge: Challenge, signature: Signature) -> bool:
+    key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key))
+    try:
+        key.verify(bytes.fromhex(signature.ed25519), _statement(url, challenge))
+    except InvalidSignature:
+        return False
+    return True
+
+
+def seal_deed(cluster_secret: bytes, device: str, public_key: str) -> Deed:
+    return Deed(device, hmac.digest(cluster_secret, f"deed\n{device}\n{public_key}".encode(), "sha256").hex())
+
+
+def _statement(url: str, challenge: Challenge) -> bytes:
+    return f"shoal device\n{challenge.nonce}\n{url}".encode()

@@ -1,0 +1,65 @@
+"""What one cluster learns from a device is of no use at another."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from shoal.dispatch.handshake import Handshake, TooOld, Venue
+from shoal.errors import BadInput
+from shoal.wire import messages
+from shoal.wire.credentials import Credentials, seal_deed
+
+HERE, THERE = Venue("wss://here:1", b"here"), Venue("wss://there:1", b"there")
+OLD_ID = "a" * 24
+
+
+def greet(venue, credentials):
+    heard = []
+    handshake = Handshake(venue, SimpleNamespace(send=heard.append))
+    assert handshake.on_frame(messages.encode(credentials.hello(1, messages.Holdings([])))) is None
+    return lambda signature: handshake.on_frame(messages.encode(signature)), messages.decode_to_device(*heard)
+
+
+@pytest.fixture
+def device():
+    return Credentials("1" * 64)
+
+
+def test_a_signed_challenge_admits(device):
+    answer, challenge = greet(HERE, device)
+    assert answer(device.sign(HERE.url, challenge)).key == device.public_key
+
+
+def test_a_replayed_signature_does_not(device):
+    _, earlier = greet(HERE, device)
+    answer, _ = greet(HERE, device)
+    with pytest.raises(BadInput, match="signature"):
+        answer(device.sign(HERE.url, earlier))
+
+
+def test_nor_one_that_another_cluster_got_by_relaying_the_challenge(device):
+    answer, challenge = greet(HERE, device)
+    with pytest.raises(BadInput, match="signature"):
+        answer(device.sign(THERE.url, challenge))
+
+
+def test_nor_another_keys(device):
+    answer, challenge = greet(HERE, device)
+    with pytest.raises(BadInput, match="signature"):
+        answer(Credentials("2" * 64).sign(HERE.url, challenge))
+
+
+def test_a_deed_is_good_for_one_cluster_and_one_key(device):
+    thief = Credentials("2" * 64)
+    device.deed = thief.deed = seal_deed(HERE.cluster_secret, OLD_ID, device.public_key)
+    answer, challenge = greet(HERE, device)
+    assert answer(device.sign(HERE.url, challenge)).deed.device == device.id == OLD_ID
+    for venue, credentials in ((THERE, device), (HERE, thief)):
+        with pytest.raises(BadInput, match="deed"):
+            greet(venue, credentials)
+
+
+def test_a_secret_admits_nobody():
+    hello = b'{"type":"hello","protocol":1,"secret":"%s","budget_bytes":1}' % (b"1" * 64)
+    with pytest.raises(TooOld, match="upgrade"):
+        Handshake(HERE, None).on_frame(hello)

@@ -1,0 +1,126 @@
+"""Promise 4, against devices that want credit for which no chat asked."""
+
+import pytest
+
+from shoal.wire import frames, messages
+from shoal.worker.receipts import Awaiting, Receipt, Receipts
+from tests.promises.lies import flip_bit
+from tests.promises.rig import Rig
+from tests.store.fakes import away
+
+
+def flap_holdings(device):
+    device.wire.listener.say(messages.Holdings([]))
+    device.wire.listener.say(messages.Holdings(list(device.shelf.slices)))
+
+
+def hang_up_before_the_fates(device):
+    device.wire.close()
+
+
+@pytest.mark.parametrize(("trick", "every_s"), [(flap_holdings, 0.04), (hang_up_before_the_fates, 1.5)])
+def test_without_chats_nothing_is_earned(trick, every_s):
+    rig = Rig()
+    device = rig.device()
+    for _ in range(int(15 / every_s)):
+        rig.run(every_s)
+        trick(device)
+    rig.run(2)
+    rig.settle()
+    assert device.right_pieces > 0
+    assert rig.balances() == {device.name: 0}
+
+
+def decline_calls(device):
+    """Returns the list that gets the receipt of each."""
+    declined, receive = [], device.receive
+
+    def decline(wire, frame):
+        if frame[0] != frames.CALL:
+            return receive(wire, frame)
+        call, _, ticket, lease_ids, work = frames.unpack_call(frame)
+        hashes = [wire.listener.leases[lease] for lease in frames.unpack_lease_ids(lease_ids)]
+        slices = tuple(map(device.shelf.slices.get, hashes))
+        declined.append(Receipt(ticket, bytes.fromhex("".join(hashes)), work, slices))
+        return wire.listener.say(messages.Decline(call))
+
+    device.receive = decline
+    return declined
+
+
+@pytest.mark.parametrize("where", ["at each dispatcher", "after a restart"])
+def test_a_declined_call_is_not_paid_when_claimed(where):
+    rig = Rig(dispatchers=2)
+    cheat, _ = rig.device(), rig.device(delay_s=0.02)
+    rig.warm_up()
+    declined = decline_calls(cheat)
+    rig.finish(rig.chat())
+    if where == "after a restart":
+        rig.run(1.1)
+        for name in rig.names:
+            rig.restart(name)
+        rig.run(2)
+    claimed = list(declined)
+    for wire in cheat.wires.values():
+        cheat.receipts.restore(cheat.receipts.cluster, claimed)
+        wire.listener.claim(len(claimed))
+    rig.run(6)
+    assert cheat.receipts.refused_pieces > 0
+    assert rig.balances()[cheat.name] == 0
+
+
+def test_a_wrong_answer_is_not_paid_when_claimed_rightly():
+    rig = Rig()
+    liar, _ = rig.device(), rig.device(delay_s=0.02)
+    rig.warm_up()
+    liar.lie = lambda work, sums, proofs: (sums, flip_bit(proofs, 40))
+    receipts = {}
+    rig.chat()
+    rig.run_until(lambda: receipts.update(liar.wire.listener.awaiting.calls) or rig.station.barred_s(liar))
+    liar.told.clear()
+    liar.receipts.restore(liar.receipts.cluster, receipts.values())
+    rig.run(8)
+    assert any(frame[0] == frames.CLAIM for frame in liar.sent)
+    assert rig.balances()[liar.name] == 0
+
+
+@pytest.mark.parametrize("field", ["ticket", "proofs"])
+def test_a_false_claim_bars_its_device(field):
+    rig = Rig()
+    device = rig.device()
+    rig.warm_up()
+    rig.station.store.network = away
+    rig.finish(rig.chat())
+    claim = device.claim_of(next(iter(device.wire.listener.awaiting.calls.values())))
+    device.wire.post(frames.pack_claim(claim._replace(**{field: flip_bit(getattr(claim, field), 40)})))
+    rig.run(1)
+    assert rig.station.barred_s(device) > 0
+
+
+def test_a_device_without_room_for_a_receipt_declines_and_loses_nothing():
+    rig = Rig()
+    cramped, _ = rig.device(), rig.device(delay_s=0.02)
+    cramped.receipts = Receipts(max_bytes=20_000)
+    cramped.wire.close()
+    rig.run(2)
+    rig.warm_up()
+    rig.station.store.network = away
+    rig.finish(*(rig.chat(seed=seed, max_tokens=40) for seed in range(3)))
+    assert any(b'"decline"' in frame for frame in cramped.sent)
+    rig.restart("d0")
+    rig.run(3)
+    assert cramped.receipts.refused_pieces == 0
+    rig.run_until(lambda: cramped.receipts.credited_pieces)
+    rig.run(5)
+    assert rig.balances()[cramped.name] == cramped.receipts.credited_pieces
+
+
+def test_another_clusters_receipts_are_not_claimed():
+    receipts, awaiting = Receipts(), Awaiting()
+    receipts.follow("first")
+    receipts.keep(awaiting, 1, Receipt(bytes(frames.TICKET_BYTES), bytes(32), b"work", ()))
+    receipts.orphan(awaiting)
+    receipts.follow("first")
+    assert (receipts.count, receipts.needed_slices()) == (1, {"0" * 64})
+    receipts.follow("rebuilt")
+    assert (receipts.count, receipts.needed_slices()) == (0, set())
