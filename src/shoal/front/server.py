@@ -16,6 +16,7 @@ from shoal.front.admission import Admission
 from shoal.front.checkpoints import Checkpoints
 from shoal.front.completions import Completions
 from shoal.front.credits import Credits
+from shoal.front.deeds import Deeds
 from shoal.front.engines import Engines
 from shoal.front.http import add_common_headers, openai_errors
 from shoal.front.prompts import Prompts
@@ -54,6 +55,7 @@ class Front:
         app.add_routes(self._completions.routes())
         app.add_routes(Reports(role, accounts, prompts, self._completions, engines, traffic).routes())
         app.add_routes(Credits(store).routes())
+        app.add_routes(Deeds(store, role.secret("cluster id")).routes())
         app.add_routes(Admin(accounts, admin_key(role.settings)).routes())
         app.add_routes(pages.routes())
         self._runner = web.AppRunner(
