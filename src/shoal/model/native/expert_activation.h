@@ -6,6 +6,7 @@
 
 #define SHOAL_MAX_SHIFT 24
 #define SHOAL_MAX_ACTIVATION 0x1p40f
+#define SHOAL_LOOKUPS 256 /* in a loop of their own, so that the loops around them vectorise */
 
 /* Asks for the start of an array. The processor sees by itself that a long one goes on. */
 SHOAL_INLINE void shoal_prefetch(const void *data, size_t size) {
@@ -30,14 +31,16 @@ SHOAL_INLINE int shoal_activate(const ShoalPiece *piece, const int64_t *restrict
     for (size_t i = 0; i < 2 * n; i++) {
         floats[i] = shoal_clip((float)(int32_t)accumulators[i] * scales[i] * scale, SHOAL_MAX_ACTIVATION);
     }
-    for (size_t start = 0; start < n; start += SHOAL_WIDTH_STEP) {
-        float *restrict gates = floats + start;
+    for (size_t start = 0; start < n; start += SHOAL_LOOKUPS) {
+        const size_t count = n - start < SHOAL_LOOKUPS ? n - start : SHOAL_LOOKUPS;
+        float *restrict gates = floats + start, looked_up[SHOAL_LOOKUPS];
         const float *restrict ups = gates + n;
-        int32_t steps[SHOAL_WIDTH_STEP];
-        for (size_t i = 0; i < SHOAL_WIDTH_STEP; i++) {
+        int32_t steps[SHOAL_LOOKUPS];
+        for (size_t i = 0; i < count; i++) {
             steps[i] = shoal_rint(shoal_clip(gates[i] * SHOAL_TABLE_STEPS, SHOAL_SIGMOID_MIDDLE));
         }
-        for (size_t i = 0; i < SHOAL_WIDTH_STEP; i++) gates[i] = gates[i] * sigmoid[steps[i]] * ups[i];
+        for (size_t i = 0; i < count; i++) looked_up[i] = sigmoid[steps[i]];
+        for (size_t i = 0; i < count; i++) gates[i] = gates[i] * looked_up[i] * ups[i];
     }
     shoal_rot(floats, floats, n);
     for (size_t i = 0; i < n; i++) floats[i] = floats[i] * down_scale * gate;

@@ -7,6 +7,7 @@
 #define PATH_NAME "avx512"
 #define TARGET __attribute__((target("avx2,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
 #define TILE_OPERANDS 4
+#define MULTIPLIES_WIDE_LANES
 
 typedef __m512i Dots[TILE_OPERANDS][SHOAL_TILE_LINES];
 

@@ -47,6 +47,28 @@ SHOAL_INLINE uint64_t dot_bytes(const uint64_t *residues, const int8_t *values, 
     return join_halves(low, high);
 }
 
+/* For values of 32 bits. A product with a third of a residue has 53, so 1,024 of them can be summed. */
+SHOAL_INLINE uint64_t dot_narrow(const uint64_t *residues, const int64_t *vector, size_t length) {
+    uint64_t residue = 0;
+    for (size_t start = 0; start < length; start += 1024) {
+        const size_t end = start + 1024 < length ? start + 1024 : length;
+        int64_t low = 0, middle = 0, high = 0;
+        for (size_t i = start; i < end; i++) {
+            low += (int64_t)(residues[i] & 0x1fffff) * vector[i];
+            middle += (int64_t)(residues[i] >> 21 & 0x1fffff) * vector[i];
+            high += (int64_t)(residues[i] >> 42) * vector[i];
+        }
+        residue = reduce((Wide)residue + low + (Wide)middle * (1 << 21) + (Wide)high * (INT64_C(1) << 42));
+    }
+    return residue;
+}
+
+#ifdef MULTIPLIES_WIDE_LANES
+#define DOT_PROOF dot_narrow
+#else
+#define DOT_PROOF dot_wide
+#endif
+
 SHOAL_INLINE const uint64_t *key_of(const void *keys, const ShoalPiece *piece, size_t length) {
     return (const uint64_t *)keys + piece->offset * length;
 }
@@ -72,7 +94,7 @@ TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_
         size -= used;
         const uint64_t expected =
             dot_bytes(key_of(piece->holder->gate_up, piece, hidden), piece->values, hidden);
-        if (dot_wide(r1, scratch.vector, 2 * intermediate) != expected) return false;
+        if (DOT_PROOF(r1, scratch.vector, 2 * intermediate) != expected) return false;
         const int shift = shoal_activate(piece, scratch.vector, call->floor, scratch.floats, scratch.values);
         const uint64_t *down_key = key_of(piece->holder->down, piece, intermediate);
         out[i] = reduce((Wide)dot_bytes(down_key, scratch.values, intermediate) << shift);

@@ -3,6 +3,7 @@
  *     PATH, PATH_NAME   the ShoalPath to define, and its name
  *     TARGET            the attribute that allows the instructions
  *     TILE_OPERANDS     the most operands that multiply_tile takes
+ *     MULTIPLIES_WIDE_LANES   if one instruction multiplies lanes of 64 bits
  *     multiply_tile(weights, width, operands, count, line, ahead)
  *         adds the products of SHOAL_TILE_LINES lines, shifted, to those of `count` operands from `line` on,
  *         and may prefetch a tile's worth of bytes from `ahead` */
