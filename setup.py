@@ -3,11 +3,23 @@
 from pathlib import Path
 
 from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
 
 NATIVE = Path("src/shoal/model/native")
 # Contraction into fused multiply-adds would change the bits. The kernels pick their instructions at run
 # time, so there is no -march.
-FLAGS = ["-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math", "-fvisibility=hidden"]
+GNU_FLAGS = ["-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math", "-fvisibility=hidden"]
+MSVC_FLAGS = ["/O2", "/fp:precise", "/std:c11", "/experimental:c11atomics"]  # Visual Studio 17.5 or later.
+
+
+class BuildKernels(build_ext):
+    def build_extensions(self) -> None:
+        msvc = self.compiler.compiler_type == "msvc"
+        if msvc:  # The trunk's kernels are for coordinators, which don't run on Windows.
+            self.extensions = [module for module in self.extensions if "expert" in module.name]
+        for module in self.extensions:
+            module.extra_compile_args = MSVC_FLAGS if msvc else GNU_FLAGS
+        super().build_extensions()
 
 
 def files(pattern: str) -> list[str]:
@@ -15,15 +27,15 @@ def files(pattern: str) -> list[str]:
 
 
 setup(
+    cmdclass={"build_ext": BuildKernels},
     ext_modules=[
         Extension(
             f"shoal.model._{part}_kernels",
             sources=files(f"{part}_*.c"),
             depends=files("*.h"),
-            extra_compile_args=FLAGS,
             optional=True,
         )
         for part in ("expert", "trunk")
         if files(f"{part}_*.c")
-    ]
+    ],
 )

@@ -6,10 +6,7 @@
 #ifndef SHOAL_ARITHMETIC_H
 #define SHOAL_ARITHMETIC_H
 
-#include <stddef.h>
-#include <stdint.h>
-
-#define SHOAL_INLINE static inline __attribute__((always_inline))
+#include "compiler.h"
 
 #define SHOAL_TINY 0x1p-40f
 #define SHOAL_MAX_BLOCK 64
@@ -21,13 +18,13 @@
 
 SHOAL_INLINE int32_t shoal_float_bits(float value) {
     int32_t bits;
-    __builtin_memcpy(&bits, &value, sizeof bits);
+    shoal_copy(&bits, &value, sizeof bits);
     return bits;
 }
 
 SHOAL_INLINE float shoal_bits_float(int32_t bits) {
     float value;
-    __builtin_memcpy(&value, &bits, sizeof value);
+    shoal_copy(&value, &bits, sizeof value);
     return value;
 }
 
@@ -60,22 +57,22 @@ SHOAL_INLINE int shoal_ex(const float *v, size_t n) {
 }
 
 SHOAL_INLINE size_t shoal_hadamard_block(size_t n) {
-    size_t lowest_bit = n & -n;
+    size_t lowest_bit = n & (~n + 1);
     return lowest_bit < SHOAL_MAX_BLOCK ? lowest_bit : SHOAL_MAX_BLOCK;
 }
 
 /* H . v in place, for one block. Every pass has the same shape, which vectorises: it pairs neighbours,
  * and puts their sums before their differences. */
-#define SHOAL_DEFINE_BUTTERFLIES(name, type)                                                                 \
-    SHOAL_INLINE void name(type *v, size_t block) {                                                          \
-        type next[SHOAL_MAX_BLOCK];                                                                          \
-        _Pragma("GCC unroll 6") for (int pass = 0; pass < __builtin_ctzll(block); pass++) {                  \
-            for (size_t i = 0; i < block / 2; i++) {                                                         \
-                next[i] = v[2 * i] + v[2 * i + 1];                                                           \
-                next[block / 2 + i] = v[2 * i] - v[2 * i + 1];                                               \
-            }                                                                                                \
-            __builtin_memcpy(v, next, block * sizeof(type));                                                 \
-        }                                                                                                    \
+#define SHOAL_DEFINE_BUTTERFLIES(name, type)                              \
+    SHOAL_INLINE void name(type *v, size_t block) {                       \
+        type next[SHOAL_MAX_BLOCK];                                       \
+        SHOAL_UNROLL_SIX for (size_t span = 1; span < block; span *= 2) { \
+            for (size_t i = 0; i < block / 2; i++) {                      \
+                next[i] = v[2 * i] + v[2 * i + 1];                        \
+                next[block / 2 + i] = v[2 * i] - v[2 * i + 1];            \
+            }                                                             \
+            shoal_copy(v, next, block * sizeof(type));                    \
+        }                                                                 \
     }
 
 SHOAL_DEFINE_BUTTERFLIES(shoal_butterflies_i32, int32_t)

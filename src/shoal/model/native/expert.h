@@ -12,10 +12,6 @@
 
 #include "arithmetic.h"
 
-#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
-#error "the formats are read in place, which takes a little-endian machine"
-#endif
-
 #define SHOAL_WANTS_SUMS 1
 #define SHOAL_WIDTH_STEP 16
 #define SHOAL_MAX_WIDTH 32768
@@ -149,6 +145,10 @@ typedef struct {
                     uint64_t *key);
 } ShoalPath;
 
-extern const ShoalPath shoal_path_portable, shoal_path_avx2, shoal_path_avx512;
+extern const ShoalPath shoal_path_portable, shoal_path_avx2, shoal_path_avx512, shoal_path_neon;
+
+/* This build's paths, slowest first, and how many of them this processor can run. */
+extern const ShoalPath *const shoal_paths[];
+size_t shoal_usable_paths(void);
 
 #endif

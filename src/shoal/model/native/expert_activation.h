@@ -10,7 +10,7 @@
 
 /* Asks for the start of an array. The processor sees by itself that a long one goes on. */
 SHOAL_INLINE void shoal_prefetch(const void *data, size_t size) {
-    for (size_t i = 0; i <= size && i <= 512; i += 64) __builtin_prefetch((const char *)data + i);
+    for (size_t i = 0; i <= size && i <= 512; i += 64) shoal_prefetch_line((const char *)data + i);
 }
 
 SHOAL_INLINE void shoal_prefetch_scales(const ShoalPiece *piece) {

@@ -1,5 +1,7 @@
 /* The AVX2 path. It widens to 16 bits, because the 8-bit multiply-add saturates. */
-#ifdef __x86_64__
+#include "expert.h"
+
+#ifdef SHOAL_X86
 #include "expert_x86.h"
 
 #define PATH shoal_path_avx2
@@ -13,9 +15,12 @@ TARGET SHOAL_INLINE __m256i widen(const int8_t *values) {
 
 TARGET SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, const ShoalOperand *operands,
                                        size_t count, size_t line, uintptr_t ahead) {
-    __m256i dots[TILE_OPERANDS][SHOAL_TILE_LINES] = {0};
+    __m256i dots[TILE_OPERANDS][SHOAL_TILE_LINES];
+    for (size_t j = 0; j < count; j++) {
+        for (size_t i = 0; i < SHOAL_TILE_LINES; i++) dots[j][i] = _mm256_setzero_si256();
+    }
     for (size_t column = 0; column < width; column += 16) {
-        __builtin_prefetch((const void *)(ahead + SHOAL_TILE_LINES * column));
+        shoal_prefetch_line((const void *)(ahead + SHOAL_TILE_LINES * column));
         for (size_t i = 0; i < SHOAL_TILE_LINES; i++) {
             const __m256i wide = widen(weights + i * width + column);
             for (size_t j = 0; j < count; j++) {

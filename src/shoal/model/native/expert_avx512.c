@@ -1,11 +1,13 @@
 /* The AVX-512 VNNI path. Its instruction multiplies unsigned by signed bytes, so the weights are raised
  * by 128, and 128 times the operand's total is taken off again. */
-#ifdef __x86_64__
+#include "expert.h"
+
+#ifdef SHOAL_X86
 #include "expert_x86.h"
 
 #define PATH shoal_path_avx512
 #define PATH_NAME "avx512"
-#define TARGET __attribute__((target("avx2,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
+#define TARGET SHOAL_TARGET("avx2,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")
 #define TILE_OPERANDS 4
 #define MULTIPLIES_WIDE_LANES
 
@@ -22,8 +24,11 @@ TARGET SHOAL_INLINE void multiply_columns(Dots dots, const int8_t *weights, size
     for (size_t j = 0; j < count; j++) {
         const __m512i values = _mm512_maskz_loadu_epi8(mask, operands[j].values + column);
         for (size_t i = 0; i < SHOAL_TILE_LINES; i++) {
-            /* As an intrinsic, GCC 12 copies each accumulator to and fro. */
+#ifdef SHOAL_GNU_C /* as an intrinsic, GCC 12 copies each accumulator to and fro */
             __asm__("vpdpbusd %2, %1, %0" : "+v"(dots[j][i]) : "v"(raised[i]), "v"(values));
+#else
+            dots[j][i] = _mm512_dpbusd_epi32(dots[j][i], raised[i], values);
+#endif
         }
     }
 }
@@ -47,13 +52,13 @@ TARGET SHOAL_INLINE void multiply_tile(const int8_t *weights, size_t width, cons
     size_t column = 0;
     for (; column + 64 <= width; column += 64) {
         for (size_t i = 0; i < SHOAL_TILE_LINES; i++) {
-            __builtin_prefetch((const void *)(ahead + SHOAL_TILE_LINES * column + 64 * i));
+            shoal_prefetch_line((const void *)(ahead + SHOAL_TILE_LINES * column + 64 * i));
         }
         multiply_columns(dots, weights, width, operands, count, column, ~UINT64_C(0));
     }
     if (column < width) {
         for (size_t i = SHOAL_TILE_LINES * column; i < SHOAL_TILE_LINES * width; i += 64) {
-            __builtin_prefetch((const void *)(ahead + i));
+            shoal_prefetch_line((const void *)(ahead + i));
         }
         multiply_columns(dots, weights, width, operands, count, column,
                          (UINT64_C(1) << (width - column)) - 1);

@@ -1,4 +1,6 @@
 /* Reads a call's work, trusting none of it, and lays the call out in memory. */
+#include <float.h>
+
 #include "expert.h"
 
 #define HEADER_BYTES 8
@@ -13,9 +15,12 @@ static size_t read_u16(const uint8_t *data) { return (size_t)data[0] | (size_t)d
 
 static float read_f32(const uint8_t *data) {
     float value;
-    __builtin_memcpy(&value, data, sizeof value);
+    shoal_copy(&value, data, sizeof value);
     return value;
 }
+
+/* A NaN is not. */
+static bool is_within(float value, float limit) { return -limit <= value && value <= limit; }
 
 ShoalStatus shoal_read_header(ShoalCall *call, const ShoalHolder *const *holders, size_t holder_count,
                               const uint8_t *work, size_t work_bytes) {
@@ -63,11 +68,11 @@ ShoalStatus shoal_read_pieces(ShoalCall *call, ShoalPiece *pieces) {
         next += call->hidden + 6;
         if (count > pieces_left) return SHOAL_BAD_ROWS;
         if (count * call->intermediate > MAX_ROW_TERMS) return SHOAL_TOO_LARGE;
-        if (!__builtin_isfinite(piece.scale)) return SHOAL_BAD_FACTOR;
+        if (!is_within(piece.scale, FLT_MAX)) return SHOAL_BAD_FACTOR;
         pieces_left -= count;
         for (size_t i = 0; i < count; i++, next += PICK_BYTES) {
             piece.gate = read_f32(next + 2);
-            if (!(__builtin_fabsf(piece.gate) <= MAX_FACTOR)) return SHOAL_BAD_FACTOR;
+            if (!is_within(piece.gate, MAX_FACTOR)) return SHOAL_BAD_FACTOR;
             if (!find_expert(call, read_u16(next), &piece)) return SHOAL_NOT_HELD;
             *pieces++ = piece;
         }
@@ -133,7 +138,7 @@ size_t shoal_gather(const int64_t *vectors, size_t count, size_t length, uint8_t
     for (size_t i = 0; i < count; i++) {
         const uint8_t *packed = (const uint8_t *)(vectors + i * length);
         const size_t packed_bytes = shoal_packed_bytes(packed, length);
-        if (out) __builtin_memcpy(out + size, packed, packed_bytes);
+        if (out) shoal_copy(out + size, packed, packed_bytes);
         size += packed_bytes;
     }
     return size;

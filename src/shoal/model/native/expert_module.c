@@ -9,15 +9,6 @@
 #define FASTCALL(name) \
     static PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Py_ssize_t count)
 
-/* Each needs all the instructions of those before it. */
-static const ShoalPath *const PATHS[] = {
-    &shoal_path_portable,
-#ifdef __x86_64__
-    &shoal_path_avx2,
-    &shoal_path_avx512,
-#endif
-};
-
 static const char *const COMPLAINTS[] = {
     [SHOAL_BAD_SHAPES] = "a call needs slices, all of one shape",
     [SHOAL_BAD_HEADER] = "the work's header is malformed",
@@ -31,17 +22,6 @@ static const char MALFORMED_SUM[] = "a sum is malformed";
 static const char SLICE[] = "slice", KEYS[] = "keys";
 static const ShoalPath *path;
 static PyObject *bad_input, *native_name;
-
-static size_t usable_paths(void) {
-#ifdef __x86_64__
-#define HAS __builtin_cpu_supports
-    if (!HAS("avx2") || !HAS("bmi2")) return 1;
-    return HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl") && HAS("avx512vnni") ? 3
-                                                                                                        : 2;
-#else
-    return 1;
-#endif
-}
 
 static PyObject *refuse(const char *complaint) {
     PyErr_SetString(bad_input, complaint);
@@ -379,9 +359,9 @@ FASTCALL(project) {
 }
 
 static PyObject *paths(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    PyObject *names = PyList_New((Py_ssize_t)usable_paths());
-    for (size_t i = 0; names && i < usable_paths(); i++) {
-        PyObject *name = PyUnicode_FromString(PATHS[i]->name);
+    PyObject *names = PyList_New((Py_ssize_t)shoal_usable_paths());
+    for (size_t i = 0; names && i < shoal_usable_paths(); i++) {
+        PyObject *name = PyUnicode_FromString(shoal_paths[i]->name);
         PyList_SET_ITEM(names, i, name);
         if (!name) Py_CLEAR(names);
     }
@@ -389,9 +369,9 @@ static PyObject *paths(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
 }
 
 static PyObject *use_path(PyObject *Py_UNUSED(module), PyObject *name) {
-    for (size_t i = 0; PyUnicode_Check(name) && i < usable_paths(); i++) {
-        if (PyUnicode_CompareWithASCIIString(name, PATHS[i]->name) == 0) {
-            path = PATHS[i];
+    for (size_t i = 0; PyUnicode_Check(name) && i < shoal_usable_paths(); i++) {
+        if (PyUnicode_CompareWithASCIIString(name, shoal_paths[i]->name) == 0) {
+            path = shoal_paths[i];
             Py_RETURN_NONE;
         }
     }
@@ -425,6 +405,6 @@ PyMODINIT_FUNC PyInit__expert_kernels(void) {
     Py_DECREF(errors);
     if (!bad_input || !(native_name = PyUnicode_InternFromString("native"))) return NULL;
     shoal_fill_runs();
-    path = PATHS[usable_paths() - 1];
+    path = shoal_paths[shoal_usable_paths() - 1];
     return PyModule_Create(&MODULE);
 }

@@ -17,12 +17,10 @@ typedef struct {
     unsigned value_bits; /* of the widest value, with its sign */
 } Encoding;
 
-SHOAL_INLINE unsigned bit_length(uint64_t value) { return value ? 64 - (unsigned)__builtin_clzll(value) : 0; }
-
 SHOAL_INLINE unsigned larger(unsigned a, unsigned b) { return a > b ? a : b; }
 
 /* All ones for a negative value, else zeros. */
-SHOAL_INLINE uint64_t sign_of(int64_t value) { return -((uint64_t)value >> 63); }
+SHOAL_INLINE uint64_t sign_of(int64_t value) { return 0 - ((uint64_t)value >> 63); }
 
 SHOAL_INLINE Encoding encoding_of(const int64_t *vector, size_t length) {
     uint64_t ones = 0, magnitudes = 0, low_total = 0, high_total = 0;
@@ -34,10 +32,10 @@ SHOAL_INLINE Encoding encoding_of(const int64_t *vector, size_t length) {
         high_total += magnitude >> 32;
     }
     const uint64_t mean = (high_total / length << 32) + ((high_total % length << 32) + low_total) / length;
-    const unsigned shift = ones ? (unsigned)__builtin_ctzll(ones) : 0;
-    const unsigned value_bits = bit_length(magnitudes) + 1;
+    const unsigned shift = ones ? shoal_trailing_zeros(ones) : 0;
+    const unsigned value_bits = shoal_bit_length(magnitudes) + 1;
     const unsigned outlier_bits = larger(value_bits, SHOAL_HIGH_BITS) - SHOAL_HIGH_BITS;
-    return (Encoding){larger(larger(bit_length(mean), outlier_bits), shift) - shift, shift, value_bits};
+    return (Encoding){larger(larger(shoal_bit_length(mean), outlier_bits), shift) - shift, shift, value_bits};
 }
 
 /* Eight values of `bits` bits, one to a byte, moved together into the low `bits` bytes. */
@@ -57,7 +55,7 @@ typedef struct {
 SHOAL_INLINE void write_bits(BitWriter *writer, uint64_t field, unsigned bits) {
     const unsigned filled = writer->pending_bits + bits;
     writer->pending |= field << writer->pending_bits;
-    __builtin_memcpy(writer->next, &writer->pending, 8);
+    shoal_copy(writer->next, &writer->pending, 8);
     writer->next += filled / 8;
     writer->pending >>= filled & ~7u;
     writer->pending_bits = filled % 8;
@@ -106,9 +104,9 @@ TARGET static size_t pack(int64_t *restrict vector, size_t length, uint8_t *rest
     }
     for (size_t i = 0; i < length; i += 8, next += rest_bits) {
         uint64_t word;
-        __builtin_memcpy(&word, rests + i, 8);
+        shoal_copy(&word, rests + i, 8);
         word = squeeze(word, rest_bits);
-        __builtin_memcpy(next, &word, 8);
+        shoal_copy(next, &word, 8);
     }
     const size_t unary_bytes = write_unary(highs, length, next);
     packed[0] = (uint8_t)bits;
@@ -116,7 +114,7 @@ TARGET static size_t pack(int64_t *restrict vector, size_t length, uint8_t *rest
     packed[2] = (uint8_t)unary_bytes;
     packed[3] = (uint8_t)(unary_bytes >> 8);
     const size_t size = shoal_packed_bytes(packed, length);
-    __builtin_memcpy(vector, packed, size);
+    shoal_copy(vector, packed, size);
     return size;
 }
 

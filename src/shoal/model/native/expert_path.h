@@ -9,7 +9,7 @@
  *         and may prefetch a tile's worth of bytes from `ahead` */
 #include "expert_phases.h"
 
-#ifdef __wasm__ /* a browser only computes, and has no 128-bit integers to check with */
+#ifdef __wasm__ /* a browser only computes */
 const ShoalPath PATH = {.name = PATH_NAME, .run = run};
 #else
 #include "expert_checks.h"

@@ -66,7 +66,7 @@ TARGET static void multiply_all(const ShoalCall *call, ShoalPhase phase, Span li
 
 SHOAL_INLINE void clear(int64_t *vectors, size_t count, size_t length, Span lines) {
     for (size_t i = 0; i < count; i++) {
-        __builtin_memset(vectors + i * length + lines.start, 0, (lines.end - lines.start) * sizeof *vectors);
+        shoal_fill(vectors + i * length + lines.start, 0, (lines.end - lines.start) * sizeof *vectors);
     }
 }
 
@@ -77,7 +77,7 @@ TARGET static void prepare_inputs(const ShoalCall *call) {
         const ShoalPiece *piece = &call->pieces[i];
         shoal_prefetch_scales(piece);
         if (i && piece->row == piece[-1].row) continue;
-        __builtin_memcpy(call->input_values + piece->row * hidden, piece->values, hidden);
+        shoal_copy(call->input_values + piece->row * hidden, piece->values, hidden);
         call->input_totals[piece->row] = total_of(piece->values, hidden);
     }
     for (size_t place = 0; place < call->piece_count; place++) {

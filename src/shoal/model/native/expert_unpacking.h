@@ -11,7 +11,7 @@ SHOAL_INLINE bool read_unary(const uint8_t *unary, size_t size, size_t length, u
     for (size_t i = 0; i < size && count <= length; i++) {
         const ShoalRuns *runs = &shoal_runs[unary[i]];
         const uint64_t lengths = runs->lengths + zeros;
-        __builtin_memcpy(highs + count, &lengths, 8);
+        shoal_copy(highs + count, &lengths, 8);
         all_firsts |= (uint8_t)runs->lengths + zeros;
         zeros = runs->count ? runs->zeros_after : zeros + 8;
         count += runs->count;
@@ -32,8 +32,7 @@ SHOAL_INLINE uint64_t spread(uint64_t word, unsigned bits) {
 SHOAL_INLINE void read_rests(const uint8_t *data, const uint8_t *end, size_t length, unsigned bits,
                              uint64_t *restrict rests) {
     size_t group = 0;
-    for (; group < length / 8 && end - data >= 8; group++, data += bits)
-        __builtin_memcpy(rests + group, data, 8);
+    for (; group < length / 8 && end - data >= 8; group++, data += bits) shoal_copy(rests + group, data, 8);
     for (; group < length / 8; group++, data += bits) {
         rests[group] = 0;
         for (unsigned i = 0; i < bits; i++) rests[group] |= (uint64_t)data[i] << 8 * i;
@@ -56,8 +55,8 @@ SHOAL_INLINE void join(Parts parts, unsigned planes, size_t length, int64_t *res
             narrow = narrow << 8 | parts.planes[plane * length + i];
             wide = wide << 8 | parts.planes[plane * length + i];
         }
-        const int64_t value =
-            planes <= 2 ? (int32_t)(narrow >> 1 ^ -(narrow & 1)) : (int64_t)(wide >> 1 ^ -(wide & 1));
+        const int64_t value = planes <= 2 ? (int32_t)(narrow >> 1 ^ (0 - (narrow & 1)))
+                                          : (int64_t)(wide >> 1 ^ (0 - (wide & 1)));
         vector[i] = (int64_t)((uint64_t)value << parts.shift);
     }
 }

@@ -3,7 +3,7 @@
 
 #include "expert.h"
 
-#define AVX2 __attribute__((target("avx2,bmi2")))
+#define AVX2 SHOAL_TARGET("avx2,bmi2")
 
 /* Adds a tile's four dot products to the operand's product. */
 AVX2 SHOAL_INLINE void add_dots(const ShoalOperand *operand, size_t line, __m128i dots) {
