@@ -10,9 +10,8 @@ from shoal.dispatch import service as dispatcher
 from shoal.front import completions, records
 from shoal.front import server as front
 from shoal.ledger.writer import CreditWriter
+from shoal.model.experts.proof import add_up
 from shoal.model.experts.work import BOTH
-
-PACKED_ZEROS = bytes(2)
 
 
 def check():
@@ -64,7 +63,8 @@ def waiting():
             for order in parked:
                 holding = SimpleNamespace(layer=planner.pool.layer)
                 call = SimpleNamespace(items=order.items, wants=BOTH, holding=holding)
-                self._gatherer._take_sums(call, [(PACKED_ZEROS, 0)] * len(order.items))
+                zeros = add_up([[]], holding.layer.hidden)
+                self._gatherer._take_sums(call, [(zeros, 0)] * len(order.items))
 
     router.Router.unpark = skip
 

@@ -3,9 +3,14 @@
 import hashlib
 import hmac
 from collections.abc import Iterable
+from functools import cache
 from typing import NamedTuple
 
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
 from shoal.wire.frames import AUTHENTICATOR_BYTES, INTERVAL, Claim
+
+_NONCE = bytes(12)
 
 
 class Ticket(NamedTuple):
@@ -18,17 +23,25 @@ class Ticket(NamedTuple):
 class Tickets:
     """For one device and one list of slices. Any dispatcher can verify what another has issued."""
 
-    __slots__ = ("_keyed",)
+    __slots__ = ("_gmac", "_keyed")
 
     def __init__(self, secret: bytes, device: str, slice_hashes: bytes) -> None:
         subject = device.encode() + hashlib.sha256(slice_hashes).digest()
         self._keyed = hashlib.blake2b(subject, key=secret, digest_size=AUTHENTICATOR_BYTES)
+        self._gmac = _gmac(secret)
 
     def issue(self, run: bytes, first: int, pieces: int, work: bytes, is_probe: bool) -> bytes:
         interval = INTERVAL.pack(run, first, pieces)
+        # GMAC reads a wide row several times faster than a hash. One nonce does, since no tag is ever shown.
+        tag = self._gmac.encrypt(_NONCE, b"", work)
         authenticator = self._keyed.copy()
-        authenticator.update((b"p" if is_probe else b"c") + interval + hashlib.sha256(work).digest())
+        authenticator.update((b"p" if is_probe else b"c") + interval + tag)
         return interval + authenticator.digest()
+
+
+@cache
+def _gmac(secret: bytes) -> AESGCM:
+    return AESGCM(hmac.digest(secret, b"work", "sha256"))
 
 
 def verify_ticket(secrets: Iterable[bytes], device: str, claim: Claim) -> Ticket | None:
