@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from shoal.front.checkpoints import BYTES_PER_S, PERIOD_S, Checkpoints, Progress
+from shoal.front.sealing import Seal
 from shoal.store.sqlite import SqliteStore
 
 REPLIES, TOKENS, VOCABULARY, WRITES = 1_700, 100, 50_000, 20
@@ -21,7 +22,7 @@ async def main(folder: Path) -> None:
     with ExitStack() as stack:
         for tokens in replies:
             read = partial(Progress, tokens, random.randbytes(32), "c0/engine-0", "c1/engine-0")
-            stack.enter_context(checkpoints.following(random.randbytes(32), read))
+            stack.enter_context(checkpoints.following(random.randbytes(32), Seal(random.randbytes(64)), read))
         began_s = time.process_time()
         for _ in range(WRITES):
             for tokens in replies:

@@ -14,14 +14,30 @@ import aiohttp
 
 from shoal.cluster import secrets
 from shoal.cluster.local import plan_coordinator
+from shoal.front.accounts import ANONYMOUS
+from shoal.front.records import request_key
+from shoal.front.sealing import Seal, Sealing
 from shoal.front.server import Front
 from shoal.model.format import Model
+from shoal.model.text.body import parse_request
 from shoal.model.text.sampling import FIRST_DIGEST
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
-from shoal.wire.chat_messages import Failed, Load, Start, Started, Stop, ToEngine, Token, Watch
+from shoal.wire.chat_messages import (
+    Bulletin,
+    Failed,
+    Load,
+    Mirror,
+    Queued,
+    Start,
+    Started,
+    Stop,
+    ToEngine,
+    Token,
+    Watch,
+)
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.peers import Link, Security, serve
 
@@ -77,7 +93,9 @@ class ScriptedEngine:
     started: asyncio.Queue[Stream]
     automatic: bool = True
     refuses: bool = False
+    busy_for_s: float | None = None  # It refuses whoever can't wait so long, and the others wait.
     room: int = 1000
+    load: dict[str, Any] = field(default_factory=dict)
     streams: dict[tuple[Link, int], Stream] = field(default_factory=dict)
     links: set[Link] = field(default_factory=set)
 
@@ -88,7 +106,7 @@ class ScriptedEngine:
 
     def report(self) -> None:
         for link in self.links:
-            link.send(Load(0, self.room, []))
+            link.send(Load(**{"chats": 0, "room": self.room, "versions": []} | self.load))
 
     def die(self) -> None:
         self.server.close()
@@ -103,10 +121,18 @@ class ScriptedEngine:
             if stream := self.streams.pop((link, message.stream), None):
                 stream.stopped = True
                 self.report()
+        elif isinstance(message, Bulletin):
+            for watcher in self.links:
+                watcher.send(message)
+        elif isinstance(message, Mirror):
+            self.streams[link, message.stream].start.mirror = message.mirror
+        elif self.busy_for_s and self.busy_for_s > message.patience_s:
+            link.send(Failed(message.stream, "busy", self.busy_for_s - message.patience_s))
         elif self.refuses:
             link.send(Failed(message.stream, "full"))
         else:
-            link.send(Started(message.stream, len(message.prompt) // 2))
+            started = Started(message.stream, len(message.prompt) // 2)
+            link.send(Queued(message.stream, self.busy_for_s) if self.busy_for_s else started)
             stream = self.streams[link, message.stream] = Stream(self, link, message)
             self.started.put_nowait(stream)
             if self.automatic:
@@ -207,6 +233,11 @@ class Rig:
     async def ask(self, *arguments: Any, **named: Any) -> tuple[int, dict[str, Any]]:
         async with await self.post(*arguments, **named) as response:
             return response.status, await response.json()
+
+    def seal(self, body: Any, id: str) -> Seal:
+        sealing = Sealing(self.roles[0].secret("content"), b"")
+        request = parse_request(json.dumps(body).encode(), "chat")
+        return sealing.content(request_key(ANONYMOUS.name, id), request).seal
 
     async def until_answers_kept(self, count: int) -> None:
         async with asyncio.timeout(PATIENCE_S):

@@ -53,7 +53,7 @@ async def test_the_official_client_reads_models_completions_and_errors(rig: Rig)
         with pytest.raises(openai.ConflictError):
             await client.chat.completions.create(**chat("other"), extra_headers={"Idempotency-Key": "a"})
         with pytest.raises(openai.BadRequestError) as refusal:
-            await client.chat.completions.create(**chat(frequency_penalty=1))
+            await client.chat.completions.create(**chat(frequency_penalty=3))
         assert refusal.value.param == "frequency_penalty"
         rig.script(automatic=False)
         late = {"X-Deadline-Seconds": "2"}
@@ -74,14 +74,6 @@ async def test_a_body_over_the_limit_is_refused_however_it_is_sent(rig: Rig):
     _, body = await rig.ask(gzip.compress(large * 20), Content_Encoding="gzip")
     assert "compressed" in body["error"]["message"]
     assert (await rig.ask(chat("word " * 100_000)))[1]["error"]["param"] == "messages"
-
-
-async def test_another_site_may_call_and_read_errors(rig: Rig):
-    async with rig.session.options(f"{rig.urls[0]}/v1/chat/completions") as preflight:
-        assert "Authorization" in preflight.headers["Access-Control-Allow-Headers"]
-    for body in (chat(), chat(stream=True), b"{"):
-        async with await rig.post(body) as response:
-            assert response.headers["Access-Control-Allow-Origin"] == "*"
 
 
 async def test_credits_are_paged(rig: Rig):

@@ -9,9 +9,11 @@ import pytest
 from shoal.front import checkpoints
 from shoal.front.cache import Cache
 from shoal.front.checkpoints import Checkpoints, Progress
+from shoal.front.sealing import Seal
 from shoal.store.base import StoreAway
 from tests.front.scripted import PATIENCE_S, FlakyStore, Rig, chat, events, text_of, until
 
+SEAL = Seal(bytes(64))
 BODY = chat("a secret prompt", stream=True, max_tokens=12)
 
 
@@ -32,15 +34,19 @@ def progress(tokens):
     return Progress(list(range(tokens)), b"digest", "engine", "mirror")
 
 
+async def find(front, key, seal=SEAL):
+    return (await front.find([key], seal)).get(key)
+
+
 def break_off(front, key, tokens):
-    with front.following(key, lambda: progress(tokens)):
+    with front.following(key, SEAL, lambda: progress(tokens)):
         pass
 
 
-async def until_recorded(rig, stream):
-    reader = Checkpoints(rig.store.real, "reader")
+async def until_recorded(rig, stream, body):
+    reader, seal = Checkpoints(rig.store.real, "reader"), rig.seal(body, "id")
     async with asyncio.timeout(PATIENCE_S):
-        while not (found := await reader.find(stream.start.key)) or len(found.tokens) < stream.sent:
+        while not (found := await find(reader, stream.start.key, seal)) or len(found.tokens) < stream.sent:
             await asyncio.sleep(0.01)
 
 
@@ -55,7 +61,7 @@ async def test_a_retry_finds_a_chat_that_has_moved_twice(rig: Rig):
             await anext(received), await anext(received)
             if hop < 2:
                 stream.engine.die()
-        await until_recorded(rig, stream)
+        await until_recorded(rig, stream, BODY)
         async with await rig.post(BODY, "id", front=1):
             retry = await rig.next_stream()
     assert retry.engine is stream.engine
@@ -67,7 +73,7 @@ async def test_a_resumed_reply_is_whole_and_the_store_never_had_its_prompt(rig: 
     async with await rig.post(BODY | {"seed": 1}, "id"):
         first = await rig.next_stream()
         first.send(11)
-        await until_recorded(rig, first)
+        await until_recorded(rig, first, BODY | {"seed": 1})
     await until(lambda: first.stopped)
     [(_, record)] = await rig.store.real.scan(checkpoints.PREFIX)
     assert b"secret" not in record.value
@@ -83,19 +89,19 @@ async def test_a_resumed_reply_is_whole_and_the_store_never_had_its_prompt(rig: 
 
 async def test_a_front_that_restarts_keeps_what_it_had_recorded(store):
     before, after = Checkpoints(store, "c0"), Checkpoints(store, "c0")
-    with before.following(b"old", lambda: progress(3)):
+    with before.following(b"old", SEAL, lambda: progress(3)):
         await before.write()
     break_off(after, b"new", 1)
     await after.write()
     other = Checkpoints(store, "c1")
-    assert [await other.find(key) for key in (b"old", b"new", b"none")] == [progress(3), progress(1), None]
+    assert [await find(other, key) for key in (b"old", b"new", b"none")] == [progress(3), progress(1), None]
 
 
 async def test_the_furthest_front_counts(store):
     for name, tokens in ("c0", 2), ("c1", 5), ("c2", 3):
         break_off(front := Checkpoints(store, name), b"key", tokens)
         await front.write()
-    assert await front.find(b"key") == progress(5)
+    assert await find(front, b"key") == progress(5)
 
 
 async def test_all_replies_cost_one_write_and_an_idle_front_none(store):
@@ -117,17 +123,17 @@ async def test_writing_goes_on_after_a_write_whose_outcome_was_unknown(store):
         await front.write()
     break_off(front, b"key", 2)
     await front.write()
-    assert await Checkpoints(store, "c1").find(b"key") == progress(2)
+    assert await find(Checkpoints(store, "c1"), b"key") == progress(2)
 
 
 async def test_a_full_record_keeps_the_running_replies(store, monkeypatch):
-    monkeypatch.setattr(checkpoints, "MAX_RECORD_BYTES", 200)
+    monkeypatch.setattr(checkpoints, "MAX_RECORD_BYTES", 240)
     front, reader = Checkpoints(store, "c0"), Checkpoints(store, "c1")
     for key in b"older", b"newer":
         break_off(front, key, 50)
-    with front.following(b"running", lambda: progress(50)):
+    with front.following(b"running", SEAL, lambda: progress(50)):
         await front.write()
-    assert [bool(await reader.find(key)) for key in (b"older", b"newer", b"running")] == [False, True, True]
+    assert [bool(await find(reader, key)) for key in (b"older", b"newer", b"running")] == [False, True, True]
 
 
 async def test_what_nobody_retries_is_forgotten(store, monkeypatch):
@@ -138,7 +144,7 @@ async def test_what_nobody_retries_is_forgotten(store, monkeypatch):
     break_off(running, b"key", 2)
     await running.write()
     await running.sweep(time.time())
-    assert await running.find(b"key") == progress(1)
+    assert await find(running, b"key") == progress(1)
     await running.sweep(time.time() + checkpoints.RECORD_KEPT_S + 1)
     assert await store.scan(checkpoints.PREFIX) == []
 

@@ -1,7 +1,9 @@
 import asyncio
 
 from shoal.front import records
-from shoal.front.records import Answer, Binding, Records
+from shoal.front.records import Binding, Records
+from shoal.front.sealing import Seal
+from shoal.model.text.transcript import Answer
 from shoal.store.sqlite import SqliteStore
 
 
@@ -18,9 +20,10 @@ async def test_an_answer_is_kept_through_a_long_outage_of_the_store(tmp_path, mo
 
     monkeypatch.setattr(records, "patiently", after_an_outage)
     binding = Binding(b"content", "version", "toy", 1, 0.0, "engine", None)
-    answer = Answer(["hello"], "stop", b"digest", 1, 0, 1.0)
+    answer = Answer(["hello"], "stop", b"digest", 1, 0)
+    seal = Seal(bytes(64))
     kept = Records(store)
-    kept.save_soon("key", binding, answer)
+    kept.save_soon("key", binding, seal, [answer])
     await kept.finish_saving(60)
-    assert await kept.answer("key", binding) == answer
+    assert await kept.answers("key", binding, seal) == [answer]
     await store.close()

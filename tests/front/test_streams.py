@@ -8,40 +8,41 @@ import pytest
 from shoal.client import Client, RequestFailed, SecondAnswer
 from shoal.front import admission, completions
 from shoal.front import events as event_stream
-from shoal.front.choice import EngineLoad, choose, mirror_of, rank
+from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
+from shoal.wire.chat_messages import Load
 from tests.front.scripted import Rig, chat, events, text_of, until
 
 
 def loads(count: int, per_coordinator: int = 2) -> list[EngineLoad]:
     engines = [EngineLoad(f"e{i}", f"c{i // per_coordinator}") for i in range(count)]
     for engine in engines:
-        engine.report(chats=10, room=100)
+        engine.report(Load(10, 100, []))
     return engines
 
 
 def test_losing_an_engine_moves_only_its_own_conversations():
     engines, openings = loads(6), [bytes([i]) for i in range(200)]
-    before = [choose(rank(engines, opening)) for opening in openings]
+    before = [choose(rank(engines, opening), Wish()) for opening in openings]
     engines[0].up = False
-    after = [choose(rank(engines, opening)) for opening in openings]
+    after = [choose(rank(engines, opening), Wish()) for opening in openings]
     assert set(before) == set(engines)
     assert all((old is new) == old.up for old, new in zip(before, after, strict=True))
 
 
 def test_full_and_crowded_engines_are_passed_over():
     ranked = rank(loads(6), b"x")
-    ranked[0].report(chats=10, room=0)
-    ranked[1].report(chats=60, room=100)
-    assert choose(ranked) is ranked[2]
+    ranked[0].report(Load(10, 0, []))
+    ranked[1].report(Load(60, 100, []))
+    assert choose(ranked, Wish()) is ranked[2]
 
 
 def test_room_counts_what_the_engine_has_not_reported_yet():
     (engine,) = loads(1)
-    engine.reserve()
-    engine.report(chats=10, room=1)
-    assert choose([engine]) is None
-    engine.release()
-    assert choose([engine]) is engine
+    engine.reserve(0)
+    engine.report(Load(10, 1, []))
+    assert choose([engine], Wish()) is None
+    engine.release(0)
+    assert choose([engine], Wish()) is engine
 
 
 def test_a_mirror_is_on_another_coordinator_or_nowhere():
@@ -238,7 +239,7 @@ async def test_our_client_does_not_retry_bad_input(rig: Rig):
 
 
 @pytest.mark.parametrize("settings", [{"drain_s": 0}])
-async def test_our_client_notices_a_second_answer_when_the_binding_is_lost(rig: Rig):
+async def test_our_client_notices_a_second_answer_when_the_binding_is_lost_after_a_publish(rig: Rig):
     rig.script(automatic=False)
     pieces = []
     reply = asyncio.create_task(Client(rig.session, rig.urls).complete(chat(), pieces.append))
@@ -246,6 +247,7 @@ async def test_our_client_notices_a_second_answer_when_the_binding_is_lost(rig: 
     await until(lambda: len(pieces) == 5)
     ((key, _),) = await rig.store.real.scan("request/")
     await rig.store.real.delete(key)
+    rig.serve(rig.models[1], rig.models[0])
     rig.script(automatic=True)
     rig.tasks[0].cancel()
     with pytest.raises(SecondAnswer):

@@ -10,9 +10,11 @@ from openai.types.chat import ChatCompletion, ChatCompletionChunk
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.completion import Completion, Usage
+from shoal.model.text.completion import Completion, Heading
+from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.request import MAX_BODY_BYTES, RequestError, Resolved, parse_request, resolve
 from shoal.model.text.tokenizer import Text
+from shoal.model.text.transcript import Answer
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import toy_vocabulary
 
@@ -74,13 +76,17 @@ def test_a_prompt_is_text_or_tokens(resolved, text):
 @pytest.mark.parametrize(
     "bad",
     [
-        {"n": 2},
-        {"frequency_penalty": 0.5},
-        {"logprobs": True},
-        {"logit_bias": {"1": 5}},
+        {"n": 129},
+        {"frequency_penalty": 2.5},
+        {"top_logprobs": 2},
+        {"logit_bias": {"9999999": 5}},
+        {"logit_bias": {"1": 101}},
+        {"functions": [{"name": "f"}]},
+        {"tool_choice": "required"},
+        {"chat_template_kwargs": {"messages": []}},
         {"tools": [{"type": "function"}]},
-        {"response_format": {"type": "json_object"}},
-        {"top_k": 5},
+        {"response_format": {"type": "json_schema"}},
+        {"top_k": -2},
         {"temperature": 2.5},
         {"top_p": "1"},
         {"seed": 2**63},
@@ -90,7 +96,7 @@ def test_a_prompt_is_text_or_tokens(resolved, text):
         {"stop": ""},
         {"messages": []},
         {"messages": None},
-        {"messages": [{"role": "tool", "content": "x"}]},
+        {"messages": [{"role": "function", "content": "x"}]},
         {"messages": [{"role": "user"}]},
         {"messages": [{"role": "assistant", "tool_calls": [{}]}]},
         {"messages": [{"role": "user", "content": [{"type": "image_url"}]}]},
@@ -105,7 +111,7 @@ def test_a_bad_parameter_is_refused_by_name(resolved, bad):
     assert refusal.value.param == next(iter(bad))
 
 
-@pytest.mark.parametrize("prompt", ["", [], [[]], ["a", "b"], [-1], [10**6], [10**30], [1, "a"]])
+@pytest.mark.parametrize("prompt", ["", [], [[]], ["a"] * 129, [-1], [10**6], [10**30], [1, "a"]])
 def test_a_bad_prompt_is_refused(resolved, prompt):
     with pytest.raises(RequestError) as refusal:
         resolved({"prompt": prompt}, "completion")
@@ -172,25 +178,34 @@ def test_the_end_flushes_what_was_held_back(toy, text):
     assert [stopped.push(space), stopped.push(0), stopped.finish_reason] == ["", " ", "stop"]
 
 
-def test_the_objects_fit_openais_schemas():
-    common = {"request_id": "r", "created": 1, "model_name": "m", "version": "v", "seed": 3}
-    chat, plain, usage = (
-        Completion(kind="chat", **common),
-        Completion(kind="completion", **common),
-        Usage(5, 2, 4),
+def completion(body, kind="chat"):
+    request = parse_request(json.dumps(body).encode(), kind)
+    return Completion(
+        Heading(request=request, request_id="r", created=1, model_name="m", version="v", seed=3)
     )
-    whole = ChatCompletion.model_validate(chat.whole("hi", "stop", b"\x01", usage))
+
+
+def stream(form, answer):
+    chunks = form.begin(0, NO_MARKUP) + form.piece(0, "hi", None) + form.end(0, answer)
+    return chunks + form.closing([answer])[:-1]
+
+
+ANSWER = Answer(["h", "i"], "stop", b"\x01", 5, 4)
+COUNTED = HELLO | {"stream_options": {"include_usage": True}}
+
+
+def test_the_objects_fit_openais_schemas():
+    whole = ChatCompletion.model_validate(completion(HELLO).whole([ANSWER]))
     assert whole.shoal == {"request_id": "r", "seed": 3, "logits_digest": "01"}
     assert (whole.usage.total_tokens, whole.usage.prompt_tokens_details.cached_tokens) == (7, 4)
-    stream = [chat.first_chunk(), chat.chunk("hi"), chat.last_chunk("length", b""), chat.usage_chunk(usage)]
-    chunks = [ChatCompletionChunk.model_validate(chunk) for chunk in stream]
+    chunks = [ChatCompletionChunk.model_validate(chunk) for chunk in stream(completion(COUNTED), ANSWER)]
     assert [choice.delta.content for chunk in chunks for choice in chunk.choices] == ["", "hi", None]
-    assert PlainCompletion.model_validate(plain.whole("hi", "stop", b"", usage)).choices[0].text == "hi"
+    plain = completion({"prompt": "a"}, "completion").whole([ANSWER])
+    assert PlainCompletion.model_validate(plain).choices[0].text == "hi"
 
 
 def test_a_stream_that_ends_with_usage_has_a_null_one_until_then():
-    common = {"kind": "chat", "request_id": "r", "created": 1, "model_name": "m", "version": "v", "seed": 3}
-    counted = Completion(**common, include_usage=True)
-    assert counted.chunk("hi")["usage"] is counted.last_chunk("stop", b"")["usage"] is None
-    assert counted.usage_chunk(Usage(5, 2))["usage"]["total_tokens"] == 7
-    assert "usage" not in Completion(**common).chunk("hi")
+    *going_on, last = stream(completion(COUNTED), ANSWER)
+    assert [chunk["usage"] for chunk in going_on] == [None] * 3
+    assert last["usage"]["total_tokens"] == 7
+    assert not any("usage" in chunk for chunk in stream(completion(HELLO), ANSWER))

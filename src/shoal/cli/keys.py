@@ -53,6 +53,11 @@ def _given(limits: dict[str, int | None]) -> dict[str, int]:
 
 _chats = click.option("--chats", type=int, help="Chats at once on each coordinator; 0 for no limit.")
 _rate = click.option("--requests-per-minute", type=int, help="On each coordinator; 0 for no limit.")
+_tokens = click.option(
+    "--tokens-per-minute",
+    type=int,
+    help="Computed for prompts and replies, on each coordinator; 0 for no limit.",
+)
 
 
 @click.group("keys")
@@ -64,6 +69,7 @@ def command() -> None:
 @click.argument("account")
 @_chats
 @_rate
+@_tokens
 @as_admin
 def create(send: Send, account: str, **limits: int | None) -> None:
     """Create ACCOUNT, and print its key. By default it gets 16 chats and 120 requests a minute."""
@@ -79,17 +85,19 @@ def list_accounts(send: Send, as_json: bool) -> None:
     if as_json:
         click.echo(json.dumps(answer))
         return
+    limits = "chats", "requests_per_minute", "tokens_per_minute"
     rows = [
-        [each["name"], each["chats"], each["requests_per_minute"], "revoked" if each["revoked"] else "valid"]
+        [each["name"], *map(each.get, limits), "revoked" if each["revoked"] else "valid"]
         for each in answer["accounts"]
     ]
-    echo_table(["account", "chats", "requests a minute", "key"], rows)
+    echo_table(["account", "chats", "requests a minute", "tokens a minute", "key"], rows)
 
 
 @command.command()
 @click.argument("account")
 @_chats
 @_rate
+@_tokens
 @as_admin
 def rotate(send: Send, account: str, **limits: int | None) -> None:
     """Replace ACCOUNT's key, and any limits given. Its request ids stay valid."""

@@ -1,4 +1,4 @@
-"""`shoal status`: coverage, prices, devices and versions, as the leader sees them."""
+"""`shoal status`: how chats are doing, and then coverage, prices, devices and versions."""
 
 import heapq
 import json
@@ -19,11 +19,13 @@ SHORT_VERSION = 12
 @json_option
 @click.option("--top", type=click.IntRange(min=0), default=10, help="How many slices and networks to list.")
 def command(url: str, ca: Path | None, as_json: bool, top: int) -> None:
-    """Show coverage, the dearest slices, devices by network, coordinators and versions."""
+    """Show how chats are doing and why, and then coverage, slices, devices, coordinators and versions."""
     status = call("GET", f"{url}/v1/status", ca, "uncovered_slices")
     if as_json:
         click.echo(json.dumps(status))
         return
+    for sentence in status["chats"]["summary"]:
+        click.secho(sentence, fg="yellow" if sentence == status["chats"]["bottleneck"] else None)
     _show_coverage(status)
     for each in status["coordinators"] + status["joining"]:
         if each["live"] and (missing_gb := each["missing_disk_bytes"] / 1e9):
@@ -69,4 +71,6 @@ def _coordinator_state(status: dict[str, Any], coordinator: dict[str, Any]) -> s
 def _version_state(status: dict[str, Any], version: str) -> str:
     if version == status["serving"]:
         return "serving"
-    return "filling" if version == status["wanted"] else "draining"
+    if version != status["wanted"]:
+        return "draining"
+    return f"filling: {status['rollout_wait']}" if status.get("rollout_wait") else "filling"

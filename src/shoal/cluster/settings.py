@@ -17,6 +17,7 @@ from shoal.errors import BadInput
 Kind = Literal["front", "engine", "dispatcher", "steward", "origin", "store"]
 WORKING_KINDS: tuple[Kind, ...] = "front", "engine", "dispatcher"  # Those that a request passes through.
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
+Origin = Annotated[str, Meta(pattern=r"^(\*|[a-zA-Z][a-zA-Z0-9+.-]*://[^/*\s]+/?)\Z")]
 Port = Annotated[int, Meta(ge=1, le=65535)]
 Count = Annotated[int, Meta(ge=1, le=1024)]
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
@@ -60,6 +61,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     public_cert_file: Path | None = None
     public_key_file: Path | None = None
     trusted_proxies: list[str] = []
+    allowed_origins: list[Origin] = []
     prefix_table: Path | None = None
 
     store_members: dict[Name, Address] = {}

@@ -25,6 +25,7 @@ MAX_TRIES = 5
 _NAME = r"[a-z0-9][a-z0-9.-]{0,47}"
 _KEY = re.compile(rf"(?P<body>{KEY_PREFIX}(?P<name>{_NAME})_[0-9a-f]{{48}})(?P<seal>[0-9a-f]{{16}})")
 _Limit = Annotated[int, Meta(ge=0, le=1_000_000)]
+_TokenLimit = Annotated[int, Meta(ge=0, le=10**9)]
 
 
 class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -33,6 +34,7 @@ class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: Annotated[str, Meta(pattern=rf"^{_NAME}\Z")]
     chats: _Limit = 16
     requests_per_minute: _Limit = 120
+    tokens_per_minute: _TokenLimit = 0
 
 
 class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -40,6 +42,7 @@ class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 
     chats: _Limit | None = None
     requests_per_minute: _Limit | None = None
+    tokens_per_minute: _TokenLimit | None = None
 
 
 class _Stored(msgspec.Struct):

@@ -1,8 +1,7 @@
-"""From a valid request to its binding, and to a chat or a stored answer. Or to a refusal."""
+"""From a valid request to its binding, and to chats or stored answers. Or to a refusal."""
 
 import contextlib
 import hashlib
-import secrets
 import time
 from typing import NamedTuple
 
@@ -11,31 +10,31 @@ import msgspec
 from shoal.allowance import Allowance
 from shoal.cluster.role import Role
 from shoal.front import errors
-from shoal.front.chat import Chat
+from shoal.front.accounts import Account
+from shoal.front.chat import Chat, Surroundings
 from shoal.front.checkpoints import Checkpoints, Progress
 from shoal.front.choice import choose, mirror_of
-from shoal.front.engines import Engines
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompt, Prompts
-from shoal.front.records import Answer, Binding, Records, patiently
-from shoal.front.traffic import Traffic
-from shoal.model.text.request import Request, RequestError
+from shoal.front.quotas import Quotas
+from shoal.front.records import Binding, Records, patiently
+from shoal.front.sealing import Content, Seal, Sealing
+from shoal.model.text.body import Defaults, Request
+from shoal.model.text.fields import RequestError
+from shoal.model.text.request import Resolved, check_fit, choices
 from shoal.model.text.sampling import FIRST_DIGEST
+from shoal.model.text.transcript import Answer, Transcript
 from shoal.store.base import StoreAway
 from shoal.wire.chat_messages import Start
 
 MIN_WAIT_S = 5.0  # With a shorter deadline, a request can't hope for an uncovered slice to be held.
-OPENING_LENGTH = 1024  # Of a plain prompt, in characters or tokens.
-SEED_BITS = 53  # JavaScript holds no larger integer.
 # Were every refused id looked up, a surge of refusals would overload the store too.
 OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S = 300, 10
 FAILOVER_LOOKUPS = 5000  # More while a coordinator is lost: its chats all retry, just when room is short.
 
-_pack = msgspec.json.encode  # Unlike MessagePack, it takes any integer that a client may send.
-
 
 class Asked(NamedTuple):
-    account: str
+    account: Account
     key: str  # Of the account and the request id.
     may_be_retry: bool  # False when the front made the id up.
     request: Request
@@ -43,83 +42,119 @@ class Asked(NamedTuple):
     deadline_s: float
 
 
-def affinity(asked: Asked) -> bytes:
-    """The same for every turn of a conversation, and different for those that share a system prompt."""
-    messages = asked.request.messages
-    first_user = next((i for i, message in enumerate(messages) if message["role"] == "user"), len(messages))
-    opening = messages[: first_user + 1] or asked.request.prompt[:OPENING_LENGTH]
-    return hashlib.blake2b(_pack([asked.account, opening]), digest_size=16).digest()
+class Admitted(NamedTuple):
+    binding: Binding
+    seal: Seal
+    chats: list[Chat]  # One for each choice,
+    answers: list[Answer]  # unless they are all stored.
 
 
-def _chat_key(asked: Asked, binding: Binding) -> bytes:
-    return hashlib.sha256(_pack([asked.key, binding.content, binding.version, binding.seed])).digest()
+def _chat_key(asked: Asked, binding: Binding, index: int) -> bytes:
+    bound = [asked.key, binding.content, binding.version, binding.seed]
+    return hashlib.sha256(msgspec.json.encode([*bound, index] if index else bound)).digest()
 
 
 class Admission:
     def __init__(
         self,
         role: Role,
-        engines: Engines,
+        around: Surroundings,
         records: Records,
         checkpoints: Checkpoints,
         prompts: Prompts,
-        traffic: Traffic,
+        quotas: Quotas,
     ) -> None:
-        self._role, self._engines, self._records = role, engines, records
-        self._checkpoints, self._prompts, self._traffic = checkpoints, prompts, traffic
-        self._content_secret = role.secret("content")
+        self._role, self._around, self._engines, self._records = role, around, around.engines, records
+        self._checkpoints, self._prompts, self._quotas = checkpoints, prompts, quotas
+        self._sealing = Sealing(role.secret("content"), role.secret("seeds"))
         self._overload_lookups = Allowance(OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
         self._failover_lookups = Allowance(FAILOVER_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
 
-    async def admit(self, asked: Asked) -> tuple[Binding, Chat | Answer]:
+    async def admit(self, asked: Asked) -> Admitted:
         """Most requests are new, so each is tried as new first, which costs one call to the store."""
-        content, opening = self._content_hash(asked), affinity(asked)
-        prompt = None
         try:
-            proposal, binding, prompt = await self._bind(asked, content, opening)
+            proposal, binding, content, prompt = await self._bind(asked)
             if binding == proposal:
-                return binding, self._chat(asked, binding, opening, prompt, None)
+                return Admitted(binding, content.seal, self._chats(asked, binding, prompt, {}), [])
         except (ApiError, RequestError) as refusal:
-            binding = await self._earlier_binding(asked, refusal)
-        if binding.content != content:
+            return await self._admit_retry(asked, await self._earlier_binding(asked, refusal), None)
+        return await self._admit_retry(asked, binding, prompt)
+
+    async def _admit_retry(self, asked: Asked, binding: Binding, prompt: Prompt | None) -> Admitted:
+        content_hash, seal = self._content(asked, binding.defaults)
+        if binding.content != content_hash or not binding.version.startswith(
+            asked.request.pinned_version or ""
+        ):
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
-        if answer := await self._records.answer(asked.key, binding):
-            return binding, answer
+        if answers := await self._records.answers(asked.key, binding, seal):
+            return Admitted(binding, seal, [], answers)
         await self._check_runnable(binding.version)
-        if prompt is None or prompt.model.version != binding.version:
-            prompt = await self._prompts.resolve(asked.request, asked.size_bytes, binding.version)
-        progress = await patiently(lambda: self._checkpoints.find(_chat_key(asked, binding)))
-        return binding, self._chat(asked, binding, opening, prompt, progress)
+        if prompt is None or prompt.vocabulary.model.version != binding.version:
+            prompt = await self._prepare(asked, binding.version)
+        count = len(prompt.batch) * asked.request.extras.n
+        keys = [_chat_key(asked, binding, index) for index in range(count)]
+        found = await patiently(lambda: self._checkpoints.find(keys, seal))
+        return Admitted(binding, seal, self._chats(asked, binding, prompt, found), [])
 
-    def _content_hash(self, asked: Asked) -> bytes:
-        """Of the request before it is tokenized, so that a publish can't change it.
+    def _content(self, asked: Asked, defaults: Defaults) -> Content:
+        return self._sealing.content(asked.key, asked.request.with_defaults(defaults))
 
-        It is keyed, so that the store alone can't confirm a guess at a prompt.
-        """
-        r = asked.request
-        messages = [(message["role"], message["content"]) for message in r.messages]
-        content = [asked.key, messages, r.prompt, r.temperature, r.top_p, r.max_tokens, r.stop, r.seed]
-        return hashlib.blake2b(_pack(content), key=self._content_secret, digest_size=16).digest()
+    async def _bind(self, asked: Asked) -> tuple[Binding, Binding, Content, Prompt]:
+        self._quotas.check_tokens(asked.account, time.monotonic())
+        version = await self._version_to_bind(asked)
+        prompt = await self._prepare(asked, version)
+        marks, manifest = prompt.marks[0], prompt.vocabulary.model.manifest
+        length = len(prompt.batch[0].prompt) + self._most_tokens(prompt, prompt.batch[0])
+        ranked = [engine for engine in self._engines.ranked(marks.opening) if engine.fits(version, length)]
+        wish = self._around.bulletins.wish(marks)
+        if (engine := choose(ranked, wish)) is None:
+            raise self._no_room()
+        defaults, mirror = Defaults.of(manifest), mirror_of(engine, ranked)
+        content = self._content(asked, defaults)
+        seed = self._sealing.seed(asked.key) if asked.request.seed is None else asked.request.seed
+        proposal = Binding(
+            content.hash, version, manifest.name, seed, time.time(), engine.name, mirror, defaults
+        )
+        # At once, so that prompts that come together, with one prefix, go to one engine.
+        self._around.bulletins.place(marks, engine.name, mirror)
+        engine.reserve(wish.new_tokens(engine))
+        try:
+            return proposal, await self._records.bind(asked.key, proposal), content, prompt
+        finally:
+            engine.release(wish.new_tokens(engine))
 
-    async def _bind(self, asked: Asked, content: bytes, opening: bytes) -> tuple[Binding, Binding, Prompt]:
+    async def _version_to_bind(self, asked: Asked) -> str:
+        """Refuses all that it can before any time goes into tokenizing."""
         version = await patiently(self._role.serving)
-        ranked = self._engines.ranked(opening)
-        engine = choose(ranked)
-        if self._role.uncovered and (engine is None or asked.deadline_s < MIN_WAIT_S):
+        has_room = self._engines.room > 0
+        if self._role.uncovered and (not has_room or asked.deadline_s < MIN_WAIT_S):
             raise errors.uncovered(self._role.uncovered[0])
         if version is None:
             raise errors.unavailable("it has no model to serve yet")
-        if engine is None:
-            raise errors.overloaded() if ranked else errors.unavailable("no engine can be reached")
-        engine.reserve()
-        try:
-            prompt = await self._prompts.resolve(asked.request, asked.size_bytes, version)
-            seed = secrets.randbits(SEED_BITS) if asked.request.seed is None else asked.request.seed
-            name, mirror = prompt.model.manifest.name, mirror_of(engine, ranked)
-            proposal = Binding(content, version, name, seed, time.time(), engine.name, mirror)
-            return proposal, await self._records.bind(asked.key, proposal), prompt
-        finally:
-            engine.release()
+        if not version.startswith(asked.request.pinned_version or ""):
+            raise errors.model_not_found(f"That version is not served. Version {version} is.")
+        if not has_room:
+            raise self._no_room()
+        return version
+
+    def _no_room(self) -> ApiError:
+        waits_s = [engine.load.retry_after_s for engine in self._engines.reached]
+        return errors.overloaded(min(waits_s)) if waits_s else errors.unavailable("no engine can be reached")
+
+    async def _prepare(self, asked: Asked, version: str) -> Prompt:
+        prompt = await self._prompts.prepare(asked.request, asked.account.name, asked.size_bytes, version)
+        for resolved in prompt.batch:
+            check_fit(asked.request, resolved.prompt_tokens, self._context(prompt))
+        return prompt
+
+    def _context(self, prompt: Prompt) -> int:
+        model = prompt.vocabulary.model
+        return self._engines.context(model.version, model.manifest.architecture.context)
+
+    def _most_tokens(self, prompt: Prompt, resolved: Resolved) -> int:
+        """That an engine is to send. Only a default `max_tokens` can be more than fits."""
+        wanted = len(resolved.options.dictated) + resolved.max_tokens
+        return min(wanted, self._context(prompt) - len(resolved.prompt))
 
     async def _earlier_binding(self, asked: Asked, refusal: ApiError | RequestError) -> Binding:
         """What refuses a new request does not refuse one that was accepted before."""
@@ -134,7 +169,7 @@ class Admission:
         raise refusal
 
     def _may_look_up(self, now_s: float) -> bool:
-        engine_lost = self._role.map is not None and self._engines.up < len(self._role.map.engines)
+        engine_lost = self._role.map is not None and len(self._engines.reached) < len(self._role.map.engines)
         return self._overload_lookups.spend(1, now_s) or (
             engine_lost and self._failover_lookups.spend(1, now_s)
         )
@@ -148,24 +183,29 @@ class Admission:
                 raise errors.version_gone(version)
         raise errors.unavailable(f"it does not have version {version} yet")
 
-    def _chat(
-        self, asked: Asked, binding: Binding, opening: bytes, prompt: Prompt, progress: Progress | None
-    ) -> Chat:
-        resolved = prompt.resolved
-        start = Start(
-            stream=0,
-            key=_chat_key(asked, binding),
-            account=asked.account,
-            version=binding.version,
-            prompt=resolved.prompt,
-            seed=binding.seed,
-            temperature=resolved.temperature,
-            top_p=resolved.top_p,
-            max_tokens=resolved.max_tokens,
-            reply=[],
-            digest=FIRST_DIGEST,
-            mirror=binding.mirror,
-        )
-        reply = prompt.text.reply(resolved.stop, resolved.max_tokens)
-        progress = progress or Progress([], FIRST_DIGEST, binding.engine, binding.mirror)
-        return Chat(start, progress, opening, reply, self._engines, self._traffic)
+    def _chats(
+        self, asked: Asked, binding: Binding, prompt: Prompt, found: dict[bytes, Progress]
+    ) -> list[Chat]:
+        chats, n = [], asked.request.extras.n
+        for index, resolved in enumerate(choices(prompt.batch, n, binding.seed)):
+            assert resolved.seed is not None
+            start = Start(
+                stream=0,
+                key=_chat_key(asked, binding, index),
+                account=asked.account.name,
+                version=binding.version,
+                prompt=resolved.prompt,
+                seed=resolved.seed,
+                temperature=resolved.temperature,
+                top_p=resolved.top_p,
+                max_tokens=self._most_tokens(prompt, resolved),
+                reply=[],
+                digest=FIRST_DIGEST,
+                mirror=None,
+                options=resolved.options.pack(),
+            )
+            copies = (binding.engine, binding.mirror) if index < n else (None, None)
+            progress = found.get(start.key) or Progress([], FIRST_DIGEST, *copies)
+            transcript = Transcript(prompt.vocabulary, resolved)
+            chats.append(Chat(start, progress, prompt.marks[index // n], transcript, self._around))
+        return chats

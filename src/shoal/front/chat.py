@@ -1,94 +1,153 @@
-"""One attempt at a reply: a stream from an engine, which moves to another if that one fails."""
+"""One attempt at one choice: a stream from an engine, which moves to another if that one fails."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from shoal.front import errors
+from shoal.front.bulletins import Bulletins
 from shoal.front.checkpoints import Progress
 from shoal.front.choice import choose, mirror_of
 from shoal.front.engines import Engine, Engines
-from shoal.front.records import Answer
+from shoal.front.homes import Marks
 from shoal.front.traffic import Traffic
-from shoal.model.text.tokenizer import FinishReason, Reply
-from shoal.wire.chat_messages import Start
+from shoal.model.text.fields import RequestError, TooLong
+from shoal.model.text.grammar import GrammarFailed
+from shoal.model.text.transcript import Answer, Scored, Transcript
+from shoal.wire.chat_messages import Failed, Mirror, Start, Token
+
+OnPiece = Callable[[str, Scored | None], None]
+
+
+class Surroundings(NamedTuple):
+    engines: Engines
+    bulletins: Bulletins
+    traffic: Traffic
 
 
 class Chat:
-    """Tokens go from the engine's link to `on_text` in one call chain, with no task in between."""
+    """Tokens go from the engine's link to `on_piece` in one call chain, with no task in between."""
 
     def __init__(
-        self,
-        start: Start,
-        progress: Progress,
-        affinity: bytes,
-        reply: Reply,
-        engines: Engines,
-        traffic: Traffic,
+        self, start: Start, progress: Progress, marks: Marks, transcript: Transcript, around: Surroundings
     ) -> None:
-        self.key, self.version = start.key, start.version
+        self.key, self.version, self.transcript = start.key, start.version, transcript
         self.tokens = list(progress.tokens)
         self.heard_s = time.monotonic()  # When the last token came, or the chat began.
         self.waiting_for: str | None = None  # A slice without a holder.
-        self._start, self._affinity, self._reply = start, affinity, reply
-        self._engines, self._traffic = engines, traffic
-        self._pieces = [reply.push(token) for token in self.tokens]
-        self._digest = progress.digest
-        self._cached_tokens: int | None = None
+        self.expected_wait_s: float | None = None  # While it is in line.
+        self.cached_tokens: int | None = None
+        self.answered = asyncio.Event()  # An engine has taken it, or it has ended.
+        self.on_piece: OnPiece = lambda text, scored: None
+        self._start, self._marks = start, marks
+        self._engines, self._bulletins, self._traffic = around
+        for token in self.tokens:
+            transcript.push(token, b"")
+        self._digest, self._resumed_tokens = progress.digest, len(progress.tokens)
         self._copies = [progress.engine, progress.mirror]  # The engines that may have this chat's state.
         self._passed: set[Engine] = set()
+        self._busy_for_s: list[float] = []  # What each engine that was too busy has said.
+        self._patience_s = math.inf
         self._engine: Engine | None = None
-        self._stream = 0
-        self._done: asyncio.Future[Answer] = asyncio.get_running_loop().create_future()
+        self._stream = self._repeats = 0
+        self._done: asyncio.Future[Answer] | None = None
 
-    async def run(self, on_text: Callable[[str], None]) -> Answer:
-        self._on_text = on_text
-        for piece in self._pieces:
-            on_text(piece)
-        try:
+    def begin(self, patience_s: float = math.inf) -> asyncio.Future[Answer]:
+        """It is refused if no engine could start it within `patience_s`. A second call only joins."""
+        if self._done is not None:
+            return self._done
+        self._patience_s = math.inf if self.tokens else patience_s
+        self._done, self.heard_s = asyncio.get_running_loop().create_future(), time.monotonic()
+        if self.transcript.finish_reason:
+            self._finish()
+        else:
             self._attach()
-            return await self._done
-        finally:
-            self._detach()
+        return self._done
+
+    def stop(self) -> None:
+        if self._engine is not None:
+            self._engine.stop(self._stream)
+            self._engine = None
 
     def progress(self) -> Progress | None:
-        if not self.tokens or self._reply.finish_reason:
+        if not self.tokens or self.transcript.finish_reason or not self._can_resume:
             return None
         return Progress(self.tokens, self._digest, *self._copies)
 
     @property
+    def prompt_tokens(self) -> int:
+        return len(self._start.prompt)
+
+    @property
+    def used_tokens(self) -> int:
+        """What this attempt has cost the fleet."""
+        if self.cached_tokens is None:
+            return 0
+        return self.prompt_tokens - self.cached_tokens + len(self.tokens) - self._resumed_tokens
+
+    @property
     def homeless(self) -> bool:
-        return self._engine is None and not self._done.done()
+        return self._engine is None and self._done is not None and not self._done.done()
 
     def try_all_again(self) -> None:
         self._passed.clear()
         self._attach()
 
+    def replace_lost_mirror(self, reached: set[str]) -> None:
+        if self._engine is None or self._copies[1] in reached or not self._can_resume:
+            return
+        if mirror := mirror_of(self._engine, self._candidates(self._engine)):
+            self._copies[1] = mirror
+            self._engine.send(Mirror(self._stream, mirror))
+            self._bulletins.place(self._marks, self._engine.name, mirror)
+
     def fail(self, error: Exception) -> None:
-        self._detach()
-        if not self._done.done():
+        self.stop()
+        self.answered.set()
+        if self._done and not self._done.done():
             self._done.set_exception(error)
+            self._done.exception()  # Its client may hang up before anyone looks.
+
+    def on_queued(self, wait_s: float) -> None:
+        self._on_taken()
+        self.expected_wait_s = wait_s
 
     def on_started(self, cached_tokens: int) -> None:
-        if self._cached_tokens is None or not self.tokens:
-            self._cached_tokens = min(cached_tokens, len(self._start.prompt))
+        self._on_taken()
+        self.expected_wait_s = None
+        if self.cached_tokens is None or not self.tokens:
+            self.cached_tokens = min(cached_tokens, len(self._start.prompt))
 
-    def on_token(self, token: int, digest: bytes) -> None:
+    def on_token(self, token: Token) -> None:
+        if self._repeats:
+            self._repeats -= 1
+            return
         now_s = time.monotonic()
-        if self.tokens:
-            self._traffic.add_gap(now_s - self.heard_s)
+        (self._traffic.gaps if self.tokens else self._traffic.first_tokens).add(now_s - self.heard_s)
         self._traffic.tokens += 1
-        self.heard_s, self.waiting_for, self._digest = now_s, None, digest
-        self.tokens.append(token)
-        piece = self._reply.push(token)
-        self._pieces.append(piece)
-        self._on_text(piece)
-        if self._reply.finish_reason:
-            self._finish(self._reply.finish_reason)
+        self.heard_s, self.waiting_for, self._digest = now_s, None, token.digest
+        self.tokens.append(token.token)
+        self.on_piece(*self.transcript.push(token.token, token.scores))
+        if self.transcript.finish_reason:
+            self._finish()
+        elif len(self.tokens) >= self._start.max_tokens:
+            # Ending here would give a shorter answer than a cluster with more memory does.
+            self.fail(TooLong(self._length, "the reply did not end within it", "max_tokens"))
 
     def on_waiting(self, slice_name: str) -> None:
         self.waiting_for = slice_name
+
+    def on_failed(self, failure: Failed) -> None:
+        if failure.cause == "grammar":
+            self.fail(RequestError(str(GrammarFailed())))
+            return
+        if failure.cause == "busy":
+            self._busy_for_s.append(failure.retry_after_s)
+        self.on_lost()
 
     def on_lost(self) -> None:
         assert self._engine is not None
@@ -97,28 +156,47 @@ class Chat:
         self._traffic.moves += 1
         self._attach()
 
-    def _finish(self, reason: FinishReason) -> None:
-        self._detach()
-        if not self._done.done():
-            usage = len(self._start.prompt), self._cached_tokens or 0
-            self._done.set_result(Answer(self._pieces, reason, self._digest, *usage, time.time()))
+    @property
+    def _length(self) -> int:
+        return len(self._start.prompt) + self._start.max_tokens
+
+    @property
+    def _can_resume(self) -> bool:
+        """Scores are in no checkpoint or mirror, so a scored reply is computed again from its start."""
+        return self.transcript.scores is None
+
+    def _on_taken(self) -> None:
+        self._patience_s = math.inf
+        self._busy_for_s.clear()
+        self.answered.set()
+
+    def _finish(self) -> None:
+        self.stop()
+        self.answered.set()
+        if self._done and not self._done.done():
+            self._done.set_result(self.transcript.answer(self._digest, self.cached_tokens or 0))
+
+    def _candidates(self, *always: Engine) -> list[Engine]:
+        ranked = self._engines.ranked(self._marks.opening)
+        return [engine for engine in ranked if engine in always or engine.fits(self.version, self._length)]
 
     def _attach(self) -> None:
-        ranked = self._engines.ranked(self._affinity)
-        untried = [engine for engine in ranked if engine not in self._passed]
+        candidates = self._candidates()
+        untried = [engine for engine in candidates if engine not in self._passed]
         if not untried:
+            if self._busy_for_s:
+                self.fail(errors.backlogged(min(self._busy_for_s)))
             return
+        wish = self._bulletins.wish(self._marks)
         copies = [engine for name in self._copies for engine in untried if engine.name == name]
         # The request is accepted already, so even an engine that reports no room is asked.
-        engine = copies[0] if copies else choose(untried) or untried[0]
+        engine = copies[0] if copies else choose(untried, wish) or untried[0]
         mirror = copies[1].name if len(copies) > 1 else mirror_of(engine, untried)
-        self._engine, self._stream, self._copies = engine, engine.new_stream(), [engine.name, mirror]
-        so_far = self.tokens.copy()
-        engine.start(
-            replace(self._start, stream=self._stream, reply=so_far, digest=self._digest, mirror=mirror), self
-        )
-
-    def _detach(self) -> None:
-        if self._engine is not None:
-            self._engine.stop(self._stream)
-            self._engine = None
+        start = replace(self._start, stream=engine.new_stream(), patience_s=self._patience_s)
+        if self._can_resume:
+            start = replace(start, reply=self.tokens.copy(), digest=self._digest, mirror=mirror)
+        else:
+            self._repeats = len(self.tokens)
+        self._engine, self._stream, self._copies = engine, start.stream, [engine.name, start.mirror]
+        self._bulletins.place(self._marks, engine.name, start.mirror)
+        engine.start(start, wish.new_tokens(engine), self)

@@ -1,7 +1,8 @@
 """How far each unfinished reply has come, so that a retry on any front goes on from there.
 
-A front rewrites one record for all its replies, off the token path. It holds no prompts. A checkpoint
-only saves work: one that is old or lost costs a retry the tokens since, and never changes its answer.
+A front rewrites one record for all its replies, off the token path. Each is under its request's seal.
+A checkpoint only saves work: one that is old or lost costs a retry the tokens since, and never changes
+its answer.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from shoal.front.cache import Cache
+from shoal.front.sealing import Seal
 from shoal.store.base import Store, StoreAway, scan_all
 
 PREFIX = "progress/"
@@ -33,11 +35,24 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
 
 class Checkpoint(msgspec.Struct):
     written_s: float
-    replies: dict[bytes, msgspec.Raw]  # Each a `Progress`, decoded only for a retry.
+    replies: dict[bytes, msgspec.Raw]  # Each a sealed `Progress`, opened only for a retry.
 
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Checkpoint).decode
+
+
+def _close(progress: Progress, key: bytes, seal: Seal) -> msgspec.Raw:
+    return msgspec.Raw(_encode(seal.close(_encode(progress), key)))
+
+
+def _open(raw: msgspec.Raw, key: bytes, seal: Seal) -> Progress | None:
+    """Release 0.1 did not seal them."""
+    stored: bytes | Progress = msgspec.msgpack.decode(raw, type=bytes | Progress)
+    if isinstance(stored, Progress):
+        return stored
+    plain = seal.open(stored, key)
+    return msgspec.msgpack.decode(plain, type=Progress) if plain else None
 
 
 class Checkpoints:
@@ -45,32 +60,31 @@ class Checkpoints:
 
     def __init__(self, store: Store, front: str) -> None:
         self._store, self._key = store, PREFIX + front
-        self._running: dict[Callable[[], Progress | None], bytes] = {}
+        self._running: dict[Callable[[], Progress | None], tuple[bytes, Seal]] = {}
         self._stopped: dict[bytes, tuple[float, msgspec.Raw]] = {}  # Each with its expiry, oldest first.
         self._written: dict[bytes, msgspec.Raw] | None = None  # None until the record has been read.
         self._revision: int | None = None
         self._reads: Cache[list[Checkpoint]] = Cache(READ_KEPT_S)
 
     @contextlib.contextmanager
-    def following(self, key: bytes, read: Callable[[], Progress | None]) -> Iterator[None]:
+    def following(self, key: bytes, seal: Seal, read: Callable[[], Progress | None]) -> Iterator[None]:
         """`read` gives None when there is nothing to go on from: before the first token, and at the end."""
-        self._running[read] = key
+        self._running[read] = key, seal
         try:
             yield
         finally:
             del self._running[read]
             self._stopped.pop(key, None)
             if progress := read():
-                self._keep(key, msgspec.Raw(_encode(progress)))
+                self._keep(key, _close(progress, key, seal))
 
-    async def find(self, key: bytes) -> Progress | None:
-        """The furthest that any front has recorded."""
+    async def find(self, keys: list[bytes], seal: Seal) -> dict[bytes, Progress]:
+        """For each of one request's keys, the furthest that any front has recorded."""
         records = await self._reads.get(self._read_all)
-        found = [record.replies[key] for record in records if key in record.replies]
-        if key in self._stopped:
-            found.append(self._stopped[key][1])
-        decoded = [msgspec.msgpack.decode(raw, type=Progress) for raw in found]
-        return max(decoded, key=lambda progress: len(progress.tokens), default=None)
+        found = [(key, record.replies[key]) for record in records for key in keys if key in record.replies]
+        found += [(key, self._stopped[key][1]) for key in keys if key in self._stopped]
+        opened = [(key, progress) for key, raw in found if (progress := _open(raw, key, seal))]
+        return dict(sorted(opened, key=lambda entry: len(entry[1].tokens)))
 
     async def write_forever(self) -> None:
         pause_s = PERIOD_S
@@ -122,8 +136,8 @@ class Checkpoints:
         """Running replies first, then those that stopped last, as far as they fit."""
         now_s = time.monotonic()
         self._stopped = {key: entry for key, entry in self._stopped.items() if entry[0] > now_s}
-        running = [(key, read()) for read, key in self._running.items()]
-        entries = [(key, msgspec.Raw(_encode(progress))) for key, progress in running if progress]
+        running = [(read(), key, seal) for read, (key, seal) in self._running.items()]
+        entries = [(key, _close(progress, key, seal)) for progress, key, seal in running if progress]
         entries += [(key, raw) for key, (_, raw) in reversed(self._stopped.items())]
         replies: dict[bytes, msgspec.Raw] = {}
         room_bytes = MAX_RECORD_BYTES

@@ -1,17 +1,20 @@
 """Which engine gets a chat. No I/O.
 
-Every front ranks the engines alike for one conversation (rendezvous hashing), so each turn finds
-the engine that has the prefix of the last, and an engine that comes or goes moves only its own.
+Every token that an engine must read again costs the whole fleet, so a prompt goes where its prefix is.
+Where nothing is known, all fronts rank the engines alike for one conversation (rendezvous hashing).
 """
 
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
+
+from shoal.wire.chat_messages import Load
 
 # Far enough above the mean that chance alone rarely costs a conversation its cached prefix.
 CROWDED_FACTOR = 1.25
 CROWDED_SLACK = 8
+LONG_PROMPT_TOKENS = 512
 
 
 @dataclass(eq=False)
@@ -21,49 +24,84 @@ class EngineLoad:
     name: str
     coordinator: str
     up: bool = field(default=False, init=False)
+    load: Load = field(default_factory=lambda: Load(0, 0, []), init=False)
     chats: int = field(default=0, init=False)
     room: int = field(default=0, init=False)
+    backlog_tokens: int = field(default=0, init=False)
     _unconfirmed: int = field(default=0, init=False)
+    _unconfirmed_tokens: int = field(default=0, init=False)
 
-    def report(self, chats: int, room: int) -> None:
-        self.up = True
-        self.chats, self.room = chats + self._unconfirmed, room - self._unconfirmed
+    def report(self, load: Load) -> None:
+        self.up, self.load = True, load
+        self.chats, self.room = load.chats + self._unconfirmed, load.room - self._unconfirmed
+        self.backlog_tokens = load.backlog_tokens + self._unconfirmed_tokens
 
-    def reserve(self) -> None:
-        """Count a chat that the engine's reports don't show yet."""
+    def reserve(self, tokens: int) -> None:
+        """Count a chat, with so many tokens to read, that the engine's reports don't show yet."""
         self._unconfirmed += 1
+        self._unconfirmed_tokens += tokens
         self.chats += 1
         self.room -= 1
+        self.backlog_tokens += tokens
 
-    def confirm(self) -> None:
+    def confirm(self, tokens: int) -> None:
         """The engine has the reserved chat, so its next report will show it."""
         self._unconfirmed -= 1
+        self._unconfirmed_tokens -= tokens
 
-    def release(self) -> None:
+    def release(self, tokens: int) -> None:
         """The reserved chat did not come to run here."""
-        self._unconfirmed -= 1
+        self.confirm(tokens)
         self.chats -= 1
         self.room += 1
+        self.backlog_tokens -= tokens
+
+
+class Wish(NamedTuple):
+    """What is known of where a prompt has been."""
+
+    tokens: int = 0
+    home: Sequence[str] = ()  # The engines that have its conversation, the best first.
+    held_tokens: Mapping[str, int] = {}
+    is_later_turn: bool = False
+
+    def new_tokens(self, engine: EngineLoad) -> int:
+        return 0 if engine.name in self.home else self.tokens - self.held_tokens.get(engine.name, 0)
 
 
 E = TypeVar("E", bound=EngineLoad)
 
 
-def rank(engines: Iterable[E], affinity: bytes) -> list[E]:
+def rank(engines: Iterable[E], opening: bytes) -> list[E]:
     """The engines that are up, in this conversation's order."""
     return sorted(
         (engine for engine in engines if engine.up),
-        key=lambda engine: hashlib.blake2b(affinity + engine.name.encode(), digest_size=8).digest(),
+        key=lambda engine: hashlib.blake2b(opening + engine.name.encode(), digest_size=8).digest(),
     )
 
 
-def choose(ranked: Sequence[E]) -> E | None:
-    """The first engine that has room and is not crowded, else the first that has room."""
+def choose(ranked: Sequence[E], wish: Wish) -> E | None:
+    """None if no engine has room."""
     with_room = [engine for engine in ranked if engine.room > 0]
     if not with_room:
         return None
     crowded = CROWDED_FACTOR * sum(engine.chats for engine in ranked) / len(ranked) + CROWDED_SLACK
-    return next((engine for engine in with_room if engine.chats <= crowded), with_room[0])
+    calm = [engine for engine in with_room if engine.chats <= crowded] or with_room
+    is_long = wish.tokens >= LONG_PROMPT_TOKENS
+    # Reading a long conversation again is worse than any crowd.
+    bearable = with_room if is_long and wish.is_later_turn else calm
+    if homes := [engine for name in wish.home for engine in bearable if engine.name == name]:
+        return homes[0]
+    # A popular prefix draws chats only until its holders are busier, so it comes to be held everywhere.
+    most_chats = calm[0].chats + CROWDED_SLACK
+    fair = [engine for engine in calm if engine.chats <= most_chats]
+    fewest_tokens = min(map(wish.new_tokens, fair))
+    holders = [engine for engine in fair if wish.new_tokens(engine) == fewest_tokens]
+    if fewest_tokens < LONG_PROMPT_TOKENS:
+        return holders[0]
+    # A prefix that is under half of the prompt does not pay for a longer queue.
+    contenders = holders if 2 * fewest_tokens <= wish.tokens else calm
+    return min(contenders, key=lambda engine: engine.backlog_tokens + wish.new_tokens(engine))
 
 
 def mirror_of(engine: E, ranked: Sequence[E]) -> str | None:

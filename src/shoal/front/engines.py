@@ -2,10 +2,25 @@
 
 import itertools
 import logging
+import math
+from collections.abc import Callable
 from typing import Protocol
 
 from shoal.front.choice import EngineLoad, rank
-from shoal.wire.chat_messages import Failed, FromEngine, Load, Start, Started, Stop, Token, Waiting, Watch
+from shoal.wire.chat_messages import (
+    Bulletin,
+    Failed,
+    FromEngine,
+    Load,
+    Mirror,
+    Queued,
+    Start,
+    Started,
+    Stop,
+    Token,
+    Waiting,
+    Watch,
+)
 from shoal.wire.cluster_map import ClusterMap, Process
 from shoal.wire.peers import Dialer, Link, Security
 
@@ -13,44 +28,52 @@ log = logging.getLogger(__name__)
 
 
 class Listener(Protocol):
+    def on_queued(self, wait_s: float) -> None: ...
     def on_started(self, cached_tokens: int) -> None: ...
-    def on_token(self, token: int, digest: bytes) -> None: ...
+    def on_token(self, token: Token) -> None: ...
     def on_waiting(self, slice_name: str) -> None: ...
-    def on_lost(self) -> None:
-        """The engine refused the stream, or is gone."""
+    def on_failed(self, failure: Failed) -> None: ...
+    def on_lost(self) -> None: ...
 
 
 class Engine(EngineLoad):
-    def __init__(self, process: Process, security: Security) -> None:
+    def __init__(self, process: Process, security: Security, on_bulletin: Callable[[bytes], None]) -> None:
         super().__init__(process.name, process.coordinator)
+        self.work_tokens = 0  # Since this front began to watch it.
+        self._on_bulletin = on_bulletin
         self._numbers = itertools.count()
         self._listeners: dict[int, Listener] = {}
-        self._unanswered: set[int] = set()
+        self._unanswered: dict[int, int] = {}  # By stream, the tokens that are reserved for it.
         self._dialer = Dialer(
             process.host, process.port, security, FromEngine, self._on_message, self._on_open, self._on_close
         )
 
+    def fits(self, version: str, tokens: int) -> bool:
+        return tokens <= self.load.context.get(version, math.inf)
+
     def new_stream(self) -> int:
         return next(self._numbers)
 
-    def start(self, start: Start, listener: Listener) -> None:
-        assert self._dialer.link is not None, "only an engine that is up is given chats"
-        self.reserve()
+    def start(self, start: Start, new_tokens: int, listener: Listener) -> None:
+        self.reserve(new_tokens)
         self._listeners[start.stream] = listener
-        self._unanswered.add(start.stream)
-        self._dialer.link.send(start)
+        self._unanswered[start.stream] = new_tokens
+        self.send(start)
 
     def stop(self, stream: int) -> None:
-        if self._forget(stream) and self._dialer.link:
-            self._dialer.link.send(Stop(stream))
+        if self._forget(stream):
+            self.send(Stop(stream))
+
+    def send(self, message: Start | Stop | Mirror | Bulletin) -> None:
+        if self._dialer.link:
+            self._dialer.link.send(message)
 
     def close(self) -> None:
         self._dialer.close()
 
     def _forget(self, stream: int) -> Listener | None:
         if stream in self._unanswered:
-            self._unanswered.remove(stream)
-            self.release()
+            self.release(self._unanswered.pop(stream))
         return self._listeners.pop(stream, None)
 
     def _on_open(self, link: Link) -> None:
@@ -66,27 +89,33 @@ class Engine(EngineLoad):
 
     def _on_message(self, link: Link, message: FromEngine) -> None:
         if isinstance(message, Load):
-            self.report(message.chats, message.room)
+            self.work_tokens += message.work_tokens - self.load.work_tokens if self.up else 0
+            self.report(message)
+        elif isinstance(message, Bulletin):
+            self._on_bulletin(message.data)
         elif listener := self._listeners.get(message.stream):
             if isinstance(message, Token):
-                listener.on_token(message.token, message.digest)
+                listener.on_token(message)
             elif isinstance(message, Waiting):
                 listener.on_waiting(message.slice_name)
             elif isinstance(message, Failed):
                 self._forget(message.stream)
-                listener.on_lost()
+                listener.on_failed(message)
             else:
-                self._on_started(message, listener)
+                self._on_taken(message, listener)
 
-    def _on_started(self, message: Started, listener: Listener) -> None:
+    def _on_taken(self, message: Queued | Started, listener: Listener) -> None:
         if message.stream in self._unanswered:
-            self._unanswered.remove(message.stream)
-            self.confirm()
-        listener.on_started(message.cached_tokens)
+            self.confirm(self._unanswered.pop(message.stream))
+        if isinstance(message, Queued):
+            listener.on_queued(message.wait_s)
+        else:
+            listener.on_started(message.cached_tokens)
 
 
 class Engines:
     def __init__(self, coordinator: str, security: Security) -> None:
+        self.on_bulletin: Callable[[bytes], None] = lambda data: None
         self._coordinator = coordinator
         self._security = security
         self._engines: dict[Process, Engine] = {}
@@ -96,18 +125,28 @@ class Engines:
             self._engines.pop(process).close()
         for process in cluster_map.engines:
             if process not in self._engines:
-                self._engines[process] = Engine(process, self._security)
+                self._engines[process] = Engine(process, self._security, self.on_bulletin)
 
-    def ranked(self, affinity: bytes) -> list[Engine]:
-        return rank(self._engines.values(), affinity)
+    def ranked(self, opening: bytes) -> list[Engine]:
+        return rank(self._engines.values(), opening)
+
+    def context(self, version: str, model_context: int) -> int:
+        """The most tokens that one chat can have. An engine that is away for now still counts."""
+        reports = [engine.load.context for engine in self._engines.values()]
+        fitting = max((report[version] for report in reports if version in report), default=model_context)
+        return min(fitting, model_context)
 
     @property
-    def up(self) -> int:
-        return sum(engine.up for engine in self._engines.values())
+    def reached(self) -> list[Engine]:
+        return [engine for engine in self._engines.values() if engine.up]
 
     @property
     def room(self) -> int:
-        return sum(max(engine.room, 0) for engine in self._engines.values() if engine.up)
+        return sum(max(engine.room, 0) for engine in self.reached)
+
+    @property
+    def work_tokens(self) -> int:
+        return sum(engine.work_tokens for engine in self._engines.values())
 
     @property
     def cut_off(self) -> bool:

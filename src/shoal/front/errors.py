@@ -1,9 +1,11 @@
 """The errors of the HTTP API, as OpenAI's error objects."""
 
+import math
 from typing import Any
 
 RETRY_AFTER_S = 2
-_TYPES = {401: "authentication_error", 429: "rate_limit_error"}
+MAX_RETRY_AFTER_S = 86_400
+_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 
 
 class ApiError(Exception):
@@ -43,8 +45,19 @@ def uncovered(slice_name: str) -> ApiError:
     return ApiError(503, "slice_uncovered", f"No device holds the slice '{slice_name}'.")
 
 
-def overloaded() -> ApiError:
-    return ApiError(429, "overloaded", "The fleet is running as many chats as it can. Try again shortly.")
+def overloaded(wait_s: float = 0.0, cause: str = "The fleet is running as many chats as it can") -> ApiError:
+    retry_after_s = max(math.ceil(min(wait_s, MAX_RETRY_AFTER_S)), RETRY_AFTER_S)
+    return ApiError(
+        429, "overloaded", f"{cause}. Try again in {retry_after_s} s.", retry_after_s=retry_after_s
+    )
+
+
+def backlogged(wait_s: float) -> ApiError:
+    return overloaded(wait_s, "So many prompts are in line that this one could not start in time")
+
+
+def model_not_found(message: str) -> ApiError:
+    return ApiError(404, "model_not_found", message, param="model")
 
 
 def unavailable(cause: str) -> ApiError:

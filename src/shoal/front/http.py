@@ -12,25 +12,34 @@ from aiohttp.typedefs import Handler
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.errors import ApiError
+from shoal.front.sites import Sites
 from shoal.model.format import Damaged
-from shoal.model.text.request import MAX_BODY_BYTES, RequestError
+from shoal.model.text.fields import MAX_BODY_BYTES, RequestError
 from shoal.store.base import StoreAway
 
 log = logging.getLogger(__name__)
 
 BODY_TIMEOUT_S = 30.0
+SITES = web.AppKey("sites", Sites)
 
-# Keys travel in a header and never in a cookie, so another site's page gains nothing by calling.
-_EVERY_RESPONSE = {
-    "Access-Control-Allow-Origin": "*",
-    "Access-Control-Expose-Headers": "Retry-After, X-Request-Id, X-Seed, X-Should-Retry",
-    "X-Content-Type-Options": "nosniff",
-}
+_EXPOSED_HEADERS = "Retry-After, X-Request-Id, X-Seed, X-Should-Retry"
 _PREFLIGHT = {
     "Access-Control-Allow-Methods": "GET, POST, DELETE",
     "Access-Control-Allow-Headers": "Authorization, *",
     "Access-Control-Max-Age": "86400",
 }
+
+
+def _without_quotes(record: logging.LogRecord) -> bool:
+    """An error's message may quote a prompt, as aiohttp's does for a body longer than it was said to be."""
+    if record.exc_info and (failure := record.exc_info[1]):
+        frames = "".join(traceback.format_tb(failure.__traceback__))
+        record.msg, record.args = f"{record.getMessage()}\n{frames}{type(failure).__name__}", None
+        record.exc_info = None
+    return True
+
+
+log.addFilter(_without_quotes)
 
 
 def json_response(body: object, status: int = 200, headers: dict[str, str] | None = None) -> web.Response:
@@ -65,7 +74,7 @@ def as_api_error(failure: Exception) -> ApiError:
         case ApiError():
             return failure
         case RequestError():
-            return ApiError(400, "bad_input", str(failure), param=failure.param)
+            return ApiError(400, failure.code, str(failure), param=failure.param)
         case Damaged():
             return errors.unavailable("a file of the model is damaged, and awaits its repair")
         case BadInput():
@@ -87,11 +96,17 @@ def _drop_locals(failure: BaseException | None) -> None:
         failure = failure.__context__
 
 
+def _site_refusal(request: web.Request) -> ApiError | None:
+    return request.app[SITES].refusal(request.headers.get("Host", ""), request.headers.get("Origin"))
+
+
 @web.middleware
 async def openai_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-    if request.method == "OPTIONS":
-        return web.Response(status=204, headers=_PREFLIGHT)
     try:
+        if refusal := _site_refusal(request):
+            raise refusal
+        if request.method == "OPTIONS":
+            return web.Response(status=204, headers=_PREFLIGHT)
         return await handler(request)
     except Exception as failure:
         error = as_api_error(failure)
@@ -100,4 +115,8 @@ async def openai_errors(request: web.Request, handler: Handler) -> web.StreamRes
 
 
 async def add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
-    response.headers.update(_EVERY_RESPONSE)
+    response.headers.update({"X-Content-Type-Options": "nosniff", "Vary": "Origin"})
+    allowed = "*" if request.app[SITES].allows_all else request.headers.get("Origin")
+    if allowed and not _site_refusal(request):
+        response.headers["Access-Control-Allow-Origin"] = allowed
+        response.headers["Access-Control-Expose-Headers"] = _EXPOSED_HEADERS

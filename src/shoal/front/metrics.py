@@ -5,11 +5,13 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 from prometheus_client import Metric
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 from prometheus_client.registry import Collector
 
-from shoal.front.traffic import GAP_BOUNDS_S, Traffic
+from shoal.front.overview import Overview
+from shoal.front.traffic import Histogram, Traffic
 
 
 @dataclass
@@ -17,11 +19,18 @@ class Sample(Collector):
     processes: dict[str, dict[str, float]]
     status: dict[str, Any]  # Empty while there is no leader.
     traffic: Traffic
+    overview: Overview
 
     def collect(self) -> Iterator[Metric]:
+        yield from self._of_chats()
         yield from self._of_processes()
         yield from self._of_cluster()
         yield from self._of_traffic()
+
+    def _of_chats(self) -> Iterator[Metric]:
+        for name, value in msgspec.structs.asdict(self.overview).items():
+            if isinstance(value, int | float):
+                yield GaugeMetricFamily(f"shoal_chats_{name}", f"the cluster's {name}, lately", value)
 
     def _of_processes(self) -> Iterator[Metric]:
         for name in sorted({name for values in self.processes.values() for name in values}):
@@ -43,8 +52,13 @@ class Sample(Collector):
         for outcome, count in self.traffic.outcomes.items():
             requests.add_metric([outcome], count)
         yield requests
-        bounds = [*map(str, GAP_BOUNDS_S), "+Inf"]
-        buckets = list(zip(bounds, itertools.accumulate(self.traffic.gap_counts), strict=True))
-        yield HistogramMetricFamily(
-            "shoal_token_gap_seconds", "time between a reply's tokens", buckets, self.traffic.gap_sum_s
+        yield _histogram(
+            "shoal_first_token_seconds", "time to a reply's first token", self.traffic.first_tokens
         )
+        yield _histogram("shoal_token_gap_seconds", "time between a reply's tokens", self.traffic.gaps)
+
+
+def _histogram(name: str, about: str, histogram: Histogram) -> Metric:
+    bounds = [*map(str, histogram.bounds_s), "+Inf"]
+    buckets = list(zip(bounds, itertools.accumulate(histogram.counts), strict=True))
+    return HistogramMetricFamily(name, about, buckets, histogram.sum_s)

@@ -1,4 +1,4 @@
-"""Tokenizes requests. A long prompt is done on another thread, so that streams keep moving."""
+"""Tokenizes requests. All but the shortest are done on other threads, so that streams keep moving."""
 
 import asyncio
 import itertools
@@ -9,11 +9,14 @@ from typing import NamedTuple
 from shoal.cluster.library import Library
 from shoal.front import errors
 from shoal.front.cache import Cache
-from shoal.model.format import Model
-from shoal.model.text.request import Request, RequestError, Resolved, resolve
-from shoal.model.text.tokenizer import Text
+from shoal.front.homes import Marks, marks_of
+from shoal.model.text.body import Request
+from shoal.model.text.fields import TooLong
+from shoal.model.text.grammar import Vocabulary
+from shoal.model.text.request import Resolved, resolve_batch
 
 INLINE_BYTES = 2048
+ORDINARY_BYTES = 32 << 10  # Larger bodies have threads of their own, so that these never wait behind them.
 MAX_QUEUED_BYTES = 32 << 20
 THREADS = 2
 CACHED_VERSIONS = 4
@@ -22,47 +25,61 @@ HOPELESS_CONTEXTS = 2  # A count by pieces is a little off, so it judges only wh
 
 
 class Prompt(NamedTuple):
-    model: Model
-    text: Text
-    resolved: Resolved
+    vocabulary: Vocabulary
+    batch: list[Resolved]
+    marks: list[Marks]  # For each of the batch.
 
 
-def _resolve_long(request: Request, text: Text, model: Model) -> Resolved:
-    """Counts by pieces first: handing over a million tokens at once would hold up the interpreter."""
-    context = model.manifest.architecture.context
-    whole = request.prompt or "".join(message["content"] for message in request.messages)
-    if isinstance(whole, str) and len(whole) > HOPELESS_CONTEXTS * context:
-        pieces = (whole[at : at + PIECE_CHARS] for at in range(0, len(whole), PIECE_CHARS))
-        counts = itertools.accumulate(len(text.encode(piece)) for piece in pieces)
-        if any(count > HOPELESS_CONTEXTS * context for count in counts):
-            param = "messages" if request.messages else "prompt"
-            raise RequestError(f"the model's context is {context} tokens, and the prompt has more", param)
-    return resolve(request, text, model)
+def _prepare(request: Request, account: str, vocabulary: Vocabulary) -> Prompt:
+    _refuse_hopeless(request, vocabulary)
+    batch = resolve_batch(request, vocabulary)
+    owner = [account, vocabulary.model.version]
+    return Prompt(
+        vocabulary, batch, [marks_of(owner, request, i, each.prompt) for i, each in enumerate(batch)]
+    )
+
+
+def _refuse_hopeless(request: Request, vocabulary: Vocabulary) -> None:
+    """Counts by pieces: handing over a million tokens at once would hold up the interpreter."""
+    context = vocabulary.model.manifest.architecture.context
+    for whole in [*request.prompts, "".join(message["content"] for message in request.messages)]:
+        if isinstance(whole, str) and len(whole) > HOPELESS_CONTEXTS * context:
+            pieces = (whole[at : at + PIECE_CHARS] for at in range(0, len(whole), PIECE_CHARS))
+            counts = itertools.accumulate(len(vocabulary.text.encode(piece)) for piece in pieces)
+            if any(count > HOPELESS_CONTEXTS * context for count in counts):
+                raise TooLong(context, "the prompt has more", request.prompt_param)
+
+
+class _Lane:
+    def __init__(self) -> None:
+        self.threads = ThreadPoolExecutor(THREADS, "tokenize")
+        self.queued_bytes = 0
 
 
 class Prompts:
     def __init__(self, library: Library) -> None:
         self._library = library
-        self._versions: Cache[tuple[Model, Text]] = Cache(math.inf, CACHED_VERSIONS)
-        self._threads = ThreadPoolExecutor(THREADS, "tokenize")
-        self._queued_bytes = 0
+        self._versions: Cache[Vocabulary] = Cache(math.inf, CACHED_VERSIONS)
+        self._ordinary, self._slow = _Lane(), _Lane()
 
-    async def load(self, version: str) -> tuple[Model, Text]:
-        def read() -> tuple[Model, Text]:
-            model = self._library.model(version)
-            return model, Text(model)
+    async def load(self, version: str) -> Vocabulary:
+        def read() -> Vocabulary:
+            vocabulary = Vocabulary(self._library.model(version))
+            vocabulary.text.encode("")  # Reads the tokenizer here, off the event loop.
+            return vocabulary
 
         return await self._versions.get(lambda: asyncio.to_thread(read), version)
 
-    async def resolve(self, request: Request, size_bytes: int, version: str) -> Prompt:
-        model, text = await self.load(version)
-        if size_bytes <= INLINE_BYTES:
-            return Prompt(model, text, resolve(request, text, model))
-        if self._queued_bytes + size_bytes > MAX_QUEUED_BYTES:
+    async def prepare(self, request: Request, account: str, size_bytes: int, version: str) -> Prompt:
+        vocabulary = await self.load(version)
+        has_grammar = request.extras.tools is not None or request.extras.schema is not None
+        if size_bytes <= INLINE_BYTES and not has_grammar:
+            return _prepare(request, account, vocabulary)
+        lane = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow
+        if lane.queued_bytes + size_bytes > MAX_QUEUED_BYTES:
             raise errors.overloaded()
-        self._queued_bytes += size_bytes
+        lane.queued_bytes += size_bytes
         try:
-            work = self._threads.submit(_resolve_long, request, text, model)
-            return Prompt(model, text, await asyncio.wrap_future(work))
+            return await asyncio.wrap_future(lane.threads.submit(_prepare, request, account, vocabulary))
         finally:
-            self._queued_bytes -= size_bytes
+            lane.queued_bytes -= size_bytes

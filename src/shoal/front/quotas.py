@@ -1,7 +1,9 @@
 """Each account's limits, as counted by this front. No I/O."""
 
+import contextlib
 import math
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from shoal.front.accounts import Account
@@ -9,30 +11,52 @@ from shoal.front.errors import ApiError
 
 
 @dataclass
-class _Use:
-    spent: float = 0.0  # Requests not yet paid off; a minute's worth may come at once.
+class _Debt:
+    """What is not yet paid off. A minute's worth may come at once."""
+
+    units: float = 0.0
     counted_s: float = 0.0
+
+    def add(self, units: float, per_minute: int, now_s: float) -> None:
+        left = max(0.0, self.units - (now_s - self.counted_s) * per_minute / 60)
+        self.units, self.counted_s = max(0.0, left + units), now_s
+
+    def check(self, per_minute: int, now_s: float, refusal: str) -> None:
+        """Raises unless there is room for one more unit."""
+        self.add(0, per_minute, now_s)
+        if (excess := self.units + 1 - per_minute) > 0:
+            raise ApiError(
+                429, "rate_limit_exceeded", refusal, retry_after_s=math.ceil(excess * 60 / per_minute)
+            )
+
+
+@dataclass
+class _Use:
+    requests: _Debt = field(default_factory=_Debt)
+    tokens: _Debt = field(default_factory=_Debt)
     open_keys: Counter[str] = field(default_factory=Counter)
+    extra_lanes: int = 0
+
+    @property
+    def chats(self) -> int:
+        return len(self.open_keys) + self.extra_lanes
 
 
 class Quotas:
     def __init__(self) -> None:
-        self._uses: dict[str, _Use] = {}
+        self._uses: defaultdict[str, _Use] = defaultdict(_Use)
 
     def enter(self, account: Account, key: str, now_s: float) -> None:
         """Count a request, or refuse it. Attempts at the same request count as one chat."""
-        use = self._uses.setdefault(account.name, _Use())
-        if account.chats and key not in use.open_keys and len(use.open_keys) >= account.chats:
+        use = self._uses[account.name]
+        if account.chats and key not in use.open_keys and use.chats >= account.chats:
             message = f"The account '{account.name}' may run {account.chats} chats at once."
             raise ApiError(429, "too_many_chats", message)
         if limit := account.requests_per_minute:
-            use.spent = max(0.0, use.spent - (now_s - use.counted_s) * limit / 60)
-            use.counted_s = now_s
-            if use.spent + 1 > limit:
-                message = f"The account '{account.name}' may send {limit} requests a minute."
-                wait_s = math.ceil((use.spent + 1 - limit) * 60 / limit)
-                raise ApiError(429, "rate_limit_exceeded", message, retry_after_s=wait_s)
-            use.spent += 1
+            use.requests.check(
+                limit, now_s, f"The account '{account.name}' may send {limit} requests a minute."
+            )
+            use.requests.add(1, limit, now_s)
         use.open_keys[key] += 1
 
     def leave(self, account: Account, key: str) -> None:
@@ -40,3 +64,25 @@ class Quotas:
         open_keys[key] -= 1
         if not open_keys[key]:
             del open_keys[key]
+
+    @contextlib.contextmanager
+    def lanes(self, account: Account, wanted: int) -> Iterator[int]:
+        """How many of a request's choices may run at once. Each counts as a chat."""
+        use = self._uses[account.name]
+        free = account.chats - use.chats if account.chats else wanted
+        extra = max(min(wanted - 1, free), 0)
+        use.extra_lanes += extra
+        try:
+            yield 1 + extra
+        finally:
+            use.extra_lanes -= extra
+
+    def check_tokens(self, account: Account, now_s: float) -> None:
+        """A request may overdraw the limit, since its length is not known yet. The next one then waits."""
+        if limit := account.tokens_per_minute:
+            refusal = f"The account '{account.name}' may use {limit} tokens a minute."
+            self._uses[account.name].tokens.check(limit, now_s, refusal)
+
+    def charge(self, account: Account, tokens: int, now_s: float) -> None:
+        if limit := account.tokens_per_minute:
+            self._uses[account.name].tokens.add(tokens, limit, now_s)

@@ -1,7 +1,8 @@
 """What the store keeps of requests: each id's binding for good, and finished answers for a day.
 
 An answer is a pure function of its binding and the content, so the binding alone keeps a retry
-from ever getting another. The stored answer only saves the work. Prompts are never stored.
+from ever getting another. The stored answer only saves the work. Prompts are never stored, and
+answers, which may quote them, only under their request's seal.
 """
 
 import asyncio
@@ -14,8 +15,10 @@ from typing import TypeVar
 import msgspec
 
 from shoal.front import errors
-from shoal.model.text.tokenizer import FinishReason
-from shoal.store.base import Store, StoreAway, scan_all
+from shoal.front.sealing import Seal
+from shoal.model.text.body import Defaults
+from shoal.model.text.transcript import Answer
+from shoal.store.base import MAX_VALUE_BYTES, Store, StoreAway, scan_all
 
 log = logging.getLogger(__name__)
 
@@ -26,26 +29,25 @@ SAVE_TRIES = 720  # An hour. Few answers pile up, as no request is accepted whil
 MAX_UNSAVED = 10_000
 ANSWER_KEPT_S = 86_400
 
+_PURPOSE = b"answers"
+
 T = TypeVar("T")
 
 
-class Binding(msgspec.Struct, frozen=True):
-    content: bytes  # A hash of what was asked for, the same under every version.
+class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
+    content: bytes  # A hash of what was asked for, with `defaults` filled in.
     version: str
     model_name: str
     seed: int
     created_s: float
     engine: str  # Where a retry finds the first attempt,
     mirror: str | None  # and where it finds a copy.
+    defaults: Defaults = Defaults()  # The version's, which a retry needs even after it has retired.
 
 
-class Answer(msgspec.Struct, frozen=True):
-    pieces: list[str]  # One for each token. As text, they outlive the version's tokenizer.
-    finish_reason: FinishReason
-    digest: bytes
-    prompt_tokens: int
-    cached_tokens: int
+class _Kept(msgspec.Struct, frozen=True):
     finished_s: float
+    sealed: bytes | None = None  # None in a record of release 0.1, which is itself one plain `Answer`.
 
 
 def request_key(account: str, request_id: str) -> str:
@@ -85,14 +87,23 @@ class Records:
         record = await patiently(lambda: self._store.get(f"request/{key}"))
         return None if record is None else msgspec.msgpack.decode(record.value, type=Binding)
 
-    async def answer(self, key: str, binding: Binding) -> Answer | None:
+    async def answers(self, key: str, binding: Binding, seal: Seal) -> list[Answer]:
+        """One for each choice, or none."""
         record = await patiently(lambda: self._store.get(_answer_key(key, binding)))
-        return None if record is None else msgspec.msgpack.decode(record.value, type=Answer)
+        if record is None:
+            return []
+        sealed = msgspec.msgpack.decode(record.value, type=_Kept).sealed
+        if sealed is None:
+            return [msgspec.msgpack.decode(record.value, type=Answer)]
+        plain = seal.open(sealed, _PURPOSE)
+        return msgspec.msgpack.decode(plain, type=list[Answer]) if plain else []
 
-    def save_soon(self, key: str, binding: Binding, answer: Answer) -> None:
-        """Nobody waits for this. If it fails, a retry computes the same answer again."""
-        if len(self._saving) < MAX_UNSAVED:
-            task = asyncio.create_task(self._save(_answer_key(key, binding), msgspec.msgpack.encode(answer)))
+    def save_soon(self, key: str, binding: Binding, seal: Seal, answers: list[Answer]) -> None:
+        """Nobody waits for this. If it fails, a retry computes the same answers again."""
+        sealed = seal.close(msgspec.msgpack.encode(answers), _PURPOSE)
+        value = msgspec.msgpack.encode(_Kept(time.time(), sealed))
+        if len(self._saving) < MAX_UNSAVED and len(value) <= MAX_VALUE_BYTES:
+            task = asyncio.create_task(self._save(_answer_key(key, binding), value))
             self._saving.add(task)
             task.add_done_callback(self._saving.discard)
 
@@ -106,7 +117,7 @@ class Records:
         async for store_key, record in scan_all(self._store, "answer/"):
             if store_key >= f"answer/{cutoff_s:012d}":
                 return
-            if msgspec.msgpack.decode(record.value, type=Answer).finished_s < cutoff_s:
+            if msgspec.msgpack.decode(record.value, type=_Kept).finished_s < cutoff_s:
                 await self._store.delete(store_key)
 
     async def _save(self, store_key: str, value: bytes) -> None:

@@ -12,13 +12,13 @@ from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts import Accounts
 from shoal.front.cache import Cache
+from shoal.front.chat import Surroundings
 from shoal.front.completions import Completions
-from shoal.front.engines import Engines
-from shoal.front.errors import ApiError
 from shoal.front.http import bearer_key, json_response
 from shoal.front.metrics import Sample
+from shoal.front.overview import Overview, survey
 from shoal.front.prompts import Prompts
-from shoal.front.traffic import Traffic
+from shoal.front.traffic import GAP_BOUNDS_S
 from shoal.store.base import StoreAway
 from shoal.wire.messages import Directory
 
@@ -28,16 +28,10 @@ DIRECTORY_DISPATCHERS = 8
 
 class Reports:
     def __init__(
-        self,
-        role: Role,
-        accounts: Accounts,
-        prompts: Prompts,
-        completions: Completions,
-        engines: Engines,
-        traffic: Traffic,
+        self, role: Role, around: Surroundings, accounts: Accounts, prompts: Prompts, completions: Completions
     ) -> None:
-        self._role, self._accounts, self._prompts = role, accounts, prompts
-        self._completions, self._engines, self._traffic = completions, engines, traffic
+        self._role, self._accounts, self._prompts, self._completions = role, accounts, prompts, completions
+        self._engines, self._bulletins, self._traffic = around
         self._statuses: Cache[bytes] = Cache(STATUS_FRESH_S)
 
     def routes(self) -> list[web.RouteDef]:
@@ -50,14 +44,19 @@ class Reports:
             web.get("/metrics", self._metrics),
             web.get("/healthz", self._alive),
             web.get("/readyz", self._ready),
+            web.get("/health", self._ready),
         ]
+
+    def overview(self) -> Overview:
+        return survey(self._engines.reached, [self._traffic.window(), *self._bulletins.others_windows])
 
     async def _served_models(self, request: web.Request) -> list[dict[str, object]]:
         await self._accounts.authenticate(bearer_key(request))
         if not (version := self._role.map and self._role.map.serving):
             return []
-        manifest = (await self._prompts.load(version))[0].manifest
-        about = {"version": version, "context_length": manifest.architecture.context}
+        manifest = (await self._prompts.load(version)).model.manifest
+        context = self._engines.context(version, manifest.architecture.context)
+        about = {"version": version, "context_length": context, "max_model_len": context}
         return [{"id": manifest.name, "object": "model", "created": 0, "owned_by": "shoal", **about}]
 
     async def _models(self, request: web.Request) -> web.Response:
@@ -65,16 +64,22 @@ class Reports:
 
     async def _model(self, request: web.Request) -> web.Response:
         for model in await self._served_models(request):
-            if model["id"] == request.match_info["name"]:
+            if request.match_info["name"] in (model["id"], model["version"]):
                 return json_response(model)
-        raise ApiError(404, "model_not_found", "No such model is served: see /v1/models.", param="model")
+        raise errors.model_not_found("No such model is served: see /v1/models.")
 
     async def _status(self, request: web.Request) -> web.Response:
-        return web.Response(body=await self._statuses.get(self._role.status), content_type="application/json")
+        leaders = msgspec.json.decode(
+            await self._statuses.get(self._role.status), type=dict[str, msgspec.Raw]
+        )
+        return json_response({"chats": self.overview(), **leaders})
 
     async def _recent_traffic(self, request: web.Request) -> web.Response:
         about = {"chats": len(self._completions.open), "needs_key": self._role.settings.needs_keys}
-        return json_response({"coordinator": self._role.settings.name, **about, **self._traffic.window()})
+        window = self._traffic.window()
+        gaps = {"gap_bounds_s": GAP_BOUNDS_S, "gap_counts": window.gap_counts}
+        name = self._role.settings.name
+        return json_response({"coordinator": name, **about, "tokens_per_s": window.tokens_per_s, **gaps})
 
     async def _directory(self, request: web.Request) -> web.Response:
         if (cluster_map := self._role.map) is None:
@@ -87,7 +92,7 @@ class Reports:
         status: dict[str, Any] = {}
         with contextlib.suppress(StoreAway):
             status = msgspec.json.decode(await self._statuses.get(self._role.status))
-        text = generate_latest(Sample(await self._role.metrics(), status, self._traffic))
+        text = generate_latest(Sample(await self._role.metrics(), status, self._traffic, self.overview()))
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _alive(self, request: web.Request) -> web.Response:
@@ -98,6 +103,6 @@ class Reports:
             raise errors.unavailable("it is stopping")
         if obstacle := self._role.obstacle():
             raise errors.unavailable(obstacle)
-        if not self._engines.up:
+        if not self._engines.reached:
             raise errors.unavailable("no engine can be reached")
         return web.Response(text="ok\n")

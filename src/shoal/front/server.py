@@ -9,27 +9,32 @@ from aiohttp import web
 
 from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
-from shoal.front import pages
+from shoal.front import http, pages
 from shoal.front.accounts import Accounts
 from shoal.front.admin import Admin
 from shoal.front.admission import Admission
+from shoal.front.bulletins import Bulletins
+from shoal.front.chat import Surroundings
 from shoal.front.checkpoints import Checkpoints
 from shoal.front.completions import Completions
 from shoal.front.credits import Credits
 from shoal.front.deeds import Deeds
 from shoal.front.engines import Engines
-from shoal.front.http import add_common_headers, openai_errors
 from shoal.front.prompts import Prompts
+from shoal.front.quotas import Quotas
 from shoal.front.records import Records
 from shoal.front.reports import Reports
+from shoal.front.sites import Sites
 from shoal.front.traffic import Traffic
-from shoal.model.text.request import MAX_BODY_BYTES
+from shoal.model.text.fields import MAX_BODY_BYTES
 from shoal.store.base import StoreAway
+from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
 
 TICK_S = 1.0
 SWEEP_PERIOD_S = 60.0
+TROUBLE_PERIOD_S = 30.0
 STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients, before the supervisor kills us.
 LAST_WRITES_S = 1.0
 IDLE_CONNECTION_S = 75.0
@@ -47,13 +52,17 @@ class Front:
         accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"))
         prompts = Prompts(role.library)
         role.load_versions(prompts.load)
-        admission = Admission(role, engines, records, checkpoints, prompts, traffic)
-        self._completions = Completions(role, accounts, admission, records, checkpoints, engines, traffic)
+        self._bulletins, quotas = Bulletins(role.settings.name, engines), Quotas()
+        around = Surroundings(engines, self._bulletins, traffic)
+        admission = Admission(role, around, records, checkpoints, prompts, quotas)
+        self._completions = Completions(role, around, accounts, admission, records, checkpoints, quotas)
+        self._reports = Reports(role, around, accounts, prompts, self._completions)
 
-        app = web.Application(middlewares=[openai_errors], client_max_size=MAX_BODY_BYTES + 1)
-        app.on_response_prepare.append(add_common_headers)
+        app = web.Application(middlewares=[http.openai_errors], client_max_size=MAX_BODY_BYTES + 1)
+        app[http.SITES] = self._sites = Sites(role.settings)
+        app.on_response_prepare.append(http.add_common_headers)
         app.add_routes(self._completions.routes())
-        app.add_routes(Reports(role, accounts, prompts, self._completions, engines, traffic).routes())
+        app.add_routes(self._reports.routes())
         app.add_routes(Credits(store).routes())
         app.add_routes(Deeds(store, role.secret("cluster id")).routes())
         app.add_routes(Admin(accounts, admin_key(role.settings)).routes())
@@ -61,6 +70,7 @@ class Front:
         self._runner = web.AppRunner(
             app,
             access_log=None,
+            logger=http.log,
             auto_decompress=False,
             handler_cancellation=True,  # So a client that hangs up stops its chat at once.
             keepalive_timeout=IDLE_CONNECTION_S,
@@ -69,7 +79,7 @@ class Front:
 
     async def run(self) -> None:
         role = self._role
-        role.follow_map(self._engines.follow)
+        role.follow_map(self._follow)
         role.report_metrics(self._metrics)
         await self._runner.setup()
         listen = role.settings.listen, role.public_port
@@ -77,15 +87,27 @@ class Front:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._sweep_forever())
+                tasks.create_task(self._log_trouble_forever())
                 tasks.create_task(self._checkpoints.write_forever())
                 while True:
                     await self._tick()
         finally:
             await self._stop()
 
+    def _follow(self, cluster_map: ClusterMap) -> None:
+        self._engines.follow(cluster_map)
+        self._sites.follow(each.url for each in cluster_map.coordinators if each.url)
+
+    async def _log_trouble_forever(self) -> None:
+        while True:
+            await asyncio.sleep(TROUBLE_PERIOD_S)
+            if (overview := self._reports.overview()).bottleneck:
+                log.warning("%s", " ".join(overview.summary))
+
     async def _tick(self) -> None:
         await asyncio.sleep(TICK_S)
-        self._traffic.tick()
+        self._traffic.tick(self._engines.work_tokens)
+        self._bulletins.tick(self._traffic.window(), time.monotonic())
         self._completions.tick(time.monotonic())
 
     async def _sweep_forever(self) -> None:
@@ -114,7 +136,7 @@ class Front:
     def _metrics(self) -> dict[str, float]:
         return {
             "open_requests": len(self._completions.open),
-            "engines_reached": self._engines.up,
+            "engines_reached": len(self._engines.reached),
             "room": self._engines.room,
             "streamed_tokens_total": self._traffic.tokens,
             "moved_streams_total": self._traffic.moves,

@@ -11,9 +11,12 @@ from shoal.model.expert_layers import ExpertLayers
 from shoal.model.experts import expert, expert_numpy, proof
 from shoal.model.experts.work import HEADER, SUMS, row_bytes
 from shoal.model.format import Model
+from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.request import RequestError, Resolved
+from shoal.model.text.sampler import Sampler
 from shoal.model.text.sampling import FIRST_DIGEST, chain, sample_numpy
-from shoal.model.text.tokenizer import FinishReason, Text
+from shoal.model.text.tokenizer import FinishReason
+from shoal.model.text.transcript import Answer, Transcript
 from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.native import NativeTrunk
@@ -23,11 +26,12 @@ from shoal.model.trunk.weights import Weights
 _ROWS_PER_PASS = 512
 
 
-class Answer(NamedTuple):
+class Generated(NamedTuple):
     tokens: list[int]
     text: str
     finish_reason: FinishReason
     digest: bytes
+    answer: Answer  # As a front would store it.
 
 
 class Reference:
@@ -46,7 +50,8 @@ class Reference:
         expert.self_test(compute)
         self._compute = compute
         check_known_answer(kernels, sample_numpy)
-        self.text = Text(model)
+        self.vocabulary = Vocabulary(model)
+        self.text = self.vocabulary.text
         self._floors = model.manifest.floors
         self._weights = Weights.load(model)
         self._shape = self._weights.architecture
@@ -56,18 +61,22 @@ class Reference:
         self._tokens: list[int] = []
         self._cache = KVCache(self._shape, 0)
 
-    def generate(self, resolved: Resolved) -> Answer:
-        prompt, temperature, top_p, max_tokens, stop, seed = resolved
-        if seed is None:
+    def generate(self, resolved: Resolved) -> Generated:
+        if resolved.seed is None:
             raise RequestError("the reference needs the request's 'seed'", "seed")
-        reply = self.text.reply(stop, max_tokens)
-        sequence, digest = list(prompt), FIRST_DIGEST
-        while reply.finish_reason is None:
-            (logits,) = self.logits(sequence, len(sequence) - 1)
-            digest = chain(digest, logits)
-            sequence.append(sample_numpy(logits, seed, len(sequence), temperature, top_p))
-            reply.push(sequence[-1])
-        return Answer(sequence[len(prompt) :], reply.text, reply.finish_reason, digest)
+        sampling = resolved.seed, resolved.temperature, resolved.top_p, resolved.options.pack()
+        sampler = Sampler(self.vocabulary, len(resolved.prompt), *sampling, draw=sample_numpy)
+        transcript = Transcript(self.vocabulary, resolved)
+        sequence, digest = list(resolved.prompt), FIRST_DIGEST
+        while transcript.finish_reason is None:
+            known = sequence + sampler.dictated(len(sequence))[:-1]
+            for logits in self.logits(known, len(sequence) - 1):
+                token, digest, scores = sampler.pick(logits, sequence, len(sequence), digest)
+                sequence.append(token)
+                transcript.push(token, scores)
+        answer = transcript.answer(digest, 0)
+        tokens = sequence[resolved.prompt_tokens :]
+        return Generated(tokens, "".join(answer.pieces), answer.finish_reason, digest, answer)
 
     def replay(
         self, prompt: Sequence[int], reply: Sequence[int], seed: int, temperature: float, top_p: float
@@ -105,10 +114,7 @@ class Reference:
     def _keep_prefix(self, tokens: Sequence[int], capacity: int) -> None:
         differences = (i for i, (a, b) in enumerate(zip(tokens, self._tokens, strict=False)) if a != b)
         del self._tokens[next(differences, len(tokens)) :]
-        if capacity > self._cache.capacity:
-            larger = KVCache(self._shape, 2 * capacity)
-            larger.copy_from(self._cache, len(self._tokens))
-            self._cache = larger
+        self._cache.reserve(capacity)
 
 
 def run_experts(

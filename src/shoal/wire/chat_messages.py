@@ -99,5 +99,11 @@ class Failed(Message):
     retry_after_s: float = 0.0  # If "busy", when it should be let in.
 
 
-ToEngine = Watch | Start | Mirror | Stop
-FromEngine = Load | Started | Token | Waiting | Failed
+class Bulletin(Message):
+    """News for the other fronts. An engine passes it on, unread, to all that watch it."""
+
+    data: bytes
+
+
+ToEngine = Watch | Start | Mirror | Stop | Bulletin
+FromEngine = Load | Queued | Started | Token | Waiting | Failed | Bulletin

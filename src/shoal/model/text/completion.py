@@ -1,80 +1,201 @@
-"""OpenAI's completion objects and stream chunks."""
+"""OpenAI's completion objects and stream chunks, for chats and plain prompts."""
 
+import hashlib
+import itertools
+from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from shoal.model.text.request import Kind
-from shoal.model.text.tokenizer import FinishReason
+from shoal.model.text.body import Request
+from shoal.model.text.fields import Json
+from shoal.model.text.markup import Markup, Part, Splitter
+from shoal.model.text.transcript import Answer, Scored
 
-Json = dict[str, Any]
+_TEXT_FIELDS = {"reasoning": "reasoning_content", "content": "content"}
 
 
 class Usage(NamedTuple):
     prompt_tokens: int
     completion_tokens: int
-    cached_tokens: int = 0
+    cached_tokens: int
 
-    def to_json(self) -> Json:
-        return {
-            "prompt_tokens": self.prompt_tokens,
-            "completion_tokens": self.completion_tokens,
-            "total_tokens": self.prompt_tokens + self.completion_tokens,
-            "prompt_tokens_details": {"cached_tokens": self.cached_tokens},
-        }
+    @classmethod
+    def of(cls, answers: list[Answer], n: int) -> "Usage":
+        """A prompt counts once, however many choices it has."""
+        return cls(
+            sum(answer.prompt_tokens for answer in answers[::n]),
+            sum(len(answer.pieces) - answer.echoed for answer in answers),
+            sum(answer.cached_tokens for answer in answers[::n]),
+        )
 
 
 @dataclass(frozen=True, kw_only=True)
-class Completion:
-    """Builds the objects of one answer.
+class Heading:
+    """What every object of one answer repeats."""
 
-    Either `whole`, or a stream of `first_chunk`, any number of `chunk`, `last_chunk` and, if the
-    request asks for it, `usage_chunk`.
-    """
-
-    kind: Kind
+    request: Request
     request_id: str
     created: int  # Unix time.
     model_name: str
     version: str
     seed: int
-    include_usage: bool = False  # Then every chunk has `usage`, which is null until the last.
 
-    def whole(self, text: str, finish_reason: FinishReason, digest: bytes, usage: Usage) -> Json:
-        message = {"role": "assistant", "content": text, "refusal": None}
-        choice = self._choice({"message": message}, text, finish_reason)
-        return self._object("chat.completion", [choice], usage=usage.to_json(), shoal=self._receipt(digest))
-
-    def first_chunk(self) -> Json:
-        return self._chunk([self._choice({"delta": {"role": "assistant", "content": ""}}, "", None)])
-
-    def chunk(self, text: str) -> Json:
-        return self._chunk([self._choice({"delta": {"content": text}}, text, None)])
-
-    def last_chunk(self, finish_reason: FinishReason, digest: bytes) -> Json:
-        return self._chunk([self._choice({"delta": {}}, "", finish_reason)], shoal=self._receipt(digest))
-
-    def usage_chunk(self, usage: Usage) -> Json:
-        return self._chunk([], usage=usage.to_json())
-
-    def _receipt(self, digest: bytes) -> Json:
+    def receipt(self, digest: bytes) -> Json:
         return {"request_id": self.request_id, "seed": self.seed, "logits_digest": digest.hex()}
 
-    def _choice(self, chat_content: Json, text: str, finish_reason: FinishReason | None) -> Json:
-        content = chat_content if self.kind == "chat" else {"text": text}
-        return {"index": 0, **content, "logprobs": None, "finish_reason": finish_reason}
+    def item_id(self, prefix: str, *numbers: int) -> str:
+        """The same on a retry."""
+        unique = hashlib.sha256(repr((self.request_id, numbers)).encode())
+        return f"{prefix}_{unique.hexdigest()[:24]}"
 
-    def _chunk(self, choices: list[Json], **more: Json) -> Json:
-        usage = {"usage": None} if self.include_usage else {}
-        return self._object("chat.completion.chunk", choices, **usage | more)
+
+class Completion:
+    """Either `whole`, or a stream: `opening`; for each choice `begin`, `pieces` and `end`; and `closing`."""
+
+    def __init__(self, heading: Heading) -> None:
+        self._heading = heading
+        self._is_chat = heading.request.kind == "chat"
+        self._splitters: dict[int, Splitter] = {}
+        self._calls: dict[int, int] = {}  # By choice, how many have begun.
+        self._offsets: dict[int, int] = {}
+
+    def whole(self, answers: list[Answer]) -> Json:
+        receipt = self._heading.receipt(answers[0].digest)
+        if len(answers) > 1:
+            receipt["logits_digests"] = [answer.digest.hex() for answer in answers]
+        choices = list(itertools.starmap(self._whole_choice, enumerate(answers)))
+        return self._object("chat.completion", choices, usage=self._usage(answers), shoal=receipt)
+
+    def opening(self) -> list[Json]:
+        return []
+
+    def begin(self, index: int, markup: Markup) -> list[Json]:
+        self._splitters[index], self._calls[index], self._offsets[index] = Splitter(markup), 0, 0
+        return [self._chunk(index, {"role": "assistant", "content": ""})]
+
+    def piece(self, index: int, text: str, scored: Scored | None) -> list[Json]:
+        delta = self._delta(index, self._splitters[index].feed(text)) or {"content": ""}
+        return [self._chunk(index, delta, [scored] if scored else None)]
+
+    def plain_piece(self, index: int, text: str) -> Json:
+        """What `piece` gives for a reply without markup or scores."""
+        return self._chunk(index, {"content": text})
+
+    def end(self, index: int, answer: Answer) -> list[Json]:
+        rest = self._delta(index, self._splitters[index].finish())
+        last = self._chunk(index, {}, finish_reason=self._finish_reason(index, answer))
+        last["shoal"] = self._heading.receipt(answer.digest)
+        return [self._chunk(index, rest), last] if rest else [last]
+
+    def closing(self, answers: list[Answer]) -> list[Json | str]:
+        if not self._heading.request.include_usage:
+            return ["[DONE]"]
+        return [self._object("chat.completion.chunk", [], usage=self._usage(answers)), "[DONE]"]
+
+    def failure(self, error: Json) -> Json:
+        return error
+
+    def _whole_choice(self, index: int, answer: Answer) -> Json:
+        self.begin(index, answer.markup)
+        splitter = self._splitters[index]
+        delta = self._delta(index, splitter.feed("".join(answer.pieces)) + splitter.finish())
+        message = {"role": "assistant", "content": None if splitter.calls else "", "refusal": None, **delta}
+        for call in delta.get("tool_calls", []):
+            del call["index"]
+        return self._choice(index, "message", message, answer.scores, self._finish_reason(index, answer))
+
+    def _delta(self, index: int, parts: Iterable[Part]) -> Json:
+        delta: Json = {}
+        for kind, text in parts:
+            if name := _TEXT_FIELDS.get(kind):
+                delta[name] = delta.get(name, "") + text
+                continue
+            calls, begun = delta.setdefault("tool_calls", []), self._calls[index]
+            if kind == "call":
+                call = {"index": begun, "id": self._heading.item_id("call", index, begun), "type": "function"}
+                calls.append(call | {"function": {"name": text, "arguments": ""}})
+                self._calls[index] += 1
+            elif calls:
+                calls[-1]["function"]["arguments"] += text
+            else:
+                calls.append({"index": begun - 1, "function": {"arguments": text}})
+        return delta
+
+    def _finish_reason(self, index: int, answer: Answer) -> str:
+        return "tool_calls" if self._calls[index] and answer.finish_reason == "stop" else answer.finish_reason
+
+    def _usage(self, answers: list[Answer]) -> Json:
+        usage = Usage.of(answers, self._heading.request.extras.n)
+        return {
+            "prompt_tokens": usage.prompt_tokens,
+            "completion_tokens": usage.completion_tokens,
+            "total_tokens": usage.prompt_tokens + usage.completion_tokens,
+            "prompt_tokens_details": {"cached_tokens": usage.cached_tokens},
+        }
+
+    def _chunk(
+        self, index: int, delta: Json, scores: list[Scored] | None = None, finish_reason: str | None = None
+    ) -> Json:
+        usage = {"usage": None} if self._heading.request.include_usage else {}
+        choice = self._choice(index, "delta", delta, scores, finish_reason)
+        return self._object("chat.completion.chunk", [choice], **usage)
+
+    def _choice(
+        self, index: int, field: str, message: Json, scores: list[Scored] | None, finish_reason: str | None
+    ) -> Json:
+        content = {field: message} if self._is_chat else {"text": message.get("content", "")}
+        logprobs = None if scores is None else self._logprobs(index, scores)
+        return {"index": index, **content, "logprobs": logprobs, "finish_reason": finish_reason}
+
+    def _logprobs(self, index: int, scores: list[Scored]) -> Json:
+        if self._is_chat:
+            return {"content": [_chat_logprobs(scored) for scored in scores], "refusal": None}
+        tokens = [_token_name(scored.spelling) for scored in scores]
+        lengths = (_characters(scored.spelling) for scored in scores)
+        *offsets, self._offsets[index] = itertools.accumulate(lengths, initial=self._offsets[index])
+        return {
+            "tokens": tokens,
+            "token_logprobs": [scored.logprob for scored in scores],
+            "top_logprobs": [_plain_likeliest(scored) for scored in scores],
+            "text_offset": offsets,
+        }
 
     def _object(self, chat_object: str, choices: list[Json], **more: Json | None) -> Json:
-        is_chat = self.kind == "chat"
+        heading = self._heading
         return {
-            "id": f"{'chatcmpl' if is_chat else 'cmpl'}-{self.request_id}",
-            "object": chat_object if is_chat else "text_completion",
-            "created": self.created,
-            "model": self.model_name,
-            "system_fingerprint": self.version,
+            "id": f"{'chatcmpl' if self._is_chat else 'cmpl'}-{heading.request_id}",
+            "object": chat_object if self._is_chat else "text_completion",
+            "created": heading.created,
+            "model": heading.model_name,
+            "system_fingerprint": heading.version,
             "choices": choices,
             **more,
         }
+
+
+def _token_name(spelling: bytes) -> str:
+    """Part of a character is written as OpenAI writes it, so that different tokens have different names."""
+    try:
+        return spelling.decode()
+    except UnicodeDecodeError:
+        return "bytes:" + "".join(f"\\x{byte:02x}" for byte in spelling)
+
+
+def _characters(spelling: bytes) -> int:
+    """How many begin in these bytes."""
+    return sum(byte & 0xC0 != 0x80 for byte in spelling)
+
+
+def _chat_logprobs(scored: Scored) -> Json:
+    def entry(spelling: bytes, logprob: float | None) -> Json:
+        return {"token": _token_name(spelling), "logprob": logprob, "bytes": list(spelling)}
+
+    likeliest = list(itertools.starmap(entry, scored.likeliest))
+    return entry(scored.spelling, scored.logprob) | {"top_logprobs": likeliest}
+
+
+def _plain_likeliest(scored: Scored) -> Json | None:
+    if scored.logprob is None:
+        return None
+    entries = [*scored.likeliest, (scored.spelling, scored.logprob)]
+    return {_token_name(spelling): logprob for spelling, logprob in entries}

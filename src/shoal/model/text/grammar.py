@@ -16,7 +16,8 @@ _LIMITS = LLParserLimits(verbose_errors=False)  # A verbose error quotes the rep
 
 
 class GrammarFailed(Exception):
-    """The grammar passed one of the parser's limits, so the reply cannot go on."""
+    def __init__(self) -> None:
+        super().__init__("the schema is too intricate for its parser, so the reply cannot go on")
 
 
 class Vocabulary:
@@ -47,12 +48,12 @@ class Vocabulary:
     @cached_property
     def _grammar_ends(self) -> list[int]:
         """A toy never stops by itself, so any special token stands in."""
-        return self.model.manifest.stop_tokens or sorted(self.text._special.values())[:1]
+        return self.model.manifest.stop_tokens or sorted(self.text.special.values())[:1]
 
     @cached_property
     def _guide(self) -> LLTokenizer:
         """Made from the spellings that replies use, so the parser sees just what the reader does."""
-        spellings = [self.text._spell(token) for token in range(self.model.manifest.architecture.vocab)]
+        spellings = [self.text.spell(token) for token in range(self.model.manifest.architecture.vocab)]
         silent = {token for token, spelling in enumerate(spellings) if not spelling}
         special = sorted(silent.union(self._grammar_ends))
         for token in special:

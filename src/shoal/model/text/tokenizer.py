@@ -1,19 +1,18 @@
 """From messages to tokens, and from tokens to streamed text. Tokenizers are byte-level."""
 
 import codecs
-import datetime
-import json
 import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, Literal, NoReturn, TypedDict
+from typing import Any, Literal
 
-import jinja2
-from jinja2.sandbox import ImmutableSandboxedEnvironment
 from tokenizers import Tokenizer
 
 from shoal.errors import BadInput
-from shoal.model.format import Chat, Model
+from shoal.model.format import Model
+from shoal.model.text.chat_types import Message
+from shoal.model.text.fields import RequestError, TooLong
+from shoal.model.text.template import compile_template
 
 FinishReason = Literal["stop", "length"]
 
@@ -22,9 +21,8 @@ FinishReason = Literal["stop", "length"]
 _SHIELD = "\ud800"
 
 
-class Message(TypedDict):
-    role: str
-    content: str
+class Shielded(str):
+    """Text in which whatever still looks like a special token is meant as one."""
 
 
 def byte_alphabet() -> list[str]:
@@ -70,11 +68,13 @@ class Reply:
 class Text:
     def __init__(self, model: Model) -> None:
         self._manifest = model.manifest
+        self.chat_template = model.manifest.chat.template
         self._template = compile_template(model.manifest.chat)
         self._tokenizer = _parse_tokenizer(model.read(model.manifest.tokenizer.hash))
         added = self._tokenizer.get_added_tokens_decoder()
-        self._special = {token.content: index for index, token in added.items() if token.special}
-        any_special = "|".join(map(re.escape, sorted(self._special, key=len, reverse=True))) or "(?!)"
+        self.special = {token.content: index for index, token in added.items() if token.special}
+        self._special_names = {index: name.encode() for name, index in self.special.items()}
+        any_special = "|".join(map(re.escape, sorted(self.special, key=len, reverse=True))) or "(?!)"
         self._special_pattern = re.compile(f"({any_special})")
         self._special_start = re.compile(f"(?={any_special}).", re.DOTALL)
         self._byte_of = {character: bytes([byte]) for byte, character in enumerate(byte_alphabet())}
@@ -89,39 +89,55 @@ class Text:
         ids: list[int] = self._tokenizer.encode_batch_fast([text], add_special_tokens=False)[0].ids
         return ids
 
-    def encode_chat(self, messages: Sequence[Message]) -> list[int]:
+    def encode_chat(self, messages: Sequence[Message], /, **variables: Any) -> list[int]:
         """The prompt for the assistant's next turn. Only the template can place a special token."""
-        shielded = [
-            {**message, "content": self._special_start.sub(rf"\g<0>{_SHIELD}", message["content"])}
-            for message in messages
-        ]
+        values = self._shield_all(variables | {"messages": list(messages), "add_generation_prompt": True})
         try:
-            rendered = self._template.render(messages=shielded, add_generation_prompt=True)
-        except jinja2.TemplateError as error:
-            raise BadInput(f"the model's chat template refuses these messages: {error}") from None
+            rendered = self._template.render(values)
+        except Exception as error:  # A template is a program, and fails in any way on odd values.
+            cause = str(error).replace(_SHIELD, "")[:300]
+            raise RequestError(f"the model's chat template refuses these messages: {cause}") from None
         self._check_length(rendered)
         tokens = []
         for index, part in enumerate(self._special_pattern.split(rendered)):
             if index % 2:
-                tokens.append(self._special[part])
+                tokens.append(self.special[part])
             elif part:
                 tokens += self.encode(part.replace(_SHIELD, ""))
         return tokens
 
-    def reply(self, stop: list[str], max_tokens: int) -> Reply:
-        return Reply(self._spell, self._manifest.stop_tokens, stop, max_tokens)
+    def shield(self, text: str) -> str:
+        if isinstance(text, Shielded) or not self._special_pattern.search(text):
+            return text
+        return self._special_start.sub(rf"\g<0>{_SHIELD}", text)
 
-    def _spell(self, token: int) -> bytes:
+    def reply(self, stop: list[str], max_tokens: int) -> Reply:
+        return Reply(self.spell, self._manifest.stop_tokens, stop, max_tokens)
+
+    def spell(self, token: int) -> bytes:
         if token not in self._spellings:
             piece = self._tokenizer.id_to_token(token) or ""  # The head may have spare rows.
             self._spellings[token] = b"".join(self._byte_of.get(c) or c.encode() for c in piece)
         return self._spellings[token]
 
+    def name(self, token: int) -> bytes:
+        """Its spelling, also for a special token, which a reply leaves out."""
+        return self._special_names.get(token) or self.spell(token)
+
+    def show(self, tokens: Sequence[int]) -> str:
+        return b"".join(map(self.name, tokens)).decode(errors="replace")
+
+    def _shield_all(self, value: Any) -> Any:
+        if isinstance(value, dict):
+            return {self.shield(key): self._shield_all(each) for key, each in value.items()}
+        if isinstance(value, list):
+            return [self._shield_all(each) for each in value]
+        return self.shield(value) if isinstance(value, str) else value
+
     def _check_length(self, text: str) -> None:
         """Refuses what can't fit before spending time on it."""
         if len(text) > self._max_characters:
-            context = self._manifest.architecture.context
-            raise BadInput(f"the model's context is {context} tokens, and the prompt has more")
+            raise TooLong(self._manifest.architecture.context, "the prompt has more")
 
 
 def load_tokenizer(path: Path) -> Tokenizer:
@@ -140,24 +156,3 @@ def _parse_tokenizer(data: bytes) -> Tokenizer:
     tokenizer.no_padding()
     tokenizer.no_truncation()
     return tokenizer
-
-
-def compile_template(chat: Chat) -> jinja2.Template:
-    """With the settings and helpers that Hugging Face's templates expect."""
-
-    def raise_exception(message: str) -> NoReturn:
-        raise jinja2.TemplateError(message)
-
-    def to_json(value: Any, **options: Any) -> str:
-        return json.dumps(value, **{"ensure_ascii": False, **options})
-
-    environment = ImmutableSandboxedEnvironment(
-        trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
-    )
-    environment.filters["tojson"] = to_json
-    try:
-        today = datetime.date.fromisoformat(chat.date)
-        helpers = {"raise_exception": raise_exception, "strftime_now": today.strftime}
-        return environment.from_string(chat.template, globals={**chat.variables, **helpers})
-    except (jinja2.TemplateError, ValueError) as error:
-        raise BadInput(f"the model's chat template is unusable: {error}") from None

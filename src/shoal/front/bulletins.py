@@ -1,0 +1,66 @@
+"""What fronts tell each other: where prompts went, and what clients have seen. Any engine passes it on."""
+
+import asyncio
+import time
+
+import msgspec
+
+from shoal.front.choice import Wish
+from shoal.front.engines import Engines
+from shoal.front.homes import Homes, Marks, Placed
+from shoal.front.traffic import Window
+from shoal.wire.chat_messages import Bulletin
+
+GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine through any front.
+WINDOW_KEPT_S = 3.0
+
+
+class _News(msgspec.Struct):
+    front: str
+    placed: list[Placed] = []
+    window: Window | None = None
+
+
+class Bulletins:
+    def __init__(self, front: str, engines: Engines) -> None:
+        self._front, self._engines = front, engines
+        self._homes = Homes()
+        self._untold: list[Placed] = []
+        self._windows: dict[str, tuple[float, Window]] = {}  # Each with its expiry.
+        engines.on_bulletin = self._hear
+
+    @property
+    def others_windows(self) -> list[Window]:
+        return [window for expiry_s, window in self._windows.values() if expiry_s > time.monotonic()]
+
+    def wish(self, marks: Marks) -> Wish:
+        home, held_tokens = self._homes.of_conversation(marks), self._homes.held_tokens(marks)
+        return Wish(marks.tokens, home, held_tokens, marks.previous_turn is not None)
+
+    def place(self, marks: Marks, engine: str, mirror: str | None) -> None:
+        placed = Placed(marks.turn, marks.prefixes, engine, mirror)
+        self._homes.note(placed, time.monotonic())
+        if not self._untold:
+            asyncio.get_running_loop().call_later(GATHER_S, self._tell_places)
+        self._untold.append(placed)
+
+    def tick(self, window: Window, now_s: float) -> None:
+        self._homes.expire(now_s)
+        self._tell(_News(self._front, window=window))
+
+    def _tell_places(self) -> None:
+        placed, self._untold = self._untold, []
+        self._tell(_News(self._front, placed))
+
+    def _tell(self, news: _News) -> None:
+        if ranked := self._engines.ranked(self._front.encode()):
+            ranked[0].send(Bulletin(msgspec.msgpack.encode(news)))
+
+    def _hear(self, data: bytes) -> None:
+        news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
+        if news.front == self._front:
+            return
+        for placed in news.placed:
+            self._homes.note(placed, now_s)
+        if news.window:
+            self._windows[news.front] = now_s + WINDOW_KEPT_S, news.window

@@ -1,0 +1,194 @@
+"""One open request: its headers, its chats, and the reply as it goes out, whole or streamed."""
+
+import asyncio
+import contextlib
+import math
+import re
+import uuid
+from functools import partial
+
+from aiohttp import web
+
+from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S
+from shoal.front.admission import Admitted
+from shoal.front.chat import Chat, OnPiece
+from shoal.front.checkpoints import Checkpoints
+from shoal.front.errors import ApiError
+from shoal.front.events import EventStream, Outlet, PaddedJson
+from shoal.front.http import json_response
+from shoal.front.sealing import Seal
+from shoal.model.text.body import Request
+from shoal.model.text.completion import Completion, Heading
+from shoal.model.text.markup import NO_MARKUP
+from shoal.model.text.response import Format, format_of
+from shoal.model.text.transcript import Answer, Scored, Transcript
+
+MAX_QUEUED_S = 600.0  # A request that could not start within this is refused.
+ENGINE_ANSWER_S = 2.0  # How long the headers wait to hear whether an engine takes the chat.
+SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.
+
+_REQUEST_ID = re.compile(r"[ -~]{1,255}")
+
+
+def _deadline_s(request: web.Request) -> float:
+    try:
+        deadline_s = float(request.headers.get("X-Deadline-Seconds", DEFAULT_DEADLINE_S))
+    except ValueError:
+        deadline_s = math.nan
+    if not 0 < deadline_s <= MAX_DEADLINE_S:
+        message = f"X-Deadline-Seconds must be a number above 0 and at most {MAX_DEADLINE_S:.0f}."
+        raise ApiError(400, "bad_input", message, param="X-Deadline-Seconds")
+    return deadline_s
+
+
+def _given_id(request: web.Request) -> str | None:
+    request_id = request.headers.get("Idempotency-Key")
+    if request_id is not None and not _REQUEST_ID.fullmatch(request_id):
+        message = "Idempotency-Key must be 1 to 255 printable ASCII characters."
+        raise ApiError(400, "bad_input", message, param="Idempotency-Key")
+    return request_id
+
+
+async def _until_taken(chat: Chat, patience_s: float) -> None:
+    """So that a refusal has its own status, and is not a stream's last event."""
+    done = chat.begin(patience_s)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(ENGINE_ANSWER_S):
+            await chat.answered.wait()
+    if done.done() and not chat.tokens:
+        done.result()
+
+
+class _Streamer:
+    def __init__(self, events: EventStream, form: Format) -> None:
+        self._events, self._format = events, form
+
+    def begin(self, index: int, so_far: Transcript | Answer) -> OnPiece:
+        """Sends what the choice has, and returns how to send more."""
+        events, form = self._events, self._format
+        events.send(form.begin(index, so_far.markup))
+        send: OnPiece = partial(self._piece, index)
+        if isinstance(form, Completion) and so_far.markup == NO_MARKUP and so_far.scores is None:
+            send = events.text_sender(partial(form.plain_piece, index))
+        for at, piece in enumerate(so_far.pieces):
+            send(piece, so_far.scores[at] if so_far.scores else None)
+        return send
+
+    def end(self, index: int, answer: Answer) -> None:
+        self._events.send(self._format.end(index, answer))
+
+    def _piece(self, index: int, text: str, scored: Scored | None) -> None:
+        self._events.send(self._format.piece(index, text, scored))
+
+
+class Exchange:
+    def __init__(self, request: web.Request, checkpoints: Checkpoints) -> None:
+        self.request = request
+        self.deadline_s = _deadline_s(request)
+        self.given_id = _given_id(request)
+        self.request_id = self.given_id or uuid.uuid4().hex
+        self.running: list[Chat] = []
+        self.computed: list[Answer] = []
+        self.outlet: Outlet | None = None
+        self._checkpoints = checkpoints
+        self._format: Format | None = None
+
+    @property
+    def waiting_for(self) -> str | None:
+        return next((chat.waiting_for for chat in self.running if chat.waiting_for), None)
+
+    def tick(self) -> None:
+        if self.outlet:
+            self.outlet.tick(self._note())
+
+    def fail(self, error: ApiError) -> web.StreamResponse:
+        """Once the headers are out, the error has to go into the body."""
+        if self.outlet is None or self._format is None:
+            raise error from None
+        self.outlet.fail(self._format.failure(error.body()))
+        return self.outlet.response
+
+    async def reply(self, request: Request, admitted: Admitted, lanes: int) -> web.StreamResponse:
+        """At most `lanes` choices run at once."""
+        binding = admitted.binding
+        heading = Heading(
+            request=request,
+            request_id=self.request_id,
+            created=int(binding.created_s),
+            model_name=binding.model_name,
+            version=binding.version,
+            seed=binding.seed,
+        )
+        self._format = format_of(heading)
+        headers = {"X-Request-Id": self.request_id, "X-Seed": str(binding.seed)}
+        send = self._stream if request.stream else self._whole
+        try:
+            if admitted.chats:
+                await _until_taken(admitted.chats[0], min(self.deadline_s, MAX_QUEUED_S))
+            return await send(self._format, headers, admitted, lanes)
+        finally:
+            for chat in admitted.chats:
+                chat.stop()
+
+    async def _whole(
+        self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: int
+    ) -> web.StreamResponse:
+        computing = asyncio.create_task(self._compute(admitted, lanes, None))
+        try:
+            await asyncio.wait([computing], timeout=SILENT_S)
+            padded = None if computing.done() else await PaddedJson.open(self.request, headers)
+            self.outlet = padded
+            answers = await computing
+        finally:
+            computing.cancel()
+        is_large = answers[0].scores is not None
+        whole = await asyncio.to_thread(form.whole, answers) if is_large else form.whole(answers)
+        if padded is None:
+            return json_response(whole, headers=headers)
+        padded.send(whole)
+        return padded.response
+
+    async def _stream(
+        self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: int
+    ) -> web.StreamResponse:
+        events = self.outlet = await EventStream.open(self.request, headers)
+        streamer = _Streamer(events, form)
+        events.send(form.opening())
+        for index, answer in enumerate(admitted.answers):
+            streamer.begin(index, answer)
+            streamer.end(index, answer)
+        events.send(form.closing(await self._compute(admitted, lanes, streamer)))
+        return events.response
+
+    async def _compute(self, admitted: Admitted, lanes: int, streamer: _Streamer | None) -> list[Answer]:
+        free_lanes = asyncio.Semaphore(lanes)
+
+        async def run(index: int, chat: Chat) -> Answer:
+            async with free_lanes:
+                if streamer:
+                    chat.on_piece = streamer.begin(index, chat.transcript)
+                answer = await self._run(chat, admitted.seal)
+                if streamer:
+                    streamer.end(index, answer)
+                return answer
+
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(run(index, chat)) for index, chat in enumerate(admitted.chats)]
+        except ExceptionGroup as failures:
+            raise failures.exceptions[0] from None
+        self.computed = [task.result() for task in tasks]
+        return admitted.answers or self.computed
+
+    async def _run(self, chat: Chat, seal: Seal) -> Answer:
+        self.running.append(chat)
+        with self._checkpoints.following(chat.key, seal, chat.progress):
+            answer = await chat.begin()
+        self.running.remove(chat)  # One that broke off stays, to say what it was waiting for.
+        return answer
+
+    def _note(self) -> str:
+        if self.waiting_for:
+            return f"waiting for a device to hold {self.waiting_for}"
+        waits_s = [chat.expected_wait_s for chat in self.running if chat.expected_wait_s is not None]
+        return f"waiting in line, about {math.ceil(min(waits_s))} s" if waits_s else "keep-alive"

@@ -1,0 +1,79 @@
+"""Which web pages may use a cluster. No I/O.
+
+Where keys are needed, any may: a key travels in a header and never in a cookie, so a stranger's page
+gains nothing by calling. Without keys, reaching the port is enough, and every page in a visitor's
+browser reaches it. Withholding CORS headers would not do then, since a plain POST needs no preflight.
+"""
+
+import ipaddress
+from collections.abc import Iterable
+from urllib.parse import urlsplit
+
+from shoal.cluster.settings import Settings
+from shoal.front.errors import ApiError
+
+# No stranger can register a name that ends so, nor one without a dot.
+_PRIVATE_ENDINGS = (".localhost", ".local", ".internal", ".home.arpa")
+_DEFAULT_PORTS = {"http": 80, "https": 443}
+
+_Site = tuple[str, str, int | None]  # Scheme, host and port.
+
+
+def _site(url: str) -> _Site:
+    try:
+        parts = urlsplit(url)
+        return (
+            parts.scheme,
+            (parts.hostname or "").rstrip("."),
+            parts.port or _DEFAULT_PORTS.get(parts.scheme),
+        )
+    except ValueError:
+        return "", "", None
+
+
+def _address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        return None
+
+
+def _is_loopback(host: str) -> bool:
+    address = _address(host)
+    return address.is_loopback if address else f".{host}".endswith(".localhost")
+
+
+class Sites:
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self.allows_all = settings.needs_keys or "*" in settings.allowed_origins
+        self.follow([])
+
+    def follow(self, front_urls: Iterable[str]) -> None:
+        urls = [self._settings.url, *self._settings.allowed_origins, *front_urls]
+        self._own = {site for site in map(_site, urls) if site[0]}
+
+    def refusal(self, host: str, origin: str | None) -> ApiError | None:
+        """`host` and `origin` are the request's headers."""
+        if self.allows_all:
+            return None
+        if not self._is_our_name(_site(f"//{host}")[1]):
+            return _refusal("does not answer under that host name")
+        if origin is not None and not self._is_our_page(_site(origin), host):
+            return _refusal("does not serve other sites' pages")
+        return None
+
+    def _is_our_name(self, name: str) -> bool:
+        """A stranger can point a name of theirs at this address, but can't show a certificate for it."""
+        if self._settings.uses_tls or _address(name) or "." not in name or name.endswith(_PRIVATE_ENDINGS):
+            return True
+        return any(name == own for _, own, _ in self._own)
+
+    def _is_our_page(self, page: _Site, host: str) -> bool:
+        scheme, name, _ = page
+        return bool(name) and (page in self._own or _is_loopback(name) or page == _site(f"{scheme}://{host}"))
+
+
+def _refusal(cause: str) -> ApiError:
+    message = f"This cluster needs no keys, so it {cause}. Its setting `allowed_origins` can name more."
+    return ApiError(403, "origin_not_allowed", message)

@@ -1,0 +1,259 @@
+"""OpenAI's request bodies, in a form that does not depend on the model's version."""
+
+import re
+from typing import Annotated, Any, Literal, Self
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import replace
+
+from shoal.model.format import Manifest
+from shoal.model.text.chat_types import Function, Message, ResponseFormat, SentMessage, Tool, ToolChoice
+from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
+from shoal.model.text.options import PLAIN, Options
+from shoal.model.text.response_request import as_chat_body
+
+MAX_MESSAGES = 2048
+MAX_STOPS = 4
+MAX_STOP_CHARACTERS = 256
+MAX_CHOICES = 128
+MAX_TOOLS = 128
+MAX_BIASES = 1024
+MAX_LOGPROBS = 20
+
+Kind = Literal["chat", "completion", "response"]
+
+_Count = Annotated[int, Meta(ge=1, le=2**31)]
+_Share = Annotated[float, Meta(ge=0, le=1)]
+_Penalty = Annotated[float, Meta(ge=-2, le=2)]
+_Logprobs = Annotated[int, Meta(ge=0, le=MAX_LOGPROBS)]
+_Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
+_TokenId = Annotated[str, Meta(pattern=r"\A[0-9]{1,7}\Z")]
+_VERSION = re.compile(r"[0-9a-f]{12,64}")
+_OUR_VARIABLES = {"messages", "tools", "add_generation_prompt"}
+
+
+class _StreamOptions(msgspec.Struct):
+    include_usage: bool | None = None
+
+
+_OPTION_TYPES: dict[str, Any] = {
+    "top_k": Annotated[int, Meta(ge=-1, le=2**31)],
+    "min_p": _Share,
+    "frequency_penalty": _Penalty,
+    "presence_penalty": _Penalty,
+    "repetition_penalty": Annotated[float, Meta(ge=0.01, le=100)],
+    "ignore_eos": bool,
+}
+_COMMON_TYPES: dict[str, Any] = {
+    **_OPTION_TYPES,
+    "model": Annotated[str, Meta(max_length=256)],
+    "stream": bool,
+    "stream_options": _StreamOptions,
+    "temperature": Annotated[float, Meta(ge=0, le=2)],
+    "top_p": _Share,
+    "stop": _Stop | Annotated[list[_Stop], Meta(max_length=MAX_STOPS)],
+    "seed": Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)],
+    "n": Annotated[int, Meta(ge=1, le=MAX_CHOICES)],
+    "logit_bias": Annotated[
+        dict[_TokenId, Annotated[float, Meta(ge=-100, le=100)]], Meta(max_length=MAX_BIASES)
+    ],
+    "response_format": ResponseFormat,
+}
+_CHAT_TYPES: dict[str, Any] = {
+    **_COMMON_TYPES,
+    "messages": Annotated[list[SentMessage], Meta(min_length=1, max_length=MAX_MESSAGES)],
+    "max_tokens": _Count,
+    "max_completion_tokens": _Count,
+    "logprobs": bool,
+    "top_logprobs": _Logprobs,
+    "tools": Annotated[list[Tool], Meta(max_length=MAX_TOOLS)],
+    "tool_choice": ToolChoice,
+    "parallel_tool_calls": Any,
+    "reasoning_effort": Annotated[str, Meta(max_length=16)],
+    "chat_template_kwargs": Json,
+}
+_COMPLETION_TYPES: dict[str, Any] = {
+    **_COMMON_TYPES,
+    "prompt": str | list[str | int | list[int]],
+    "max_tokens": Annotated[int, Meta(ge=0, le=2**31)],
+    "logprobs": _Logprobs,
+    "echo": bool,
+}
+
+
+class Tools(msgspec.Struct, frozen=True):
+    functions: list[Function]
+    callable: list[str]  # The names of those that the reply may call.
+    is_required: bool
+    is_parallel: bool
+
+
+class Extras(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A request id is bound to this, so a new field needs a default that changes nothing."""
+
+    options: Options = PLAIN
+    n: int = 1
+    echo: bool = False
+    tools: Tools | None = None
+    schema: Json | None = None
+    variables: Json | None = None  # For the chat template.
+
+
+class Defaults(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a model's version makes of the parameters that a request leaves out."""
+
+    sampling: dict[str, float] = {}
+    can_skip_thinking: bool = False
+
+    @classmethod
+    def of(cls, manifest: Manifest) -> Self:
+        # The first imports lack this variable. Their replies, which may not change, ignore the effort.
+        heeds_effort = "tools" in manifest.chat.variables
+        return cls(manifest.sampling_defaults, heeds_effort and "enable_thinking" in manifest.chat.template)
+
+
+class Request(msgspec.Struct, frozen=True, kw_only=True):
+    kind: Kind
+    model: str | None
+    messages: list[Message]  # Empty for a completion.
+    prompts: list[str | list[int]]  # For a chat, one empty string.
+    stream: bool
+    include_usage: bool
+    temperature: float
+    top_p: float
+    max_tokens: int | None
+    stop: list[str]
+    seed: int | None
+    extras: Extras
+    shuns_thinking: bool
+    given: frozenset[str]  # The parameters that the body has.
+
+    @property
+    def pinned_version(self) -> str | None:
+        """The version's hash, or its beginning, if that stands in place of the model's name."""
+        name = (self.model or "").lower()
+        return name if _VERSION.fullmatch(name) else None
+
+    @property
+    def prompt_param(self) -> str:
+        return {"chat": "messages", "completion": "prompt", "response": "input"}[self.kind]
+
+    def with_defaults(self, defaults: Defaults) -> Self:
+        missing: Json = {name: value for name, value in defaults.sampling.items() if name not in self.given}
+        temperature = float(missing.pop("temperature", self.temperature))
+        top_p = float(missing.pop("top_p", self.top_p))
+        extras = replace(self.extras, options=_with_options(self.extras.options, missing))
+        if self.shuns_thinking and defaults.can_skip_thinking:
+            extras = replace(extras, variables={"enable_thinking": False} | (extras.variables or {}))
+        return replace(self, temperature=temperature, top_p=top_p, extras=extras)
+
+    def content(self) -> list[object]:
+        """All that the answer depends on, however it was spelled. Stored ids hold a hash of this."""
+        messages = [list(message.values()) for message in self.messages]
+        prompt = self.prompts[0] if len(self.prompts) == 1 else self.prompts
+        extras = [] if self.extras == Extras() else [self.extras]
+        return [
+            messages,
+            prompt,
+            self.temperature,
+            self.top_p,
+            self.max_tokens,
+            self.stop,
+            self.seed,
+            *extras,
+        ]
+
+
+def parse_request(body: bytes, kind: Kind) -> Request:
+    given = decode_body(body)
+    if kind == "response":
+        given = as_chat_body(given)
+    fields = check_fields(given, _COMPLETION_TYPES if kind == "completion" else _CHAT_TYPES)
+    required = "prompt" if kind == "completion" else "messages"
+    if required not in fields:
+        raise RequestError(f"'{required}' is required", required)
+    stop = fields.get("stop", [])
+    request = Request(
+        kind=kind,
+        model=fields.get("model"),
+        messages=[message.plain() for message in fields.get("messages", [])],
+        prompts=_prompts(fields.get("prompt", "")),
+        stream=fields.get("stream", False),
+        include_usage=bool(fields.get("stream_options", _StreamOptions()).include_usage),
+        temperature=fields.get("temperature", 1.0),
+        top_p=fields.get("top_p", 1.0),
+        max_tokens=fields.get("max_completion_tokens", fields.get("max_tokens")),
+        stop=[stop] if isinstance(stop, str) else stop,
+        seed=fields.get("seed"),
+        extras=_extras(fields),
+        shuns_thinking=fields.get("reasoning_effort") == "none",
+        given=frozenset(fields),
+    )
+    _check_together(request)
+    return request
+
+
+def _check_together(request: Request) -> None:
+    extras = request.extras
+    if len(request.prompts) * extras.n > MAX_CHOICES:
+        raise RequestError(f"prompts times n can be at most {MAX_CHOICES}", "prompt")
+    if request.max_tokens == 0 and not extras.echo:
+        raise RequestError("'max_tokens' can be 0 only with 'echo'", "max_tokens")
+    if extras.options.ignore_eos and (extras.tools or extras.schema is not None):
+        raise RequestError("'ignore_eos' does not go with tools or a response format", "ignore_eos")
+    if taken := _OUR_VARIABLES.intersection(extras.variables or {}):
+        raise RequestError(f"'chat_template_kwargs' may not set '{min(taken)}'", "chat_template_kwargs")
+
+
+def _prompts(prompt: str | list[Any]) -> list[str | list[int]]:
+    if isinstance(prompt, str) or all(isinstance(token, int) for token in prompt):
+        return [prompt]
+    if any(isinstance(each, int) for each in prompt):
+        raise RequestError("a batch holds strings or lists of token ids", "prompt")
+    return prompt
+
+
+def _extras(fields: Json) -> Extras:
+    biases = {int(token): bias for token, bias in fields.get("logit_bias", {}).items() if bias}
+    options = Options(logit_bias=tuple(sorted(biases.items())), logprobs=_logprobs(fields))
+    return Extras(
+        options=_with_options(options, {name: fields[name] for name in _OPTION_TYPES if name in fields}),
+        n=fields.get("n", 1),
+        echo=fields.get("echo", False),
+        tools=_tools(fields),
+        schema=fields.get("response_format", ResponseFormat("text")).schema(),
+        variables=dict(sorted(fields.get("chat_template_kwargs", {}).items())) or None,
+    )
+
+
+def _with_options(options: Options, changes: Json) -> Options:
+    """A value that equals its default becomes that very object, which an encoding leaves out."""
+    changes = changes | {"top_k": max(int(changes.get("top_k", options.top_k)), 0)}
+    differing = {name: value for name, value in changes.items() if value != getattr(options, name)}
+    changed = replace(options, **differing)
+    return PLAIN if changed == PLAIN else changed
+
+
+def _logprobs(fields: Json) -> int | None:
+    if fields.get("logprobs") is True:
+        return int(fields.get("top_logprobs", 0))
+    if fields.get("top_logprobs"):
+        raise RequestError("'top_logprobs' needs 'logprobs'", "top_logprobs")
+    return fields.get("logprobs")
+
+
+def _tools(fields: Json) -> Tools | None:
+    functions = [tool.function for tool in fields.get("tools", [])]
+    choice = fields.get("tool_choice", "auto")
+    if choice == "none" or (choice == "auto" and not functions):
+        return None
+    names = [function.name for function in functions]
+    if len(set(names)) < len(names):
+        raise RequestError("two tools have the same name", "tools")
+    is_parallel = fields.get("parallel_tool_calls") is not False
+    if not isinstance(choice, str):
+        names, is_parallel = [name for name in names if name == choice.function.name], False
+    if not names:
+        raise RequestError("'tool_choice' asks for a tool that is not in 'tools'", "tool_choice")
+    return Tools(functions, names, choice != "auto", is_parallel)

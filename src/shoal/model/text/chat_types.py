@@ -1,0 +1,111 @@
+"""The nested parts of a chat request: messages, tools and response formats."""
+
+import contextlib
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from shoal.model.text.fields import Json, RequestError
+
+Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.:/-]{1,128}\Z")]
+Message = dict[str, Any]  # As chat templates take it: `role`, `content`, and what tools add.
+
+
+class _Part(msgspec.Struct):
+    type: Literal["text"]
+    text: str
+
+
+class _Called(msgspec.Struct):
+    name: Name
+    arguments: str = "{}"
+
+
+class _Call(msgspec.Struct):
+    function: _Called
+    id: str | None = None
+
+
+class SentMessage(msgspec.Struct):
+    role: Literal["system", "developer", "user", "assistant", "tool"]
+    content: str | list[_Part] | None = None
+    tool_calls: list[_Call] | None = None
+    tool_call_id: Any = None
+    reasoning_content: Any = None
+    function_call: Any = None
+    audio: Any = None
+
+    def plain(self) -> Message:
+        for name in ("function_call", "audio"):
+            if getattr(self, name):
+                raise RequestError(f"'{name}' in a message is not supported", "messages")
+        content = self.content
+        if content is None and self.role != "assistant":
+            raise RequestError(f"a {self.role} message needs 'content'", "messages")
+        if isinstance(content, list):
+            content = "\n".join(part.text for part in content)
+        message: Message = {"role": "system" if self.role == "developer" else self.role}
+        return message | {"content": content or ""} | self._about_tools()
+
+    def _about_tools(self) -> Message:
+        if self.role == "tool" and isinstance(self.tool_call_id, str):
+            return {"tool_call_id": self.tool_call_id}
+        if not self.tool_calls:
+            return {}
+        if self.role != "assistant":
+            raise RequestError("only an assistant message may have 'tool_calls'", "messages")
+        about: Message = {"tool_calls": [_plain_call(call) for call in self.tool_calls]}
+        # Thinking is read back only where it led to a call, as the models that think expect.
+        if isinstance(self.reasoning_content, str):
+            about["reasoning_content"] = self.reasoning_content
+        return about
+
+
+def _plain_call(call: _Call) -> Json:
+    """Templates take the arguments as an object. Those of a call that was cut short stay text."""
+    arguments: Json | str = call.function.arguments
+    with contextlib.suppress(msgspec.DecodeError, RecursionError):
+        arguments = msgspec.json.decode(call.function.arguments or "{}", type=Json)
+    function = {"name": call.function.name, "arguments": arguments}
+    return {"id": call.id or "", "type": "function", "function": function}
+
+
+class Function(msgspec.Struct, frozen=True, omit_defaults=True):
+    name: Name
+    description: str | None = None
+    parameters: Json | None = None
+    strict: bool | None = None
+
+
+class Tool(msgspec.Struct):
+    type: Literal["function"]
+    function: Function
+
+
+class _Named(msgspec.Struct):
+    name: str
+
+
+class NamedTool(msgspec.Struct):
+    type: Literal["function"]
+    function: _Named
+
+
+ToolChoice = Literal["none", "auto", "required"] | NamedTool
+
+
+class _Schema(msgspec.Struct):
+    schema: Json = {}
+
+
+class ResponseFormat(msgspec.Struct):
+    type: Literal["text", "json_object", "json_schema"]
+    json_schema: _Schema | None = None
+
+    def schema(self) -> Json | None:
+        if self.type != "json_schema":
+            return {"type": "object"} if self.type == "json_object" else None
+        if self.json_schema is None:
+            raise RequestError("the format 'json_schema' needs a 'json_schema'", "response_format")
+        return self.json_schema.schema

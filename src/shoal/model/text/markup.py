@@ -1,0 +1,126 @@
+"""Splits a reply's text, as it comes, into thinking, content and calls of tools."""
+
+import re
+from collections.abc import Callable, Iterator
+from typing import Literal, NamedTuple
+
+import msgspec
+
+THINK, END_THINK = "<think>", "</think>"
+
+# The grammar leaves a model no other way to begin a call.
+_CALL_HEAD = re.compile(r'\{"name": "([^"]+)", "arguments": ')
+
+
+class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Which marks in one reply mean something."""
+
+    thinking: Literal["no", "may", "begun"] = "no"  # "begun": the prompt ends with the opening mark.
+    opener: str = ""  # What begins the calls.
+    calls_anywhere: bool = False  # Otherwise they can only stand in place of the content.
+
+
+NO_MARKUP = Markup()
+
+
+class Part(NamedTuple):
+    kind: Literal["reasoning", "content", "call", "arguments"]
+    text: str  # Of a call, its function's name.
+
+
+class Splitter:
+    """What may turn out to be a mark, or the white space before one, is held back until that is known."""
+
+    def __init__(self, markup: Markup) -> None:
+        self.calls = 0
+        self._markup = markup
+        self._held = ""
+        self._is_over = False
+        self._trims = markup.thinking == "begun"  # White space after a mark is dropped.
+        self._depth, self._in_string, self._escaped = 0, False, False
+        first = {"no": self._before_content, "may": self._before_thinking, "begun": self._thinking}
+        self._state: Callable[[], Iterator[Part]] = first[markup.thinking]
+
+    def feed(self, text: str) -> list[Part]:
+        self._held += text
+        parts: list[Part] = []
+        state = None
+        while state != self._state:
+            state = self._state
+            if self._trims:
+                self._held = self._held.lstrip()
+                self._trims = not self._held
+            parts += (part for part in state() if part.text)
+        return parts
+
+    def finish(self) -> list[Part]:
+        self._is_over = True
+        return self.feed("")
+
+    def _before_thinking(self) -> Iterator[Part]:
+        self._branch(THINK, self._thinking, self._before_content)
+        yield from ()
+
+    def _thinking(self) -> Iterator[Part]:
+        exits = {END_THINK: self._before_content}
+        if self._markup.calls_anywhere:
+            exits[self._markup.opener] = self._before_call
+        yield Part("reasoning", self._text_until(exits))
+
+    def _before_content(self) -> Iterator[Part]:
+        if self._markup.opener:
+            self._branch(self._markup.opener, self._before_call, self._content)
+        else:
+            self._state = self._content
+        yield from ()
+
+    def _content(self) -> Iterator[Part]:
+        exits = {self._markup.opener: self._before_call} if self._markup.calls_anywhere else {}
+        yield Part("content", self._text_until(exits))
+
+    def _before_call(self) -> Iterator[Part]:
+        if head := _CALL_HEAD.search(self._held):
+            self._held, self._state = self._held[head.end() :], self._arguments
+            self.calls += 1
+            yield Part("call", head[1])
+
+    def _arguments(self) -> Iterator[Part]:
+        end = next((at + 1 for at, character in enumerate(self._held) if self._closes(character)), None)
+        if end:
+            self._state = self._before_call
+        yield Part("arguments", self._take(end or len(self._held)))
+
+    def _closes(self, character: str) -> bool:
+        """Whether this is the last character of the arguments' object."""
+        if self._in_string:
+            self._in_string = self._escaped or character != '"'
+            self._escaped = not self._escaped and character == "\\"
+            return False
+        self._in_string = character == '"'
+        self._depth += (character == "{") - (character == "}")
+        return character == "}" and not self._depth
+
+    def _branch(
+        self, mark: str, marked: Callable[[], Iterator[Part]], unmarked: Callable[[], Iterator[Part]]
+    ) -> None:
+        start = self._held.lstrip()
+        if start.startswith(mark):
+            self._held, self._state, self._trims = start.removeprefix(mark), marked, True
+        elif self._is_over or not mark.startswith(start):
+            self._state = unmarked
+
+    def _text_until(self, exits: dict[str, Callable[[], Iterator[Part]]]) -> str:
+        held = self._held
+        if found := [(held.index(mark), mark) for mark in exits if mark in held]:
+            at, mark = min(found)
+            self._held, self._state, self._trims = held[at + len(mark) :], exits[mark], True
+            return held[:at].rstrip()
+        if self._is_over or not exits:
+            return self._take(len(held))
+        tails = range(max(len(held) - max(map(len, exits)), 0), len(held) + 1)
+        end = next(at for at in tails if any(mark.startswith(held[at:]) for mark in exits))
+        return self._take(len(held[:end].rstrip()))
+
+    def _take(self, count: int) -> str:
+        taken, self._held = self._held[:count], self._held[count:]
+        return taken

@@ -1,0 +1,102 @@
+"""A body for /v1/responses, as the chat request that means the same. Nothing is kept between requests."""
+
+from typing import Any, Literal
+
+import msgspec
+
+from shoal.model.text.fields import Json, RequestError, convert
+
+_STATELESS = "this server keeps no responses: send the whole conversation as 'input', with 'store' false"
+_REFUSED = ("messages", "n", "logprobs", "top_logprobs")
+
+
+class _Part(msgspec.Struct):
+    type: Literal["input_text", "output_text", "reasoning_text"]
+    text: str
+
+
+class _Message(msgspec.Struct, tag="message"):
+    role: Literal["system", "developer", "user", "assistant"]
+    content: str | list[_Part]
+
+
+class _Call(msgspec.Struct, tag="function_call"):
+    call_id: str
+    name: str
+    arguments: str
+
+
+class _Output(msgspec.Struct, tag="function_call_output"):
+    call_id: str
+    output: str | list[_Part]
+
+
+class _Reasoning(msgspec.Struct, tag="reasoning"):
+    content: list[_Part] | None = None
+
+
+class _Text(msgspec.Struct):
+    format: Json | None = None
+
+
+def as_chat_body(given: Json) -> Json:
+    body = {name: value for name, value in given.items() if value is not None}
+    for name in ("previous_response_id", "conversation"):
+        if name in body:
+            raise RequestError(_STATELESS, name)
+    for name in _REFUSED:
+        if body.pop(name, None):
+            raise RequestError(f"the parameter '{name}' is not supported on this route", name)
+    if "message.output_text.logprobs" in _take(body, "include", list[str], []):
+        raise RequestError("log-probabilities are not supported on this route", "include")
+    if "input" not in body:
+        raise RequestError("'input' is required", "input")
+    instructions = _take(body, "instructions", str, "")
+    body["messages"] = [{"role": "system", "content": instructions}] if instructions else []
+    body["messages"] += _messages(_take(body, "input", str | list[Json], ""))
+    body["max_completion_tokens"] = _take(body, "max_output_tokens", int, None)
+    body["reasoning_effort"] = _take(body, "reasoning", Json, {}).get("effort")
+    body["tools"] = [_nested(tool, "function") for tool in _take(body, "tools", list[Json], [])]
+    if isinstance(body.get("tool_choice"), dict):
+        body["tool_choice"] = _nested(body["tool_choice"], "function")
+    if text_format := _take(body, "text", _Text, _Text()).format:
+        body["response_format"] = _nested(text_format, "json_schema")
+    return body
+
+
+def _take(body: Json, name: str, kind: Any, default: Any) -> Any:
+    return convert(name, body.pop(name), kind) if name in body else default
+
+
+def _nested(flat: Json, name: str) -> Json:
+    return {"type": flat.get("type"), name: flat}
+
+
+def _messages(items: str | list[Json]) -> list[Json]:
+    if isinstance(items, str):
+        return [{"role": "user", "content": items}]
+    messages: list[Json] = []
+    thought = None
+    for sent in items:
+        if sent.get("type") == "item_reference":
+            raise RequestError(_STATELESS, "input")
+        match convert("input", {"type": "message"} | sent, _Message | _Call | _Output | _Reasoning):
+            case _Message(role, content):
+                messages.append({"role": role, "content": _joined(content)})
+                thought = thought if role == "assistant" else None
+            case _Output(call_id, output):
+                messages.append({"role": "tool", "tool_call_id": call_id, "content": _joined(output)})
+                thought = None
+            case _Reasoning(parts):
+                thought = _joined(parts or [])
+            case _Call(call_id, name, arguments):
+                if not messages or messages[-1]["role"] != "assistant":
+                    messages.append({"role": "assistant"})
+                call = {"id": call_id, "function": {"name": name, "arguments": arguments}}
+                messages[-1].setdefault("tool_calls", []).append(call)
+                messages[-1]["reasoning_content"] = thought
+    return messages
+
+
+def _joined(content: str | list[_Part]) -> str:
+    return content if isinstance(content, str) else "\n".join(part.text for part in content)

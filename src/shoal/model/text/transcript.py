@@ -1,0 +1,70 @@
+"""One choice's tokens, as text and scores that outlive the version's tokenizer."""
+
+import msgspec
+
+from shoal.model.text.grammar import Vocabulary
+from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
+from shoal.model.text.request import Resolved
+from shoal.model.text.scores import Scores
+from shoal.model.text.tokenizer import FinishReason, Reply
+
+
+class Scored(msgspec.Struct, frozen=True, array_like=True):
+    spelling: bytes
+    logprob: float | None  # None for a prompt's first token.
+    likeliest: list[tuple[bytes, float]]
+
+
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
+    pieces: list[str]  # One for each token.
+    finish_reason: FinishReason
+    digest: bytes
+    prompt_tokens: int
+    cached_tokens: int
+    markup: Markup = NO_MARKUP
+    scores: list[Scored] | None = None  # One for each piece.
+    echoed: int = 0  # How many of the pieces repeat the prompt.
+
+
+class Transcript:
+    def __init__(self, vocabulary: Vocabulary, resolved: Resolved) -> None:
+        self._text, self._resolved = vocabulary.text, resolved
+        self.markup = markup = resolved.markup
+        marks = [markup.opener] + ([] if markup.thinking == "no" else [THINK, END_THINK])
+        shown = {self._text.special[mark]: mark.encode() for mark in marks if mark in self._text.special}
+        spell = self._text.spell
+        self._reply = Reply(
+            (lambda token: shown.get(token) or spell(token)) if shown else spell,
+            vocabulary.end_tokens(resolved.options),
+            resolved.stop,
+            resolved.max_tokens,
+        )
+        self.pieces: list[str] = []
+        self.scores: list[Scored] | None = None if resolved.options.logprobs is None else []
+        self._echoed = 0
+        if resolved.echo is not None:
+            self._echoed = 1 + len(resolved.options.dictated)
+            self.pieces.append(resolved.echo)
+            if self.scores is not None:
+                self.scores.append(Scored(self._text.name(resolved.prompt[0]), None, []))
+
+    @property
+    def finish_reason(self) -> FinishReason | None:
+        if not self._resolved.max_tokens and len(self.pieces) == self._echoed:
+            return "length"
+        return self._reply.finish_reason
+
+    def push(self, token: int, packed_scores: bytes) -> tuple[str, Scored | None]:
+        piece = "" if len(self.pieces) < self._echoed else self._reply.push(token)
+        self.pieces.append(piece)
+        if self.scores is None:
+            return piece, None
+        logprob, likeliest = Scores.unpack(packed_scores)
+        name = self._text.name
+        self.scores.append(Scored(name(token), logprob, [(name(other), each) for other, each in likeliest]))
+        return piece, self.scores[-1]
+
+    def answer(self, digest: bytes, cached_tokens: int) -> Answer:
+        assert self.finish_reason is not None
+        usage = self._resolved.prompt_tokens, cached_tokens
+        return Answer(self.pieces, self.finish_reason, digest, *usage, self.markup, self.scores, self._echoed)
