@@ -7,7 +7,7 @@ import random
 
 from shoal.cluster.role import Role, run_role
 from shoal.model.text.tokenizer import Text
-from shoal.wire.chat_messages import Load, Start, Started, Stop, ToEngine, Token
+from shoal.wire.chat_messages import Load, Start, Started, Stop, ToEngine, Token, Watch
 from shoal.wire.peers import Link, serve
 
 GAP_S = 1.25
@@ -28,7 +28,7 @@ async def main(role: Role) -> None:
             link.send(Started(message.stream, 0))
         elif isinstance(message, Stop):
             del turns[turn_of.pop((link, message.stream))][link, message.stream]
-        else:
+        elif isinstance(message, Watch):
             link.send(Load(0, ROOM, []))
 
     await serve(role.settings.listen, role.peer_port, role.security, ToEngine, receive)
