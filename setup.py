@@ -15,7 +15,7 @@ MSVC_FLAGS = ["/O2", "/fp:precise", "/std:c11", "/experimental:c11atomics"]  # V
 class BuildKernels(build_ext):
     def build_extensions(self) -> None:
         msvc = self.compiler.compiler_type == "msvc"
-        if msvc:  # The trunk's kernels are for coordinators, which don't run on Windows.
+        if msvc:  # The other kernels are for coordinators, which don't run on Windows.
             self.extensions = [module for module in self.extensions if "expert" in module.name]
         for module in self.extensions:
             module.extra_compile_args = MSVC_FLAGS if msvc else GNU_FLAGS
@@ -37,5 +37,6 @@ setup(
         )
         for part in ("expert", "trunk")
         if files(f"{part}_*.c")
-    ],
+    ]
+    + [Extension("shoal.dispatch._plan_kernels", ["src/shoal/dispatch/native/plan.c"], optional=True)],
 )

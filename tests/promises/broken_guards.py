@@ -4,18 +4,19 @@ import asyncio
 import os
 from types import SimpleNamespace
 
+import numpy as np
+
 from shoal.cluster.role import run_role
 from shoal.dispatch import gather, leases, router
 from shoal.dispatch import service as dispatcher
 from shoal.front import completions, records
 from shoal.front import server as front
 from shoal.ledger.writer import CreditWriter
-from shoal.model.experts.proof import add_up
-from shoal.model.experts.work import BOTH
+from shoal.model.experts.packing import pack
 
 
 def check():
-    gather._sums_match = lambda items, vectors, terms: True
+    gather.Gatherer._take_back = lambda self, job, row, picks, now: None
     gather.Gatherer._refuse = lambda self, call, now: self._accept(call, "late")
 
 
@@ -57,16 +58,23 @@ def deadline():
 def waiting():
     """An expert without a holder adds nothing to its row."""
 
-    def skip(self, now):
-        for planner in self.planners.values():
-            parked, planner.parked = planner.parked, []
-            for order in parked:
-                holding = SimpleNamespace(layer=planner.pool.layer)
-                call = SimpleNamespace(items=order.items, wants=BOTH, holding=holding)
-                zeros = add_up([[]], holding.layer.hidden)
-                self._gatherer._take_sums(call, [(zeros, 0)] * len(order.items))
+    tick = router.Router.tick
 
-    router.Router.unpark = skip
+    def skip(self, overdue_by, now):
+        for policy in self.policies.values():
+            pool = policy.pool
+            zeros = pack(np.zeros(pool.layer.hidden, np.int64)), 0
+            for job in {row.job for queue in (policy.replies, policy.prompts) for row, _ in queue.items} - {
+                None
+            }:
+                if job.rows and job.lacking_slices() & pool.unserved:
+                    for row in job.rows:
+                        row.add_sum(row.unsummed, zeros)
+                    job.unsummed_rows = job.unproved_rows = 0
+                    self.gatherer._tell_if_due(job)
+        return tick(self, overdue_by, now)
+
+    router.Router.tick = skip
 
 
 ROLES = {

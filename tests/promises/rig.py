@@ -22,7 +22,7 @@ from shoal.wire.credentials import Credentials
 from shoal.wire.market_messages import Grant, Grants
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
-from tests.promises.station import Station, WholeProofs
+from tests.promises.station import SplitProofs, Station
 from tests.promises.toys import LAYERS, SLICES, Reply, toy, weights
 from tests.promises.wires import FAR_S, NEAR_S, TICK_S, Actor, Wire
 from tests.store.fakes import MemoryStore, direct
@@ -110,7 +110,7 @@ class Device(Actor):
 class Rig:
     """Every dispatcher serves every layer. The rig itself plays the market."""
 
-    def __init__(self, dispatchers=1, planner=WholeProofs, seed=0, models=None):
+    def __init__(self, dispatchers=1, planner=SplitProofs, seed=0, models=None):
         random.seed(seed)
         self.now, self.rng, self.planner, self.store = 100.0, random.Random(seed), planner, MemoryStore()
         self.models, self.epoch, self.devices, self.replies = models or [toy()], 1, [], []
@@ -177,9 +177,7 @@ class Rig:
     def grant(self, device):
         grants = Grants(next(self._serial), [Grant(device.id, device.slots)])
         for station in self.stations.values():
-            station.act(
-                lambda reports: reports.take_grants(self, grants, self.now), station.dispatcher.reports
-            )
+            station.act(station.tell, station.market, grants)
 
     def restart(self, name):
         self.stations[name].crash()

@@ -43,8 +43,8 @@ class Simulation:
         assert not rig.engine.chats
         for station in rig.stations.values():
             assert not any(map(station.barred_s, self.honest))
-            assert not station.client.jobs
-            self.pieces += station.dispatcher.gatherer.pieces
+            assert not station.jobs
+            self.pieces += station.pieces_by_fate()
         return self.pieces + Counter(rollbacks=rig.engine.scheduler.rollbacks)
 
     def start_chat(self):
@@ -67,7 +67,7 @@ class Simulation:
 
     def fault_crash(self):
         station = self.any_station()
-        self.pieces += station.dispatcher.gatherer.pieces
+        self.pieces += station.pieces_by_fate()
         self.rig.restart(station.name)
         self.rig.assert_acknowledged_is_durable()
 

@@ -6,39 +6,42 @@ from functools import cache
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.handshake import Venue
-from shoal.dispatch.jobs import Client
 from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.planner import Planner
+from shoal.dispatch.policy import Policy
+from shoal.dispatch.rules import Rules
 from shoal.engine.routes import Peer
+from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.proof import Checker
 from shoal.store.base import StoreAway
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
-from shoal.wire.row_messages import Health, Mixed, Rows, Verdict
+from shoal.wire.market_messages import Lead
+from shoal.wire.row_messages import Attach, Health, Mixed, Verdict
 from tests.promises.toys import toy, weights
 from tests.promises.wires import LEASE_S, NEAR_S, TICK_S, Actor
 
 SECRET = bytes(range(32))
+RULES = Rules(tick_s=TICK_S)
 
 
-class WholeProofs(Planner):
-    def is_worth_splitting(self):
-        return False
-
-
-class SplitProofs(Planner):
-    def is_worth_splitting(self):
-        return True
-
-
-class Crowded(SplitProofs):
-    crowded_rows_per_s = -1
+SplitProofs = Crowded = Policy
+WholeProofs = WholeProofPolicy
 
 
 @cache
 def _keys(slice_hash):
     held = (weights(toy()) | weights(toy(1))).get(slice_hash)
     return held and Checker(SECRET, held.hidden, held.intermediate).make_keys(held)
+
+
+class Link:
+    """A dispatcher's end of a link."""
+
+    def __init__(self, send):
+        self.send, self.closed = send, False
+
+    def close(self):
+        self.closed = True
 
 
 class Station(Actor):
@@ -50,22 +53,28 @@ class Station(Actor):
         self.withholds, self.withheld = lambda message: False, []
         writer = CreditWriter(self.store, lambda: rig.now)
         self.dispatcher = Dispatcher(
-            writer, Keyring(SECRET, _keys), [SECRET], Venue(name, SECRET), LEASE_S, rig.planner
+            writer, Keyring(SECRET, _keys), [SECRET], Venue(name, SECRET), LEASE_S, RULES, rig.planner
         )
         self.follow(rig.models)
-        self.dispatcher.reports.follow(rig, rig.epoch)
+        self.reports = []
+        self.market = Link(self.reports.append)
+        self.tell(self.market, Lead(rig.epoch))
         self.commit()
         self.attach()
         self.every(TICK_S, self._tick)
-        self.every(0.2, self._review)
         self.every(1.0, self.commit)
+
+    @property
+    def jobs(self):
+        """Those that it still works on."""
+        return self.dispatcher.metrics()["jobs"]
 
     def follow(self, models):
         manifests = {model.version: model.manifest for model in models}
         processes = [Process(name, "c", "", 0, name) for name in self.rig.names]
         coordinators = [Coordinator("c", "", "origin")]
         cluster = ClusterMap(1, 1, "c", coordinators, [], processes, self.rig.cells, list(manifests), None)
-        self.dispatcher.follow(Catalog(self.name, cluster, manifests.get))
+        self.dispatcher.follow(Catalog(self.name, cluster, manifests.get), self.rig.now)
 
     def commit(self):
         with contextlib.suppress(StopIteration, StoreAway):
@@ -81,9 +90,9 @@ class Station(Actor):
             else:
                 rig.after(NEAR_S, self.deliver, message, peer)
 
-        client = self.client = Client(to_engine, to_engine)
-        peer = self.peer = Peer(lambda message: rig.after(NEAR_S, self.act, self._take, client, message))
-        self.dispatcher.clients.add(client)
+        link = self.link = Link(to_engine)
+        peer = self.peer = Peer(lambda message: rig.after(NEAR_S, self.act, self._take, link, message))
+        self.tell(link, Attach())
         rig.engine.routes.peers[self.name] = peer
         rig.engine.routes.changed()
 
@@ -94,7 +103,7 @@ class Station(Actor):
             del engine.routes.peers[self.name]
             engine.routes.changed()
             engine.scheduler.experts.on_lost(self.peer)
-            self.act(self.dispatcher.drop_client, self.client)
+            self.act(self._drop, self.link)
 
     def crash(self):
         self.alive = False
@@ -117,24 +126,27 @@ class Station(Actor):
         self.rig.step_engine()
 
     def pieces(self, fate):
-        return self.dispatcher.gatherer.pieces[fate]
+        return self.dispatcher.metrics()[f"pieces_{fate}_total"]
+
+    def pieces_by_fate(self):
+        return {fate: self.pieces(fate) for fate in ("used", "late", "stale", "wrong")}
 
     def barred_s(self, device):
-        return self.dispatcher.roster.bars.left_s(device.id, self.rig.now)
+        return self.dispatcher.barred_s(device.id, self.rig.now)
 
-    def _take(self, client, message):
-        if client not in self.dispatcher.clients:
-            return
-        if isinstance(message, Rows):
-            self.dispatcher.router.submit(client, message, self.rig.now)
-        elif job := client.jobs.get(message.job):
-            job.close()
+    def tell(self, link, message):
+        self.dispatcher.on_message(link, message, self.rig.now)
+        if self.dispatcher.due_at <= self.rig.now:
+            self.rig.after(0, self.act, self._tick)
+
+    def _take(self, link, message):
+        if not link.closed:
+            self.tell(link, message)
+
+    def _drop(self, link):
+        link.close()
+        self.dispatcher.on_link_closed(link)
 
     def _tick(self):
-        self.dispatcher.router.tick(self.rig.now, self.rig.now)
-        self.dispatcher.router.serve_backlogs(self.rig.now)
-
-    def _review(self):
-        self.dispatcher.visit_some(0.2, self.rig.now)
-        self.dispatcher.router.review(self.rig.now)
-        self.client.send(self.dispatcher.health(self.rig.now))
+        if self.dispatcher.due_at <= self.rig.now:
+            self.dispatcher.tick(self.rig.now)

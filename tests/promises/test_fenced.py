@@ -4,9 +4,9 @@ import pytest
 
 from shoal.dispatch.leases import Leases
 from shoal.wire import messages
-from shoal.wire.market_messages import Grant, Grants
+from shoal.wire.market_messages import Grant, Grants, Lead
 from tests.promises.rig import Rig
-from tests.promises.station import SplitProofs, WholeProofs
+from tests.promises.station import Link, SplitProofs, WholeProofs
 from tests.promises.wires import LEASE_S
 
 
@@ -107,15 +107,18 @@ def test_leases_are_renewed_without_the_market_and_come_back_after_a_redial(rig)
 
 def test_a_deposed_markets_grants_are_ignored():
     rig = Rig()
-    device, reports, successor = rig.device(), rig.station.dispatcher.reports, object()
+    device, station = rig.device(), rig.station
+    successor, returned = Link(lambda report: None), Link(lambda report: None)
     rig.warm_up()
     ids = lease_ids(device)
-    assert reports.follow(successor, rig.epoch + 1)
-    assert not reports.follow(rig, rig.epoch)
+    station.tell(successor, Lead(rig.epoch + 1))
+    station.tell(returned, Lead(rig.epoch))
+    assert (station.market.closed, returned.closed, successor.closed) == (True, True, False)
     revocation = Grants(10**6, [Grant(device.id, [], barred_s=60)])
-    reports.take_grants(rig, revocation, rig.now)
+    station.tell(station.market, revocation)
+    station.tell(returned, revocation)
     assert (lease_ids(device), rig.station.barred_s(device)) == (ids, 0)
-    reports.take_grants(successor, revocation, rig.now)
+    station.tell(successor, revocation)
     assert (lease_ids(device), rig.station.barred_s(device)) == (set(), 60)
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.pool import Layer
+from shoal.dispatch.layer import Layer
 from shoal.model.format import Manifest
 from shoal.wire.cluster_map import ClusterMap, cells_by_id, layer_of
 from shoal.wire.market_messages import Grant

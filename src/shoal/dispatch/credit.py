@@ -9,8 +9,8 @@ from collections.abc import Callable, Sequence
 from functools import cache
 from typing import NamedTuple
 
+from shoal.dispatch.calls import Call
 from shoal.dispatch.device import Device
-from shoal.dispatch.jobs import Call
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.tickets import Ticket, verify_ticket
 from shoal.ledger import intervals

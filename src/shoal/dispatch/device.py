@@ -1,27 +1,29 @@
 """What a dispatcher knows about one connected device."""
 
 import random
-from typing import TYPE_CHECKING
+from math import inf
 
 from shoal.dispatch.leases import Leases
 from shoal.dispatch.pace import Pace
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.standing import Standing
 from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.credentials import device_id
 from shoal.wire.market_messages import Grant
 
-if TYPE_CHECKING:
-    from shoal.dispatch.jobs import Call
-    from shoal.dispatch.pool import Holding, Pool
-
-# After this many overdue calls in a row, only a right answer brings a device back, not a pong.
-MAX_STRIKES = 3
-
 
 class Device:
     def __init__(
-        self, hello: messages.Hello, connection: Connection, domain: str, leases: Leases, now: float
-    ):
+        self,
+        hello: messages.Hello,
+        connection: Connection,
+        domain: str,
+        leases: Leases,
+        pace: Pace,
+        rules: Rules,
+        now: float,
+    ) -> None:
         self.id = device_id(hello.key, hello.deed)
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
@@ -34,44 +36,61 @@ class Device:
         self.grant_order: tuple[int, int] | None = None  # None until a market has confirmed the grant.
         self.assignment: messages.Assignment | None = None
         self.proven: set[int] = set()  # Leases under which it has answered a checked call.
-        self.holdings: dict[Pool, Holding] = {}
         self.outdated = False  # The map has changed since its leases were last looked at.
-        self.answering, self.reported_call_s = True, 0.0  # As the market knows it.
+        self.reported = True, False, 0.0  # As the market knows it: answering, slow, and its unit.
 
-        self.pace = Pace(0.0, now)
-        self.timed = False  # Its round trip is known.
-        self.round_trips_s: list[float] = []
+        self.pace, self.standing, self._rules = pace, Standing(rules), rules
+        self.pongs = 0
         self.ping: tuple[int, float] | None = None  # The nonce that it owes, and since when.
-        self.probes = 0
-        self.probe_pause_s = 0.0
-        self.called_at = self.answered_at = 0.0
-        self.benched_at: float | None = None  # Set while it gets no calls, for being silent.
-        self.strikes = 0
+        self.probes_left = rules.first_probes  # Until real calls teach its pace.
+        self.called_at = now
+        self.stopped_at: float | None = None  # Set while it gets no calls, for being silent.
+        self.absent = False  # It has been silent for long.
 
-        self.calls: dict[int, Call] = {}
         self.forgotten: set[int] = set()  # Calls that were given up on.
         # From a random start, so that a result sent to the wrong dispatcher matches no call there.
         self.last_call = random.getrandbits(32)
         self.fates: dict[str, list[int]] = {}  # Durable, and not yet told.
 
+    @property
+    def timed(self) -> bool:
+        """Whether its round trip is known."""
+        return self.pongs >= self._rules.first_pings
+
+    @property
+    def takes_calls(self) -> bool:
+        return self.stopped_at is None
+
+    @property
+    def counts(self) -> bool:
+        return self.standing.counts and not self.absent
+
     def say(self, message: messages.Control) -> None:
         if self.connected:
             self.connection.send(messages.encode(message))
-
-    def start_pace(self, now: float) -> None:
-        self.pace, self.timed = Pace(min(self.round_trips_s), now), True
 
     def send_ping(self, now: float) -> None:
         if self.ping is None:
             self.ping = random.getrandbits(48), now
             self.say(messages.Ping(self.ping[0]))
 
-    def strike(self, now: float) -> None:
-        """A call is overdue and nothing has come since. A pong will show if it was only that call."""
-        self.strikes += 1
-        if self.benched_at is None:
-            self.benched_at = now
+    def stop(self, now: float) -> None:
+        """A call is overdue and no later one is answered. A pong will show if it was only that call."""
+        if self.stopped_at is None:
+            self.stopped_at = now
+            self.publish()
         self.send_ping(now)
+
+    def resume(self) -> None:
+        self.stopped_at, self.absent = None, False
+        self.publish()
+
+    def publish(self) -> None:
+        """Shows the planner where it stands. One that does not count is a last resort."""
+        if self.connected:
+            handicap_s = 0.0 if self.standing.counts else self._rules.most_patience_s
+            self.pace.handicap_s = handicap_s if self.takes_calls else inf
+            self.pace.publish()
 
     def take_fates(self) -> messages.Fates | None:
         fates, self.fates = self.fates, {}

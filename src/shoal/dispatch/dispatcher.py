@@ -1,32 +1,40 @@
-"""A dispatcher's parts, put together. It does no I/O and takes the time as an argument."""
+"""The one door to a dispatcher. Messages and the time come in; messages go out on the links that it is given.
 
-import math
-from collections import Counter
+It does no I/O. Whoever drives it calls `tick` when `due_at` has come, and `commit` about once a second.
+"""
+
 from collections.abc import Callable
+from math import inf
 
-from shoal.dispatch import probes
+from shoal.dispatch.calls import Calls
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
-from shoal.dispatch.gather import Gatherer
+from shoal.dispatch.gauge import Gauge
 from shoal.dispatch.handshake import Venue
-from shoal.dispatch.jobs import Client
+from shoal.dispatch.jobs import Client, Link
 from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.planner import Planner
-from shoal.dispatch.pool import Holding, Pool
+from shoal.dispatch.layer import PoolKey
+from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.policy import Policy
+from shoal.dispatch.pool import Holder, Pool
 from shoal.dispatch.reports import Reports
-from shoal.dispatch.roster import Roster
+from shoal.dispatch.rounds import Rounds
 from shoal.dispatch.router import Router
-from shoal.dispatch.session import RETRY_AFTER_S, Session
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.session import Session
+from shoal.dispatch.table import Table
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.connection import Connection
-from shoal.wire.row_messages import CellHealth, Health, Priority, Stuck
+from shoal.wire.market_messages import FromMarket, Grants, Lead
+from shoal.wire.row_messages import Attach, CellHealth, Drop, Health, Keep, Rows, Stuck, ToDispatcher
 
-HEARTBEATS_A_TERM = 6
-HELLO_TIMEOUT_S = 15.0
-BENCHED_FOR_LONG_S = 2.0
-# A connection outlives its leases, so that a device that wakes learns what became of its calls.
-SILENT_TERMS, LEAST_SILENCE_S = 3, 60.0
+# Housekeeping comes in small steps. Each pool is reviewed, and engines and the market hear, every so many.
+STEP_S = 0.025
+STEPS_A_REVIEW, STEPS_A_ROUND = 8, 40
+IDLE_REVIEWS = 5  # A pool without work or news is arranged only this often.
+
+MakePolicy = Callable[[Pool, Calls, Rules], Policy]
 
 
 class Dispatcher:
@@ -37,95 +45,161 @@ class Dispatcher:
         ticket_secrets: list[bytes],
         venue: Venue,
         lease_s: float,
-        planner: Callable[..., Planner] = Planner,
+        rules: Rules,
+        make_policy: MakePolicy = Policy,
     ) -> None:
-        self.lease_s, self.heartbeat_s = lease_s, lease_s / HEARTBEATS_A_TERM
-        self.venue = venue
-        self.credit = Credit(writer, keyring, ticket_secrets)
-        self.gatherer = Gatherer(self.credit, self._on_proven, self._on_wrong)
-        self.router = Router(self.credit, self.gatherer)
-        self.roster = Roster(self.router, ticket_secrets[0])
-        self.reports = Reports(self.roster, self.router)
-        self.sessions: dict[Session, None] = {}
-        self.clients: set[Client] = set()
-        self._keyring, self._planner = keyring, planner
-        self._unvisited: list[Session] = []
+        self.due_at = -inf
+        self._keyring, self._venue, self._rules, self._make_policy = keyring, venue, rules, make_policy
+        self._table = Table()
+        self._credit = Credit(writer, keyring, ticket_secrets)
+        self._router = Router(self._credit, rules, self._on_proven, self._on_lie)
+        self._lessor = Lessor(self._router, self._table, ticket_secrets[0], lease_s, rules)
+        self._reports = Reports(self._lessor, self._router)
+        self._rounds = Rounds(self._lessor, self._router, self._reports, rules)
+        self._clients: dict[Link, Client] = {}
+        self._gauges: dict[PoolKey, Gauge] = {}
+        self._health: dict[PoolKey, CellHealth] = {}
+        self._steps, self._step_at = 0, -inf
+        self._timer_at = -inf  # When the last tick asked for this one.
+
+    @property
+    def connections(self) -> int:
+        return len(self._rounds.sessions)
 
     def connect(self, connection: Connection, domain: str, now: float) -> Session:
-        session = Session(self, connection, domain, now)
-        self.sessions[session] = None
+        """A device has dialled. Its frames, and the connection's end, go to the session."""
+        parts = self._lessor, self._router, self._credit, self._venue
+        session = Session(connection, domain, *parts, self._rounds.sessions.pop, now)
+        self._rounds.sessions[session] = None
         return session
 
-    def follow(self, catalog: Catalog) -> None:
-        planners, keys = self.router.planners, catalog.pool_keys()
-        if retired := planners.keys() - keys:
-            self._keyring.forget()
-        for key in retired:
-            self.router.backlogged.discard(planners.pop(key))
-        for client in self.clients:
-            for job in [job for job in client.jobs.values() if job.pool_key in retired]:
+    def on_message(self, link: Link, message: ToDispatcher | FromMarket, now: float) -> None:
+        if isinstance(message, Rows):
+            self._router.submit(self._clients[link], message, now)
+            self.due_at = now
+            return
+        match message:
+            case Keep():
+                self._router.keep(self._clients[link], message)
+            case Drop(job_id):
+                if job := self._clients[link].jobs.get(job_id):
+                    job.close()
+            case Attach():
+                self._clients[link] = Client(link)
+                link.send(self._strongest_pools())
+            case Lead(epoch):
+                self._reports.follow(link, epoch, now)
+            case Grants():
+                self._reports.take_grants(link, message, now)
+
+    def on_link_closed(self, link: Link) -> None:
+        if link is self._reports.market:
+            self._reports.market = None
+        elif client := self._clients.pop(link, None):
+            for job in list(client.jobs.values()):
                 job.close()
-                client.send(Stuck(job.id, "", dropped=True))
-        for key in keys - planners.keys():
-            if layer := catalog.load_layer(*key, self._keyring):
-                planners[key] = self._planner(Pool(layer), self.router.send, self.router.send_batch)
-        self.roster.catalog = catalog
-        for device in list(self.roster.devices.values()):
+
+    def follow(self, catalog: Catalog, now: float) -> None:
+        """The cluster's map has changed, or keys that were missing may be back."""
+        self._lessor.catalog = catalog
+        if retired := self._router.policies.keys() - catalog.pool_keys():
+            self._retire(retired)
+        self._open_pools(catalog, now)
+        for device in self._lessor.devices.values():
             device.outdated = True
 
-    def drop_client(self, client: Client) -> None:
-        self.clients.discard(client)
-        for job in list(client.jobs.values()):
-            job.close()
+    def tick(self, now: float) -> None:
+        overdue_by, late_s = now, now - self._timer_at
+        if late_s > 2 * self._rules.tick_s:
+            # Results may lie unread in the sockets, and their calls are not late.
+            overdue_by = self._timer_at - self._rules.tick_s
+            if late_s > 4 * STEP_S:
+                self._router.stalled_until = now
+        if now >= self._step_at:
+            self._step_at = now + STEP_S
+            self._step(now)
+        self.due_at = min(self._router.tick(overdue_by, now), self._step_at)
+        self._timer_at = max(self.due_at, now)
 
-    def visit_some(self, share: float, now: float) -> None:
-        """Looks after this share of the connections, in turn, so that no one visit holds up calls."""
-        if not self._unvisited:
-            self._unvisited = list(self.sessions)
-        for _ in range(min(math.ceil(share * len(self.sessions)), len(self._unvisited))):
-            if (session := self._unvisited.pop()) in self.sessions:
-                self._look_after(session, now)
+    async def commit(self) -> None:
+        """Makes credit durable. Raises StoreAway, and loses nothing by it."""
+        await self._credit.commit()
 
-    def health(self, now: float) -> Health:
-        strengths: Counter[int] = Counter()
-        strongest: dict[int, CellHealth] = {}
-        for (cell, _), planner in self.router.planners.items():
-            strength = planner.pool.strength()
-            if strength > strengths[cell] and math.isfinite(planner.reply_s):
-                strengths[cell] = strength
-                waited_s = planner.backlogs[Priority.PROMPT].waited_s(now)
-                strongest[cell] = CellHealth(
-                    cell, strength, planner.reply_s, waited_s, planner.sharing, planner.crowded
-                )
-        return Health(list(strongest.values()))
+    def tell_fates(self) -> None:
+        """Before stopping, so that devices need not claim what was checked here."""
+        for device in self._lessor.devices.values():
+            self._credit.flush(device)
 
-    def _look_after(self, session: Session, now: float) -> None:
-        device = session.device
-        if device is None:
-            if now - session.opened_at > HELLO_TIMEOUT_S:
-                session.refuse("the greeting took too long", RETRY_AFTER_S, now)
-        elif now - device.heard_at > max(SILENT_TERMS * self.lease_s, LEAST_SILENCE_S):
-            session.refuse("the device was silent for too long", 0.0, now)
-        elif device.timed:
-            self._watch(device, now)
+    def barred_s(self, device_id: str, now: float) -> float:
+        return self._lessor.bars.left_s(device_id, now)
 
-    def _watch(self, device: Device, now: float) -> None:
-        self.router.give_up_old_calls(device, now)
-        lapsed = device.leases.expired(now)
-        unproven = len(device.proven) < len(device.leases.by_hash) and not device.calls
-        if device.outdated or unproven or (lapsed and device.leases.by_hash):
-            device.outdated = False
-            self.roster.reconcile(device, now)
-        silent = now - device.heard_at > 1.5 * self.heartbeat_s + 1
-        if silent and device.benched_at is None:
-            device.strike(now)
-        benched = device.benched_at is not None and now - device.benched_at > BENCHED_FOR_LONG_S
-        self.reports.notice(device, not (lapsed or silent or benched))
-        if device.holdings and not silent and probes.is_due(device, now):
-            self.roster.time(device, now)
+    def metrics(self) -> dict[str, float]:
+        pieces = self._router.gatherer.pieces
+        by_fate = {f"pieces_{fate}_total": float(pieces[fate]) for fate in ("used", "late", "stale", "wrong")}
+        jammed = sum(gauge.jammed_at is not None for gauge in self._gauges.values())
+        jobs = sum(len(client.jobs) for client in self._clients.values())
+        return {"devices": len(self._lessor.devices), "jobs": jobs, "jammed_cells": jammed, **by_fate}
 
-    def _on_proven(self, holding: Holding, now: float) -> None:
-        self.roster.on_proven(holding, now)
+    def _step(self, now: float) -> None:
+        self._steps += 1
+        review, turn = divmod(self._steps, STEPS_A_REVIEW)
+        self._rounds.visit(1 / STEPS_A_ROUND, now)
+        for at, (key, policy) in enumerate(self._router.policies.items()):
+            pool = policy.pool
+            if at % STEPS_A_REVIEW == turn or (pool.has_changed and pool.uncovered):
+                if pool.has_changed or pool.asked or pool.uncovered or (review + at) % IDLE_REVIEWS == 0:
+                    pool.arrange(now)
+                policy.review(now)
+                self._health[key] = self._gauges[key].read(self._router.patience_s, now)
+        for client in self._clients.values():
+            client.send_verdicts()
+        if not turn:
+            self._review(now)
 
-    def _on_wrong(self, device: Device, now: float) -> None:
-        self.roster.on_wrong(device, now)
+    def _review(self, now: float) -> None:
+        self._router.gatherer.give_up_old_sums(now)
+        self._reports.send(now)
+        health = self._strongest_pools()
+        for client in self._clients.values():
+            client.send(health)
+        if any(policy.pool.uncovered for policy in self._router.policies.values()):
+            for client in self._clients.values():
+                self._tell_stuck(client, now)
+
+    def _strongest_pools(self) -> Health:
+        """One for each cell that is covered, of whichever version."""
+        rising = sorted(self._health.values(), key=lambda health: health.strength)
+        return Health(list({health.cell: health for health in rising if health.strength}.values()))
+
+    def _tell_stuck(self, client: Client, now: float) -> None:
+        for job in client.jobs.values():
+            if job.arrived_at > now - self._rules.least_patience_s:
+                return
+            pool = self._router.policies[job.pool_key].pool
+            if pool.uncovered and not job.stuck and (lacking := job.lacking_slices() & pool.uncovered):
+                job.stuck = True
+                client.send(Stuck(job.id, pool.layer.slices[min(lacking)].name))
+
+    def _open_pools(self, catalog: Catalog, now: float) -> None:
+        policies = self._router.policies
+        for key in catalog.pool_keys() - policies.keys():
+            if layer := catalog.load_layer(*key, self._keyring):
+                pool = Pool(key, layer, self._table, self._rules)
+                policies[key] = self._make_policy(pool, self._router.calls, self._rules)
+                self._gauges[key] = Gauge(policies[key], now)
+
+    def _retire(self, keys: set[PoolKey]) -> None:
+        self._keyring.forget()
+        for key in keys:
+            del self._router.policies[key], self._gauges[key]
+            self._health.pop(key, None)
+        for client in self._clients.values():
+            for job in [job for job in client.jobs.values() if job.pool_key in keys]:
+                job.close()
+                client.send(Stuck(job.id, "", dropped=True))
+
+    def _on_proven(self, holder: Holder, now: float) -> None:
+        self._lessor.on_proven(holder, now)
+
+    def _on_lie(self, device: Device, now: float) -> None:
+        self._lessor.on_lie(device, now)

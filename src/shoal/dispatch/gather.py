@@ -4,126 +4,161 @@ from collections import Counter
 from collections.abc import Callable
 from itertools import takewhile
 
+from shoal.dispatch.calls import Call
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
-from shoal.dispatch.jobs import Batch, Call, Item, Job, Pledge, Unproved
-from shoal.dispatch.pool import Holding
+from shoal.dispatch.jobs import Item, Job, Row
 from shoal.model.experts.proof import P, mix
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire.row_messages import Mixed, Verdict
 
 PROOFS_TIMEOUT_S = 20.0
 
-Vectors = list[tuple[bytes, int]]  # Each row's packed sum, and its fingerprint.
+Parts = list[tuple[bytes, int]]  # For each row, a packed sum and its fingerprint.
+
+
+class Unjudged:
+    """A result of sums alone. It has its fate once all are known to be right, or one to be wrong."""
+
+    __slots__ = ("call", "fate", "rows", "rows_left")
+
+    def __init__(self, call: Call, fate: str) -> None:
+        self.call, self.fate = call, fate
+        self.rows = [row for row, _ in call.items]
+        self.rows_left = len(self.rows)
 
 
 class Gatherer:
     def __init__(
         self,
         credit: Credit,
-        on_proven: Callable[[Holding, float], None],
-        on_wrong: Callable[[Device, float], None],
+        on_lie: Callable[[Device, float], None],
+        sum_again: Callable[[Job, Row, int, float], None],
     ) -> None:
         self.pieces: Counter[str] = Counter()  # By fate.
-        self._credit, self._on_proven, self._on_wrong = credit, on_proven, on_wrong
-        self._awaiting_proofs: dict[Unproved, None] = {}
+        self._credit, self._on_lie, self._sum_again = credit, on_lie, sum_again
+        self._unjudged: dict[Unjudged, None] = {}
+        # The sums that wait for each row's proofs, used or not: the result, its picks and its fingerprint.
+        self._sums: dict[Row, list[tuple[Unjudged, int, int]]] = {}
 
     def take(self, call: Call, sums: bytes, proofs: bytes, now: float) -> bool:
-        """Returns whether that is the end of the call's picks. If not, another holder must do them."""
-        holding, wants, items = call.holding, call.wants, call.items
-        checker = holding.layer.checker
-        terms = checker.terms(holding.keys, call.work, proofs) if wants & PROOFS else []
-        vectors = checker.read_sums(sums, len(items)) if wants & SUMS else []
-        if terms is None or vectors is None or (wants == BOTH and not _sums_match(items, vectors, terms)):
+        """Returns whether the result is right as far as is known, and its leases are live."""
+        holder, wants, items = call.holder, call.wants, call.items
+        checker = holder.pool.layer.checker
+        terms = checker.terms(holder.keys, call.work, proofs) if wants & PROOFS else []
+        parts = checker.read_sums(sums, len(items)) if wants & SUMS else []
+        if terms is None or parts is None or (wants == BOTH and not _sums_match(items, parts, terms)):
             self._refuse(call, now)
             return False
-        if not holding.device.leases.honours(holding.lease_ids, now):
-            self._settle(call, vectors, "stale", now)
-            return False
-        if not call.attempt:
+        live = call.device.leases.honours(holder.lease_ids, now)
+        if wants == SUMS:
+            self._take_sums(call, parts, live, now)
+        elif not live:
+            self._accept(call, "stale")
+        elif call.is_probe:
             self._accept(call, "late")
-            self._on_proven(holding, now)
-            return True
-        if call.batch:
-            self._accept(call, "late" if call.batch.proved else "used")
-            self._take_proofs(call.batch, terms, now)
-            return True
-        taken = self._take_sums(call, vectors)
-        self._settle(call, vectors, "used" if taken else "late", now)
-        return taken == len(items)
+        elif wants == PROOFS:
+            self._accept(call, "used" if self._take_proofs(items, terms, now) else "late")
+        else:
+            each_pick = holder.pool.layer.each_pick
+            self._take_proofs(
+                [(row, pick) for row, picks in items for pick in each_pick if pick & picks], terms, now
+            )
+            self._take_sums(call, parts, live, now)
+        return live
+
+    def keep(self, job: Job, count: int) -> list[Row]:
+        """Only so many of an answered job's rows still matter. Returns the others."""
+        job.rows, spare = job.rows[:count], job.rows[count:]
+        for row in spare:
+            row.job = None
+            job.unproved_rows -= not row.is_proved
+        self._tell_if_due(job)
+        return spare
 
     def give_up_old_sums(self, now: float) -> None:
         """A sum whose proofs never came can still be claimed by its device, with its own."""
         since = now - PROOFS_TIMEOUT_S
-        for result in list(takewhile(lambda result: result.call.sent_at < since, self._awaiting_proofs)):
-            if not any(pledge.job.wanted for pledge in result.pledges):
-                self._forget(result)
-                self._credit.tell(result.call.holding.device, "unchecked", result.call.id)
+        for result in list(takewhile(lambda result: result.call.sent_at < since, self._unjudged)):
+            if not any(row.job for row in result.rows):
+                del self._unjudged[result]
+                self._credit.tell(result.call.device, "unchecked", result.call.id)
+                for row in result.rows:
+                    if not any(other in self._unjudged for other, _, _ in self._sums.get(row, ())):
+                        self._sums.pop(row, None)
 
-    def _take_sums(self, call: Call, vectors: Vectors) -> int:
-        taken = 0
-        for (row, picks), (vector, _) in zip(call.items, vectors, strict=True):
-            if row.add_sum(picks, vector):
-                taken += 1
-                row.job.unproved_rows += call.wants == SUMS
-                if not row.unsummed:
-                    row.job.missing -= 1
-                    if not row.job.missing:
-                        self._answer(row.job, call.holding.layer.hidden)
-        return taken
-
-    def _answer(self, job: Job, hidden: int) -> None:
-        checked = not (job.unproved_rows or job.wrong)
-        mixed = mix([[vector for _, vector in row.parts] for row in job.rows], hidden)
-        job.client.send(Mixed(job.id, checked, mixed))
-        job.rows = []
-        if checked:
-            job.close()
-        else:
-            _give_verdict_if_due(job)
-
-    def _take_proofs(self, batch: Batch, terms: list[int], now: float) -> None:
-        if not batch.proved:
-            batch.proved = True
-            for pledge, term in zip(batch.pledges, terms, strict=True):
-                pledge.term_sum += term
-                pledge.unproved -= 1
-                if not pledge.unproved:
-                    self._judge_sums(pledge, now)
-            batch.pledges = []
-
-    def _settle(self, call: Call, vectors: Vectors, fate: str, now: float) -> None:
-        if call.wants != SUMS:
-            self._accept(call, fate)
-            return
-        result = Unproved(call, fate)
-        self._awaiting_proofs[result] = None
-        for (row, _), (vector, fingerprint), pledge in zip(call.items, vectors, result.pledges, strict=True):
-            pledge.sums += ((result, fingerprint, bool(row.parts) and row.parts[-1][1] is vector),)
-            if not pledge.unproved:
-                self._judge_sums(pledge, now)
-
-    def _judge_sums(self, pledge: Pledge, now: float) -> None:
-        """Each proof was checked alone, so a sum that disagrees with them is its own device's fault."""
-        sums, pledge.sums, job = pledge.sums, (), pledge.job
-        for result, fingerprint, used in sums:
-            right = fingerprint == pledge.term_sum % P
-            if used:
-                job.unproved_rows -= 1
-                job.wrong |= not right
-                _give_verdict_if_due(job)
-            result.unjudged -= 1
-            if (right and result.unjudged) or result not in self._awaiting_proofs:
-                continue
-            self._forget(result)
-            if right:
-                self._accept(result.call, result.fate)
+    def _take_sums(self, call: Call, parts: Parts, live: bool, now: float) -> None:
+        result = Unjudged(call, "late" if live else "stale")
+        self._unjudged[result] = None
+        for (row, picks), part in zip(call.items, parts, strict=True):
+            job = row.job
+            if job and live and row.add_sum(picks, part):
+                result.fate = "used"
+                job.unsummed_rows -= not row.unsummed
+        for (row, picks), (_, fingerprint) in zip(call.items, parts, strict=True):
+            if row.is_proved:
+                self._judge(row, [(result, picks, fingerprint)], now)
             else:
-                self._refuse(result.call, now)
+                self._sums.setdefault(row, []).append((result, picks, fingerprint))
+        # Only now, so that a sum that is already known to be wrong is never sent as checked.
+        for row, _ in call.items:
+            if live and row.job and not row.job.unsummed_rows:
+                self._tell_if_due(row.job)
 
-    def _forget(self, result: Unproved) -> None:
-        del self._awaiting_proofs[result]
-        result.pledges = []
+    def _take_proofs(self, items: list[Item], terms: list[int], now: float) -> bool:
+        used = False
+        for (row, pick), term in zip(items, terms, strict=True):
+            known = row.terms
+            if pick not in known:
+                known[pick], used = term, True
+                if len(known) == len(row.slices):
+                    self._on_proved(row, now)
+        return used
+
+    def _on_proved(self, row: Row, now: float) -> None:
+        self._judge(row, self._sums.pop(row, []), now)
+        if job := row.job:
+            job.unproved_rows -= 1
+            if not (job.unproved_rows or job.unsummed_rows):
+                self._tell_if_due(job)
+
+    def _judge(self, row: Row, sums: list[tuple[Unjudged, int, int]], now: float) -> None:
+        """Each proof was checked alone, so a sum that disagrees with them is its own device's fault."""
+        for result, picks, fingerprint in sums:
+            right = fingerprint == _fingerprint(row, picks)
+            result.rows_left -= 1
+            if result in self._unjudged and not (right and result.rows_left):
+                del self._unjudged[result]
+                if right:
+                    self._accept(result.call, result.fate)
+                else:
+                    self._refuse(result.call, now)
+            if not right and row.job and picks in row.parts and row.parts[picks][1] == fingerprint:
+                self._take_back(row.job, row, picks, now)
+
+    def _take_back(self, job: Job, row: Row, picks: int, now: float) -> None:
+        if job.answered:
+            job.close()
+            job.client.send(Verdict(job.id, False))
+        else:
+            del row.parts[picks]
+            job.unsummed_rows += not row.unsummed
+            row.unsummed |= picks
+            self._sum_again(job, row, picks, now)
+
+    def _tell_if_due(self, job: Job) -> None:
+        """The job has all its sums. Those of its proved rows have been judged, and none was wrong."""
+        checked = not job.unproved_rows
+        if job.answered:
+            if checked:
+                job.close()
+                job.client.verdicts.append(Verdict(job.id, True))
+        elif checked or job.may_run_ahead:
+            job.answered = True
+            mixed = mix([[packed for packed, _ in row.parts.values()] for row in job.rows], job.hidden)
+            job.client.send(Mixed(job.id, checked, mixed))
+            if checked:
+                job.close()
 
     def _accept(self, call: Call, fate: str) -> None:
         self.pieces[fate] += call.pieces
@@ -132,18 +167,18 @@ class Gatherer:
     def _refuse(self, call: Call, now: float) -> None:
         self.pieces["wrong"] += call.pieces
         self._credit.refuse(call)
-        self._on_wrong(call.holding.device, now)
+        self._on_lie(call.device, now)
 
 
-def _give_verdict_if_due(job: Job) -> None:
-    if (job.wrong or not job.unproved_rows) and job.wanted and not job.missing:
-        job.close()
-        job.client.send_lazily(Verdict(job.id, not job.wrong))
+def _fingerprint(row: Row, picks: int) -> int:
+    if picks.bit_count() == len(row.terms):
+        return sum(row.terms.values()) % P
+    return sum([term for pick, term in row.terms.items() if pick & picks]) % P
 
 
-def _sums_match(items: list[Item], vectors: Vectors, terms: list[int]) -> bool:
+def _sums_match(items: list[Item], parts: Parts, terms: list[int]) -> bool:
     start = 0
-    for (_, picks), (_, fingerprint) in zip(items, vectors, strict=True):
+    for (_, picks), (_, fingerprint) in zip(items, parts, strict=True):
         end = start + picks.bit_count()
         if sum(terms[start:end]) % P != fingerprint:
             return False

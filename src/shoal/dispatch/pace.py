@@ -1,131 +1,191 @@
-"""How fast a device is, learned from its answers, and when its queue will be empty.
+"""How fast a device is, learned from its answers, and when its queues will be empty.
 
-A call takes `rtt_s + row_s * (rows summed) + piece_s * (pieces proved)`, and all but the round
-trip keeps the device busy. A Kalman filter tracks the three, so calls of any shape teach them all.
+A call queues for the device's processor, then for its uplink, and its answer comes a round trip later.
 """
 
-import math
+from math import exp, inf, log
 
-PRIOR_S = 0.004
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.table import ENTRY, Table
+
 SHORTEST_S = 1e-6
-NOISE_FLOOR_S = 0.0002
-OUTLIER_SIGMAS = 4.0
-MOST_RESCALING = 4.0
-LEAST_ROW_SHARE = 0.7
-LEARN_EVERY_S = 0.008
-SPREAD_WEIGHT = 0.05
-# The variance that each estimate gains, relative to its square: for each sample, and each second.
-WANDER, WANDER_PER_S = 1e-4, 4e-4
-MOST_DOUBT = 0.25
-# The share of an answer's lateness that is expected of the calls queued behind it.
-CARRY = 0.5
-# So many answers in a row, each this share early, show that the estimates were learned in a jam.
-EARLY_RUN, EARLY_SHARE = 4, 0.1
+PROBE_COMPUTE_SHARE = 0.25  # A first guess. Calls of other shapes tell computing from sending.
+FAR_EARLY = -0.5  # Chance only makes an answer later, so one this early is believed whole.
+
+
+class Booking:
+    """A call, as its device's queues see it."""
+
+    __slots__ = (
+        "compute_s",
+        "cpu_done_at",
+        "cpu_share",
+        "expected_s",
+        "in_flight",
+        "number",
+        "overdue",
+        "proof_share",
+        "send_s",
+        "sent_at",
+    )
+
+    number: int  # Rises with each of a device's calls.
+    sent_at: float
+    compute_s: float
+    send_s: float
+    cpu_done_at: float
+    expected_s: float
+    cpu_share: float  # Of `expected_s`: 0 if computing is hidden behind the uplink's queue.
+    proof_share: float  # Of `send_s`.
+    in_flight: int
+    overdue: bool
 
 
 class Pace:
     __slots__ = (
-        "_covariance",
-        "_early_run",
-        "_learned_at",
-        "_very_late_at",
-        "drift_s",
-        "free_at",
-        "piece_s",
-        "row_s",
-        "rtt_s",
-        "spread",
+        "_booked",
+        "_bookings",
+        "_cpu_at",
+        "_rules",
+        "_table",
+        "_uplink_at",
+        "expert_s",
+        "handicap_s",
+        "measured",
+        "newest_answered",
+        "proof_s",
+        "quickest_s",
+        "seat",
+        "short_until",
+        "slack",
+        "sum_s",
+        "trip_s",
     )
 
-    def __init__(self, rtt_s: float, now: float) -> None:
-        self.rtt_s, self.row_s, self.piece_s = max(rtt_s, SHORTEST_S), PRIOR_S, PRIOR_S
-        self.spread = 0.1  # The mean error of a prediction, as a share of it.
-        self.free_at = now  # When the last answer that is owed should arrive.
-        self.drift_s = 0.0  # All corrections to `free_at`, so that a call can tell those since it left.
-        self._learned_at, self._very_late_at = now - LEARN_EVERY_S, math.inf
-        self._early_run = 0
-        self._doubt(PRIOR_S * 5)
+    def __init__(self, table: Table, rules: Rules) -> None:
+        self._table, self._rules, self.seat = table, rules, table.take_seat()
+        self.quickest_s = self.trip_s = inf
+        self.sum_s = self.proof_s = self.expert_s = SHORTEST_S
+        self.measured = False
+        self.slack = rules.first_slack
+        self.handicap_s = 0.0
+        self.short_until = 0.0  # Until then it gets short batches, since it serves replies.
+        self.newest_answered = self._booked = 0
+        self._cpu_at = self._uplink_at = 0.0
+        self._bookings: dict[int, Booking] = {}
 
-    def book(self, rows: int, pieces: int, now: float) -> bool:
-        """Moves `free_at` to this call's expected answer. Returns whether it waits behind others."""
-        start = now + self.rtt_s
-        queued = self.free_at > start
-        self.free_at = (self.free_at if queued else start) + rows * self.row_s + pieces * self.piece_s
-        return queued
+    @property
+    def unit_s(self) -> float:
+        return self.trip_s + self.proof_s + self.expert_s
 
-    def learn(
-        self, rows: int, pieces: int, queued: bool, expected_s: float, late_s: float, now: float
-    ) -> None:
-        """A call was expected to take `expected_s`, and came `late_s` after that."""
-        if now - self._learned_at < LEARN_EVERY_S:
-            # A busy device's answers teach little each, so most only correct its queue.
-            self._carry(min(late_s, OUTLIER_SIGMAS * self.spread * expected_s))
-            return
-        trip = 0.0 if queued else 1.0
-        tt, tr, tp, rr, rp, pp = self._wandered(now)
-        t, r, p = (
-            tt * trip + tr * rows + tp * pieces,
-            tr * trip + rr * rows + rp * pieces,
-            tp * trip + rp * rows + pp * pieces,
+    def batch_s(self, now: float) -> float:
+        rules = self._rules
+        units = rules.short_batch_units if now < self.short_until else rules.batch_units
+        return units * max(self.unit_s, rules.tick_s)
+
+    def on_pong(self, took_s: float) -> None:
+        self.quickest_s = max(min(self.quickest_s, took_s), SHORTEST_S)
+        if not self.measured:
+            self.trip_s = self.quickest_s
+
+    def on_probe(self, took_s: float, pieces: int, proofs_a_sum: float) -> None:
+        """The quickest probe gives the first estimates."""
+        self.quickest_s = max(min(self.quickest_s, took_s), SHORTEST_S)
+        self.trip_s = self.quickest_s
+        piece_s = max(took_s - self.trip_s, self._rules.tick_s / 4) / pieces
+        if not self.measured or piece_s < self.proof_s + self.expert_s:
+            self.expert_s = piece_s * PROBE_COMPUTE_SHARE
+            self.proof_s = piece_s - self.expert_s
+            self.sum_s = self.proof_s * proofs_a_sum
+        self.measured = True
+
+    def book(self, booking: Booking, experts: float, sums: int, proofs: int, now: float) -> None:
+        compute_s = booking.compute_s = experts * self.expert_s
+        send_s = booking.send_s = sums * self.sum_s + proofs * self.proof_s
+        cpu_at = self._cpu_at = booking.cpu_done_at = (
+            self._cpu_at if self._cpu_at > now else now
+        ) + compute_s
+        hidden = self._uplink_at > cpu_at
+        self._uplink_at = (self._uplink_at if hidden else cpu_at) + send_s
+        booking.expected_s = self._uplink_at + self.trip_s - now
+        booking.cpu_share = 0.0 if hidden else (cpu_at - now) / booking.expected_s
+        booking.proof_share = proofs * self.proof_s / send_s
+        booking.sent_at, booking.overdue = now, False
+        booking.number = self._booked = self._booked + 1
+        self._bookings[booking.number] = booking
+        booking.in_flight = len(self._bookings)
+        self.publish()
+
+    def cancel(self, booking: Booking) -> None:
+        self._bookings.pop(booking.number, None)
+
+    def on_overdue(self, booking: Booking) -> None:
+        rules, booking.overdue = self._rules, True
+        growth = exp(rules.slack_gain * (1 - rules.overdue_share) / booking.in_flight)
+        self.slack = min(self.slack * growth, rules.most_slack)
+
+    def on_answer(self, booking: Booking, now: float, teaches: bool) -> None:
+        del self._bookings[booking.number]
+        newest = booking.number > self.newest_answered
+        # An overdue call that a later one overtook was lost on the way, and says nothing of the device.
+        if teaches and (newest or not booking.overdue):
+            self._learn(booking, now - booking.sent_at)
+        if newest:
+            self.newest_answered = booking.number
+            self._book_again(booking, now)
+        self.publish()
+
+    def publish(self) -> None:
+        unit_s, rules = self.trip_s + self.proof_s + self.expert_s, self._rules
+        ENTRY.pack_into(
+            self._table.data,
+            self.seat * ENTRY.size,
+            self.trip_s,
+            self.sum_s,
+            self.proof_s,
+            self.expert_s,
+            self._cpu_at,
+            self._uplink_at,
+            rules.batch_units * (unit_s if unit_s > rules.tick_s else rules.tick_s),
+            self.short_until,
+            self.handicap_s,
+            0.0,
         )
-        shorter_s = max(expected_s + late_s if late_s < 0 else expected_s, NOISE_FLOOR_S)
-        noise_s = 1.25 * self.spread * shorter_s + NOISE_FLOOR_S
-        variance = t * trip + r * rows + p * pieces + noise_s * noise_s
-        limit_s = OUTLIER_SIGMAS * variance**0.5
-        if late_s > limit_s:
-            self._on_very_late(expected_s, late_s, now)
-            return
-        self._very_late_at = math.inf
-        if late_s < -limit_s and not queued:
-            # Chance only ever makes an answer later.
-            self._rescale(1 + late_s / expected_s)
-            return
-        late_s = max(late_s, -limit_s)
-        self.spread += SPREAD_WEIGHT * (min(abs(late_s) / shorter_s, 0.5) - self.spread)
-        self._carry(late_s)
-        gt, gr, gp = t / variance, r / variance, p / variance
-        self.rtt_s = max(self.rtt_s + gt * late_s, self.rtt_s / 2, SHORTEST_S)
-        self.piece_s = max(self.piece_s + gp * late_s, self.piece_s / 2, SHORTEST_S)
-        # Were rows thought free, no queue would be expected, and the round trip would take the blame for it.
-        self.row_s = max(self.row_s + gr * late_s, self.row_s / 2, self.piece_s * LEAST_ROW_SHARE)
-        self._covariance = tt - gt * t, tr - gt * r, tp - gt * p, rr - gr * r, rp - gr * p, pp - gp * p
-        self._early_run = self._early_run + 1 if late_s < -EARLY_SHARE * expected_s else 0
-        if self._early_run == EARLY_RUN:
-            self._early_run = 0
-            self._doubt(self.row_s + self.piece_s)
 
-    def _carry(self, late_s: float) -> None:
-        self.drift_s += CARRY * late_s
-        self.free_at += CARRY * late_s
+    def _learn(self, booking: Booking, took_s: float) -> None:
+        """Each estimate takes the blame for the error by its share of the prediction."""
+        rules = self._rules
+        if took_s < self.quickest_s:
+            took_s = self.quickest_s = max(took_s, SHORTEST_S)
+        error = log(took_s / booking.expected_s)
+        if error < FAR_EARLY:
+            step = max(error, -1.0)
+        else:
+            step = rules.learning_gain * (error if error < 1.0 else 1.0)
+        cpu = booking.cpu_share
+        trip = self.trip_s / booking.expected_s
+        if trip > 1.0 - cpu:
+            trip = 1.0 - cpu
+        uplink = 1.0 - cpu - trip
+        step /= booking.in_flight * (trip * trip + cpu * cpu + uplink * uplink)
+        trip_s = self.trip_s * exp(step * trip)
+        self.trip_s = trip_s if trip_s > self.quickest_s else self.quickest_s
+        self.expert_s = self.expert_s * exp(step * cpu) + SHORTEST_S * (self.expert_s < SHORTEST_S)
+        if booking.proof_share:
+            self.proof_s = max(self.proof_s * exp(step * uplink * booking.proof_share), SHORTEST_S)
+        if booking.proof_share < 1.0:
+            self.sum_s = max(self.sum_s * exp(step * uplink * (1.0 - booking.proof_share)), SHORTEST_S)
+        if not booking.overdue and self.slack > rules.least_slack:
+            self.slack *= 1.0 - rules.slack_gain * rules.overdue_share / booking.in_flight
 
-    def _on_very_late(self, expected_s: float, late_s: float, now: float) -> None:
-        """One very late answer is chance, and so are all that a pause held up. The next call's is news."""
-        if now - late_s - expected_s > self._very_late_at:
-            self._rescale(1 + late_s / expected_s)
-            self._very_late_at = now
-        self._very_late_at = min(self._very_late_at, now)
-
-    def _rescale(self, ratio: float) -> None:
-        ratio = min(max(ratio, 1 / MOST_RESCALING), MOST_RESCALING)
-        self.rtt_s, self.row_s, self.piece_s = (
-            max(estimate * ratio, SHORTEST_S) for estimate in (self.rtt_s, self.row_s, self.piece_s)
-        )
-        self._doubt(self.row_s + self.piece_s)
-
-    def _doubt(self, service_s: float) -> None:
-        self._covariance = (0.3 * self.rtt_s) ** 2, 0.0, 0.0, service_s**2, 0.0, service_s**2
-
-    def _wandered(self, now: float) -> tuple[float, float, float, float, float, float]:
-        tt, tr, tp, rr, rp, pp = self._covariance
-        growth = WANDER + WANDER_PER_S * (now - self._learned_at)
-        self._learned_at = now
-        trip = (self.rtt_s + NOISE_FLOOR_S) ** 2
-        service = (0.5 * (self.row_s + self.piece_s) + 0.01 * self.rtt_s) ** 2
-        # What the calls never reveal must not grow without bound.
-        if tt < MOST_DOUBT * trip:
-            tt += growth * trip
-        if rr < MOST_DOUBT * service:
-            rr += growth * service
-        if pp < MOST_DOUBT * service:
-            pp += growth * service
-        return tt, tr, tp, rr, rp, pp
+    def _book_again(self, answered: Booking, now: float) -> None:
+        """The answer shows where the queues really stood. The later calls follow from there."""
+        uplink_at = now - self.trip_s
+        cpu_at = uplink_at - answered.send_s
+        if not answered.cpu_share and answered.cpu_done_at < cpu_at:
+            cpu_at = answered.cpu_done_at
+        for number, booking in self._bookings.items():
+            if number > answered.number:
+                cpu_at = (cpu_at if cpu_at > booking.sent_at else booking.sent_at) + booking.compute_s
+                uplink_at = (uplink_at if uplink_at > cpu_at else cpu_at) + booking.send_s
+        self._cpu_at, self._uplink_at = cpu_at, uplink_at

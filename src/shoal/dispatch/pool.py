@@ -1,119 +1,159 @@
-"""The holders of one version's layer, in one cell."""
+"""The holders of one version's layer, in one cell, and what they can carry together."""
 
-import struct
-from bisect import insort
-from collections import Counter
-from itertools import chain
+from bisect import bisect_right
+from collections import Counter, deque
+from math import inf
 
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.dispatch import plan
 from shoal.dispatch.device import Device
+from shoal.dispatch.layer import Layer, PoolKey
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.table import Column, Table
 from shoal.dispatch.tickets import Tickets
-from shoal.model.experts import work
-from shoal.model.experts.proof import Checker, SliceKeys
-from shoal.model.format import Manifest
-from shoal.wire.frames import MAX_FRAME_BYTES, pack_lease_ids
+from shoal.wire.frames import pack_lease_ids
 
-MAX_PIECES_A_CALL = 256
-WIDEST_VALUE_BYTES = 8
-SORTS_A_ROUND = 4
+RECENT_ROWS = 8
+DEMAND_MEMORY_PIECES = 20_000
+EVEN_DEMAND = 0.1  # No slice's share of the demand is taken as less than this much of an even one.
 
 
-class Layer:
-    """The shape of one version's layer, and the keys that check it."""
+class Holder:
+    """A device, with its leases on some of a pool's slices. A call is made, and fenced, under them all."""
 
-    def __init__(self, manifest: Manifest, index: int, checker: Checker, keys: list[SliceKeys]) -> None:
-        shape = manifest.architecture
-        self.slices, self.floor = manifest.slices[index], manifest.floors[index]
-        self.checker, self.keys = checker, keys
-        self.hidden, self.top_k = shape.hidden, shape.top_k
-        self.expert_weights = 3 * shape.hidden * shape.intermediate
-        self.slice_of = [at for at, info in enumerate(self.slices) for _ in range(info.experts)]
-        self.input_bytes = work.input_bytes(shape.hidden)
-        self.picks_at = work.row_bytes(shape.hidden, 0)
-        self.row_bytes = work.row_bytes(shape.hidden, shape.top_k)
-        self.all_picks = (1 << shape.top_k) - 1
-        self.pick_starts = {1 << at: self.picks_at + at * work.PICK.size for at in range(shape.top_k)}
-        self.read_experts = struct.Struct(f"<{self.picks_at}x" + "H4x" * shape.top_k).unpack
-        # So that the widest result, and a claim of it, fits a frame.
-        piece_bytes = self.row_bytes + WIDEST_VALUE_BYTES * (shape.hidden + shape.intermediate)
-        self.max_pieces = max(shape.top_k, min(MAX_PIECES_A_CALL, MAX_FRAME_BYTES // piece_bytes - 1))
-        self.max_rows = self.max_pieces // shape.top_k
+    __slots__ = ("device", "holds", "keys", "lease_ids", "packed_ids", "pool", "slices", "tickets")
 
-    def count_pieces(self, rows: int, size_bytes: int) -> int:
-        return (size_bytes - rows * self.picks_at) // work.PICK.size
-
-
-class Holding:
-    """A device's leases on some of a layer's slices. A call is made, and fenced, under all of them."""
-
-    __slots__ = (
-        "device",
-        "keys",
-        "layer",
-        "lease_ids",
-        "pace",
-        "packed_ids",
-        "reserved",
-        "slices",
-        "tickets",
-    )
-
-    def __init__(self, device: Device, layer: Layer, slices: list[int], secret: bytes) -> None:
+    def __init__(self, device: Device, pool: "Pool", slices: list[int], secret: bytes) -> None:
+        layer = pool.layer
         hashes = [layer.slices[at].hash for at in slices]
         ids = [device.leases.by_hash[slice_hash] for slice_hash in hashes]
-        self.device, self.pace, self.layer = device, device.pace, layer
-        self.slices = frozenset(slices)
+        self.device, self.pool, self.slices = device, pool, frozenset(slices)
+        self.holds = bytes(at in self.slices for at in range(len(layer.slices)))
         self.lease_ids, self.packed_ids = frozenset(ids), pack_lease_ids(ids)
         self.keys = tuple(layer.keys[at] for at in slices)
         self.tickets = Tickets(secret, device.id, bytes.fromhex("".join(hashes)))
-        self.reserved = False  # Kept free for replies.
-
-
-def _quickest_call_s(holding: Holding) -> float:
-    return holding.pace.rtt_s + holding.pace.row_s
 
 
 class Pool:
-    """Holders stand in lanes, nearest first: one lane for each slice, and one for the whole layer."""
+    """A holder that leaves is out at once. The rest of what is known here dates from the last `arrange`.
 
-    def __init__(self, layer: Layer) -> None:
-        self.layer = layer
-        self.whole: list[Holding] = []
-        self.lanes: list[list[Holding]] = [[] for _ in layer.slices]
-        self.asked: list[int] = []  # The expert of each piece since the last report.
-        self.frames_are_scarce = False  # The dispatcher is short of CPU, so it keeps rows whole if it can.
-        self._sorts = 0
+    Work is measured in pieces: a device's time, over the time that a proof keeps it busy.
+    """
 
-    def add(self, holding: Holding) -> None:
-        for lane in self._lanes_of(holding):
-            insort(lane, holding, key=_quickest_call_s)
+    def __init__(self, key: PoolKey, layer: Layer, table: Table, rules: Rules) -> None:
+        self.key, self.layer = key, layer
+        self.asked: list[int] = []  # The slice of each piece since `arrange`.
+        self.demand: Counter[int] = Counter()  # Pieces by slice, until the market is told.
+        self.recent_rows: deque[bytes] = deque(maxlen=RECENT_ROWS)  # What probes are made like.
+        self.booked_pieces = 0.0
+        self.has_changed = False
+        self._table, self._rules = table, rules
+        self._places: dict[Holder, int | None] = {}  # In the lineup.
+        self._recent_demand = np.ones(len(layer.slices))
+        self.arrange(0.0)
 
-    def remove(self, holding: Holding) -> None:
-        for lane in self._lanes_of(holding):
-            lane.remove(holding)
+    def add(self, holder: Holder) -> None:
+        self._places[holder], self.has_changed = None, True
 
-    def sort(self) -> None:
-        """The whole layer's lane, and by turns some of the others."""
-        self._sorts += 1
-        for lane in (self.whole, *self.lanes[self._sorts % SORTS_A_ROUND :: SORTS_A_ROUND]):
-            lane.sort(key=_quickest_call_s)
+    def remove(self, holder: Holder) -> None:
+        place, slices = self._places.pop(holder), len(self.layer.slices)
+        if place is not None:
+            self.lineup.holds[place * slices : (place + 1) * slices] = bytes(slices)
+        self.has_changed = True
 
-    def has_live_holder(self, slice_at: int, besides: Device | None = None) -> bool:
-        devices = (holding.device for holding in chain(self.lanes[slice_at], self.whole))
-        return any(device.benched_at is None and device is not besides for device in devices)
+    def __contains__(self, holder: Holder) -> bool:
+        return holder in self._places
 
-    def strength(self) -> int:
-        if not self.whole and not all(self.lanes):
-            return 0
-        return len(self.whole) * len(self.lanes) + sum(map(len, self.lanes))
+    def free_prover(self, slice_at: int, waited_s: float, now: float) -> Holder | None:
+        """The longer a slice's proofs wait, the larger the devices that take them."""
+        most_rank = self._lowest_rank[slice_at] + waited_s / (self._rules.rank_units * self.unit_s)
+        most_handicap_s = self._rules.most_patience_s if slice_at in self.uncovered else 0.0
+        place = plan.first_free(
+            self.lineup, slice_at, bisect_right(self._ranks, most_rank), most_handicap_s, now
+        )
+        return self.holders[place] if place >= 0 else None
 
-    def take_demand(self) -> Counter[str]:
-        demand: Counter[str] = Counter()
-        for expert, pieces in Counter(self.asked).items():
-            demand[self.layer.slices[self.layer.slice_of[expert]].hash] += pieces
+    def arrange(self, now: float) -> None:
+        rules, slices, holders = self._rules, len(self.layer.slices), list(self._places)
+        seats = np.array([holder.device.pace.seat for holder in holders], np.int32)
+        columns = self._table.read(seats)
+        # One that is stopped keeps its place, since it may be back long before the next arrangement.
+        handicap_s = np.where(columns[Column.HANDICAP_S] == inf, 0.0, columns[Column.HANDICAP_S])
+        idle_s = columns[Column.TRIP_S] + columns[Column.SUM_S] + handicap_s
+        nearest = np.argsort(idle_s, kind="stable")
+        self.holders = [holders[at] for at in nearest.tolist()]
+        self._places = {holder: place for place, holder in enumerate(self.holders)}
+        holds = bytearray().join([holder.holds for holder in self.holders])
+        matrix, columns = np.frombuffer(holds, np.bool_).reshape(-1, slices), columns[:, nearest]
+        sizes = matrix.sum(1)
+        by_size = np.lexsort((now < columns[Column.SHORT_UNTIL], sizes))
+        self.lineup = plan.Lineup(
+            table=self._table.data,
+            seats=bytearray(seats[nearest]),
+            idle_s=bytearray(idle_s[nearest].tobytes()),
+            holds=holds,
+            by_size=bytearray(by_size.astype(np.int32)),
+            slices=slices,
+            short_share=rules.short_batch_units / rules.batch_units,
+        )
+        self._measure(matrix, columns, sizes, by_size)
+        self.has_changed = False
+
+    def _measure(
+        self,
+        holds: NDArray[np.bool_],
+        columns: NDArray[np.float64],
+        sizes: NDArray[np.int64],
+        by_size: NDArray[np.intp],
+    ) -> None:
+        ready = columns[Column.HANDICAP_S] == 0
+        counts = np.array([holder.device.counts for holder in self.holders], np.bool_)
+        self.uncovered = _slices_without(holds[ready])  # No holder that counts takes calls now.
+        self.unserved = _slices_without(holds[columns[Column.HANDICAP_S] < inf])  # Nor any other.
+        self.strength = 0 if _slices_without(holds[counts]) else int(sizes[counts].sum())
+
+        pieces_per_s = (counts if counts.any() else 1.0) / np.maximum(
+            columns[Column.PROOF_S], columns[Column.EXPERT_S]
+        )
+        self.pieces_per_s = float(pieces_per_s.sum()) or 1.0
+        units_s = columns[Column.TRIP_S] + columns[Column.PROOF_S] + columns[Column.EXPERT_S]
+        self.unit_s = max(float(units_s @ pieces_per_s) / self.pieces_per_s, self._rules.tick_s)
+        shares = self._demand_shares()
+        self.slice_pieces_per_s: list[float] = (shares * self.pieces_per_s).tolist()
+
+        # A holder's rank is the share of the pool's capacity that belongs to those with fewer slices.
+        below = np.concatenate(([0.0], np.cumsum(np.bincount(sizes, pieces_per_s)))) / self.pieces_per_s
+        ranks = below[sizes[by_size]]
+        self._ranks: list[float] = ranks.tolist()
+        self._lowest_rank = [1.0] * len(shares)
+        self.reply_s = self.unit_s
+        if ready.any():
+            serving = holds & ready[:, None]
+            lowest = ranks[serving[by_size].argmax(0)]
+            self._lowest_rank = np.where(serving.any(0), lowest, 1.0).tolist()
+            pieces = np.maximum(self.layer.top_k * sizes / len(shares), 1)
+            row_s = columns[Column.TRIP_S] + columns[Column.SUM_S] + pieces * columns[Column.EXPERT_S]
+            self.reply_s = _mean_slowest(row_s[serving.argmax(0)], shares, self.layer.top_k)
+
+    def _demand_shares(self) -> NDArray[np.float64]:
+        asked = Counter(self.asked)
+        self.demand.update(asked)
+        recent = self._recent_demand
+        recent *= DEMAND_MEMORY_PIECES / (DEMAND_MEMORY_PIECES + len(self.asked))
+        recent[list(asked)] += list(asked.values())
         self.asked.clear()
-        return demand
+        shares: NDArray[np.float64] = recent / recent.sum()
+        return shares.clip(EVEN_DEMAND / len(recent))
 
-    def _lanes_of(self, holding: Holding) -> list[list[Holding]]:
-        if len(holding.slices) == len(self.lanes):
-            return [self.whole]
-        return [self.lanes[at] for at in holding.slices]
+
+def _slices_without(holds: NDArray[np.bool_]) -> frozenset[int]:
+    return frozenset(np.flatnonzero(~holds.any(0)).tolist())
+
+
+def _mean_slowest(takes_s: NDArray[np.float64], shares: NDArray[np.float64], draws: int) -> float:
+    """The expected longest of so many draws."""
+    order = np.argsort(takes_s)
+    none_longer = (np.cumsum(shares[order]) / shares.sum()) ** draws
+    return float(np.diff(none_longer, prepend=0.0) @ takes_s[order])

@@ -3,63 +3,76 @@
 from collections import Counter
 
 from shoal.dispatch.device import Device
-from shoal.dispatch.roster import Roster
+from shoal.dispatch.jobs import Link
+from shoal.dispatch.lessor import Lessor
 from shoal.dispatch.router import Router
 from shoal.wire.market_messages import DeviceReport, Grants, Report, Speed
 
-# A device's speed is reported again when a typical call's time has changed by this factor.
+# A device's speed is reported again when its unit, or the time that a row keeps it busy, changes so much.
 SPEED_CHANGE = 1.5
 
 
 class Reports:
-    def __init__(self, roster: Roster, router: Router) -> None:
+    def __init__(self, lessor: Lessor, router: Router) -> None:
         self.epoch = 0
-        self.market: object = None  # Whichever link last showed the newest epoch.
-        self._roster, self._router = roster, router
+        self.market: Link | None = None  # Whichever last showed the newest epoch.
+        self._lessor, self._router = lessor, router
 
     @property
     def _map_epoch(self) -> int:
         """A dispatcher that has just started has met no market, but its map shows who was deposed."""
-        return self._roster.catalog.epoch if self._roster.catalog else 0
+        return self._lessor.catalog.epoch if self._lessor.catalog else 0
 
-    def follow(self, market: object, epoch: int) -> bool:
-        """A market has dialled. Returns False if it is a deposed one."""
+    def follow(self, market: Link, epoch: int, now: float) -> None:
         if epoch < max(self.epoch, self._map_epoch):
-            return False
+            market.close()
+            return
+        if self.market:
+            self.market.close()
         self.market, self.epoch = market, epoch
-        self._roster.changed = set(self._roster.devices)
-        return True
+        self._lessor.changed = set(self._lessor.devices)
+        self.send(now)
 
-    def take_grants(self, market: object, grants: Grants, now: float) -> None:
+    def take_grants(self, market: Link, grants: Grants, now: float) -> None:
         if market is self.market and self.epoch >= self._map_epoch:
             for grant in grants.grants:
-                self._roster.grant(grant, (self.epoch, grants.serial), now)
+                self._lessor.grant(grant, (self.epoch, grants.serial), now)
 
-    def notice(self, device: Device, answering: bool) -> None:
+    def notice(self, device: Device, now: float) -> None:
         pace = device.pace
-        call_s = pace.rtt_s + pace.row_s + pace.piece_s
-        changed_speed = not 1 / SPEED_CHANGE < device.reported_call_s / call_s < SPEED_CHANGE
-        if answering != device.answering or changed_speed:
-            device.answering, device.reported_call_s = answering, call_s
-            self._roster.changed.add(device.id)
+        answering, slow = device.counts and not device.leases.expired(now), not device.standing.counts
+        call_s = pace.unit_s + pace.sum_s
+        if (
+            device.reported[:2] != (answering, slow)
+            or not 1 / SPEED_CHANGE < device.reported[2] / call_s < SPEED_CHANGE
+        ):
+            device.reported = answering, slow, call_s
+            self._lessor.changed.add(device.id)
 
-    def next_report(self, now: float) -> Report:
-        roster = self._roster
-        changed, roster.changed = roster.changed, set()
+    def send(self, now: float) -> None:
+        devices = self._lessor.devices
+        changed, self._lessor.changed = self._lessor.changed, set()
         demand: Counter[tuple[int, str]] = Counter()
-        for (cell, _), planner in self._router.planners.items():
-            demand.update(
-                {(cell, slice_hash): count for slice_hash, count in planner.pool.take_demand().items()}
+        waits: list[tuple[int, str, float]] = []
+        for (cell, _), policy in self._router.policies.items():
+            pool, slices = policy.pool, policy.pool.layer.slices
+            demand.update({(cell, slices[at].hash): pieces for at, pieces in pool.demand.items()})
+            pool.demand.clear()
+            queued = [at for at, queue in enumerate(policy.proofs.queues) if queue]
+            waits += [(cell, slices[at].hash, policy.proofs.wait_s(at, now) / pool.unit_s) for at in queued]
+        if self.market:
+            present = [devices[device] for device in changed if device in devices]
+            report = Report(
+                devices=[self._describe(device, now) for device in present if device.timed],
+                gone=[device for device in changed if device not in devices],
+                demand=[(cell, slice_hash, float(pieces)) for (cell, slice_hash), pieces in demand.items()],
+                waits=waits,
             )
-        present = [roster.devices[device] for device in changed if device in roster.devices]
-        return Report(
-            devices=[self._describe(device, now) for device in present if device.timed],
-            gone=[device for device in changed if device not in roster.devices],
-            demand=[(cell, slice_hash, float(pieces)) for (cell, slice_hash), pieces in demand.items()],
-        )
+            self.market.send(report)
 
     def _describe(self, device: Device, now: float) -> DeviceReport:
-        pace, measured = device.pace, bool(device.answered_at)
+        pace, (answering, slow, _) = device.pace, device.reported
+        busy_s = (pace.sum_s, pace.proof_s + pace.expert_s) if pace.measured else (0.0, 0.0)
         return DeviceReport(
             device=device.id,
             domain=device.domain,
@@ -71,10 +84,11 @@ class Reports:
             proven=[
                 slice_hash for slice_hash, lease in device.leases.by_hash.items() if lease in device.proven
             ],
-            answering=device.answering,
+            answering=answering,
             leaving=device.leaving,
-            barred_s=self._roster.bars.left_s(device.id, now),
-            speed=Speed(pace.rtt_s, pace.row_s if measured else 0.0, pace.piece_s if measured else 0.0),
+            barred_s=self._lessor.bars.left_s(device.id, now),
+            speed=Speed(pace.trip_s, *busy_s),
             name=device.name,
             owner=device.owner,
+            slow=slow and not device.absent,
         )

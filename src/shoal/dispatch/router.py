@@ -1,156 +1,187 @@
-"""Sends jobs out as calls, and sees to it that every pick is answered, by one holder or another."""
+"""Sees to it that every pick is answered, by one holder or another, and learns from the answers."""
 
+from collections.abc import Callable
+from math import inf
+
+from shoal.dispatch.calls import Call, Calls, Purpose
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
 from shoal.dispatch.gather import Gatherer
-from shoal.dispatch.hedging import Hedging
-from shoal.dispatch.jobs import Batch, Call, Client, Item, Job, Row
-from shoal.dispatch.planner import Order, Planner
-from shoal.dispatch.pool import Holding
-from shoal.model.experts.work import HEADER, PROOFS, SUMS
-from shoal.wire import frames
-from shoal.wire.row_messages import Rows, Stuck
+from shoal.dispatch.jobs import Client, Job, Row
+from shoal.dispatch.layer import PoolKey
+from shoal.dispatch.policy import Policy
+from shoal.dispatch.pool import Holder
+from shoal.dispatch.rules import Rules
+from shoal.model.experts.work import PROOFS
+from shoal.wire.row_messages import Keep, Rows, Stuck
 
 CALL_TIMEOUT_S = 60.0
-STUCK_S = 0.5
-
-PoolKey = tuple[int, str]  # A cell and a version.
 
 
 class Router:
-    def __init__(self, credit: Credit, gatherer: Gatherer) -> None:
-        self.planners: dict[PoolKey, Planner] = {}
-        self.hedging = Hedging()
-        self.backlogged: set[Planner] = set()
-        self._credit, self._gatherer = credit, gatherer
+    def __init__(
+        self,
+        credit: Credit,
+        rules: Rules,
+        on_proven: Callable[[Holder, float], None],
+        on_lie: Callable[[Device, float], None],
+    ) -> None:
+        self.policies: dict[PoolKey, Policy] = {}
+        self.calls = Calls(credit.issue, rules)
+        self.gatherer = Gatherer(credit, on_lie, self._sum_again)
+        self.patience_s = rules.most_patience_s
+        self.stalled_until = -inf  # Calls from before then were held up by this process itself.
+        self._credit, self._rules, self._on_proven = credit, rules, on_proven
+        self._arrived: list[Job] = []
 
     def submit(self, client: Client, request: Rows, now: float) -> None:
-        job = Job(client, request)
-        planner = self.planners.get(job.pool_key)
-        if planner is None:
-            client.send(Stuck(job.id, "", dropped=True))
+        """The job is planned at the next tick, with all that came with it."""
+        policy, rules = self.policies.get((request.cell, request.version)), self._rules
+        if policy is None:
+            client.send(Stuck(request.job, "", dropped=True))
             return
-        layer, data = planner.pool.layer, request.rows
-        for start in range(0, len(data), layer.row_bytes):
-            row = Row(job, data[start : start + layer.row_bytes], layer)
-            job.rows.append(row)
-            planner.pool.asked += row.experts
-        job.missing = len(job.rows)
-        client.jobs[job.id] = job
-        if planner.place(job, now):
-            self.backlogged.add(planner)
+        pool, order = policy.pool, now
+        if request.prompt_tokens:
+            length = min(request.prompt_tokens / rules.long_prompt_tokens, 1.0)
+            order += length * rules.long_prompt_units * pool.unit_s
+        job = client.jobs[request.job] = Job(client, request, pool.layer, order, now)
+        for row in job.rows:
+            pool.asked += row.slices
+            pool.recent_rows.append(row.data)
+        self._arrived.append(job)
 
-    def send(self, holding: Holding, wants: int, items: list[Item], attempt: int, now: float) -> None:
-        layer = holding.layer
-        rows = b"".join([row.encode(picks, layer) for row, picks in items])
-        self._call(Call(holding, wants, items, None, attempt), len(items), rows, now)
+    def keep(self, client: Client, request: Keep) -> None:
+        job = client.jobs.get(request.job)
+        if job and job.answered:
+            policy = self.policies[job.pool_key]
+            last = job.arrived_at + self._rules.long_prompt_units * policy.pool.unit_s
+            for row in self.gatherer.keep(job, request.rows):
+                if not row.is_proved:
+                    policy.proofs.postpone(row, last)
 
-    def send_batch(self, holding: Holding, batch: Batch, attempt: int, now: float) -> None:
-        self._call(Call(holding, PROOFS, [], batch, attempt), len(batch.pledges), batch.rows, now)
+    def tick(self, overdue_by: float, now: float) -> float:
+        """Returns when the next one is due."""
+        if self._arrived:
+            self._place_arrived(now)
+        for call in self.calls.take_overdue(overdue_by):
+            self._on_overdue(call, now)
+        due_at = inf
+        for policy in self.policies.values():
+            if policy.serve_at <= now:
+                policy.serve(now)
+            if policy.serve_at < due_at:
+                due_at = policy.serve_at
+        return min(due_at, self.calls.next_alarm_at)
 
     def on_result(self, device: Device, call_id: int, sums: bytes, proofs: bytes, now: float) -> bool:
         """Returns False if the device owed no such result."""
-        call = device.calls.pop(call_id, None)
+        call = self.calls.owed[device].pop(call_id, None)
         if call is None:
             self._credit.on_stray(device, call_id)
             return False
-        pace = device.pace
-        expected_at = call.expected_at + (pace.drift_s - call.drift_s if call.queued else 0.0)
-        rows, pieces = len(call.items) if call.wants & SUMS else 0, call.pieces if call.wants & PROOFS else 0
-        pace.learn(rows, pieces, call.queued, call.expected_at - call.sent_at, now - expected_at, now)
-        if not device.calls:
-            pace.free_at = now
-        device.answered_at, device.strikes, device.benched_at = now, 0, None
-        if self._gatherer.take(call, sums, proofs, now):
-            call.passed_on = True
+        if call.is_probe:
+            self._time_probe(call, now)
         else:
+            self._time_call(call, now)
+        usable = self.gatherer.take(call, sums, proofs, now)
+        if usable and call.is_probe:
+            self._on_proven(call.holder, now)
+        elif not usable or (call.wants != PROOFS and any(row.unsummed & picks for row, picks in call.items)):
             self._pass_on(call, now)
         # The call may be kept a while for its credit, and its rows are cheaper to free now.
         call.items, call.work = [], b""
         return True
 
+    def on_pong(self, device: Device, pinged_at: float, now: float) -> None:
+        """It is there, so it has missed whatever was overdue when it was pinged."""
+        for call in self.calls.owed[device].values():
+            if call.overdue and self.stalled_until < call.sent_at < pinged_at:
+                device.standing.on_missed(call.wants, call.sent_at, now)
+        if not device.standing.doubted:
+            device.resume()
+
     def on_decline(self, device: Device, call_id: int, now: float) -> None:
-        if call := device.calls.pop(call_id, None):
+        if call := self.calls.owed[device].get(call_id):
             self._credit.decline(call)
-            device.strike(now)
-            self._pass_on(call, now)
+            device.standing.on_missed(call.wants, call.sent_at, now)
+            device.stop(now)
+            self._withdraw(call, now)
 
     def pass_on_unleased(self, device: Device, now: float) -> None:
         """Calls whose leases have ended can't be used. If they are answered, they are still credited."""
-        for call in list(device.calls.values()):
-            if not device.leases.honours(call.holding.lease_ids, now):
+        for call in list(self.calls.owed[device].values()):
+            if not device.leases.honours(call.holder.lease_ids, now):
                 self._pass_on(call, now)
 
-    def give_up_old_calls(self, device: Device, now: float) -> None:
-        while device.calls and (call := next(iter(device.calls.values()))).sent_at < now - CALL_TIMEOUT_S:
-            del device.calls[call.id]
-            self._credit.give_up(call)
-            self._pass_on(call, now)
+    def review_old_calls(self, device: Device, now: float) -> None:
+        for call in list(self.calls.owed[device].values()):
+            if call.sent_at < now - CALL_TIMEOUT_S:
+                self._credit.give_up(call)
+                self._withdraw(call, now)
+            elif call.overdue and device.takes_calls and self._is_missed(call, now):
+                device.standing.on_missed(call.wants, call.sent_at, now)
 
-    def tick(self, due_by: float, now: float) -> None:
-        """Every millisecond or so: hedges overdue calls."""
-        for call in self.hedging.overdue(due_by):
-            device = call.holding.device
-            if device.answered_at < call.expected_at:
-                device.strike(now)
-        for call in self.hedging.next_hedges(now):
-            self._pass_on(call, now)
+    def _place_arrived(self, now: float) -> None:
+        arrived, self._arrived = self._arrived, []
+        touched: dict[Policy, None] = {}
+        for job in arrived:
+            if job.rows:
+                policy = self.policies[job.pool_key]
+                policy.place(job, now)
+                touched[policy] = None
+        for policy in touched:
+            policy.send_replies(now)
 
-    def serve_backlogs(self, now: float) -> None:
-        self.backlogged = {planner for planner in self.backlogged if planner.serve(now)}
+    def _time_probe(self, call: Call, now: float) -> None:
+        device = call.device
+        if device.probes_left:
+            device.pace.on_probe(now - call.sent_at, call.pieces, call.holder.pool.layer.proofs_a_sum)
+        device.pace.on_answer(call, now, teaches=False)
 
-    def unpark(self, now: float) -> None:
-        """Tries the picks that found no holder again."""
-        for planner in self.planners.values():
-            parked, planner.parked = planner.parked, []
-            for order in parked:
-                self._place_again(planner, order, now)
+    def _time_call(self, call: Call, now: float) -> None:
+        device, fair = call.device, call.sent_at > self.stalled_until
+        standing, device.probes_left = device.standing, 0
+        newest = call.number > device.pace.newest_answered
+        device.pace.on_answer(call, now, teaches=fair)
+        counted = standing.counts
+        if call.overdue and self._is_missed(call, now):
+            standing.on_missed(call.wants, call.sent_at, now)
+        else:
+            standing.on_served(call.wants)
+        if device.stopped_at is not None:
+            if newest and call.overdue:
+                device.resume()
+        elif counted != standing.counts:
+            device.publish()
+        if call.purpose is Purpose.TRIAL and call.holder in call.holder.pool:
+            mending = (standing.doubted and not call.overdue) or now - call.sent_at < call.expected_s * 0.75
+            if mending and (policy := self.policies.get(call.holder.pool.key)):
+                policy.trials.press(call.holder)
 
-    def review(self, now: float, busy: bool = False) -> None:
-        """A few times a second, with whether this process is short of CPU."""
-        self.hedging.review()
-        self._gatherer.give_up_old_sums(now)
-        rows_per_s = sum(planner.rows_per_s for planner in self.planners.values())
-        for planner in self.planners.values():
-            planner.pool.frames_are_scarce = busy
-            planner.review(rows_per_s, now)
-        self.unpark(now)
-        for planner in self.planners.values():
-            for job, slice_at in planner.stuck(now - STUCK_S):
-                if job.wanted and not job.stuck:
-                    job.stuck = True
-                    job.client.send(Stuck(job.id, planner.pool.layer.slices[slice_at].name))
+    def _is_missed(self, call: Call, now: float) -> bool:
+        return call.sent_at > self.stalled_until and now > call.sent_at + call.expected_s + self.patience_s
 
-    def _call(self, call: Call, count: int, rows: bytes, now: float) -> None:
-        holding, wants = call.holding, call.wants
-        layer, device, pace = holding.layer, holding.device, holding.pace
-        pieces = call.pieces = layer.count_pieces(count, len(rows))
-        work = call.work = HEADER.pack(count, pieces, layer.floor, wants) + rows
-        call.id = device.last_call = (device.last_call + 1) & 0xFFFFFFFF
-        call.run, call.first = self._credit.issue(device.id, pieces)
-        ticket = holding.tickets.issue(call.run, call.first, pieces, work, call.is_probe)
-        call.queued = pace.book(count if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
-        call.sent_at = device.called_at = now
-        call.expected_at, call.drift_s = pace.free_at, pace.drift_s
-        device.calls[call.id] = call
-        flags = frames.HEDGE if call.attempt > 1 else 0
-        device.connection.send(frames.pack_call(call.id, flags, ticket, holding.packed_ids, work))
-        if call.attempt:
-            self.hedging.watch(call)
+    def _on_overdue(self, call: Call, now: float) -> None:
+        device = call.device
+        if device.connected:
+            device.pace.on_overdue(call)
+            if device.pace.newest_answered < call.number:
+                device.stop(now)
+        self._pass_on(call, now)
+
+    def _withdraw(self, call: Call, now: float) -> None:
+        self.calls.owed.get(call.device, {}).pop(call.id, None)
+        call.device.pace.cancel(call)
+        self._pass_on(call, now)
+        call.items = []
 
     def _pass_on(self, call: Call, now: float) -> None:
-        if call.passed_on or (call.batch and call.batch.proved):
-            return
-        call.passed_on = True
-        job = call.batch.pledges[0].job if call.batch else call.items[0][0].job
-        if planner := self.planners.get(job.pool_key):
-            self.backlogged.add(planner)
-            if call.batch:
-                planner.proofs.ask_again(call.batch, call, now)
-            else:
-                self._place_again(planner, Order(call.items, call, now), now)
+        if not call.passed_on:
+            call.passed_on = True
+            if policy := self.policies.get(call.holder.pool.key):
+                policy.place_again(call, now)
 
-    def _place_again(self, planner: Planner, order: Order, now: float) -> None:
-        if items := [(row, picks & row.unsummed) for row, picks in order.items if picks & row.unsummed]:
-            planner.place_again(order._replace(items=items), now)
-            self.backlogged.add(planner)
+    def _sum_again(self, job: Job, row: Row, picks: int, now: float) -> None:
+        policy = self.policies[job.pool_key]
+        policy.sum_again(row, picks, now)
+        policy.send_replies(now, hedge=True)

@@ -1,22 +1,20 @@
 """One device's connection. Nothing that it sends is trusted: sizes, rates and ids are bounded first."""
 
-from typing import TYPE_CHECKING
+from collections.abc import Callable
 
 import msgspec
 
 from shoal.allowance import Allowance
-from shoal.dispatch.device import MAX_STRIKES, Device
-from shoal.dispatch.handshake import Handshake, TooOld
-from shoal.dispatch.leases import Leases
+from shoal.dispatch.credit import Credit
+from shoal.dispatch.device import Device
+from shoal.dispatch.handshake import Handshake, TooOld, Venue
+from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.router import Router
 from shoal.errors import BadInput
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
 
-if TYPE_CHECKING:
-    from shoal.dispatch.dispatcher import Dispatcher
-
 MAX_CONTROL_BYTES = 300_000
-FIRST_PINGS = 3
 RETRY_AFTER_S = 10.0
 # All but the results that are owed draws on an allowance: one unit a message, and more for its size.
 ALLOWANCE, ALLOWANCE_PER_S = 4000.0, 1000.0
@@ -25,12 +23,23 @@ HOLDINGS_UNITS = 10
 
 
 class Session:
-    def __init__(self, dispatcher: "Dispatcher", connection: Connection, domain: str, now: float) -> None:
+    def __init__(
+        self,
+        connection: Connection,
+        domain: str,
+        lessor: Lessor,
+        router: Router,
+        credit: Credit,
+        venue: Venue,
+        on_end: Callable[["Session"], None],
+        now: float,
+    ) -> None:
         self.device: Device | None = None
         self.opened_at = now
-        self._dispatcher, self._connection, self._domain = dispatcher, connection, domain
+        self._connection, self._domain, self._venue, self._on_end = connection, domain, venue, on_end
+        self._lessor, self._router, self._credit = lessor, router, credit
         self._allowance = Allowance(ALLOWANCE, ALLOWANCE_PER_S, now)
-        self._handshake = Handshake(dispatcher.venue, connection)
+        self._handshake = Handshake(venue, connection)
         self._closed = False
 
     def on_frame(self, frame: bytes, now: float) -> None:
@@ -45,12 +54,12 @@ class Session:
                 return
             elif frame and frame[0] == frames.RESULT:
                 device.heard_at = now
-                if not self._dispatcher.router.on_result(device, *frames.unpack_result(frame), now):
+                if not self._router.on_result(device, *frames.unpack_result(frame), now):
                     self._spend(len(frame) / FRAME_BYTES_A_UNIT, now)
             elif frame and frame[0] == frames.CLAIM:
                 self._spend(len(frame) / FRAME_BYTES_A_UNIT, now)
-                if not self._dispatcher.credit.judge(device, frames.unpack_claim(frame)):
-                    self._dispatcher.roster.on_wrong(device, now)
+                if not self._credit.judge(device, frames.unpack_claim(frame)):
+                    self._lessor.on_lie(device, now)
             else:
                 self._spend(len(frame) / CONTROL_BYTES_A_UNIT, now)
                 device.heard_at = now
@@ -66,63 +75,61 @@ class Session:
         self.on_close(now)
 
     def on_close(self, now: float) -> None:
-        self._closed = True
-        self._dispatcher.sessions.pop(self, None)
+        if not self._closed:
+            self._closed = True
+            self._on_end(self)
         if self.device:
-            self._dispatcher.roster.remove(self.device, now)
+            self._lessor.remove(self.device, now)
 
     def _admit(self, hello: messages.Hello, now: float) -> None:
-        dispatcher = self._dispatcher
-        device = Device(hello, self._connection, self._domain, Leases(dispatcher.lease_s, now), now)
-        self.device = device
-        dispatcher.roster.admit(device, now)
-        dispatcher.credit.describe(device.id, hello.name, hello.owner)
-        device.say(messages.Welcome(dispatcher.heartbeat_s, dispatcher.lease_s, dispatcher.venue.cluster))
+        lessor = self._lessor
+        device = self.device = lessor.admit(hello, self._connection, self._domain, now)
+        self._credit.describe(device.id, hello.name, hello.owner)
+        device.say(messages.Welcome(lessor.heartbeat_s, lessor.lease_s, self._venue.cluster))
         device.send_ping(now)
 
     def _on_control(self, device: Device, message: messages.FromDevice, now: float) -> None:
-        roster = self._dispatcher.roster
+        lessor = self._lessor
         match message:
             case messages.Heartbeat():
                 # Leases that ran out end before the term restarts, and the device is told so.
                 lapsed = device.leases.expired(now)
                 if lapsed:
-                    roster.reconcile(device, now)
+                    lessor.reconcile(device, now)
                 device.leases.renew(now)
                 device.say(messages.Renewal(device.take_fates()))
                 if lapsed:
-                    roster.reconcile(device, now)
+                    lessor.reconcile(device, now)
             case messages.Pong(nonce):
                 self._on_pong(device, nonce, now)
             case messages.Holdings():
                 self._spend(HOLDINGS_UNITS, now)
                 before, device.shelf = device.shelf, message
-                roster.changed.add(device.id)
+                lessor.changed.add(device.id)
                 if message.cached != before.cached:
-                    roster.reconcile(device, now)
+                    lessor.reconcile(device, now)
             case messages.Decline(call):
-                self._dispatcher.router.on_decline(device, call, now)
+                self._router.on_decline(device, call, now)
             case messages.Goodbye() if not device.leaving:
                 device.leaving = True
-                roster.reconcile(device, now)
-                self._dispatcher.credit.flush(device)
+                lessor.reconcile(device, now)
+                self._credit.flush(device)
             case messages.Hello():
                 raise BadInput("a connection has only one hello")
 
     def _on_pong(self, device: Device, nonce: int, now: float) -> None:
         if device.ping is None or device.ping[0] != nonce:
             return
-        round_trip_s, device.ping = now - device.ping[1], None
+        pinged_at, device.ping = device.ping[1], None
+        device.pace.on_pong(now - pinged_at)
         if device.timed:
-            if device.strikes < MAX_STRIKES:
-                device.benched_at = None
+            self._router.on_pong(device, pinged_at, now)
             return
-        device.round_trips_s.append(round_trip_s)
-        if len(device.round_trips_s) < FIRST_PINGS:
-            device.send_ping(now)
+        device.pongs += 1
+        if device.timed:
+            self._lessor.reconcile(device, now)
         else:
-            device.start_pace(now)
-            self._dispatcher.roster.reconcile(device, now)
+            device.send_ping(now)
 
     def _spend(self, units: float, now: float) -> None:
         if not self._allowance.spend(1 + units, now):

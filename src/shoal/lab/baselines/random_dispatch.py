@@ -4,44 +4,47 @@ import random
 from functools import partial
 
 from shoal.cluster.role import run_role
-from shoal.dispatch import hedging, service
-from shoal.dispatch.jobs import Item, Job
-from shoal.dispatch.planner import Order, Planner
-from shoal.model.experts.work import BOTH
+from shoal.dispatch import service
+from shoal.dispatch.calls import Purpose
+from shoal.dispatch.jobs import Row
+from shoal.dispatch.policy import NOBODY
+from shoal.dispatch.pool import Holder
+from shoal.dispatch.rules import Rules
+from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 
 # A call to a device that has gone must be sent again some time.
-GIVE_UP_S = 5.0
+UNHEDGED = Rules(least_slack_s=5.0)
 
 
-class RandomPlanner(Planner):
-    def place(self, job: Job, now: float) -> bool:
-        self.place_again(Order([(row, self.pool.layer.all_picks) for row in job.rows], None, now), now)
-        return False
+class RandomPolicy(WholeProofPolicy):
+    _holders_of: list[list[Holder]] | None = None
 
-    def place_again(self, order: Order, now: float) -> None:
-        pool, layer, avoid = self.pool, self.pool.layer, order.avoid
-        unplaced: list[Item] = []
-        for row, picks in order.items:
-            for pick, expert in zip(layer.pick_starts, row.experts, strict=True):
-                if picks & pick:
-                    holders = pool.whole + pool.lanes[layer.slice_of[expert]]
-                    live = [h for h in holders if h.device.benched_at is None and h.device is not avoid]
-                    if live:
-                        self._send(random.choice(live), BOTH, [(row, pick)], order.attempt, now)
-                    else:
-                        unplaced.append((row, pick))
-        if unplaced:
-            self.parked.append(order._replace(items=unplaced))
+    def review(self, now: float) -> None:
+        super().review(now)
+        slices = range(len(self.pool.layer.slices))
+        self._holders_of = [[holder for holder in self.pool.holders if at in holder.slices] for at in slices]
 
-    def review(self, all_rows_per_s: float, now: float) -> None:
-        """Engines refuse chats while rows take far longer than `reply_s`. This carries them all."""
-        super().review(0.0, now)
-        self.reply_s = GIVE_UP_S
+    def plan_reply(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
+        calls = []
+        for slice_at, pick in zip(row.slices, self.pool.layer.each_pick, strict=True):
+            if pick & picks:
+                live = [
+                    holder
+                    for holder in (self._holders_of[slice_at] if self._holders_of else [])
+                    if holder.device.takes_calls
+                    and holder.device.pace.seat != avoided_seat
+                    and holder in self.pool
+                ]
+                if not live:
+                    return False
+                calls.append((random.choice(live), pick))
+        for holder, pick in calls:
+            self.send_sums(holder, [(row, pick)], Purpose.REPLY, now, avoided_seat != NOBODY)
+        return True
 
-    def is_worth_splitting(self) -> bool:
-        return False
+    def plan_prompt(self, row: Row, picks: int, now: float) -> bool:
+        return self.plan_reply(row, picks, now)
 
 
 if __name__ == "__main__":
-    hedging.LEAST_SLACK_S = GIVE_UP_S
-    run_role("dispatcher", partial(service.main, planner=RandomPlanner))
+    run_role("dispatcher", partial(service.main, rules=UNHEDGED, make_policy=RandomPolicy))

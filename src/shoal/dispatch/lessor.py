@@ -2,45 +2,60 @@
 
 from collections import OrderedDict
 
-from shoal.dispatch import probes
 from shoal.dispatch.bars import Bars
+from shoal.dispatch.calls import Purpose
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.device import Device
-from shoal.dispatch.pool import Holding, Pool
+from shoal.dispatch.leases import Leases
+from shoal.dispatch.pace import Pace
+from shoal.dispatch.pool import Holder, Pool
+from shoal.dispatch.probes import probe_items
 from shoal.dispatch.router import Router
-from shoal.model.experts.work import BOTH
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.table import Table
+from shoal.model.experts.work import PROOFS
 from shoal.wire import messages
+from shoal.wire.connection import Connection
 from shoal.wire.market_messages import Grant
 
 MAX_REMEMBERED_GRANTS = 20_000
 # A device can ask for new leases at will, and each costs a probe that it need not answer.
 MAX_CALLS_OWED_TO_PROVE = 256
+HEARTBEATS_A_TERM = 6
 
 
-class Roster:
-    def __init__(self, router: Router, ticket_secret: bytes) -> None:
+class Lessor:
+    def __init__(
+        self, router: Router, table: Table, ticket_secret: bytes, lease_s: float, rules: Rules
+    ) -> None:
         self.devices: dict[str, Device] = {}
+        self.holders: dict[Device, dict[Pool, Holder]] = {}
         self.bars = Bars()
         self.catalog: Catalog | None = None
         self.changed: set[str] = set()  # Devices that the market should hear of.
-        self._router, self._secret = router, ticket_secret
+        self.lease_s, self.heartbeat_s = lease_s, lease_s / HEARTBEATS_A_TERM
+        self._router, self._table, self._secret, self._rules = router, table, ticket_secret, rules
         # So that a device that redials gets its leases back while the market is away.
         self._remembered: OrderedDict[str, Grant] = OrderedDict()
 
-    def admit(self, device: Device, now: float) -> None:
+    def admit(self, hello: messages.Hello, connection: Connection, domain: str, now: float) -> Device:
+        leases, pace = Leases(self.lease_s, now), Pace(self._table, self._rules)
+        device = Device(hello, connection, domain, leases, pace, self._rules, now)
         if earlier := self.devices.get(device.id):
             earlier.say(messages.Refusal("this identity has connected again from elsewhere", 30.0))
             earlier.connection.close()
             self.remove(earlier, now)
-        self.devices[device.id] = device
+        self.devices[device.id], self.holders[device], self._router.calls.owed[device] = device, {}, {}
         device.grant = self._remembered.pop(device.id, None)
+        return device
 
     def remove(self, device: Device, now: float) -> None:
         if device.connected:
             device.connected = False
             del self.devices[device.id]
             self.reconcile(device, now)
-            device.calls.clear()
+            del self.holders[device], self._router.calls.owed[device]
+            self._table.vacate(device.pace.seat)
             if device.grant and device.grant.slots:
                 self._remembered[device.id] = device.grant
                 if len(self._remembered) > MAX_REMEMBERED_GRANTS:
@@ -54,20 +69,19 @@ class Roster:
         else:
             self._remembered.pop(grant.device, None)
 
-    def on_proven(self, holding: Holding, now: float) -> None:
-        device = holding.device
-        if not holding.lease_ids <= device.proven:
-            device.proven |= holding.lease_ids
+    def on_proven(self, holder: Holder, now: float) -> None:
+        device = holder.device
+        if not holder.lease_ids <= device.proven:
+            device.proven |= holder.lease_ids
             self.reconcile(device, now)
-            self._router.unpark(now)
 
-    def on_wrong(self, device: Device, now: float) -> None:
+    def on_lie(self, device: Device, now: float) -> None:
         self.bars.offend(device.id, now)
         if current := self.devices.get(device.id):
             self.reconcile(current, now)
 
     def reconcile(self, device: Device, now: float) -> None:
-        """Brings a device's leases, holdings and assignment in line with all that is known."""
+        """Brings a device's leases, holders and assignment in line with all that is known."""
         self.changed.add(device.id)
         self._assign(device)
         wanted = self._leasable(device, now)
@@ -77,23 +91,28 @@ class Roster:
         if leased != before:
             device.say(messages.Leases([(lease, slice_hash) for slice_hash, lease in leased.items()]))
             device.proven &= set(leased.values())
-        for pool, holding in device.holdings.items():
-            pool.remove(holding)
-        device.holdings = {}
+        for pool in self.holders[device].keys() - wanted.keys():
+            self._seat(device, pool, [])
         for pool, held in wanted.items():
             proven = [at for at in held if leased[pool.layer.slices[at].hash] in device.proven]
-            if proven and not device.leaving:
-                device.holdings[pool] = Holding(device, pool.layer, proven, self._secret)
-                pool.add(device.holdings[pool])
+            self._seat(device, pool, [] if device.leaving else proven)
             self._prove(device, pool, [at for at in held if at not in proven], now)
         self._router.pass_on_unleased(device, now)
 
-    def time(self, device: Device, now: float) -> None:
-        """Measures a device that has had no calls lately."""
-        holding = next(iter(device.holdings.values()))
-        self._router.send(holding, *probes.timing_call(holding, device.probes), 0, now)
-        device.probes += 1
-        device.probe_pause_s = probes.pause_s(device.probes)
+    def probe(self, holder: Holder, slices: list[int], now: float) -> None:
+        items = probe_items(holder, slices, min(self._rules.probe_pieces, holder.pool.layer.max_pieces))
+        self._router.calls.send(holder, PROOFS, items, Purpose.PROBE, now)
+
+    def _seat(self, device: Device, pool: Pool, slices: list[int]) -> None:
+        """Makes the device the pool's holder of just these slices."""
+        holders = self.holders[device]
+        if earlier := holders.get(pool):
+            if earlier.slices == set(slices) and earlier.lease_ids <= device.proven:
+                return
+            pool.remove(holders.pop(pool))
+        if slices:
+            holders[pool] = Holder(device, pool, slices, self._secret)
+            pool.add(holders[pool])
 
     def _assign(self, device: Device) -> None:
         if self.catalog and device.grant and device.grant_order:
@@ -112,19 +131,19 @@ class Roster:
         slots = {slot for slot in device.grant.slots if slot[1] in cached}
         cells = {cell for cell, _ in slots}
         return {
-            planner.pool: [
-                at for at, info in enumerate(planner.pool.layer.slices) if (cell, info.hash) in slots
+            policy.pool: [
+                at for at, info in enumerate(policy.pool.layer.slices) if (cell, info.hash) in slots
             ]
-            for (cell, _), planner in self._router.planners.items()
+            for (cell, _), policy in self._router.policies.items()
             if cell in cells
         }
 
     def _prove(self, device: Device, pool: Pool, slices: list[int], now: float) -> None:
-        if not slices or device.leaving or len(device.calls) >= MAX_CALLS_OWED_TO_PROVE:
+        owed = self._router.calls.owed[device]
+        if not slices or device.leaving or len(owed) >= MAX_CALLS_OWED_TO_PROVE:
             return
-        asked = {lease for call in device.calls.values() for lease in call.holding.lease_ids}
+        asked = {lease for call in owed.values() for lease in call.holder.lease_ids}
         slices = [at for at in slices if device.leases.by_hash[pool.layer.slices[at].hash] not in asked]
         most = pool.layer.max_pieces
-        for start in range(0, len(slices), most):
-            holding = Holding(device, pool.layer, slices[start : start + most], self._secret)
-            self._router.send(holding, BOTH, probes.proving_items(holding), 0, now)
+        for some in (slices[start : start + most] for start in range(0, len(slices), most)):
+            self.probe(Holder(device, pool, some, self._secret), some, now)

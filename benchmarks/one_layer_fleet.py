@@ -1,0 +1,159 @@
+"""One layer's devices around a real dispatcher, in virtual time. `one_layer.py` puts chats on them."""
+
+import heapq
+import itertools
+import time
+from collections import Counter
+from math import inf
+
+from shoal.dispatch.catalog import Catalog
+from shoal.dispatch.dispatcher import Dispatcher
+from shoal.dispatch.handshake import Venue
+from shoal.dispatch.keyring import Keyring
+from shoal.lab.fleet.charges import Charges
+from shoal.lab.fleet.roster import deal, draw_roster
+from shoal.lab.fleet.timeline import Timeline
+from shoal.lab.scenario import Slow
+from shoal.ledger.writer import CreditWriter
+from shoal.model.experts.expert import Slice, compute
+from shoal.model.experts.proof import Checker
+from shoal.model.experts.work import HEADER, PROOFS
+from shoal.wire import frames, messages
+from shoal.wire.cluster_map import Cell, ClusterMap
+from shoal.wire.credentials import Credentials
+from shoal.wire.market_messages import Grant, Grants, Lead
+
+SECRET = bytes(32)
+LOOP_LATENESS_S = 0.0005  # The mean of what busy event loops add to a result.
+TIMER_S = 0.001
+LEAST_HOLDERS = 3
+
+
+class World:
+    """The clock, the dispatcher with its timer, and a market that has nothing to say after its grants."""
+
+    def __init__(self, scenario, model, rules, make_policy):
+        self.now, self.rng, self.charges = 0.0, scenario.stream("one layer"), Charges(scenario.model)
+        self.counts, self.cpu_s = Counter(), 0.0
+        self.slices = {info.hash: Slice.load(model.path(info.hash)) for info in model.manifest.slices[0]}
+        self._events, self._order, self._tick_at = [], itertools.count(), inf
+        checker = Checker(SECRET, scenario.model.hidden, scenario.model.intermediate)
+        keyring = Keyring(SECRET, lambda held: checker.make_keys(self.slices[held]))
+        parts = CreditWriter(None), keyring, [SECRET], Venue("", SECRET)
+        self.dispatcher = Dispatcher(*parts, 30, rules, make_policy)
+        cluster = ClusterMap(1, 1, "", [], [], [], [Cell(0, ("d",))], [model.version], model.version)
+        self.dispatcher.follow(Catalog("d", cluster, lambda _: model.manifest), 0.0)
+        self.tell(self, Lead(1))
+
+    def send(self, report):
+        pass
+
+    def at(self, due, action, *arguments):
+        heapq.heappush(self._events, (due, next(self._order), action, arguments))
+
+    def run(self, until):
+        while self._events[0][0] < until:
+            self.now, _, action, arguments = heapq.heappop(self._events)
+            action(*arguments)
+
+    def timed(self, action, *arguments):
+        started = time.perf_counter()
+        action(*arguments, self.now)
+        self.cpu_s += time.perf_counter() - started
+
+    def tell(self, link, message):
+        self.timed(self.dispatcher.on_message, link, message)
+        self._set_timer(0.0)
+
+    def _set_timer(self, least_s):
+        due_at = max(self.dispatcher.due_at, self.now + least_s)
+        if due_at < self._tick_at:
+            self._tick_at = due_at
+            self.at(due_at, self._tick)
+
+    def _tick(self):
+        if self.now == self._tick_at:
+            self.timed(self.dispatcher.tick)
+            self._tick_at = inf
+            self._set_timer(TIMER_S)
+
+
+class Emulated:
+    def __init__(self, world, profile, hashes):
+        self.world, self.profile = world, profile
+        self.silent_until = 0.0
+        self.timeline = Timeline(profile, world.rng)
+        self._slices, self._credentials = tuple(map(world.slices.get, hashes)), Credentials(profile.secret)
+        self._session = world.dispatcher.connect(self, profile.network, world.now)
+        self._say(self._credentials.hello(0, messages.Holdings(hashes)))
+        grant = Grant(self._credentials.id, [(0, held) for held in hashes])
+        world.at(2.0, world.tell, world, Grants(1, [grant]))
+        world.at(world.rng.uniform(2, 5), self._heartbeat)
+
+    def send(self, frame):
+        self.world.at(max(self.world.now, self.silent_until), self._receive, frame)
+
+    def _heartbeat(self):
+        self._say(messages.Heartbeat())
+        self.world.at(max(self.world.now + 4.5, self.silent_until), self._heartbeat)
+
+    def _say(self, message):
+        self.world.at(self.timeline.say(self.world.now, 50), self._deliver, messages.encode(message))
+
+    def _deliver(self, frame):
+        if self.world.now < self.silent_until:
+            self.world.at(self.silent_until, self._deliver, frame)
+        else:
+            self.world.timed(self._session.on_frame, frame)
+
+    def _receive(self, frame):
+        if frame[0] == frames.CALL:
+            self._answer(frame)
+        elif isinstance(message := messages.decode_to_device(frame), messages.Ping):
+            self._say(messages.Pong(message.nonce))
+        elif isinstance(message, messages.Challenge):
+            self._say(self._credentials.sign("", message))
+
+    def _answer(self, frame):
+        world, charges, group = self.world, self.world.charges, self.profile.group
+        call, flags, _, _, work = frames.unpack_call(frame)
+        rows, pieces, _, wants = HEADER.unpack_from(work)
+        sums, proofs = compute(self._slices, work)
+        self.timeline.receive(world.now, charges.call_bytes(len(frame), rows))
+        size_bytes = charges.result_bytes(rows, pieces, wants, sums, proofs)
+        due = self.timeline.answer(charges.expert_times(work, rows, pieces), size_bytes)
+        result = frames.pack_result(call, sums, proofs if wants & PROOFS else b"")
+        world.at(due + world.rng.expovariate(1 / LOOP_LATENESS_S), self._deliver, result)
+        counts = world.counts
+        counts["calls"] += 1
+        counts["pieces"] += pieces
+        counts["hedged"] += pieces * (flags & frames.HEDGE)
+        counts["bytes"] += size_bytes
+        counts[group.name, wants] += size_bytes
+
+
+def gather_devices(world, scenario, demand):
+    """Within each size, each device takes the slices with the fewest holders for their demand."""
+    shape, hashes, devices = scenario.model, list(world.slices), []
+    holders = {group.name: Counter() for group in scenario.devices}
+    profiles = deal(draw_roster(scenario), shape.layers // 2, shape.layers)
+    for profile in world.rng.sample(profiles, len(profiles)):
+        held = holders[profile.group.name]
+        need = [(held[at] >= LEAST_HOLDERS, (held[at] + 0.5) / demand[at], at) for at in range(len(hashes))]
+        taken = [
+            at for *_, at in sorted(need)[: int(profile.group.budget_gb * 1e9 // shape.full_slice_bytes)]
+        ]
+        held.update(taken)
+        devices.append(Emulated(world, profile, [hashes[at] for at in sorted(taken)]))
+    return devices
+
+
+def inflict(world, devices, event, for_s):
+    """Any fault but slowness is played as silence."""
+    candidates = [each for each in devices if event.covers(each.profile.group, each.profile.network)]
+    for device in world.rng.sample(candidates, round(event.share * len(candidates))):
+        if isinstance(event, Slow):
+            device.timeline.slowness = event.factor
+            world.at(world.now + for_s, setattr, device.timeline, "slowness", 1.0)
+        else:
+            device.silent_until = world.now + for_s

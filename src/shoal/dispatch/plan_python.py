@@ -1,0 +1,171 @@
+"""The scans over a pool's holders. `native/plan.c` gives the same, and is used if it was built."""
+
+from collections.abc import Iterator
+from math import inf
+from typing import NamedTuple
+
+from shoal.dispatch.jobs import Item
+from shoal.dispatch.table import ENTRY, Column
+from shoal.model.experts.work import COUNT, PICK
+
+Share = tuple[int, int]  # A holder's place in the lineup, and the picks that it gets.
+
+
+class Lineup(NamedTuple):
+    """A pool's holders as arrays, nearest first."""
+
+    table: bytearray
+    seats: bytearray  # int32: each holder's entry in the table.
+    idle_s: bytearray  # float64, rising: what a sum would take if nothing queued.
+    holds: bytearray  # uint8, by holder and slice.
+    by_size: bytearray  # int32: the holders, those with the fewest slices first.
+    slices: int
+    short_share: float  # Of a long batch's length.
+
+
+def cover(
+    lineup: Lineup,
+    slices: list[int],
+    picks: int,
+    avoided_seat: int,
+    stretch: float,
+    longest_queue_s: float,
+    now: float,
+    /,
+) -> list[Share]:
+    """The fewest holders that finish within `stretch` times the earliest possible. Empty if there are none."""
+    wanted = [at for at in range(len(slices)) if picks >> at & 1]
+    earliest = dict.fromkeys(wanted, (inf, -1))
+    candidates: dict[int, int] = {}
+    deadline_s = inf
+    for holder, idle_s in enumerate(memoryview(lineup.idle_s).cast("d")):
+        if idle_s > deadline_s:
+            break
+        held, entry = _held(lineup, holder, slices) & picks, _Entry(lineup, holder, now)
+        if (
+            held
+            and entry.seat != avoided_seat
+            and entry.handicap_s < inf
+            and entry.queue_s <= longest_queue_s
+        ):
+            candidates[holder] = held
+            for at in wanted:
+                if held >> at & 1:
+                    pieces = sum(slices[other] == slices[at] for other in wanted)
+                    earliest[at] = min(earliest[at], (entry.finish_s(pieces), holder))
+            deadline_s = stretch * max(earliest.values())[0]
+    if deadline_s == inf:
+        return []
+    shares: dict[int, int] = {}
+    while picks:
+        offers = [
+            (-fit, entry.finish_s(fit), holder)
+            for holder, held in candidates.items()
+            for entry in [_Entry(lineup, holder, now)]
+            for fit in range(1, (held & picks).bit_count() + 1)
+            if entry.finish_s(fit) <= deadline_s
+        ]
+        if offers:
+            negated_fit, _, holder = min(offers)
+            taken = sum(list(_each(candidates.pop(holder) & picks))[:-negated_fit])
+        else:
+            taken = next(_each(picks))
+            holder = earliest[taken.bit_length() - 1][1]
+        shares[holder] = shares.get(holder, 0) | taken
+        picks &= ~taken
+    return _book(lineup, list(shares.items()), now)
+
+
+def fill(lineup: Lineup, slices: list[int], picks: int, now: float, /) -> list[Share]:
+    """Adds all the picks to free holders' batches, or none.
+
+    It prefers the holder with the most of them, then a batch that has begun, then a holder without replies.
+    """
+    entries = {holder: _Entry(lineup, holder, now) for holder in range(len(lineup.seats) // 4)}
+    candidates = {
+        holder: _held(lineup, holder, slices)
+        for holder, entry in entries.items()
+        if not entry.handicap_s and (entry.room_s > 0 if entry.room_s else entry.is_free)
+    }
+    shares = []
+    while picks:
+        merits = [
+            ((held & picks).bit_count(), entries[holder].room_s > 0, not entries[holder].is_short, -holder)
+            for holder, held in candidates.items()
+            if held & picks
+        ]
+        if not merits:
+            return []
+        holder = -max(merits)[-1]
+        shares.append((holder, candidates[holder] & picks))
+        picks &= ~candidates[holder]
+    for holder, taken in shares:
+        entry = entries[holder]
+        takes_s = max(entry.sum_s, taken.bit_count() * entry.expert_s)
+        room_s = (entry.room_s or entry.batch_s) - takes_s
+        entry.write(Column.ROOM_S, room_s if room_s > takes_s / 2 else -1.0)
+    return _book(lineup, shares, now)
+
+
+def first_free(lineup: Lineup, slice_at: int, among: int, most_handicap_s: float, now: float, /) -> int:
+    """The smallest free holder of the slice, of the `among` smallest of all; or -1."""
+    for holder in memoryview(lineup.by_size).cast("i")[:among]:
+        if _held(lineup, holder, [slice_at]):
+            entry = _Entry(lineup, holder, now)
+            if entry.handicap_s <= most_handicap_s and entry.is_free:
+                return holder
+    return -1
+
+
+def encode(items: list[Item], input_bytes: int, /) -> tuple[bytes, int, int]:
+    """A call's rows, with how many pieces and how many different experts they have."""
+    rows, experts = [], []
+    for row, picks in items:
+        starts = [input_bytes + COUNT.size + PICK.size * (pick.bit_length() - 1) for pick in _each(picks)]
+        rows += [row.data[:input_bytes], COUNT.pack(len(starts))]
+        rows += [row.data[start : start + PICK.size] for start in starts]
+        experts += [PICK.unpack_from(row.data, start)[0] for start in starts]
+    return b"".join(rows), len(experts), len(set(experts))
+
+
+class _Entry:
+    def __init__(self, lineup: Lineup, holder: int, now: float) -> None:
+        self.seat = memoryview(lineup.seats).cast("i")[holder]
+        self._table, self._now = lineup.table, now
+        values = ENTRY.unpack_from(lineup.table, self.seat * ENTRY.size)
+        self.trip_s, self.sum_s, _, self.expert_s, self.cpu_at, self.uplink_at = values[: Column.BATCH_S]
+        long_batch_s, short_until, self.handicap_s, self.room_s = values[Column.BATCH_S :]
+        self.is_short = now < short_until
+        self.batch_s = long_batch_s * lineup.short_share if self.is_short else long_batch_s
+        self.queue_s = max(self.cpu_at, self.uplink_at) - now
+        self.is_free = self.queue_s < self.batch_s / 2
+
+    def computed_at(self, pieces: int) -> float:
+        return float(max(self.cpu_at, self._now) + pieces * self.expert_s)
+
+    def finish_s(self, pieces: int) -> float:
+        wait_s = max(self.computed_at(pieces), self.uplink_at) - self._now
+        return float(wait_s + self.sum_s + self.trip_s + self.handicap_s)
+
+    def write(self, column: Column, value: float) -> None:
+        with memoryview(self._table).cast("d") as values:
+            values[self.seat * len(Column) + column] = value
+
+
+def _book(lineup: Lineup, shares: list[Share], now: float) -> list[Share]:
+    """So that the next row sees them. Sending the calls books them for good."""
+    for holder, picks in shares:
+        entry = _Entry(lineup, holder, now)
+        computed_at = entry.computed_at(picks.bit_count())
+        entry.write(Column.CPU_AT, computed_at)
+        entry.write(Column.UPLINK_AT, max(computed_at, entry.uplink_at) + entry.sum_s)
+    return shares
+
+
+def _held(lineup: Lineup, holder: int, slices: list[int]) -> int:
+    start = holder * lineup.slices
+    return sum(1 << at for at, slice_at in enumerate(slices) if lineup.holds[start + slice_at])
+
+
+def _each(picks: int) -> Iterator[int]:
+    return (1 << at for at in range(picks.bit_length()) if picks >> at & 1)

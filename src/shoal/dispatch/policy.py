@@ -1,0 +1,118 @@
+"""Decides which holder gets which work, and when: for one pool. A baseline is a subclass."""
+
+from math import inf
+
+from shoal.dispatch import plan
+from shoal.dispatch.calls import Call, Calls, Purpose
+from shoal.dispatch.jobs import Item, Job, Row
+from shoal.dispatch.pool import Holder, Pool
+from shoal.dispatch.queues import ProofQueues, SumQueue
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.trials import Trials
+from shoal.model.experts.work import PROOFS, SUMS
+
+NOBODY = -1  # In place of a seat.
+
+
+class Policy:
+    def __init__(self, pool: Pool, calls: Calls, rules: Rules) -> None:
+        self.pool, self.calls, self.rules = pool, calls, rules
+        self.replies = SumQueue(pool, rules)  # Only those that no holder could take at once.
+        self.prompts = SumQueue(pool, rules)
+        self.proofs = ProofQueues(pool, calls, rules)
+        self.trials = Trials(pool, calls, rules)
+        self.serve_at = inf
+        self.rows_sent = 0  # Since the gauge was read.
+        self._served_at = -inf
+        self._planned: dict[Holder, list[Item]] = {}  # Rows that are planned together share calls.
+
+    def place(self, job: Job, now: float) -> None:
+        """`send_replies` must follow, before anything else happens to the pool."""
+        for row in job.rows:
+            if not job.is_reply:
+                self.prompts.add((row, row.unsummed))
+            elif self.replies.items or not self.plan_reply(row, row.unsummed, now):
+                self.replies.add((row, row.unsummed))
+        self._serve_soon()
+
+    def place_again(self, call: Call, now: float) -> None:
+        """The call is overdue, or has failed."""
+        for item in call.items:
+            if call.wants == PROOFS:
+                if item[1] not in item[0].terms:
+                    self.proofs.add_again(item, now)
+            else:
+                self.sum_again(*item, now, call.device.pace.seat)
+        self.send_replies(now, hedge=True)
+        self._serve_soon()
+
+    def sum_again(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> None:
+        if row.job and (picks := picks & row.unsummed):
+            if not row.job.is_reply:
+                self.prompts.add((row, picks))
+            elif not self.plan_reply(row, picks, now, avoided_seat):
+                self.replies.add((row, picks))
+            self._serve_soon()
+
+    def send_replies(self, now: float, hedge: bool = False) -> None:
+        self._send_planned(Purpose.REPLY, now, hedge)
+
+    def serve(self, now: float) -> None:
+        """Gives free holders what waits: replies first, then proofs, then prompts."""
+        if self.replies.items:
+            self.replies.serve(self.plan_reply, now)
+            self.send_replies(now)
+        self.proofs.serve(now)
+        if self.prompts.items:
+            self.prompts.serve(self.plan_prompt, now)
+            self._send_planned(Purpose.BATCH, now)
+        self._served_at, self.serve_at = now, inf
+        if self.replies.items or self.prompts.items or any(self.proofs.queues):
+            self._serve_soon()
+
+    def review(self, now: float) -> None:
+        """After the pool has been arranged."""
+        self.trials.forget_departed()
+        self.replies.recall_stranded()
+        self.prompts.recall_stranded()
+        for slice_at in self.pool.unserved:
+            self.proofs.forget_unwanted(slice_at)
+        if self.replies.items or self.prompts.items:
+            self._serve_soon()
+
+    def _serve_soon(self) -> None:
+        self.serve_at = self._served_at + self.pool.unit_s / self.rules.serves_a_unit
+
+    def plan_reply(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
+        pool, rules = self.pool, self.rules
+        longest_queue_s = rules.longest_queue_units * pool.unit_s
+        shares = plan.cover(
+            pool.lineup, row.slices, picks, avoided_seat, rules.deadline_stretch, longest_queue_s, now
+        )
+        return self._add(row, shares)
+
+    def plan_prompt(self, row: Row, picks: int, now: float) -> bool:
+        pool = self.pool
+        if pool.uncovered and row.picks_in(pool.uncovered) & picks:
+            return self.plan_reply(row, picks, now)  # Which takes a last resort.
+        return self._add(row, plan.fill(pool.lineup, row.slices, picks, now))
+
+    def _add(self, row: Row, shares: list[plan.Share]) -> bool:
+        holders, planned = self.pool.holders, self._planned
+        for place, picks in shares:
+            planned.setdefault(holders[place], []).append((row, picks))
+        return bool(shares)
+
+    def _send_planned(self, purpose: Purpose, now: float, hedge: bool = False) -> None:
+        planned, self._planned = self._planned, {}
+        for holder, items in planned.items():
+            self.send_sums(holder, items, purpose, now, hedge)
+
+    def send_sums(self, holder: Holder, items: list[Item], purpose: Purpose, now: float, hedge: bool) -> None:
+        """Sums and proofs never share a call. A row's proofs queue when its first sum leaves."""
+        self.calls.send(holder, SUMS, items, purpose, now, hedge)
+        for row, picks in items:
+            if not row.proofs_asked:
+                self.rows_sent += 1
+                self.proofs.add_row(row, now)
+                self.trials.offer(holder, row, picks, now)

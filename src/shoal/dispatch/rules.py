@@ -1,0 +1,55 @@
+"""All of a dispatcher's tuning. docs/dispatch.md gives the rules that these belong to.
+
+A device's unit is the time of its smallest call: its round trip and one proof. Other times are in the
+pool's unit, which is its holders' mean, weighted by how much each can carry.
+"""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Rules:
+    # Learning a device's pace.
+    learning_gain: float = 0.25
+    repeated_expert_cost: float = 0.1  # Its weights are already in the cache.
+    first_pings: int = 3
+    first_probes: int = 3
+    probe_pieces: int = 4
+
+    # A call is overdue when it has taken 1 + slack times its prediction. Each device's slack settles
+    # where this share of its calls are overdue.
+    overdue_share: float = 0.05
+    slack_gain: float = 0.3
+    first_slack: float = 0.5
+    least_slack: float = 0.02
+    most_slack: float = 3.0
+    least_slack_s: float = 0.002  # Timers and event loops are no steadier than this.
+    batch_slack: float = 1.0  # Times the slack, for calls that no reply's next layer waits for.
+
+    # Work waits in order of arrival, and a long prompt's as if it had come this much later.
+    long_prompt_tokens: int = 256
+    long_prompt_units: float = 240.0
+
+    # A reply's row may take this much longer than it must, to need fewer holders.
+    deadline_stretch: float = 1.3
+    longest_queue_units: float = 4.0  # Past this, even replies wait at the dispatcher.
+
+    # A batch's length, in its device's units. It is short for so many round trips after a reply's row.
+    batch_units: float = 2.0
+    short_batch_units: float = 1 / 3
+    short_batch_trips: float = 8.0
+    linger_units: float = 0.5  # Proofs wait this long for a batch to fill.
+    rank_units: float = 4.0  # And this long, times a device's rank, before it is asked for them.
+    most_passed_over: int = 32
+    serves_a_unit: float = 16.0
+
+    # A holder counts unless it keeps missing calls, or its smallest call is slower than the patience.
+    # That is so many of the median device's units, within what is of use to a person who waits.
+    patience_units: float = 16.0
+    least_patience_s: float = 0.5
+    most_patience_s: float = 2.0
+    most_misses: float = 3.0
+    miss_decay: float = 0.75  # For each call that is answered in time.
+    rows_a_trial: int = 32
+
+    tick_s: float = 0.002  # What an event loop's timers can resolve. No unit is shorter.
