@@ -78,7 +78,7 @@ class Station(Actor):
 
     def commit(self):
         with contextlib.suppress(StopIteration, StoreAway):
-            self.dispatcher.credit.commit().send(None)
+            self.dispatcher.commit().send(None)
 
     def attach(self):
         rig = self.rig
