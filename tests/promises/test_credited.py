@@ -33,7 +33,8 @@ def claim(rig):
     for device in rig.devices:
         device.wire.listener.say(messages.Goodbye())
     rig.run(3)
-    return rig.holder.claim_of(max(rig.holder.receipts.unclaimed, key=lambda receipt: len(receipt.work)))
+    claims = map(rig.holder.claim_of, rig.holder.receipts.unclaimed)
+    return max(claims, key=lambda claim: len(claim.sums))
 
 
 def test_a_hedges_loser_is_credited_once(rig):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.model.experts.work import BOTH, PROOFS
+from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire.row_messages import Verdict
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import FAR_S, Rig
@@ -28,7 +28,8 @@ def withhold_proofs(rig):
 @pytest.mark.parametrize("part", ["sums", "proofs"])
 def test_one_flipped_bit_is_refused(part, bit):
     rig = Rig()
-    liar, phones = rig.device(), rig.phones()
+    summer, provers = rig.device(), rig.phones()
+    liar = summer if part == "sums" else provers[0]
     rig.warm_up()
     reply = rig.chat()
     if part == "sums":
@@ -37,7 +38,7 @@ def test_one_flipped_bit_is_refused(part, bit):
         liar.lie = lambda work, sums, proofs: (sums, flip_bit(proofs, bit))
     rig.finish(reply)
     assert rig.station.barred_s(liar)
-    assert not any(map(rig.station.barred_s, phones))
+    assert not any(rig.station.barred_s(device) for device in rig.devices if device is not liar)
     rig.settle()
     assert liar.receipts.refused_pieces
 
@@ -73,8 +74,10 @@ def test_a_lie_in_one_sum_of_a_bundle_is_rolled_back_and_earns_the_whole_call_no
     rig = Rig(planner=Crowded)
     gpu, provers = rig.device(), rig.phones(copies=2)
     rig.warm_up()
+    replies = [rig.chat(max_tokens=40, seed=seed) for seed in range(6)]
+    rig.run_until(lambda: all(reply.tokens for reply in replies))
     gpu.lie = add_to_sums(1, least_rows=2)
-    rig.finish(*(rig.chat(max_tokens=40, seed=seed) for seed in range(6)))
+    rig.finish(*replies)
     assert rig.engine.scheduler.rollbacks
     assert rig.station.barred_s(gpu) and not any(map(rig.station.barred_s, provers))
     rig.settle()
@@ -160,7 +163,7 @@ def test_a_hedge_with_another_grouping_races_the_first_call(answers_after_s):
     rig.warm_up()
     replies = [rig.chat(seed=seed) for seed in range(3)]
     for _ in range(5):
-        whole.withholds = lambda wants: wants == BOTH
+        whole.withholds = lambda wants: wants == SUMS
         rig.run(answers_after_s)
         whole.let_go()
         rig.run(0.005)

@@ -73,7 +73,7 @@ def test_a_wrong_answer_is_not_paid_when_claimed_rightly():
     rig = Rig()
     liar, _ = rig.device(), rig.device(delay_s=0.02)
     rig.warm_up()
-    liar.lie = lambda work, sums, proofs: (sums, flip_bit(proofs, 40))
+    liar.lie = lambda work, sums, proofs: (sums and flip_bit(sums, 40), flip_bit(proofs, 40))
     receipts = {}
     rig.chat()
     rig.run_until(lambda: receipts.update(liar.wire.listener.awaiting.calls) or rig.station.barred_s(liar))

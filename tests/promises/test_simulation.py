@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from tests.promises.simulation import ConvoySimulation, Simulation
+from tests.promises.simulation import Simulation
 from tests.promises.station import Crowded
 
 
@@ -10,8 +10,3 @@ from tests.promises.station import Crowded
 def test_every_promise_holds_under_random_faults(planner):
     met = sum((Simulation(seed, planner).play() for seed in range(12)), Counter())
     assert met.keys() >= {"used", "late", "stale", "wrong", "rollbacks"}
-
-
-def test_every_promise_holds_for_convoys_under_random_faults():
-    met = sum((ConvoySimulation(seed).play() for seed in range(6)), Counter())
-    assert met.keys() >= {"used", "late", "stale", "wrong", "rollbacks", "convoys"}

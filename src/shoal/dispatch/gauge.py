@@ -58,8 +58,8 @@ class Gauge:
             self.jammed_at = now
             slowest = max(range(len(pool.layer.slices)), key=lambda at: len(policy.proofs.queues[at]))
             log.warning(
-                "cell %d is jammed: a reply has waited %.1f s. %d of %d holders take calls, and %.0f%% of their "
-                "time is booked. %d rows wait, and %d proofs of slice %s",
+                "cell %d is jammed: a reply has waited %.1f s. %d of %d holders take calls, "
+                "and %.0f%% of their time is booked. %d rows wait, and %d proofs of slice %s",
                 pool.key[0],
                 waited_s,
                 sum(holder.device.takes_calls for holder in pool.holders),

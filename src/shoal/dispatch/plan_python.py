@@ -33,7 +33,7 @@ def cover(
     now: float,
     /,
 ) -> list[Share]:
-    """The fewest holders that finish within `stretch` times the earliest possible. Empty if there are none."""
+    """The fewest holders that finish within `stretch` times the earliest possible, if there are any."""
     wanted = [at for at in range(len(slices)) if picks >> at & 1]
     earliest = dict.fromkeys(wanted, (inf, -1))
     candidates: dict[int, int] = {}
