@@ -47,7 +47,7 @@ def _longest_match(text: str) -> tuple[int, int]:
     end, matched = len(text) - 1, 0
     for length in MATCH_TOKENS:
         start = text.rfind(text[-length:], 0, end)
-        if start < 0:
+        if start < 0 or length >= len(text):
             break
         end, matched = start + length, length
     return end, matched
