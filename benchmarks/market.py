@@ -29,8 +29,8 @@ class TimedMarket(Market):
         super().__init__()
         self.rounds_s: list[float] = []
         self.reports_s = self.placing_s = 0.0
-        self._place = self.volunteers.place
-        self.volunteers.place = self._timed_place
+        self._place = self.allocator.allocate
+        self.allocator.allocate = self._timed_place
 
     def report(self, dispatcher: str, report: Report, now: float) -> None:
         started = time.process_time()
@@ -43,9 +43,9 @@ class TimedMarket(Market):
         self.rounds_s.append(time.process_time() - started)
         return grants
 
-    def _timed_place(self, now: float, thawed: bool) -> None:
+    def _timed_place(self, now: float) -> None:
         started = time.process_time()
-        self._place(now, thawed)
+        self._place(now)
         self.placing_s += time.process_time() - started
 
 

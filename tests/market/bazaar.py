@@ -43,6 +43,7 @@ class Bazaar:
         self.downloads = 0
         self.dispatchers = ["one", "two"]
         self.demand: list[tuple[int, str, float]] = []
+        self.waits: list[tuple[int, str, float]] = []
         self._cells = list(cells_by_id(resize([], len(model), cells_per_layer)))
         self._rules = rules
         self._offering = Offering(self._cells, {"a": model}, "a")
@@ -73,7 +74,7 @@ class Bazaar:
             self.now += STEP_S
             for dispatcher in self.dispatchers:
                 reports = [copy.copy(device) for device in self.devices.values()]
-                self.market.report(dispatcher, Report(reports, [], self.demand), self.now)
+                self.market.report(dispatcher, Report(reports, [], self.demand, self.waits), self.now)
             for grants in self.market.clear(self.now, may_decide).values():
                 for grant in grants:
                     self.grants[grant.device] = grant

@@ -253,7 +253,7 @@ def test_a_new_leader_replaces_a_lost_holder_as_soon_as_the_old_one_would():
     assert steps_until_covered(elect=True) <= steps_until_covered(elect=False)
 
 
-def test_speeds_that_a_standby_guesses_move_nobody_but_a_lasting_change_does():
+def test_waits_while_a_dispatcher_is_away_move_nobody_but_lasting_ones_do():
     bazaar = Bazaar(layers(2, 4))
     bazaar.demand = [(info.layer, info.hash, 25) for layer in layers(2, 4) for info in layer]
     bazaar.run(2)
@@ -264,12 +264,13 @@ def test_speeds_that_a_standby_guesses_move_nobody_but_a_lasting_change_does():
     bazaar.downloads = 0
     for phone in [phone for phone in phones if phone.granted[0][0] == 0]:
         phone.speed = Speed(0.05, 0.03, 0.03)
+    bazaar.waits = [(1, "a/1/0", 50.0)]
     bazaar.elect()
     for _ in range(120):
         bazaar.run(0.25)
         assert bazaar.downloads == 0
         bazaar.market.doubt_loads(bazaar.now)
-    bazaar.run(30)
+    bazaar.run(35)
     assert bazaar.downloads > 0
 
 

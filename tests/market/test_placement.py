@@ -98,7 +98,7 @@ def test_each_cell_covers_its_layer():
     assert all(len(cells(device)) == 1 for device in devices)
 
 
-def test_phones_follow_demand_though_gpus_have_most_of_the_capacity():
+def test_phones_follow_demand_once_dispatchers_wait():
     bazaar = Bazaar(layers(1, 8))
     for gpu in bazaar.join("gpu", 4, slices=8):
         gpu.speed = Speed(0.01, 0.0005, 0.0005)
@@ -107,6 +107,10 @@ def test_phones_follow_demand_though_gpus_have_most_of_the_capacity():
         phone.speed = Speed(0.05, 0.05, 0.05)
     bazaar.run(5)
     bazaar.demand = [(0, f"a/0/{place}", 250 if place == 3 else 25) for place in range(8)]
+    bazaar.downloads = 0
+    bazaar.run(60)
+    assert bazaar.downloads == 0  # The GPUs take up the slack, so nothing waits.
+    bazaar.waits = [(0, "a/0/3", 10.0)]
     bazaar.run(30)
     assert sum(phone.granted == [(0, "a/0/3")] for phone in phones) >= 25
     assert bazaar.market.status()["slices"][3]["pieces_per_s"] == pytest.approx(2000, rel=0.1)

@@ -22,7 +22,7 @@ def check_books(bazaar):
         assert slot.away == counted[slot, Standing.AWAY]
         assert slot.present == sum(network.holders[slot.index] for network in market.roster.networks.values())
     assert market.holdings.book.coming == sum(counted[slot, Standing.COMING] for slot in slots)
-    assert market.holdings.book.unsupplied == sum(not slot.present for slot in slots)
+    assert market.holdings.book.unsupplied == sum(not slot.present and not slot.filling for slot in slots)
 
 
 def disturb(bazaar, rng, absent, step):

@@ -34,6 +34,12 @@ BENCH_FIELDS = (
     "drafts_kept_share",
     "uncovered_slice_s",
     "covered_at_s",
+    "uncovered_over_bound",
+    "covered_over_bound",
+    "first_copies_over_bound",
+    "rolled_out_at_s",
+    "rollout_over_allowed",
+    "moved_share",
     "downloads",
     "peak_downloads",
     "cached_downloads",
@@ -51,8 +57,6 @@ BENCH_FIELDS = (
 
 # What `shoal simulate` reports besides some of the above.
 SIMULATE_FIELDS = (
-    "uncovered_over_bound",
-    "covered_over_bound",
     "overload_over_bound",
     "downloads_per_wiped",
     "downloads_last_quarter",
@@ -60,7 +64,6 @@ SIMULATE_FIELDS = (
     "falsely_covered_s",
     "overloaded_until_s",
     "least_carried_share",
-    "rolled_out_at_s",
     "stranger_origin_share",
 )
 

@@ -5,9 +5,13 @@
 
 A slot with no holder, and none on the way, outranks every price. Next comes one that lacks its
 reserve: the holders that each slot keeps, in a fleet with room to spare, however busy the others are.
+
+Free room goes by these prices. A move costs a volunteer a download, and utilisation is only an estimate,
+so holders move for load only while there is a *bottleneck*: a slot that dispatchers really wait for.
 """
 
 import math
+import statistics
 from collections import Counter
 
 import numpy as np
@@ -21,35 +25,40 @@ FIRST_COPY = 1e9
 RESERVE_WEIGHT = 1e8  # Takes the place of `risk_weight`, to outbid any load.
 ENOUGH_HOLDERS = 3  # With fewer, a hedge and its hedge have nowhere to go.
 MAX_UTILISATION = 1000.0
-IDLE_DEMAND = 0.01  # Keeps capacity even before the first chat.
+IDLE_DEMAND = 0.01  # Keeps holders even before the first chat.
+MISJUDGED = 1.25  # A slot that seems this much fuller than a bottleneck, and does not wait, is not.
+DEMAND_MEMORY_S = 300.0
+SIZE_CLASSES = 18
 RISKLESS_HOLDERS = 32
 MAX_DEPTH = 16  # Further holders on one network add no safety.
 
 Prices = NDArray[np.float64]
+Mask = NDArray[np.bool_]
 
 
 class Book:
     def __init__(self, catalogue: Catalogue, rules: Rules) -> None:
         self._rules = rules
         self.coming = 0
-        self.load_margin = 1.0  # Above 1 while loads are in doubt, so that holders stay where they are.
+        self.falling = False  # Whether any network is.
+        self.rollout_holders = 1  # What each new slice needs before its version serves.
         self._reserve = 0
+        self._usual_demand = self._waited_s = 0.0
         self._weight = [rules.same_network**depth for depth in range(MAX_DEPTH)] + [0.0]
         self._independence = np.cumsum([0.0, *self._weight]).tolist()
         self._relief = 1 - 10.0 ** -np.array(self._weight)
-        self._layer_capacity = self._slice_capacity = 0.0
+        self.holders_by_size = np.zeros((SIZE_CLASSES, 0), dtype=np.int32)  # Live or on the way.
         self.restock(catalogue)
 
     def restock(self, catalogue: Catalogue) -> None:
         """Slots carry their own supply, so only the prices are posted anew."""
         self.catalogue, size = catalogue, len(catalogue.slots)
+        self.holders_by_size = catalogue.carried(self.holders_by_size)
         self.risk: Prices = np.zeros(size)
         self.load: Prices = np.zeros(size)
-        self.few = np.ones(size, dtype=bool)
-        self._one_network = np.zeros(size, dtype=bool)
-        self.unsupplied = sum(not slot.present for slot in catalogue.slots)
-        for slot in catalogue.slots:
-            self._post(slot)
+        self.few: Mask = np.ones(size, dtype=bool)
+        self._one_network: Mask = np.zeros(size, dtype=bool)
+        self.repost()
 
     def enter(self, device: Device, holding: Holding, standing: Standing, capacity: float) -> None:
         """Count a holding anew."""
@@ -63,50 +72,66 @@ class Book:
             return
         arrivals = (standing is LIVE or standing is COMING) - (before is LIVE or before is COMING)
         if arrivals:
-            self._count_on_network(device.network, slot, arrivals)
+            self._count_present(device, slot, arrivals)
         # Most entries only turn a holder on the way into a live one, which changes no price.
         if arrivals or capacity != booked or slot.away or before is AWAY:
             self._post(slot)
 
-    def reprice(self, elapsed_s: float, window_s: float) -> None:
-        """Fold the pieces asked in the last `elapsed_s` into each slot's demand."""
-        slots = self.catalogue.slots
+    def measure(self, elapsed_s: float, window_s: float, waits_count: bool) -> None:
+        """Fold in what dispatchers have reported in the last `elapsed_s`."""
+        slots, rules = self.catalogue.slots, self._rules
         weight = min(1.0, elapsed_s / window_s)
+        median_wait = statistics.median([slot.wait for slot in slots] or [0.0])
+        long_wait = max(rules.wait_round_trips, rules.wait_over_median * median_wait)
         for slot in slots:
             slot.measured_demand += weight * (slot.asked / elapsed_s - slot.measured_demand)
-            slot.asked = 0.0
-        mean = sum(slot.measured_demand for slot in slots) / self.catalogue.version_slots
-        floor = max(IDLE_DEMAND, self._rules.demand_floor * mean)
-        # Prices see only part of the whole-layer holders' capacity, so they see only that part of demand.
-        seen = self._slice_capacity + self._layer_capacity
-        total = self._slice_capacity + self._layer_capacity / self._rules.layer_holder_share
-        visible = seen / total if seen > IDLE_DEMAND else 1.0
+            waits = waits_count and slot.wait > long_wait
+            slot.waited_s = slot.waited_s + elapsed_s if waits else min(slot.waited_s, rules.wait_s) / 2
+            slot.asked = slot.wait = 0.0
+        self._usual_demand *= math.exp(-elapsed_s / DEMAND_MEMORY_S)
+        self.repost()
+
+    def repost(self) -> None:
+        slots, rules = self.catalogue.slots, self._rules
+        mean_demand = sum(slot.measured_demand for slot in slots) / self.catalogue.version_slots
+        self._usual_demand = max(self._usual_demand, mean_demand)
+        self._waited_s = max((slot.waited_s for slot in slots), default=0.0)
+        # A bottleneck slows the chats, so they ask for less than they want.
+        unmet = self._usual_demand / mean_demand if self.limited and mean_demand else 1.0
         mean_holders = sum(slot.present for slot in slots) / max(1, len(slots))
-        self._reserve = min(ENOUGH_HOLDERS, int(self._rules.reserve_share * mean_holders))
+        self._reserve = min(ENOUGH_HOLDERS, int(rules.reserve_share * mean_holders))
+        self.rollout_holders = max(1, min(ENOUGH_HOLDERS, int(mean_holders - 0.5)))
         for slot in slots:
-            slot.demand = visible * max(slot.measured_demand, 0.0 if slot.draining else floor)
+            floor = 1.0 if slot.filling else 0.0 if slot.draining else rules.demand_floor
+            slot.demand = unmet * max(slot.measured_demand, floor * max(mean_demand, IDLE_DEMAND))
             self._post(slot)
+        self.pressure = self._find_pressure(unmet)
+        self.demand = np.array([slot.demand for slot in slots])
+        self.incoming: Mask = np.array([slot.incoming for slot in slots], dtype=bool)
 
     @property
-    def ceiling(self) -> float:
-        """No price has a better claim on the origin than this."""
-        return FIRST_COPY if self.unsupplied else self._rules.urgent_price
+    def limited(self) -> bool:
+        """Whether some slot is a bottleneck."""
+        return self._waited_s >= self._rules.wait_s
 
-    def prices(self, network: Network) -> Prices:
-        """By slot, for a device on this network."""
-        prices: Prices = self._relief.take(network.holders, mode="clip")
-        prices *= self.risk
-        prices += self.load
+    @property
+    def unsupplied(self) -> int:
+        """Slots that requests need, with no holder and none on the way."""
+        return int(np.count_nonzero(self.risk == FIRST_COPY))
+
+    def prices(self, network: Network | None, load_share: Prices | float = 1.0) -> Prices:
+        """By slot, for a device on this network. On a network of its own, it is offered the most."""
+        relief = self._relief.take(network.holders, mode="clip") if network else self._relief[0]
+        prices: Prices = relief * self.risk + self.load * load_share
         return prices
 
-    def posted(self) -> Prices:
-        """By slot, for a device on a network of its own: the highest that anyone is offered."""
-        prices: Prices = self.risk * self._relief[0] + self.load
-        return prices
+    def moving_prices(self, network: Network | None, for_rollout: bool) -> Prices:
+        """For a holder of another slot. One that a rollout will take away would be replaced anyway."""
+        return self.prices(network, np.maximum(self.pressure, self.incoming * for_rollout))
 
-    def scarce(self, network: Network) -> NDArray[np.bool_]:
+    def scarce(self, network: Network) -> Mask:
         """By slot: whether it is worth a device's holding slices of two layers."""
-        scarce: NDArray[np.bool_] = self.few | (self._one_network & (network.holders == 0))
+        scarce: Mask = self.few | (self._one_network & (network.holders == 0))
         return scarce
 
     def scarce_without(self, device: Device, slot: Slot) -> bool:
@@ -121,9 +146,13 @@ class Book:
     def staying(self, device: Device, holding: Holding) -> float:
         """The price that the slot would offer this device if it left. Only live holders count."""
         slot = holding.slot
+        if holding.standing is not LIVE:
+            return self.risk.item(slot.index) + self.load.item(slot.index) if slot.live else math.inf
         if len(slot.live) < 2:
-            return float("inf")
-        value = self.load_margin * self._load_price(slot.demand, slot.live_capacity - holding.capacity)
+            return math.inf
+        if self.falling and all(other is device or other.network.falling for other in slot.live):
+            return math.inf
+        value = self._load_price(slot.demand, slot.live_capacity - holding.capacity)
         if len(slot.live) < RISKLESS_HOLDERS or slot.networks < ENOUGH_HOLDERS * 2:
             if len(slot.live) == slot.present:
                 depth = device.network.holders.item(slot.index) - 1
@@ -133,8 +162,21 @@ class Book:
                 depth = others[device.network]
                 independence = sum([self._independence[min(n, MAX_DEPTH)] for n in others.values()])
             relief = self._relief.item(min(depth, MAX_DEPTH))
-            value += self._risk_price(len(slot.live) - 1, independence) * relief
+            value += self._risk_price(slot, len(slot.live) - 1, independence) * relief
         return value
+
+    def _find_pressure(self, unmet: float) -> Prices:
+        """By slot, the share of its price for load that holders of other slots are offered.
+
+        A bottleneck is truly full, which corrects the estimates. It also slows every chat, and so hides
+        the slots that would be next.
+        """
+        slots = self.catalogue.slots
+        if not self.limited:
+            return np.zeros(len(slots))
+        seeming = np.array([_utilisation(slot.demand / unmet, slot.live_capacity) for slot in slots])
+        full = seeming[[slot.waited_s >= self._rules.wait_s for slot in slots]].max()
+        return np.where(seeming <= MISJUDGED * full, 1 / max(1.0, full) ** 2, 0.0)
 
     def _count(self, device: Device, slot: Slot, standing: Standing, capacity: float, sign: int) -> None:
         if standing is AWAY:
@@ -150,48 +192,46 @@ class Book:
             else:
                 del slot.live[device]
         slot.capacity += capacity
-        if device.shelf:
-            self._layer_capacity += capacity
-        else:
-            self._slice_capacity += capacity
 
-    def _count_on_network(self, network: Network, slot: Slot, sign: int) -> None:
+    def _count_present(self, device: Device, slot: Slot, sign: int) -> None:
+        network = device.network
         neighbours = network.holders.item(slot.index)
         network.holders[slot.index] = neighbours + sign
         depth = neighbours if sign > 0 else neighbours - 1
         if depth < MAX_DEPTH:
             slot.independence += sign * self._weight[depth]
             slot.networks += sign * (depth == 0)
-        self.unsupplied -= sign * (slot.present == (sign < 0))
+        self.holders_by_size[device.size_class, slot.index] += sign
         slot.present += sign
 
     def _post(self, slot: Slot) -> None:
-        holders, independence, networks, capacity = (
-            slot.present,
-            slot.independence,
-            slot.networks,
-            slot.capacity,
-        )
-        if slot.away and len(slot.live) >= 2 and slot.demand <= capacity:
+        index, holders, independence = slot.index, slot.present, slot.independence
+        networks, capacity = slot.networks, slot.capacity
+        if slot.away and len(slot.live) >= 2:
             # Holders that vanished are waited for, unless the slot is at risk. They may share one fate.
             holders += slot.away
             independence += 1
             networks += 1
+        if slot.live and self._waited_s < self._rules.patience_s:
             capacity += slot.away_capacity
-        index = slot.index
-        self.risk[index] = self._risk_price(holders, independence) if holders else FIRST_COPY
+        missing = not holders and not slot.filling
+        self.risk[index] = FIRST_COPY if missing else self._risk_price(slot, holders, independence)
         self.load[index] = self._load_price(slot.demand, capacity)
         self.few[index] = holders < ENOUGH_HOLDERS
         self._one_network[index] = networks == 1
 
-    def _risk_price(self, holders: int, independence: float) -> float:
-        weight = RESERVE_WEIGHT if holders < self._reserve else self._rules.risk_weight
+    def _risk_price(self, slot: Slot, holders: int, independence: float) -> float:
+        reserve = self.rollout_holders if slot.filling else self._reserve
+        weight = RESERVE_WEIGHT if holders < reserve else self._rules.risk_weight
         return weight * math.pow(10, -independence)
 
     def _load_price(self, demand: float, capacity: float) -> float:
-        utilisation = demand / capacity if demand < capacity * MAX_UTILISATION else MAX_UTILISATION
-        return self._rules.load_weight * utilisation**2 if demand else 0.0
+        return self._rules.load_weight * _utilisation(demand, capacity) ** 2
+
+
+def _utilisation(demand: float, capacity: float) -> float:
+    return demand / max(capacity, demand / MAX_UTILISATION) if demand else 0.0
 
 
 def is_first_copy(price: float) -> bool:
-    return price > FIRST_COPY / 2
+    return price >= FIRST_COPY / 2

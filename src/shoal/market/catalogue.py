@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,17 +14,15 @@ from shoal.wire.cluster_map import ClusterMap, cells_by_id, layer_of
 if TYPE_CHECKING:
     from shoal.market.devices import Device
 
-_Number = TypeVar("_Number", np.int32, np.float64)
-
 Layers = list[list[SliceInfo]]
-RETIRED = -1  # The index of a slot or shelf that is no longer on offer, though devices may still name it.
+RETIRED = -1  # The index of a slot that is no longer on offer, though devices may still name it.
 
 
 class Offering(NamedTuple):
     """The part of the cluster's map that the market follows."""
 
     cells: list[int]
-    versions: dict[str, Layers]  # Oldest first: those before `serving` drain, those after it fill.
+    versions: dict[str, Layers]  # Oldest first. The last is the one that is wanted.
     serving: str | None
 
     @classmethod
@@ -42,7 +39,12 @@ class Slot:
     cell: int
     info: SliceInfo
     key: tuple[int, str]  # As in a grant.
-    draining: bool = True
+
+    incoming: bool = False  # A rollout adds it.
+    outgoing: bool = False  # A rollout takes it away.
+    filling: bool = False  # It is incoming, and its version takes no requests yet.
+    draining: bool = False  # It is outgoing, and its version takes no more requests.
+
     live: dict[Device, None] = field(default_factory=dict)
     live_capacity: float = 0.0
     present: int = 0  # Live holders and those on the way. The next three are theirs.
@@ -51,64 +53,67 @@ class Slot:
     capacity: float = 0.0
     away: int = 0
     away_capacity: float = 0.0
+
     asked: float = 0.0  # Pieces since the last repricing.
     measured_demand: float = 0.0
     demand: float = 0.0  # What the price assumes.
-
-
-@dataclass(eq=False, slots=True)
-class Shelf:
-    """All that one version has in one cell: what a device takes if it fits a whole layer."""
-
-    index: int
-    cell: int
-    slots: list[Slot]
+    wait: float = 0.0  # The longest since the last repricing, in round trips.
+    waited_s: float = 0.0  # For how long its work has waited far longer than that of other slots.
 
 
 class Catalogue:
     """Slots are numbered cell by cell. A slice that two versions share is one slot."""
 
     def __init__(self, offering: Offering, old: Catalogue | None = None) -> None:
-        """It takes over the `old` one's slots and shelves that stay on offer, and retires the others."""
-        self.offering = offering
+        """It takes over the `old` one's slots that stay on offer, and retires the others."""
         self.slots: list[Slot] = []
         self.by_key: dict[tuple[int, str], Slot] = {}
         self.by_hash: dict[str, list[Slot]] = {}
         self.by_cell: dict[int, list[Slot]] = {}
         self.by_version: dict[str, list[Slot]] = {version: [] for version in offering.versions}
-        self.shelves: list[Shelf] = []
-        self.shelves_by_cell: dict[int, list[Shelf]] = {}
         for cell in offering.cells:
-            layer = layer_of(cell)
             for version, layers in offering.versions.items():
-                if layer < len(layers):
-                    self._stock(cell, version, layers[layer], old)
-        # For the books' arrays: each one's index before, or RETIRED if it is new.
-        self.slots_before = _renumber(self.slots, old.slots if old else [])
-        self.shelves_before = _renumber(self.shelves, old.shelves if old else [])
+                for info in layers[layer_of(cell)] if layer_of(cell) < len(layers) else ():
+                    slot = self.by_key.get((cell, info.hash)) or self._add(cell, info, old)
+                    self.by_version[version].append(slot)
+        self._before = _renumber(self.slots, old.slots if old else [])
         self.serve(offering)
-        self.sizes = np.array([slot.info.size_bytes for slot in self.slots])
+        self.cells = np.array([slot.cell for slot in self.slots])
         self.cell_starts = np.array([slots[0].index for slots in self.by_cell.values()])
         self.cell_sizes = np.array([len(slots) for slots in self.by_cell.values()])
+        self.sizes = np.array([slot.info.size_bytes for slot in self.slots])
         self.slice_bytes = max((slot.info.size_bytes for slot in self.slots), default=1)
         self.smallest_bytes = min((slot.info.size_bytes for slot in self.slots), default=1)
-        self.layer_bytes = max((_bytes(shelf.slots) for shelf in self.shelves), default=1)
         self.model_bytes = max(map(_bytes, self.by_version.values()), default=1)
-        self.layer_slices = max((len(shelf.slots) for shelf in self.shelves), default=1)
         self.version_slots = max(map(len, self.by_version.values()), default=1)
+        self.layer_slices = max((len(each) for v in offering.versions.values() for each in v), default=1)
 
     def lists_the_same(self, offering: Offering) -> bool:
         mine = self.offering
         return mine.cells == offering.cells and mine.versions.keys() == offering.versions.keys()
 
     def serve(self, offering: Offering) -> None:
-        """Note which versions drain, in an offering that lists the same slots."""
+        """Note each slot's part in a rollout, for an offering that lists the same slots."""
         self.offering = offering
-        versions = list(offering.versions)
-        first_wanted = versions.index(offering.serving) if offering.serving in versions else 0
-        wanted = {slot for version in versions[first_wanted:] for slot in self.by_version[version]}
+        members = {version: set(self.by_version[version]) for version in offering.versions}
+        wanted = next(reversed(members.values()), set())
+        serving = members.get(offering.serving or "", wanted)
         for slot in self.slots:
-            slot.draining = slot not in wanted
+            slot.outgoing = slot not in wanted
+            slot.incoming = slot in wanted and any(slot not in slots for slots in members.values())
+            slot.filling = slot.incoming and slot not in serving
+            slot.draining = slot.outgoing and slot not in serving
+
+    def size_class(self, budget_bytes: int) -> int:
+        """1 for room for one slice, 2 for two or three, and so on, up to a whole layer."""
+        return min(budget_bytes // self.slice_bytes, self.layer_slices).bit_length()
+
+    def carried(self, counts: NDArray[np.int32]) -> NDArray[np.int32]:
+        """Renumbers the last axis, from the old catalogue's slots to these. What is new starts at zero."""
+        renumbered = np.zeros((*counts.shape[:-1], len(self.slots)), counts.dtype)
+        kept = self._before != RETIRED
+        renumbered[..., kept] = counts[..., self._before[kept]]
+        return renumbered
 
     def uncovered(self, version: str) -> list[SliceInfo]:
         """The version's slices that lack a live holder in their layer's best cell. Rows need just one."""
@@ -120,16 +125,6 @@ class Catalogue:
                 fewest[layer] = min(fewest[layer], lacking, key=len)
         return [info for lacking in fewest.values() for info in lacking]
 
-    def _stock(self, cell: int, version: str, slices: list[SliceInfo], old: Catalogue | None) -> None:
-        slots = [self.by_key.get((cell, info.hash)) or self._add(cell, info, old) for info in slices]
-        self.by_version[version] += slots
-        shelves = self.shelves_by_cell.setdefault(cell, [])
-        if all(shelf.slots != slots for shelf in shelves):
-            former = old.shelves_by_cell.get(cell, []) if old else []
-            kept = [shelf for shelf in former if shelf.slots == slots]
-            shelves.append(kept[0] if kept else Shelf(RETIRED, cell, slots))
-            self.shelves.append(shelves[-1])
-
     def _add(self, cell: int, info: SliceInfo, old: Catalogue | None) -> Slot:
         key = cell, info.hash
         slot = self.by_key[key] = (old and old.by_key.get(key)) or Slot(RETIRED, cell, info, key)
@@ -139,15 +134,8 @@ class Catalogue:
         return slot
 
 
-def carried(values: NDArray[_Number], before: NDArray[np.intp]) -> NDArray[_Number]:
-    """Renumbers the last axis of one of the books' arrays. What is new starts at zero."""
-    renumbered = np.zeros((*values.shape[:-1], len(before)), values.dtype)
-    kept = before != RETIRED
-    renumbered[..., kept] = values[..., before[kept]]
-    return renumbered
-
-
-def _renumber(new: Sequence[Slot | Shelf], old: Sequence[Slot | Shelf]) -> NDArray[np.intp]:
+def _renumber(new: list[Slot], old: list[Slot]) -> NDArray[np.intp]:
+    """Returns each slot's index before, or RETIRED if it is new."""
     before = np.array([each.index for each in new], dtype=np.intp)
     for each in old:
         each.index = RETIRED

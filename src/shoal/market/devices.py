@@ -9,7 +9,7 @@ from enum import Enum
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.market.catalogue import Shelf, Slot
+from shoal.market.catalogue import Slot
 from shoal.wire.market_messages import DeviceReport
 
 SHORT_LIST = 8  # Searching so few hashes costs less than making a set of them.
@@ -38,6 +38,8 @@ class Network:
     trusted: int = 0
     newcomers_loading: int = 0
     strikes: float = 0.0  # Newcomers that took a slice and never served it. Decays.
+    losses: float = 0.0  # Members that have just gone silent. Decays.
+    falling: bool = False  # So many have that the others, not yet missed, may be gone too.
 
     def distrusted(self, free_strikes: float) -> bool:
         return self.strikes > free_strikes + self.trusted + self.newcomers_loading / 2
@@ -48,7 +50,7 @@ class Holding:
     slot: Slot
     cached: bool
     prove_by: float
-    late: bool = False
+    paused: bool = False  # Its download makes way for first copies, so it is left out of the grant.
     standing: Standing = Standing.NONE
     capacity: float = 0.0  # As booked.
 
@@ -69,24 +71,25 @@ class Device:
     pieces_per_s: float = 0.0  # 0 until measured.
     present: bool = False
     leaving: bool = False
+    slow: bool = False  # It answers too late to be of use.
 
     # What the market has decided.
     holdings: dict[str, Holding] = field(default_factory=dict)  # By hash, in the order of the grant.
     held_bytes: int = 0
     grant: list[tuple[int, str]] = field(default_factory=list)  # The holdings, as of the last round.
     cell: int | None = None  # Its home. It holds slices elsewhere only while they are scarce.
-    shelf: Shelf | None = None  # Set if it fits a whole layer.
-    distance: int = 0  # Its round trip's class on that shelf.
+    size_class: int = 0
+    distance: int = 0  # Its round trip's class, as of when it got its home.
     share: float = 0.0  # The capacity that each holding is booked with.
     idle_reason: str = ""
     told: bool = False  # Whether this market has sent it a grant.
-    inherited: bool = False  # It is where an earlier leader put it.
 
     # Its record.
     trusted: bool = False
     struck: bool = False
     stalled: bool = False
-    slow_link: bool = False
+    link_bytes_per_s: float = 0.0  # 0 until a download has run at the pace of its own link.
+    slow_link: bool = False  # Clearly slower than others of its size.
     queued: Network | None = None  # The network under which it waits for a download.
     absent_since: float | None = None
     excused_until: float = 0.0
@@ -97,6 +100,11 @@ class Device:
     @property
     def free_bytes(self) -> int:
         return self.budget_bytes - self.held_bytes
+
+    @property
+    def fit(self) -> bool:
+        """Whether it is of use now."""
+        return self.present and not (self.leaving or self.slow or self.barred_until)
 
     def missing(self) -> Holding | None:
         """The holding that it should be downloading."""
@@ -112,7 +120,7 @@ class Device:
         proven: Collection[str] = ()
         rtt_s = busy_s = 0.0
         for report in self.reports.values():
-            if report.answering:
+            if report.answering or report.slow:
                 newest, speed = report, report.speed
                 cached = {*cached, *report.cached} if cached else report.cached
                 proven = {*proven, *report.proven} if proven else report.proven
@@ -123,6 +131,7 @@ class Device:
         self.present, self.proven = newest is not None, proven if len(proven) <= SHORT_LIST else set(proven)
         if newest is None:
             return
+        self.slow = any(report.slow for report in self.reports.values())
         self.budget_bytes, self.leaving = newest.budget_bytes, newest.leaving
         self.loading, self.loaded_bytes = newest.loading, newest.loaded_bytes
         self.cached, self.rtt_s = cached if len(cached) <= SHORT_LIST else set(cached), rtt_s

@@ -1,18 +1,20 @@
-"""Admits downloads by what the origin can send, and notices those that are late or stalled.
+"""Shares out the origin: first copies get all that they can use, and other downloads what is left.
 
-No link speed is assumed: the load on the origin is the sum of the running downloads' measured rates.
+No link speed is assumed. A download claims what its link was seen to take, or else a guess.
 """
 
-import statistics
-from dataclasses import dataclass
+import math
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
 
 from shoal.market.book import is_first_copy
-from shoal.market.devices import Device, Holding
+from shoal.market.catalogue import Slot
+from shoal.market.devices import COMING, Device, Holding
+from shoal.market.links import QUICK_S, Link, Links
 from shoal.market.rules import Rules
 
-QUICK_S = 2.0  # Until any download is measured, each is taken to be this quick.
-SAMPLE_S = 0.9
-SATURATED_SHARE, SATURATION_MEMORY_S = 0.98, 8.0
+SAMPLES, SAMPLE_S = 4, 0.9
+SATURATED_SHARE, SATURATION_MEMORY_S = 0.93, 8.0
 MAX_RUNNING = 4000
 OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances, the origin is to blame.
 OUTAGE_MEMORY_S = 120.0
@@ -22,119 +24,203 @@ OUTAGE_MEMORY_S = 120.0
 class Download:
     holding: Holding
     newcomer: bool
-    started_at: float
     advanced_at: float
-    loaded_bytes: int = 0
-    sampled_at: float | None = None
-    sampled_bytes: int = 0
-    bytes_per_s: float | None = None
+    loaded_bytes: int
+    samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=SAMPLES))
+    bytes_per_s: float | None = None  # None until measured.
+    claim: float = 0.0  # The bytes a second that it would take from an origin with room.
+    first: bool = False  # Requests are waiting for it.
+
+    @property
+    def left_bytes(self) -> int:
+        return self.holding.slot.info.size_bytes - self.loaded_bytes
 
 
 class Downloads:
     def __init__(self, rules: Rules) -> None:
         self.origin_bytes_per_s = 0.0
-        self.running: dict[Device, Download] = {}
-        self.started = 0
+        self.running: dict[Device, Download] = {}  # The paused ones too.
+        self.late: dict[Slot, float] = {}  # Awaited slots that a good link could fill sooner: seconds to go.
         self.measured_bytes_per_s = 0.0
         self.origin_down = False
-        self._rules = rules
-        self._measured = 0
+        self._rules, self._links = rules, Links()
+        self._claimed = 0.0
+        self._firsts = 0
+        self._fair_share = math.inf  # What one download gets, while the origin is full.
         self._advanced_at = 0.0
-        self._saturated, self._saturated_at = False, float("-inf")
+        self._saturated_at = -math.inf
 
-    def admits(self, price: float, size_bytes: int) -> bool:
-        if is_first_copy(price):
+    @property
+    def paused(self) -> int:
+        return sum(download.holding.paused for download in self.running.values())
+
+    def admits(self, price: float) -> bool:
+        if self.origin_down or is_first_copy(price):
             return not self.origin_down
-        if self.origin_down or len(self.running) >= MAX_RUNNING:
-            return False
-        rules = self._rules
-        share = rules.urgent_share if price >= rules.urgent_price else rules.spare_share
-        unmeasured = len(self.running) - self._measured
-        # Rates that were measured while the origin was the limit say nothing about links.
-        typical = size_bytes / QUICK_S
-        if not self._saturated:
-            typical = (self.measured_bytes_per_s + typical) / (self._measured + 1)
-        return self.measured_bytes_per_s + unmeasured * typical < share * self.origin_bytes_per_s
+        share = self._rules.urgent_share if price >= self._rules.urgent_price else self._rules.spare_share
+        return len(self.running) < MAX_RUNNING and self._claimed < share * self.origin_bytes_per_s
 
-    def roomy(self, model_bytes: int) -> bool:
-        """Whether the origin is so fast that a device may be given all its slices at once."""
-        return model_bytes <= QUICK_S * self.origin_bytes_per_s
+    def overtakes(self, device: Device) -> list[tuple[Slot, float]]:
+        """The late slots that this device would fill clearly sooner, with their seconds to go."""
+        pace = self._pace(device) / self._rules.late_factor if self.late else 0.0
+        return [(slot, left_s) for slot, left_s in self.late.items() if slot.info.size_bytes < pace * left_s]
 
-    def follow(self, device: Device, now: float) -> None:
+    def follow(self, device: Device, now: float, roomy: bool) -> None:
         """Track the slice that the device should be downloading now, if any."""
         holding = device.missing() if device.present and not device.leaving else None
         download = self.running.get(device)
         if download and download.holding is not holding:
-            self._end(device, download, now)
+            self._end(device, download, now, roomy)
             download = None
         if holding is None:
             return
+        info = holding.slot.info
+        loaded_bytes = min(device.loaded_bytes, info.size_bytes) if device.loading == info.hash else 0
         if download is None:
-            download = self.running[device] = Download(holding, not device.trusted, now, now)
-            device.network.newcomers_loading += download.newcomer
-            self.started += 1
-        loaded_bytes = min(device.loaded_bytes, holding.slot.info.size_bytes)
-        if device.loading != holding.slot.info.hash:
-            return
-        if download.sampled_at is None:
-            download.sampled_at, download.sampled_bytes = now, loaded_bytes
-        if loaded_bytes > download.loaded_bytes:
-            self._advance(download, loaded_bytes, now, now - download.sampled_at)
+            self._begin(device, Download(holding, not device.trusted, now, loaded_bytes))
+        elif loaded_bytes > download.loaded_bytes and not holding.paused:
+            self._advance(download, loaded_bytes, now)
             device.stalled = False
 
-    def judge(self, now: float) -> list[Device]:
-        """Mark the downloads that should no longer count as supply, and return their devices."""
-        if self.measured_bytes_per_s >= SATURATED_SHARE * self.origin_bytes_per_s:
-            self._saturated_at = now
-        self._saturated = now < self._saturated_at + SATURATION_MEMORY_S
-        stall_s = self._rules.stall_s
-        stalled = {device: d for device, d in self.running.items() if now - d.advanced_at > stall_s}
-        witnesses = sum(not d.newcomer and now - d.advanced_at < OUTAGE_MEMORY_S for d in stalled.values())
-        self.origin_down = witnesses >= OUTAGE_WITNESSES and now - self._advanced_at > stall_s
-        if self.origin_down:
-            return []
-        marked = [device for device in stalled if not device.stalled]
-        for device in marked:
-            device.stalled = True
-            self._set_rate(stalled[device], 0.0)
-        return marked + self._mark_late(now)
+    def judge(self, now: float, rollout_holders: int) -> list[Device]:
+        """Takes stock, about once a second. Returns the devices whose downloads have just stalled."""
+        stalled = self._find_stalled(now)
+        self._measure(now)
+        self._find_late(rollout_holders)
+        return stalled
 
-    def _mark_late(self, now: float) -> list[Device]:
-        rates = {device: d.bytes_per_s for device, d in self.running.items() if d.bytes_per_s}
-        if not rates:
-            return []
-        median = statistics.median(rates.values())
-        late = []
-        for device, rate in rates.items():
-            download = self.running[device]
-            holding, size_bytes = download.holding, download.holding.slot.info.size_bytes
-            left_s = (size_bytes - download.loaded_bytes) / rate
-            if now - download.started_at > self._rules.stall_s and (
-                left_s > self._rules.late_factor * size_bytes / median
-            ):
-                device.slow_link = True
-                if not holding.late and not holding.slot.live:
-                    holding.late = True
-                    late.append(device)
-        return late
+    def make_way(self, now: float) -> list[Device]:
+        """Pauses what would slow a first copy, and resumes what fits again. Returns the devices affected."""
+        room = self._rules.urgent_share * self.origin_bytes_per_s
+        affected = []
+        if self._firsts and self._claimed > self.origin_bytes_per_s:
+            others = [pair for pair in self.running.items() if pair[1].claim and not pair[1].first]
+            for device, download in sorted(others, key=lambda pair: -pair[1].left_bytes):
+                if self._claimed > room:
+                    self._set_paused(device, download, True, now)
+                    affected.append(device)
+        paused = [pair for pair in self.running.items() if pair[1].holding.paused]
+        for device, download in sorted(paused, key=lambda pair: pair[1].left_bytes):
+            if download.first or self._fits(device, download):
+                self._set_paused(device, download, False, now)
+                affected.append(device)
+        return affected
 
-    def _advance(self, download: Download, loaded_bytes: int, now: float, sample_s: float) -> None:
+    def _fits(self, device: Device, download: Download) -> bool:
+        if self._firsts and self._claimed + self._link_claim(device, download) > self.origin_bytes_per_s:
+            return False
+        return self._claimed < self._rules.urgent_share * self.origin_bytes_per_s
+
+    def _begin(self, device: Device, download: Download) -> None:
+        slot = download.holding.slot
+        self.running[device] = download
+        device.network.newcomers_loading += download.newcomer
+        late = self.late.pop(slot, None) is not None
+        download.first = not slot.live and not slot.filling and (late or not slot.present)
+        self._firsts += download.first
+        self._book(device, download)
+
+    def _advance(self, download: Download, loaded_bytes: int, now: float) -> None:
+        """Rates count from the first news of progress, which may include what an earlier try had fetched."""
         download.loaded_bytes = loaded_bytes
         download.advanced_at = self._advanced_at = now
-        if sample_s >= SAMPLE_S:
-            rate = (loaded_bytes - download.sampled_bytes) / sample_s
-            self._set_rate(download, (rate + (download.bytes_per_s or rate)) / 2)
-            download.sampled_at, download.sampled_bytes = now, loaded_bytes
+        samples = download.samples
+        if not samples or now - samples[-1][0] >= SAMPLE_S:
+            samples.append((now, loaded_bytes))
+            if len(samples) > 1:
+                download.bytes_per_s = (loaded_bytes - samples[0][1]) / (now - samples[0][0])
 
-    def _set_rate(self, download: Download, rate: float | None) -> None:
-        self._measured += (rate is not None) - (download.bytes_per_s is not None)
-        self.measured_bytes_per_s += (rate or 0.0) - (download.bytes_per_s or 0.0)
-        download.bytes_per_s = rate
-
-    def _end(self, device: Device, download: Download, now: float) -> None:
-        self._set_rate(download, None)
+    def _end(self, device: Device, download: Download, now: float, roomy: bool) -> None:
         del self.running[device]
+        self._claimed -= download.claim
+        self._firsts -= download.first
         device.network.newcomers_loading -= download.newcomer
         device.stalled = False
         if download.holding.cached:
             self._advanced_at = now
+            if download.bytes_per_s is None and not roomy:  # It was too quick to be measured.
+                took_s = max(QUICK_S, now - download.advanced_at)
+                self._links.note(device, Link(download.holding.slot.info.size_bytes / took_s, False))
+
+    def _set_paused(self, device: Device, download: Download, paused: bool, now: float) -> None:
+        download.holding.paused = paused
+        download.advanced_at, download.bytes_per_s = now, None
+        download.samples.clear()
+        self._book(device, download)
+
+    def _book(self, device: Device, download: Download) -> None:
+        claim = 0.0 if download.holding.paused or device.stalled else self._link_claim(device, download)
+        self._claimed += claim - download.claim
+        download.claim = claim
+
+    def _link_claim(self, device: Device, download: Download) -> float:
+        link = self._links.guess(device)
+        guess = link.bytes_per_s if link.exact else download.holding.slot.info.size_bytes / QUICK_S
+        return max(guess, download.bytes_per_s or 0.0)
+
+    def _pace(self, device: Device) -> float:
+        """Of a download that the device began now. 0 if nothing is known."""
+        return min(self._fair_share, self._links.guess(device).bytes_per_s)
+
+    def _find_stalled(self, now: float) -> list[Device]:
+        stall_s = self._rules.stall_s
+        stalled = {
+            device: download
+            for device, download in self.running.items()
+            if now - download.advanced_at > stall_s and not download.holding.paused
+        }
+        witnesses = sum(not d.newcomer and now - d.advanced_at < OUTAGE_MEMORY_S for d in stalled.values())
+        self.origin_down = witnesses >= OUTAGE_WITNESSES and now - self._advanced_at > stall_s
+        for download in stalled.values():
+            download.bytes_per_s = None
+            download.samples.clear()
+        marked = [] if self.origin_down else [device for device in stalled if not device.stalled]
+        for device in marked:
+            device.stalled = True
+        return marked
+
+    def _measure(self, now: float) -> None:
+        rates = {device: d.bytes_per_s for device, d in self.running.items() if d.bytes_per_s}
+        self.measured_bytes_per_s = sum(rates.values())
+        moving = sum(bool(download.claim) for download in self.running.values())
+        if (
+            rates
+            and self.measured_bytes_per_s * moving / len(rates) >= SATURATED_SHARE * self.origin_bytes_per_s
+        ):
+            self._saturated_at, self._fair_share = now, sorted(rates.values())[len(rates) * 3 // 4]
+        elif now > self._saturated_at + SATURATION_MEMORY_S:
+            self._fair_share = math.inf
+        for device, rate in rates.items():
+            held_back = rate * self._rules.late_factor > self._fair_share
+            self._links.note(device, Link(rate, exact=not held_back))
+        self._links.review()
+        for device, download in self.running.items():
+            self._book(device, download)
+            if device.link_bytes_per_s:
+                good = self._links.good(device).bytes_per_s
+                device.slow_link = device.link_bytes_per_s * self._rules.late_factor < good
+
+    def _find_late(self, rollout_holders: int) -> None:
+        """Of a slot's downloads, only as many are awaited as it lacks holders: those that will end first."""
+        racing: dict[Slot, list[tuple[float, Download]]] = defaultdict(list)
+        for device, download in self.running.items():
+            slot = download.holding.slot
+            download.first = not slot.live and not slot.filling
+            if download.holding.standing is COMING and len(slot.live) < (
+                rollout_holders if slot.filling else 1
+            ):
+                pace = download.bytes_per_s or self._pace(device)
+                racing[slot].append((download.left_bytes / pace if pace else 0.0, download))
+        best_pace = min(self._fair_share, self._links.best_bytes_per_s) / self._rules.late_factor
+        self.late = {}
+        for slot, race in racing.items():
+            race.sort(key=lambda entry: entry[0])
+            lacking = rollout_holders - len(slot.live) if slot.filling else 1
+            for _, download in race[lacking:]:
+                download.first = False
+            all_downloading = len(race) == slot.present - len(slot.live)
+            if all_downloading and len(race) >= lacking:
+                left_s, _ = race[lacking - 1]
+                if slot.info.size_bytes < best_pace * left_s:
+                    self.late[slot] = left_s
+        self._firsts = sum(download.first for download in self.running.values())

@@ -5,14 +5,15 @@ import itertools
 import math
 
 from shoal.market.book import Book
-from shoal.market.catalogue import Catalogue, Shelf, Slot
+from shoal.market.catalogue import Catalogue, Slot
 from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Standing
 from shoal.market.downloads import Downloads
+from shoal.market.links import QUICK_S
 from shoal.market.rules import Rules
 from shoal.market.spread import Spread, distance_class
 
 REBOOK_RATIO = 1.25  # A smaller change of speed is noise.
-UNMEASURED_SHARE = 30.0  # Pieces a second for each slice, until any device has been measured.
+UNMEASURED_PIECES_PER_S = 30.0  # Until any device has been measured.
 
 
 class Holdings:
@@ -22,34 +23,39 @@ class Holdings:
         self.changed: dict[Device, None] = {}  # Devices whose grant must be sent.
         self.edits = 0  # Rises with every slot that is granted or taken back.
         self.struck: list[Device] = []  # Newcomers that have just failed to deliver.
-        self._typical_share = UNMEASURED_SHARE
+        self.spanning: dict[Device, None] = {}  # Devices that were given a slice away from home.
+        self._typical_pieces_per_s = UNMEASURED_PIECES_PER_S
         self._alarms: list[tuple[float, int, Device]] = []
         self._order = itertools.count()
-        self.catalogue, self.book, self.spread = catalogue, Book(catalogue, rules), Spread(catalogue)
+        self.catalogue, self.book, self.spread = catalogue, Book(catalogue, rules), Spread()
 
     def restock(self, catalogue: Catalogue) -> None:
         """The caller has each device give up what is retired, before it is given anything else."""
         self.catalogue = catalogue
         self.edits += 1
         self.book.restock(catalogue)
-        self.spread.restock(catalogue)
+        self.downloads.late.clear()
 
-    def fits_layer(self, device: Device) -> bool:
-        return device.budget_bytes >= self.catalogue.layer_bytes
+    @property
+    def roomy(self) -> bool:
+        """Whether the origin is so fast that a device may be given all its slices at once."""
+        return self.catalogue.model_bytes <= QUICK_S * self.downloads.origin_bytes_per_s
 
-    def settle(self, device: Device, cell: int | None, shelf: Shelf | None = None) -> None:
+    def settle(self, device: Device, cell: int | None) -> None:
         """Give the device a new home, or none."""
-        if device.shelf:
-            self.spread.count(device.shelf, device.distance, -1)
-        device.cell, device.shelf, device.distance = cell, shelf, distance_class(device.rtt_s)
-        if shelf:
-            self.spread.count(shelf, device.distance, 1)
+        self.spread.count(device, -1)
+        device.cell, device.distance = cell, distance_class(device.rtt_s)
+        self.spread.count(device, 1)
+        if device.holdings:
+            self.spanning[device] = None
 
     def add(self, device: Device, slot: Slot, now: float) -> None:
         """Grant a slot. It is booked by the next `recount`."""
         cached = slot.info.hash in device.cached
         device.holdings[slot.info.hash] = Holding(slot, cached, now + self.rules.proof_s)
         device.held_bytes += slot.info.size_bytes
+        if slot.cell != device.cell:
+            self.spanning[device] = None
         self.changed[device] = None
         self.edits += 1
 
@@ -64,11 +70,11 @@ class Holdings:
         for holding in list(device.holdings.values()):
             self.remove(device, holding)
         self.settle(device, None)
-        self.downloads.follow(device, now)
+        self.downloads.follow(device, now, self.roomy)
 
     def recount(self, device: Device, now: float) -> None:
         """Bring the book in line with what is known of the device."""
-        self.downloads.follow(device, now)
+        self.downloads.follow(device, now, self.roomy)
         if not device.holdings:
             return
         self._measure(device)
@@ -78,7 +84,7 @@ class Holdings:
                 standing = LIVE
             else:
                 standing, all_live = self._standing(device, holding, now), False
-            if device.leaving:
+            if device.leaving or device.slow:
                 standing = NONE
             if standing is not holding.standing or holding.capacity != device.share:
                 self.book.enter(device, holding, standing, device.share)
@@ -117,8 +123,6 @@ class Holdings:
             return NONE
         if holding.cached:
             self.wake(device, holding.prove_by)
-        elif holding.late:
-            return NONE
         if not device.trusted and device.network.distrusted(self.rules.free_strikes):
             return NONE
         return COMING
@@ -129,14 +133,8 @@ class Holdings:
             self.struck.append(device)
 
     def _measure(self, device: Device) -> None:
-        """Split the device's capacity between the slices that it has room for."""
-        catalogue = self.catalogue
-        seen = self.rules.layer_holder_share if device.shelf else 1.0
-        if not device.pieces_per_s:
-            device.share = device.share or seen * self._typical_share
-            return
-        places = min(device.budget_bytes // catalogue.slice_bytes, catalogue.layer_slices)
-        share = device.pieces_per_s / max(1, places, len(device.holdings))
-        if not device.share / REBOOK_RATIO < seen * share < device.share * REBOOK_RATIO:
-            device.share = seen * share
-            self._typical_share *= (share / self._typical_share) ** 0.05
+        """Split the device's capacity evenly between its slices."""
+        share = (device.pieces_per_s or self._typical_pieces_per_s) / len(device.holdings)
+        if not device.share / REBOOK_RATIO < share < device.share * REBOOK_RATIO:
+            device.share = share
+            self._typical_pieces_per_s *= (share * len(device.holdings) / self._typical_pieces_per_s) ** 0.05

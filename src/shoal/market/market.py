@@ -4,14 +4,13 @@ import itertools
 from collections import defaultdict
 from typing import Any
 
-from shoal.market import placement, status
+from shoal.market import recall, rollouts, status
+from shoal.market.allocator import Allocator
 from shoal.market.catalogue import Catalogue, Offering
 from shoal.market.devices import Device
 from shoal.market.holdings import Holdings
-from shoal.market.moves import Moves
 from shoal.market.roster import Roster
 from shoal.market.rules import Rules
-from shoal.market.volunteers import Volunteers
 from shoal.model.format import SliceInfo
 from shoal.wire.market_messages import Grant, Report
 
@@ -23,8 +22,7 @@ class Market:
     def __init__(self, rules: Rules | None = None) -> None:
         self.holdings = Holdings(Catalogue(Offering([], {}, None)), rules or Rules())
         self.roster = Roster(self.holdings)
-        self.volunteers = Volunteers(self.holdings)
-        self.moves = Moves(self.holdings, self.volunteers)
+        self.allocator = Allocator(self.holdings, self.roster)
         self._caught_up = False
         self._outdated = 0  # So many of the unread, from the first, may still hold retired slots.
         self._opened_at: float | None = None
@@ -41,18 +39,19 @@ class Market:
     @property
     def busy(self) -> bool:
         """Whether the last round left work for the next."""
-        return bool(self.roster.unread) or self.volunteers.busy
+        return bool(self.roster.unread) or self.allocator.busy
 
     @property
     def settled(self) -> bool:
         """Nothing to grant, load or move."""
-        return self.moves.calm and not (self.busy or self.volunteers or self.holdings.book.coming)
+        return self.allocator.calm and not (self.busy or self.holdings.book.coming)
 
     def follow(self, offering: Offering, now: float) -> None:
         """Slices that stay on offer keep their holders and their demand; the others free their room."""
         holdings, old = self.holdings, self.holdings.catalogue
         if old.lists_the_same(offering):
             old.serve(offering)
+            holdings.book.repost()
             return
         holdings.restock(Catalogue(offering, old))
         self.roster.restock()
@@ -60,15 +59,19 @@ class Market:
 
     def report(self, dispatcher: str, report: Report, now: float) -> None:
         self.roster.hear(dispatcher, report, now)
+        slots = self.holdings.catalogue.by_key
         for cell, digest, pieces in report.demand:
-            if slot := self.holdings.catalogue.by_key.get((cell, digest)):
+            if slot := slots.get((cell, digest)):
                 slot.asked += pieces
+        for cell, digest, wait in report.waits:
+            if slot := slots.get((cell, digest)):
+                slot.wait = max(slot.wait, wait)
 
     def lose(self, dispatcher: str, now: float) -> None:
         self.roster.lose(dispatcher, now)
 
     def doubt_loads(self, now: float) -> None:
-        """A dispatcher is away. Its cells' speeds are their standbys' guesses, and their demand is upset."""
+        """A dispatcher or a slice is missing, so work waits for reasons that no move would mend."""
         self._doubted_at = now
 
     def clear(self, now: float, may_decide: bool = True) -> dict[str, list[Grant]]:
@@ -84,7 +87,7 @@ class Market:
             del roster.unread[device]
             if self._outdated:
                 self._outdated -= 1
-                placement.carry_over(holdings, device, now)
+                recall.carry_over(holdings, device, now)
             self._read(device, now)
         self._caught_up = may_decide and (self._caught_up or not roster.unread)
         if self._caught_up and not self._outdated and holdings.catalogue.slots:
@@ -97,33 +100,27 @@ class Market:
 
     def carries(self, version: str) -> bool:
         """Whether the version is covered, with the capacity to take over new requests."""
-        catalogue = self.holdings.catalogue
-        if version not in catalogue.by_version or self.uncovered(version):
+        slots = self.holdings.catalogue.by_version.get(version)
+        if slots is None or self.uncovered(version) or not all(slot.live for slot in slots):
             return False
-        if not all(slot.live for slot in catalogue.by_version[version]):
-            return False
-        return self.settled or status.can_take_over(catalogue, version)
+        return self.settled or not rollouts.lack(self.holdings, slots)
 
     def status(self) -> dict[str, Any]:
         return status.describe(self.holdings, self.roster) | {
-            "waiting_devices": len(self.volunteers),
-            "moves": self.moves.count,
+            "waiting_devices": len(self.allocator.volunteers),
+            "moves": self.allocator.moves,
+            "rollout_wait": rollouts.explain(self.holdings),
             "settled": self.settled,
         }
 
     def _read(self, device: Device, now: float) -> None:
         self.roster.read(device, now)
         if device.cell is None and device.present and not device.leaving and not device.barred_until:
-            placement.recall(self.holdings, device, now)
-        if device.cell is None or device.free_bytes >= self.holdings.catalogue.smallest_bytes:
-            self.volunteers.offer(device)
+            recall.recall(self.holdings, device, now)
+        self.allocator.volunteers.offer(device)
 
     def _decide(self, now: float) -> None:
-        # While a network returns, slices look scarcer than they are about to be.
-        thawed = now >= self.roster.frozen_until
-        self.volunteers.place(now, thawed)
-        if thawed and not self.volunteers.busy:
-            self.moves.review(self.roster.devices.values(), now)
+        self.allocator.allocate(now)
 
     def _tick(self, now: float) -> None:
         if self._opened_at is None:
@@ -133,19 +130,19 @@ class Market:
             return
         self._ticked_at = now
         holdings, rules = self.holdings, self.holdings.rules
-        holdings.book.reprice(elapsed_s, min(rules.demand_window_s, now - self._opened_at))
-        holdings.book.load_margin = rules.doubt_gain ** max(0.0, 1 - (now - self._doubted_at) / rules.doubt_s)
-        holdings.spread.reweigh()
+        if any(not slot.live and not slot.filling for slot in holdings.catalogue.slots):
+            self.doubt_loads(now)
+        window_s = min(rules.demand_window_s, now - self._opened_at)
+        holdings.book.measure(elapsed_s, window_s, waits_count=now > self._doubted_at + rules.doubt_s)
         self.roster.tick(elapsed_s)
-        self.volunteers.prune(len(self.roster.devices))
-        for device in holdings.downloads.judge(now):
+        for device in holdings.downloads.judge(now, holdings.book.rollout_holders):
             holdings.recount(device, now)
 
     def _grants(self, read: list[Device], now: float) -> dict[str, list[Grant]]:
         grants: dict[str, list[Grant]] = defaultdict(list)
         changed = self.holdings.changed
         for device in changed:
-            device.grant = [holding.slot.key for holding in device.holdings.values()]
+            device.grant = [holding.slot.key for holding in device.holdings.values() if not holding.paused]
         for device in dict.fromkeys(read) | changed:
             if not device.present and not device.told and not device.barred_until:
                 continue  # An earlier leader's grant stands until the device is heard.
@@ -169,4 +166,6 @@ class Market:
             return "no model has been published yet"
         if device.budget_bytes < catalogue.smallest_bytes:
             return f"the budget is too small: a slice needs {catalogue.smallest_bytes:,} bytes"
+        if device.holdings:
+            return "the download is paused while slices that nobody holds are sent to others"
         return "waiting for a turn to download: the scarcest slices and the fastest links go first"

@@ -4,7 +4,6 @@ import math
 
 import numpy as np
 
-from shoal.market.catalogue import carried
 from shoal.market.devices import Device, Network
 from shoal.market.holdings import Holdings
 from shoal.wire.market_messages import DeviceReport, Report
@@ -13,6 +12,8 @@ BAR_ECHO_S = 2.0  # A bar that we spread is reported back, a little later; that 
 STRIKE_MEMORY_S = 900.0
 RETURN_WINDOW_S = 5.0
 RETURNING_SHARE = 0.03
+LOSS_WINDOW_S = 1.0
+FALLING_SHARE, FALLING_DEVICES = 0.05, 3
 
 
 class Roster:
@@ -25,6 +26,7 @@ class Roster:
         self._holdings, self._rules = holdings, holdings.rules
         self._by_dispatcher: dict[str, dict[Device, None]] = {}
         self._struck_networks: dict[Network, None] = {}
+        self._losing_networks: dict[Network, None] = {}
         self._returns = 0.0
 
     def hear(self, dispatcher: str, report: Report, now: float) -> None:
@@ -70,10 +72,18 @@ class Roster:
                 self._arrive(device, now)
             self._check_holdings(device, now)
         else:
+            if was_present and device.reports:
+                self._count_loss(device.network)
             self._miss(device, now)
 
     def tick(self, elapsed_s: float) -> None:
         self._returns *= math.exp(-elapsed_s / RETURN_WINDOW_S)
+        for network in list(self._losing_networks):
+            network.falling = _is_falling(network)
+            network.losses *= math.exp(-elapsed_s / LOSS_WINDOW_S)
+            if network.losses < 0.5 and not network.falling:
+                del self._losing_networks[network]
+        self._holdings.book.falling = any(network.falling for network in self._losing_networks)
         for network in list(self._struck_networks):
             network.strikes *= math.exp(-elapsed_s / STRIKE_MEMORY_S)
             if network.strikes < 0.5:
@@ -90,7 +100,7 @@ class Roster:
 
     def restock(self) -> None:
         for network in self.networks.values():
-            network.holders = carried(network.holders, self._holdings.catalogue.slots_before)
+            network.holders = self._holdings.catalogue.carried(network.holders)
         self.unread.update(dict.fromkeys(self.devices.values()))
 
     def _enrol(self, news: DeviceReport) -> Device:
@@ -123,20 +133,28 @@ class Roster:
             device.network = self._network(domain)
             device.network.members += 1
 
+    def _count_loss(self, network: Network) -> None:
+        """Dispatchers miss a network's devices one by one, as their heartbeats fall due."""
+        network.losses += 1
+        self._losing_networks[network] = None
+        if _is_falling(network):
+            network.falling = self._holdings.book.falling = True
+
     def _check_holdings(self, device: Device, now: float) -> None:
         holdings = self._holdings
         if device.proven and not device.trusted:
             self._trust(device, True)
-        if device.cell is None and not device.holdings:
-            return
+        size_class = holdings.catalogue.size_class(device.budget_bytes)
+        if device.size_class != size_class or device.free_bytes < 0:
+            holdings.release(device, now)  # What it has, and still has room for, is granted again.
+            device.size_class = size_class
         for digest, holding in list(device.holdings.items()):
             if digest not in device.cached:
                 if holding.cached:  # Wiped: the download must be admitted like any other.
                     holdings.remove(device, holding)
             elif not holding.cached:
                 holding.cached, holding.prove_by = True, now + self._rules.proof_s
-        misplaced = device.free_bytes < 0 or holdings.fits_layer(device) != bool(device.shelf)
-        if device.cell is not None and (misplaced or not device.holdings):
+        if device.cell is not None and not device.holdings:
             holdings.release(device, now)
         holdings.recount(device, now)
 
@@ -171,3 +189,7 @@ class Roster:
     def _forget_if_empty(self, network: Network) -> None:
         if not network.members and not network.strikes and self.networks.get(network.name) is network:
             del self.networks[network.name]
+
+
+def _is_falling(network: Network) -> bool:
+    return network.losses >= max(FALLING_DEVICES, FALLING_SHARE * network.members)

@@ -11,19 +11,24 @@ class Rules:
     same_network: float = 1 / 3  # Each further holder on one network counts this much of the one before.
     reserve_share: float = 0.5  # Of the mean number of holders: what no load takes from a slice, up to three.
     demand_window_s: float = 10.0
-    demand_floor: float = 1.0  # Times the mean demand, so that cold slices are ready to become hot.
-    layer_holder_share: float = 0.1  # How much of a whole-layer holder's capacity a slice's price sees.
+    demand_floor: float = 0.5  # Times the mean demand, so that cold slices are ready to become hot.
 
     urgent_price: float = 1.0  # From here on a slice is worth a move, and all of the origin.
-    urgent_share: float = 0.95
+    urgent_share: float = 0.9
     spare_share: float = 0.25
     gather_share: float = 0.03  # Of the time to send the model: a cold start's wait for the best links.
-    late_factor: float = 1.5  # A first copy that takes this much longer than the median is duplicated.
+    late_factor: float = 1.25  # A first copy is duplicated by a device that would finish this much sooner.
     stall_s: float = 10.0
 
+    # A slice is a bottleneck while its work waits this many round trips, and this many times the median.
+    wait_round_trips: float = 4.0
+    wait_over_median: float = 2.0
+    wait_s: float = 6.0  # For at least so long.
+    patience_s: float = 60.0  # Before holders that vanished are replaced for their capacity alone.
+    doubt_s: float = 20.0  # Waits show nothing for this long after a dispatcher or a slice was missing.
+
     move_gain: float = 2.0
-    doubt_gain: float = 2.0  # A further margin on load, while a dispatcher is away or a leader is new.
-    doubt_s: float = 20.0  # Over how long that margin then fades.
+    crowded_cell: float = 1.5  # A cell gives up a device once it has this many times another's of that size.
     grace_s: float = 600.0  # How long a holder that vanished is expected back.
     freeze_s: float = 10.0  # No moves for this long once many holders return.
     silence_s: float = 2.0  # A holder that is silent for less has not vanished.

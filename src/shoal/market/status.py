@@ -1,37 +1,17 @@
 """What the market tells operators and the steward."""
 
-from statistics import fmean
 from typing import Any
 
-from shoal.market.catalogue import Catalogue, Slot
+from shoal.market.catalogue import Slot
 from shoal.market.holdings import Holdings
 from shoal.market.roster import Roster
-
-TAKEOVER_UTILISATION = 0.7
-TAKEOVER_SHARE = 0.5  # Of the outgoing slices' capacity: in a full fleet, there is no more until they go.
-
-
-def can_take_over(catalogue: Catalogue, version: str) -> bool:
-    """Whether a covered version could bear the serving one's load."""
-    serving = set(catalogue.by_version.get(catalogue.offering.serving or "", ()))
-    incoming = [slot for slot in catalogue.by_version[version] if slot not in serving]
-    outgoing = serving.difference(catalogue.by_version[version])
-    if not incoming or not outgoing:
-        return True
-    holders = min(2, int(fmean(len(slot.live) for slot in outgoing)))
-    capacity = min(
-        fmean(slot.demand for slot in outgoing) / TAKEOVER_UTILISATION,
-        fmean(slot.live_capacity for slot in outgoing) * TAKEOVER_SHARE,
-    )
-    enough_holders = all(len(slot.live) >= holders for slot in incoming)
-    return enough_holders and fmean(slot.live_capacity for slot in incoming) >= capacity
 
 
 def describe(holdings: Holdings, roster: Roster) -> dict[str, Any]:
     catalogue, book, downloads = holdings.catalogue, holdings.book, holdings.downloads
     versions = catalogue.offering.versions
     shown = catalogue.offering.serving or next(iter(versions), "")
-    prices, loads = book.posted().tolist(), book.load.tolist()
+    prices, loads = book.prices(None).tolist(), book.load.tolist()
     members = {version: set(slots) for version, slots in catalogue.by_version.items()}
     return {
         "uncovered_slices": len(catalogue.uncovered(shown)),
@@ -42,8 +22,10 @@ def describe(holdings: Holdings, roster: Roster) -> dict[str, Any]:
             for name, network in roster.networks.items()
             if network.distrusted(holdings.rules.free_strikes)
         ],
-        "downloads": len(downloads.running),
-        "download_bytes_per_s": max(0, round(downloads.measured_bytes_per_s)),
+        "downloads": len(downloads.running) - downloads.paused,
+        "paused_downloads": downloads.paused,
+        "slow_devices": sum(device.slow for device in roster.devices.values()),
+        "download_bytes_per_s": round(downloads.measured_bytes_per_s),
         "slices": [
             _describe_slot(slot, prices[slot.index], loads[slot.index])
             | {"versions": [version for version in versions if slot in members[version]]}
@@ -66,6 +48,7 @@ def _describe_slot(slot: Slot, price: float, load_price: float) -> dict[str, Any
         "networks": slot.networks,
         "pieces_per_s": round(slot.measured_demand, 2),
         "utilisation": round(utilisation, 3),
+        "waited_s": round(slot.waited_s),
         "price": float(f"{price:.3g}"),
         "why": _why(slot, load_price > price / 2, utilisation),
     }

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 from msgspec.structs import replace
 
 from shoal.errors import BadInput
+from shoal.lab import recovery
 from shoal.lab.bench.faults import Fault, excuses, seen_faults
 from shoal.lab.bench.gauges import gauge_fields
 from shoal.lab.bench.journal import Gauge, Sighting, Usage, only, read_journals
@@ -62,6 +63,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
         "bound_tokens_per_s": bound,
         "work_over_bound": requests["work_tokens_per_s"] / bound if bound else None,
         **fleet,
+        **recovery.rollout_fields(scenario, _served_at_s(only(Sighting, entries), [*clients[0].slices][-1])),
         **usage,
         "faults": [f"{do} c{each.coordinator} at {each.from_s:.0f} s" for do, each in timed_faults],
         **timing.failover_fields(timings, gaps, [fault.absence for fault in timed_faults]),
@@ -98,6 +100,10 @@ def serving_spans(sightings: list[Sighting], slices: dict[str, list[str]]) -> li
             spans.append(Serving(sighting.at_s, frozenset(slices[version])))
         seen_s = sighting.at_s
     return spans
+
+
+def _served_at_s(sightings: list[Sighting], version: str) -> float | None:
+    return min((sighting.at_s for sighting in sightings if sighting.serving == version), default=None)
 
 
 def _fleet_fields(scenario: Scenario, folders: Sequence[Path], versions: list[Serving]) -> dict[str, Any]:

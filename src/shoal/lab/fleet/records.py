@@ -46,6 +46,9 @@ class Download(msgspec.Struct, array_like=True):
     end_s: float
     resumed: bool
     cached: bool  # The device had this slice already.
+    slice_hash: str = ""
+    whole: bool = False
+    replaced: str | None = None  # The slice that the device deleted to make room.
 
 
 class ShardRecord(msgspec.Struct):

@@ -27,6 +27,7 @@ class Shelf:
         self._sizes: dict[str, int] = {}
         self._old_weights: dict[Place, Slice] = {}
         self._dropped: set[str] = set()  # Removed, with nothing downloaded in their place yet.
+        self._deleted: str | None = None  # Since the last download began.
         self._partial: str | None = None
         self._partial_bytes = 0.0
 
@@ -37,6 +38,7 @@ class Shelf:
         del self.slices[slice_hash], self._sizes[slice_hash]
         self.faked.pop(slice_hash, None)
         self._dropped.add(slice_hash)
+        self._deleted = slice_hash
         self._on_change()
 
     def wipe(self) -> None:
@@ -69,10 +71,11 @@ class Shelf:
         if not resumed:
             self._partial, self._partial_bytes = offer.hash, 0.0
         cached = offer.hash in self.slices or offer.hash in self._dropped
-        download = Download(monotonic(), math.inf, resumed, cached and not resumed)
+        download = Download(monotonic(), math.inf, resumed, cached and not resumed, offer.hash)
+        download.replaced, self._deleted = self._deleted, None
         self._world.tally.downloads.append(download)
         try:
             await self._world.origin.transfer(self._timeline, self._is_away, on_bytes)
         finally:
             download.end_s = monotonic()
-        self._partial = None
+        self._partial, download.whole = None, True

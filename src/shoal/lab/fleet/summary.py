@@ -1,12 +1,13 @@
 """The report's device-side fields, from the shards' records and the ledger."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate
 from typing import Any, NamedTuple
 
 from shoal.errors import BadInput
+from shoal.lab import recovery
 from shoal.lab.fleet.records import LATENESS_BIN_S, Download, Second, ShardRecord, Span
 from shoal.lab.scenario import Scenario
 
@@ -39,18 +40,25 @@ def summarize(
     seconds = [second for record in records for second in record.seconds]
     downloads = [download for record in records for download in record.downloads]
     gaps = list(_uncovered(records, versions, duration_s))
+    swaps = [
+        (each.replaced, each.slice_hash)
+        for each in downloads
+        if each.replaced and 0 <= each.start_s < duration_s
+    ]
     return {
         **_verdicts(records),
         **_credit(records, balances),
         **_work(seconds),
         **_downloads(downloads, duration_s),
-        "uncovered_slice_s": sum(end_s - start_s for start_s, end_s in gaps),
-        "covered_at_s": max((end_s for _, end_s in gaps), default=0.0),
+        **recovery.coverage_fields(scenario, gaps),
+        "moved_share": recovery.moved_share(scenario, swaps, versions[0].slices, versions[-1].slices),
         "uplink_share": _uplink_share(scenario, seconds),
         "coordinator_gbit": _busiest_intake_bytes(seconds, coordinators) * 8 / 1e9 / duration_s,
         "emulator_late_p99_ms": _late_p99_s(records) * 1000,
         "unsettled_devices": sum(record.unsettled_devices for record in records),
-        "series": _series(records, downloads, gaps, math.ceil(duration_s)),
+        "series": _series(
+            records, downloads, [(gap.start_s, gap.end_s) for gap in gaps], math.ceil(duration_s)
+        ),
     }
 
 
@@ -98,13 +106,19 @@ def _downloads(downloads: list[Download], duration_s: float) -> dict[str, int]:
     }
 
 
-def _uncovered(records: list[ShardRecord], versions: list[Serving], duration_s: float) -> Iterator[Span]:
-    """One span for each stretch in which one slice of the serving version had no live holder."""
+def _uncovered(
+    records: list[ShardRecord], versions: list[Serving], duration_s: float
+) -> Iterator[recovery.Gap]:
+    landed_s = defaultdict(list)
+    for download in (download for record in records for download in record.downloads if download.whole):
+        landed_s[download.slice_hash].append(download.end_s)
     ends_s = [version.from_s for version in versions[1:]] + [duration_s]
     for version, end_s in zip(versions, ends_s, strict=True):
         for slice_hash in version.slices:
             held = (span for record in records for span in record.held.get(slice_hash, ()))
-            yield from _gaps(held, max(0.0, version.from_s), min(end_s, duration_s))
+            for from_s, until_s in _gaps(held, max(0.0, version.from_s), min(end_s, duration_s)):
+                downloaded = any(from_s < at_s <= until_s for at_s in landed_s[slice_hash])
+                yield recovery.Gap(from_s, until_s, downloaded or until_s >= duration_s)
 
 
 def _gaps(spans: Iterable[Span], from_s: float, until_s: float) -> Iterator[Span]:

@@ -4,6 +4,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Set
 
+from msgspec.structs import replace
+
 from shoal.lab.clock import Clock
 from shoal.lab.fleet.records import Account, Download, Second, ShardRecord, Span, Verdicts
 
@@ -40,9 +42,7 @@ class Tally:
         self, clock: Clock, accounts: dict[str, Account], lateness: dict[int, int], unsettled_devices: int
     ) -> ShardRecord:
         downloads = [
-            Download(
-                clock.at_s(download.start_s), clock.at_s(download.end_s), download.resumed, download.cached
-            )
+            replace(download, start_s=clock.at_s(download.start_s), end_s=clock.at_s(download.end_s))
             for download in self.downloads
             if clock.at_s(download.end_s) > 0
         ]

@@ -2,11 +2,10 @@
 
 from dataclasses import dataclass, field
 
-from shoal.lab.scenario import DeviceGroup, Scenario
+from shoal.lab.scenario import BYTES_PER_MBIT, DeviceGroup, Scenario
 from shoal.market.rules import Rules
 from shoal.wire.market_messages import DeviceReport, Slot, Speed
 
-BYTES_PER_MBIT = 125_000
 SUM_BYTES, PROOF_BYTES = 4, 3  # For each value of a result, at full size.
 
 
@@ -22,8 +21,11 @@ class SimulatedDevice:
     granted: list[Slot] | None = None
     loading: str | None = None
     loaded_bytes: int = 0
+    partial: str | None = None  # What it last began to download, and would resume.
     proven: list[str] = field(default_factory=list)
     measured: bool = False
+    slowness: float = 1.0
+    too_slow: bool = False
     right_weights: set[str] | None = None  # If set, it computes any other slice wrongly.
     barred_until: float = float("-inf")
     bars: int = 0
@@ -34,7 +36,7 @@ class SimulatedDevice:
 
     @property
     def pieces_per_s(self) -> float:
-        return 1 / (self.speed.row_s + self.speed.piece_s)
+        return 1 / (self.speed.row_s + self.speed.piece_s + (self.slowness - 1) * self.group.expert_ms / 1000)
 
     def report(self, now: float) -> DeviceReport:
         return DeviceReport(
@@ -46,10 +48,11 @@ class SimulatedDevice:
             self.loaded_bytes,
             self.granted,
             self.proven,
-            answering=self.online,
+            answering=self.online and not self.too_slow,
             leaving=False,
             barred_s=max(0.0, self.barred_until - now),
             speed=self.speed if self.measured else Speed(self.speed.rtt_s, 0.0, 0.0),
+            slow=self.online and self.too_slow,
         )
 
 

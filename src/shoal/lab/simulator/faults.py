@@ -46,6 +46,12 @@ def silence(
         fleet.after(for_s + rng.uniform(0, RETURN_S), partial(fleet.revive, device, place < wiped))
 
 
+def slow(fleet: Fleet, devices: list[SimulatedDevice], for_s: float, factor: float) -> None:
+    for device in devices:
+        fleet.slow(device, factor)
+        fleet.after(for_s, partial(fleet.slow, device, 1 / factor))
+
+
 def stop_origin(fleet: Fleet, for_s: float) -> None:
     def restart() -> None:
         fleet.origin.stops -= 1

@@ -7,38 +7,31 @@ from shoal.lab.scenario import Expect
 
 @dataclass
 class Figures:
-    """Times count from the end of the ramp. Ratios to bounds count from the event that set the bound."""
+    """Those that only the simulator has. Times count from the end of the ramp."""
 
-    uncovered_slice_s: float = 0.0
-    uncovered_bound_slice_s: float = 0.0
-    first_covered_at_s: float = 0.0  # Under churn, a sole holder may leave after that.
-    covered_at_s: float = 0.0
-    covered_bound_s: float = 0.0
     incomplete_s: float = 0.0  # With no version that is covered in full.
     falsely_covered_s: float = 0.0  # The market called the model covered, for longer than it takes to notice.
     overloaded_until_s: float = 0.0
     overload_bound_s: float = 0.0
     least_carried_share: float = 1.0
-    rolled_out_at_s: float = 0.0
-    rollout_bound_s: float = 0.0
     downloads: int = 0
     peak_downloads: int = 0
+    moved_share: float = 0.0
     wiped_devices: int = 0
     downloads_last_quarter: int = 0
     stranger_origin_share: float = 0.0
-    event_at_s: float = 0.0
+    published_at_s: float = 0.0
 
     def report(self) -> dict[str, float]:
         fields = asdict(self)
-        start = self.event_at_s
+        start = self.published_at_s
         ratios = {
-            "uncovered_over_bound": (self.uncovered_slice_s, self.uncovered_bound_slice_s),
-            "covered_over_bound": (self.first_covered_at_s - start, self.covered_bound_s - start),
             "overload_over_bound": (self.overloaded_until_s - start, self.overload_bound_s - start),
             "downloads_per_wiped": (self.downloads, self.wiped_devices),
         }
-        fields |= {name: max(0.0, value) / bound for name, (value, bound) in ratios.items() if bound > 0}
-        return {name: round(value, 3) for name, value in fields.items()}
+        return fields | {
+            name: max(0.0, value) / bound for name, (value, bound) in ratios.items() if bound > 0
+        }
 
 
 def missed_limits(expect: Expect, figures: dict[str, float]) -> list[str]:

@@ -2,21 +2,30 @@
 
 import heapq
 import itertools
+import statistics
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from shoal.lab.scenario import Scenario
-from shoal.lab.simulator.devices import BYTES_PER_MBIT, SimulatedDevice, draw_devices, hoards
+from shoal.lab.recovery import is_useless
+from shoal.lab.scenario import BYTES_PER_MBIT, Scenario
+from shoal.lab.simulator.devices import SimulatedDevice, draw_devices, hoards
 from shoal.lab.simulator.origin import Origin
 from shoal.wire.market_messages import Grant, Report
 from shoal.worker.downloads import PROGRESS_EVERY_S
 
-NOTICE_S = 1.0  # Until a dispatcher reports a silent device.
+NOTICE_S = (1.0, 1.0)  # Until its dispatchers report a silent device.
+SLOW_NOTICE_S = 3.0
+SLOW_FACTOR, SLOW_S = (
+    16,
+    2.0,
+)  # A dispatcher gives up on a holder that takes this many times the median, or so long.
 PROOF_S = 0.5
 FIRST_BAR_S = 60.0
 RESULTS_PER_S = 20.0  # Sets how soon a device that only sometimes lies is caught.
 CROWD = 5000  # More downloads than this report less often, or the naive baseline would take hours.
+
+BySlot = list[tuple[int, str, float]]
 
 
 class Fleet:
@@ -28,7 +37,12 @@ class Fleet:
         self.now = 0.0
         self.sizes: dict[str, int] = {}
         self.holders: Counter[str] = Counter()  # The truth: who would answer rightly now.
+        self.landed_at: dict[str, float] = {}  # When a download of each slice last ended.
         self.downloads = 0
+        self.swaps: list[
+            tuple[str, str]
+        ] = []  # A slice that a device deleted, and the one that took its room.
+        self._median_call_s = statistics.median(_call_s(device) for device in self.devices)
         self._rng = scenario.stream("fleet")
         self._news: dict[SimulatedDevice, None] = {}
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
@@ -44,6 +58,7 @@ class Fleet:
             device = self.devices[number]
             assert device.loading is not None
             device.cached[device.loading] = self.sizes[device.loading]
+            self.landed_at[device.loading], device.partial = self.now, None
             self._obey(device)
         while self._agenda and self._agenda[0][0] <= self.now:
             heapq.heappop(self._agenda)[-1]()
@@ -55,10 +70,10 @@ class Fleet:
                 device.loaded_bytes = int(size_bytes - self.origin.left_bytes[device.number])
                 self._news[device] = None
 
-    def report(self, demand: list[tuple[int, str, float]], everyone: bool = False) -> Report:
+    def report(self, demand: BySlot, waits: BySlot, everyone: bool) -> Report:
         devices = [device for device in self.devices if device.online] if everyone else self._news
         self._news = {}
-        return Report([device.report(self.now) for device in devices], [], demand)
+        return Report([device.report(self.now) for device in devices], [], demand, waits)
 
     def grant(self, grant: Grant) -> None:
         device = self.devices[int(grant.device)]
@@ -76,14 +91,30 @@ class Fleet:
         device.faults += 1
         device.online = self.origin.running[device.number] = False
         self._set_proven(device, [])
-        self.after(NOTICE_S, partial(self._tell, device))
+        self._news.pop(device, None)
+        self.after(self._rng.uniform(*NOTICE_S), partial(self._tell, device))
 
     def revive(self, device: SimulatedDevice, wiped: bool = False) -> None:
         device.faults -= 1
         if wiped:
             device.cached.clear()
-            device.loading, device.loaded_bytes = None, 0
+            device.loading, device.partial, device.loaded_bytes = None, None, 0
         self.connect(device)
+
+    def slow(self, device: SimulatedDevice, factor: float) -> None:
+        device.slowness *= factor
+        self.after(SLOW_NOTICE_S, partial(self._judge_speed, device))
+
+    def _judge_speed(self, device: SimulatedDevice) -> None:
+        too_slow = is_useless(device.group) or _call_s(device) > min(
+            SLOW_S, SLOW_FACTOR * self._median_call_s
+        )
+        proven = device.proven
+        self._set_proven(device, [])
+        device.too_slow = too_slow
+        self._set_proven(device, proven)
+        if device.online:
+            self._news[device] = None
 
     def _tell(self, device: SimulatedDevice) -> None:
         self._news[device] = None
@@ -93,8 +124,9 @@ class Fleet:
         missing = next((digest for digest in wanted if digest not in device.cached), None)
         if missing != device.loading:
             device.loading, device.loaded_bytes = missing, 0
-            if missing:
-                self._make_room(device, wanted, self.sizes[missing])
+            if missing and missing != device.partial:
+                device.partial = missing
+                self._make_room(device, wanted, missing)
                 self.origin.left_bytes[device.number] = self.sizes[missing]
                 self.downloads += 1
         self.origin.running[device.number] = missing is not None
@@ -103,10 +135,11 @@ class Fleet:
             self.after(PROOF_S, partial(self._probe, device))
         self._news[device] = None
 
-    def _make_room(self, device: SimulatedDevice, wanted: list[str], size_bytes: int) -> None:
+    def _make_room(self, device: SimulatedDevice, wanted: list[str], missing: str) -> None:
         for digest in [digest for digest in device.cached if digest not in wanted]:
-            if sum(device.cached.values()) + size_bytes > device.budget_bytes:
+            if sum(device.cached.values()) + self.sizes[missing] > device.budget_bytes:
                 del device.cached[digest]
+                self.swaps.append((digest, missing))
 
     def _probe(self, device: SimulatedDevice) -> None:
         leased = [digest for _, digest in device.granted or () if digest in device.cached]
@@ -118,6 +151,8 @@ class Fleet:
             return
         if device.group.lies and not device.proven:
             self.after(self._rng.expovariate(device.group.lies * RESULTS_PER_S), partial(self._bar, device))
+        if not device.measured and is_useless(device.group):
+            self.slow(device, 1.0)
         device.measured = True
         self._set_proven(device, leased)
         self._news[device] = None
@@ -130,7 +165,11 @@ class Fleet:
             self._news[device] = None
 
     def _set_proven(self, device: SimulatedDevice, proven: list[str]) -> None:
-        if proven != device.proven:
+        if proven != device.proven and not device.too_slow:
             self.holders.subtract(device.proven)
             self.holders.update(proven)
-            device.proven = proven
+        device.proven = proven
+
+
+def _call_s(device: SimulatedDevice) -> float:
+    return device.slowness * device.speed.rtt_s + 1 / device.pieces_per_s

@@ -1,16 +1,18 @@
 """The main loop: the fleet reports, the market clears, and the truth is measured."""
 
+import math
 import random
 from collections.abc import Callable
 from functools import partial
 
 from shoal.cluster.rollout import Rollout
+from shoal.lab import recovery
 from shoal.lab import scenario as events
 from shoal.lab.scenario import Scenario
-from shoal.lab.simulator import bounds, faults
+from shoal.lab.simulator import faults, load
 from shoal.lab.simulator.devices import is_stranger
 from shoal.lab.simulator.figures import Figures
-from shoal.lab.simulator.fleet import NOTICE_S, Fleet
+from shoal.lab.simulator.fleet import NOTICE_S, BySlot, Fleet
 from shoal.lab.simulator.versions import Version, make_version, tokens_per_s
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
@@ -19,6 +21,7 @@ from shoal.market.service import ROUND_S
 STEP_S = 0.5
 LOAD_EVERY_STEPS = 4
 MAX_LOAD_SAMPLES = 400
+BALANCE_S = 3.0
 JOIN_S = 30.0
 MAX_SETTLE_S = 900.0
 UNTHROTTLED_BYTES_PER_S = 1e18
@@ -39,7 +42,10 @@ class Simulation:
         self._listed = [self._serving.name]
         self._switched_at = -DRAIN_S
         self._zero = float("inf")
-        self._uncovered_since: float | None = None
+        self._uncovered_from_s: dict[str, float] = {}
+        self._gaps: list[recovery.Gap] = []
+        self._served_at_s: float | None = None
+        self._carried_share, self._waits, self._balanced_at = 1.0, BySlot(), 0.0
         self._deaf_until = 0.0
         self._rebuilding = True
         self._elect()
@@ -49,16 +55,21 @@ class Simulation:
         if scenario.start == "warm":
             self.warm_up()
             self._zero = fleet.now + scenario.ramp_s
-            for _ in range(round(scenario.ramp_s / STEP_S)):
-                self.step()
         else:
-            self._start_cold()
+            self._zero = fleet.now
+            for device in fleet.devices:
+                fleet.after(self._rng.uniform(0, faults.RETURN_S), partial(fleet.connect, device))
         for device in fleet.devices:
             faults.churn(fleet, device, self._rng)
+        while self._time_s < 0:
+            self.step()
         for event in scenario.events:
             fleet.after(event.at_s, partial(self._play, event))
         self._run_timed()
-        return self.figures.report()
+        figures = recovery.coverage_fields(scenario, self._gaps) | recovery.rollout_fields(
+            scenario, self._served_at_s
+        )
+        return {name: round(value, 3) for name, value in (figures | self.figures.report()).items()}
 
     def warm_up(self, join_s: float = JOIN_S) -> None:
         """The fleet joins in random order, and settles with downloads that take no time."""
@@ -78,27 +89,22 @@ class Simulation:
         fleet.advance(STEP_S)
         if fleet.now < self._deaf_until:
             return
-        self.market.report(DISPATCHER, fleet.report(self._demand(), self._rebuilding), fleet.now)
+        self._balance()
+        self.market.report(DISPATCHER, fleet.report(self._demand(), self._waits, self._rebuilding), fleet.now)
         self._rebuilding = False
         for _ in range(round(STEP_S / ROUND_S)):
             for grant in self.market.clear(fleet.now).get(DISPATCHER, ()):
                 fleet.grant(grant)
-            if not self.market.busy and not self.market.moves.busy:
+            if not self.market.busy:
                 break
         self._roll_out()
-
-    def _start_cold(self) -> None:
-        fleet, figures = self.fleet, self.figures
-        self._zero = fleet.now
-        for device in fleet.devices:
-            fleet.after(self._rng.uniform(0, faults.RETURN_S), partial(fleet.connect, device))
-        figures.covered_bound_s = self._download_s(len(self._serving.picks))
 
     def _run_timed(self) -> None:
         fleet, figures = self.fleet, self.figures
         steps = round(self._scenario.duration_s / STEP_S)
         load_every_steps = max(LOAD_EVERY_STEPS, steps // MAX_LOAD_SAMPLES)
-        fleet.downloads = 0
+        fleet.downloads, fleet.swaps = 0, []
+        self._measure_coverage()
         fleet.origin.sent_bytes[:] = 0
         for step in range(steps):
             before = fleet.downloads
@@ -108,6 +114,11 @@ class Simulation:
                 self._measure_load(load_every_steps * STEP_S)
             figures.peak_downloads = max(figures.peak_downloads, int(fleet.origin.running.sum()))
             figures.downloads_last_quarter += (fleet.downloads - before) * (step >= 0.75 * steps)
+        self._gaps += [recovery.Gap(from_s, self._time_s, True) for from_s in self._uncovered_from_s.values()]
+        first = next(iter(self._versions.values()))
+        figures.moved_share = recovery.moved_share(
+            self._scenario, fleet.swaps, first.picks, self._wanted.picks
+        )
         figures.downloads = fleet.downloads
         strangers = [device.number for device in fleet.devices if is_stranger(device.group)]
         could_send_bytes = fleet.origin.bytes_per_s * self._scenario.duration_s
@@ -119,37 +130,47 @@ class Simulation:
 
     def _measure_coverage(self) -> None:
         fleet, figures = self.fleet, self.figures
-        uncovered = self._uncovered(self._serving)
-        if not uncovered:
-            self._uncovered_since = None
+        now_s, before = self._time_s, self._uncovered_from_s
+        self._uncovered_from_s = {
+            digest: before.get(digest, now_s) for digest in self._uncovered(self._serving)
+        }
+        for digest in before.keys() - self._uncovered_from_s.keys():
+            downloaded = fleet.landed_at.get(digest, -math.inf) - self._zero > before[digest]
+            self._gaps.append(recovery.Gap(before[digest], now_s, downloaded))
+        if not self._uncovered_from_s:
             return
-        figures.uncovered_slice_s += uncovered * STEP_S
-        ongoing = self._uncovered_since is not None and figures.first_covered_at_s == figures.covered_at_s
-        figures.covered_at_s = self._time_s + STEP_S
-        if ongoing or not figures.first_covered_at_s:
-            figures.first_covered_at_s = figures.covered_at_s
         if all(self._uncovered(self._versions[name]) for name in self._listed):
             figures.incomplete_s += STEP_S
-        self._uncovered_since = self._uncovered_since or fleet.now
-        noticed = fleet.now > max(self._uncovered_since + 2 * NOTICE_S, self._deaf_until)
+        noticed = (
+            now_s > min(self._uncovered_from_s.values()) + NOTICE_S[1] + 1 and fleet.now > self._deaf_until
+        )
         if noticed and not self.market.uncovered(self._serving.name):
             figures.falsely_covered_s += STEP_S
 
     def _measure_load(self, until_next_s: float) -> None:
         figures, version = self.figures, self._serving
         rate = tokens_per_s(self._scenario, self._time_s)
-        if rate and (unserved := bounds.unserved(self.fleet, version, rate)):
+        if rate and (unserved := load.unserved(self.fleet, version, rate)):
             figures.overloaded_until_s = self._time_s + until_next_s
             carried = 1 - unserved / (rate * sum(version.picks.values()))
             figures.least_carried_share = min(figures.least_carried_share, carried)
 
-    def _uncovered(self, version: Version) -> int:
-        return len(version.picks) - sum(map(bool, map(self.fleet.holders.get, version.picks)))
+    def _uncovered(self, version: Version) -> list[str]:
+        return [digest for digest in version.picks if not self.fleet.holders.get(digest)]
 
-    def _demand(self) -> list[tuple[int, str, float]]:
+    def _balance(self) -> None:
+        """Chats wait for each token, so the busiest slice sets their pace."""
+        rate = tokens_per_s(self._scenario, self._time_s) if self._zero < float("inf") else 0.0
+        if rate and self.fleet.now >= self._balanced_at + BALANCE_S:
+            self._balanced_at = self.fleet.now
+            self._carried_share, waits = load.throttled(load.utilisation(self.fleet, self._serving, rate))
+            pairs = zip(self._serving.slices, waits.tolist(), strict=True)
+            self._waits = [(info.layer, info.hash, wait) for info, wait in pairs if wait > 1]
+
+    def _demand(self) -> BySlot:
         if self._zero == float("inf"):
             return []
-        tokens = tokens_per_s(self._scenario, self._time_s) * STEP_S
+        tokens = tokens_per_s(self._scenario, self._time_s) * self._carried_share * STEP_S
         draining = max(0.0, 1 - (self.fleet.now - self._switched_at) / DRAIN_S)
         serving = self._serving.picks
         demand = [(info.layer, info.hash, tokens * serving[info.hash]) for info in self._serving.slices]
@@ -164,6 +185,10 @@ class Simulation:
         fleet = self.fleet
         if isinstance(event, events.Outage | events.DropSlice | events.Pause):
             self._silence(event)
+        elif isinstance(event, events.Slow):
+            faults.slow(
+                fleet, faults.victims(fleet, event, self._serving, self._rng), event.for_s, event.factor
+            )
         elif isinstance(event, events.KeepOldWeights):
             for device in faults.victims(fleet, event, self._serving, self._rng):
                 device.right_weights = set(self._serving.picks)
@@ -184,24 +209,18 @@ class Simulation:
         wiped = 0 if isinstance(event, events.Pause) else round(event.wiped * len(lost))
         faults.silence(fleet, lost, event.for_s, wiped, self._rng)
         figures.wiped_devices += wiped
-        if homeless := bounds.without_room(fleet, self._serving, lost):
-            erased = min(homeless, bounds.without_copy(fleet, self._serving, lost[:wiped]))
-            reload_s = self._download_s(erased)
-            figures.uncovered_bound_slice_s += homeless * event.for_s + erased * reload_s
-            figures.event_at_s, figures.covered_bound_s = event.at_s, event.at_s + event.for_s + reload_s
 
     def _publish(self, event: events.Publish) -> None:
         fleet, figures = self.fleet, self.figures
         self._wanted = version = self._add_version(
             self._scenario.stream("model", event.seed), self._wanted, event.changed
         )
-        figures.event_at_s, figures.rolled_out_at_s = event.at_s, self._scenario.duration_s
-        figures.rollout_bound_s = event.at_s + self._download_s(self._uncovered(version))
+        figures.published_at_s, self._served_at_s = event.at_s, None
         # Each slice that is downloaded adds at most one of the fastest devices.
-        unserved = bounds.unserved(fleet, version, tokens_per_s(self._scenario, event.at_s))
+        unserved = load.unserved(fleet, version, tokens_per_s(self._scenario, event.at_s))
         if unserved and not self._uncovered(version):
             fastest = max(device.pieces_per_s for device in fleet.devices)
-            figures.overload_bound_s = event.at_s + self._download_s(unserved / fastest)
+            figures.overload_bound_s = event.at_s + recovery.download_s(self._scenario, unserved / fastest)
 
     def _roll_out(self) -> None:
         now = self.fleet.now
@@ -218,7 +237,7 @@ class Simulation:
             return
         if serving != self._serving.name:
             self._draining, self._serving, self._switched_at = self._serving, self._wanted, now
-            self.figures.rolled_out_at_s = self._time_s
+            self._served_at_s, self._balanced_at = self._time_s, 0.0
         self._listed = listed
         self._follow()
 
@@ -237,6 +256,3 @@ class Simulation:
         self._versions[version.name] = version
         self.fleet.sizes |= {info.hash: info.size_bytes for info in version.slices}
         return version
-
-    def _download_s(self, slices: float) -> float:
-        return bounds.download_s(self.fleet, self._scenario.download_speedup, slices)

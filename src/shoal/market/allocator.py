@@ -1,0 +1,208 @@
+"""Gives each volunteer in turn the dearest slot within its reach, for as long as the origin has room."""
+
+import math
+import random
+
+import numpy as np
+
+from shoal.market import placement, review
+from shoal.market.book import FIRST_COPY, is_first_copy
+from shoal.market.catalogue import Slot
+from shoal.market.devices import Device, Holding
+from shoal.market.holdings import Holdings
+from shoal.market.roster import Roster
+from shoal.market.volunteers import Turn, Volunteers
+
+TURNS_PER_ROUND = 500
+REVIEW_S, CALM_REVIEW_S = 1.0, 3.0
+MAKE_WAY_S = 0.5
+MAX_GATHER_S = 4.0
+
+
+class Allocator:
+    def __init__(self, holdings: Holdings, roster: Roster) -> None:
+        self.volunteers = Volunteers(holdings)
+        self.busy = False  # Whether the last round stopped at its limit.
+        self.moves = 0
+        self._holdings, self._roster = holdings, roster
+        self._ties, self._samples = np.random.default_rng(0), random.Random(0)
+        self._reviewed_at = self._made_way_at = self._gathering_since = -math.inf
+        self._reviewed_edits = -1
+        self._unsupplied = 0
+
+    @property
+    def calm(self) -> bool:
+        """Whether a whole review has found nothing to do, and nobody waits."""
+        return self._reviewed_edits == self._holdings.edits and not (
+            self.volunteers or self.volunteers.reviewing
+        )
+
+    def allocate(self, now: float) -> None:
+        holdings = self._holdings
+        # While a network returns, slices look scarcer than they are about to be.
+        thawed = now >= self._roster.frozen_until
+        self.volunteers.requeue(now, len(self._roster.devices))
+        if not thawed:
+            self.volunteers.forget_moves()
+        elif self._review_is_due(now):
+            self._review(now)
+        if now >= self._made_way_at + MAKE_WAY_S and not holdings.roomy:
+            self._made_way_at = now
+            holdings.changed.update(dict.fromkeys(holdings.downloads.make_way(now)))
+        self._take_turns(now, thawed)
+        self._unsupplied = holdings.book.unsupplied
+
+    def _review_is_due(self, now: float) -> bool:
+        if self._holdings.book.unsupplied > self._unsupplied:
+            return True
+        return not self.busy and now >= self._reviewed_at + (CALM_REVIEW_S if self.calm else REVIEW_S)
+
+    def _review(self, now: float) -> None:
+        holdings, volunteers = self._holdings, self.volunteers
+        self._reviewed_at = now
+        self._reviewed_edits = -1 if holdings.book.coming else holdings.edits
+        volunteers.forget_moves()
+        review.bring_home(holdings, volunteers, now)
+        if review.dearest_move(holdings) >= holdings.rules.urgent_price and holdings.downloads.admits(
+            self._ceiling()
+        ):
+            review.find_movers(holdings, volunteers, list(self._roster.devices.values()), self._samples)
+        if not volunteers and holdings.downloads.admits(0.0):
+            for device, cell in review.emigrants(holdings):
+                self._emigrate(device, cell, now)
+
+    def _take_turns(self, now: float, thawed: bool) -> None:
+        holdings, volunteers = self._holdings, self.volunteers
+        gathering = self._gathering(now)
+        rolling_out = bool(holdings.book.incoming.any())
+        edits, turns = holdings.edits, 0
+        while turns + holdings.edits - edits < TURNS_PER_ROUND:
+            ceiling = self._ceiling()
+            hurry = rolling_out or is_first_copy(ceiling)
+            turn = volunteers.peek(hurry)
+            if turn is None or not holdings.downloads.admits(ceiling):
+                break
+            if gathering and turn.device.size_class < holdings.catalogue.layer_slices.bit_length():
+                break
+            turns += 1
+            if not volunteers.pop(hurry):
+                continue
+            if turn.gives_up:
+                self._trade(turn, now)
+            elif turn.device.network.falling:
+                volunteers.refuse(turn.device, now)
+            else:
+                self._fill(turn, now, thawed)
+        self.busy = turns + holdings.edits - edits >= TURNS_PER_ROUND
+
+    def _ceiling(self) -> float:
+        """No device is offered more."""
+        holdings = self._holdings
+        if any(not slot.filling for slot in holdings.downloads.late):
+            return FIRST_COPY
+        dearest = float(holdings.book.prices(None).max())
+        return (
+            max(dearest, holdings.rules.urgent_price)
+            if holdings.downloads.late or holdings.book.limited
+            else dearest
+        )
+
+    def _gathering(self, now: float) -> bool:
+        """At a cold start, the first devices to arrive are rarely those that would finish first.
+
+        Those that fit a layer need not wait, since no later one would go before them.
+        """
+        holdings = self._holdings
+        if holdings.book.unsupplied == len(holdings.catalogue.slots):
+            self._gathering_since = -math.inf if not self.volunteers else self._gathering_since
+            if self.volunteers and self._gathering_since == -math.inf:
+                self._gathering_since = now
+        model_s = holdings.catalogue.model_bytes / max(1.0, holdings.downloads.origin_bytes_per_s)
+        return now < self._gathering_since + min(MAX_GATHER_S, holdings.rules.gather_share * model_s)
+
+    def _fill(self, turn: Turn, now: float, thawed: bool) -> None:
+        """Grant what the device has room for, and the origin admits."""
+        holdings, device = self._holdings, turn.device
+        prices = placement.offers(holdings, device)
+        values = placement.preferences(holdings, device, prices, self._ties)
+        if device.cell is None:
+            holdings.settle(device, placement.best_home(holdings, device, values))
+        wishes = placement.ranked(
+            holdings, device, values, placement.reach(holdings, device, prices, turn.may_span)
+        )
+        loading = False
+        for slot in wishes:
+            if slot.info.size_bytes > device.free_bytes or slot.info.hash in device.holdings:
+                continue
+            if slot.info.hash not in device.cached:
+                if loading and not holdings.roomy:
+                    break
+                if not loading and not self._admits(prices.item(slot.index), thawed):
+                    self.volunteers.refuse(device, now)
+                    break
+                loading = True
+            holdings.add(device, slot, now)
+        if not device.holdings:
+            holdings.settle(device, None)
+        elif not wishes and thawed and not turn.may_span and holdings.book.scarce(device.network).any():
+            self.volunteers.offer_span(turn)
+        holdings.recount(device, now)
+
+    def _admits(self, price: float, thawed: bool) -> bool:
+        """Of free room. While chats wait for capacity, all of it is urgent."""
+        holdings = self._holdings
+        if holdings.book.limited:
+            price = max(price, holdings.rules.urgent_price)
+        return holdings.downloads.admits(price if thawed or is_first_copy(price) else 0.0)
+
+    def _trade(self, turn: Turn, now: float) -> None:
+        """Swap one of the device's slices for a slot that is worth clearly more."""
+        holdings, device, rules = self._holdings, turn.device, self._holdings.rules
+        if review.dearest_move(holdings) < rules.urgent_price:
+            self.volunteers.forget_moves()
+            return
+        if not review.movable(holdings, device):
+            return
+        spares = placement.spares(holdings, device)
+        cheapest = min(staying for staying, _ in spares)
+        if (
+            not turn.may_span
+            and cheapest > rules.move_gain * turn.staying + rules.urgent_price / rules.move_gain
+        ):
+            self.volunteers.offer_move(device, cheapest)  # Others have left its slice since it queued.
+            return
+        for staying, dropped in spares:
+            prices = placement.offers(holdings, device, dropped)
+            if len(device.holdings) > 1:
+                prices *= placement.reach(holdings, device, prices, turn.may_span)
+            price = float(prices.max())
+            pays = price >= rules.urgent_price and price > rules.move_gain * staying
+            if pays and (dropped.cached or is_first_copy(price)) and holdings.downloads.admits(price):
+                (slot, *_) = placement.ranked(
+                    holdings, device, prices, prices > max(price / rules.move_gain, rules.move_gain * staying)
+                )
+                self._move(device, [dropped], slot, now)
+                return
+        if len(device.holdings) > 1 and not turn.may_span and holdings.book.scarce(device.network).any():
+            self.volunteers.offer_span(turn)
+
+    def _emigrate(self, device: Device, cell: int, now: float) -> None:
+        holdings = self._holdings
+        slots = [
+            slot for slot in holdings.catalogue.by_cell[cell] if slot.info.size_bytes <= device.budget_bytes
+        ]
+        prices = holdings.book.prices(device.network)
+        self._move(
+            device, list(device.holdings.values()), max(slots, key=lambda slot: prices[slot.index]), now
+        )
+
+    def _move(self, device: Device, dropped: list[Holding], slot: Slot, now: float) -> None:
+        holdings = self._holdings
+        for holding in dropped:
+            holdings.remove(device, holding)
+        if all(holding.slot.cell != device.cell for holding in device.holdings.values()):
+            holdings.settle(device, slot.cell)
+        holdings.add(device, slot, now)
+        holdings.recount(device, now)
+        self.volunteers.offer(device)
+        self.moves += 1

@@ -1,0 +1,86 @@
+"""Looks over the devices that are already placed, for those that would be worth more elsewhere."""
+
+import random
+from collections.abc import Iterator
+
+from shoal.market import placement
+from shoal.market.devices import LIVE, Device, Network
+from shoal.market.holdings import Holdings
+from shoal.market.volunteers import Volunteers
+
+SAMPLED_DEVICES = 5000  # A larger fleet has enough to spare in any sample.
+
+
+def dearest_move(holdings: Holdings, network: Network | None = None) -> float:
+    """The most that any slot offers to a holder of another."""
+    if holdings.downloads.late:
+        return float("inf")
+    return float(holdings.book.moving_prices(network, for_rollout=True).max())
+
+
+def movable(holdings: Holdings, device: Device) -> bool:
+    """It serves all that it was given. For a first copy, a download of less importance is given up too."""
+    unproven = [holding for holding in device.holdings.values() if holding.standing is not LIVE]
+    if not device.holdings or not device.fit or device.network.falling or len(unproven) > 1:
+        return False
+    return not unproven or (not unproven[0].cached and holdings.book.unsupplied > 0)
+
+
+def find_movers(
+    holdings: Holdings, volunteers: Volunteers, devices: list[Device], rng: random.Random
+) -> None:
+    if len(devices) > SAMPLED_DEVICES:
+        devices = rng.sample(devices, SAMPLED_DEVICES)
+    dearest: dict[Network, float] = {}
+    for device in devices:
+        volunteers.offer(device)
+        full = device.free_bytes < holdings.catalogue.slice_bytes or device.missing()
+        if not full or not movable(holdings, device):
+            continue
+        if device.network not in dearest:
+            dearest[device.network] = dearest_move(holdings, device.network)
+        if dearest[device.network] >= holdings.rules.urgent_price:
+            staying = min(value for value, _ in placement.spares(holdings, device))
+            if dearest[device.network] > holdings.rules.move_gain * staying:
+                volunteers.offer_move(device, staying)
+
+
+def bring_home(holdings: Holdings, volunteers: Volunteers, now: float) -> None:
+    """Devices give up their slices away from home that are no longer scarce."""
+    for device in list(holdings.spanning):
+        abroad = [holding for holding in device.holdings.values() if holding.slot.cell != device.cell]
+        if not abroad:
+            del holdings.spanning[device]
+        elif _steady(device) and not placement.stands_in(holdings, device):
+            for holding in abroad:
+                if not holdings.book.scarce_without(device, holding.slot):
+                    holdings.remove(device, holding)
+            if not device.holdings:
+                holdings.release(device, now)
+            holdings.recount(device, now)
+            volunteers.offer(device)
+
+
+def emigrants(holdings: Holdings) -> Iterator[tuple[Device, int]]:
+    """Of each size, a device that a crowded cell can spare, and the cell that has clearly fewer."""
+    catalogue, spread = holdings.catalogue, holdings.spread
+    for size_class in range(2, catalogue.layer_slices.bit_length() + 1):
+        counts = sorted((round(spread.rivals(size_class, cell)), cell) for cell in catalogue.by_cell)
+        (fewest, target), (most, source) = counts[0], counts[-1]
+        if most <= holdings.rules.crowded_cell * (fewest + 1):
+            continue
+        residents = (device for slot in catalogue.by_cell[source] for device in list(slot.live))
+        for device in residents:
+            if (device.size_class, device.cell) == (size_class, source) and _spare(holdings, device):
+                yield device, target
+                break
+
+
+def _steady(device: Device) -> bool:
+    return all(holding.standing is LIVE for holding in device.holdings.values())
+
+
+def _spare(holdings: Holdings, device: Device) -> bool:
+    slots = [holding.slot for holding in device.holdings.values()]
+    needed = any(holdings.book.scarce_without(device, slot) or slot.waited_s > 1 for slot in slots)
+    return _steady(device) and not needed

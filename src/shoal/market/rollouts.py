@@ -1,0 +1,54 @@
+"""When a new version can take over, and what it is still waiting for."""
+
+from statistics import fmean
+
+from shoal.market.catalogue import Slot
+from shoal.market.holdings import Holdings
+
+TAKEOVER_UTILISATION = 0.5
+TAKEOVER_SHARE = 0.4  # Of what the old and new slices have together: a full fleet has no more to give.
+WEAKEST_SHARE = 0.5  # Of what the new slices need on average.
+
+
+def lack(holdings: Holdings, slots: list[Slot]) -> str:
+    """What these slots of a new version lack before it can serve. Empty if nothing."""
+    filling = [slot for slot in slots if slot.filling]
+    outgoing = [slot for slot in holdings.catalogue.slots if slot.outgoing]
+    holders = holdings.book.rollout_holders
+    if short := sum(not slot.live for slot in filling):
+        return f"{short} of {len(filling)} new slices have no holder"
+    if short := sum(len(slot.live) < holders for slot in filling):
+        return f"{short} of {len(filling)} new slices have fewer than {holders} holders"
+    if not filling or not outgoing:
+        return ""
+    available = fmean(slot.capacity for slot in outgoing) + fmean(slot.capacity for slot in filling)
+    needed = min(fmean(slot.demand for slot in filling) / TAKEOVER_UTILISATION, available * TAKEOVER_SHARE)
+    capacities = [_capacity(slot) for slot in filling]
+    reached = min(fmean(capacities), min(capacities) / WEAKEST_SHARE) / needed
+    return f"the new slices have {reached:.0%} of the capacity that the load needs" if reached < 1 else ""
+
+
+def explain(holdings: Holdings) -> str:
+    """Why the wanted version does not serve yet, for the operator. Empty if none is waiting."""
+    downloads = holdings.downloads
+    filling = [slot for slot in holdings.catalogue.slots if slot.filling]
+    if not (lacking := lack(holdings, filling)):
+        return ""
+    if downloads.origin_down:
+        return f"{lacking}; no download advances, so the origin seems to be down"
+    loading = [each for each in downloads.running.values() if each.holding.slot.filling]
+    moving = sum(not each.holding.paused for each in loading)
+    if not moving and any(each.first for each in downloads.running.values()):
+        return f"{lacking}; the origin is first sending slices that the serving version has lost"
+    if not loading and downloads.admits(holdings.rules.urgent_price):
+        return f"{lacking}; no device has room for them beside the serving version"
+    used = downloads.measured_bytes_per_s / max(1.0, downloads.origin_bytes_per_s)
+    return f"{lacking}; {moving} downloads of them are running, and the origin is {used:.0%} busy"
+
+
+def _capacity(slot: Slot) -> float:
+    """A holder can give its new slices all of its time, since others hold the rest."""
+    return sum(
+        device.share * len(device.holdings) / sum(held.slot.filling for held in device.holdings.values())
+        for device in slot.live
+    )
