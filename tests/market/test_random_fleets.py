@@ -15,6 +15,9 @@ def check_books(bazaar):
     for device in market.roster.devices.values():
         assert device.held_bytes == SIZE * len(device.holdings) <= device.budget_bytes
         counted.update((holding.slot, holding.standing) for holding in device.holdings.values())
+    present = Counter(device.network.name for device in market.roster.devices.values() if device.present)
+    assert market.status()["networks"] == present
+    assert market.status()["devices"] == present.total()
     slots = market.holdings.catalogue.slots
     for slot in slots:
         assert len(slot.live) == counted[slot, Standing.LIVE]

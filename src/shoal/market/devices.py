@@ -35,6 +35,7 @@ class Network:
     name: str
     holders: NDArray[np.int32]  # By slot: this network's holders that are live or on the way.
     members: int = 0
+    present: int = 0
     trusted: int = 0
     newcomers_loading: int = 0
     strikes: float = 0.0  # Newcomers that took a slice and never served it. Decays.
@@ -79,7 +80,6 @@ class Device:
     grant: list[tuple[int, str]] = field(default_factory=list)  # The holdings, as of the last round.
     cell: int | None = None  # Its home. It holds slices elsewhere only while they are scarce.
     size_class: int = 0
-    distance: int = 0  # Its round trip's class, as of when it got its home.
     share: float = 0.0  # The capacity that each holding is booked with.
     idle_reason: str = ""
     told: bool = False  # Whether this market has sent it a grant.

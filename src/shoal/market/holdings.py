@@ -10,7 +10,7 @@ from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Stan
 from shoal.market.downloads import Downloads
 from shoal.market.links import QUICK_S
 from shoal.market.rules import Rules
-from shoal.market.spread import Spread, distance_class
+from shoal.market.spread import Spread
 
 REBOOK_RATIO = 1.25  # A smaller change of speed is noise.
 UNMEASURED_PIECES_PER_S = 30.0  # Until any device has been measured.
@@ -43,9 +43,8 @@ class Holdings:
 
     def settle(self, device: Device, cell: int | None) -> None:
         """Give the device a new home, or none."""
-        self.spread.count(device, -1)
-        device.cell, device.distance = cell, distance_class(device.rtt_s)
-        self.spread.count(device, 1)
+        device.cell = cell
+        self.spread.follow(device)
         if device.holdings:
             self.spanning[device] = None
 

@@ -6,7 +6,6 @@ from shoal.market.book import FIRST_COPY, RESERVE_WEIGHT, Mask, Prices
 from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Holding
 from shoal.market.holdings import Holdings
-from shoal.market.spread import distance_class
 
 UNAVAILABLE = -1.0
 EVENNESS = 0.5  # What the thinnest slot for a device's size adds to its price: less than makes it urgent.
@@ -49,13 +48,11 @@ def best_home(holdings: Holdings, device: Device, values: Prices) -> int:
     dearest = np.maximum.reduceat(values, catalogue.cell_starts)
     top = dearest.max()
     bar = top / rules.move_gain if top > rules.move_gain * rules.urgent_price else min(top, 0.0)
-    distance = distance_class(device.rtt_s)
-    _, _, cell = min(
-        (round(holdings.spread.rivals(device.size_class, cell, distance), 6), -value, cell)
-        for cell, value in zip(catalogue.by_cell, dearest.tolist(), strict=True)
-        if value >= bar
-    )
-    return cell
+    worth = {
+        cell: value for cell, value in zip(catalogue.by_cell, dearest.tolist(), strict=True) if value >= bar
+    }
+    crowding = dict(zip(worth, holdings.spread.crowding(device, list(worth)), strict=True))
+    return min(worth, key=lambda cell: (round(crowding[cell], 6), -worth[cell]))
 
 
 def reach(holdings: Holdings, device: Device, prices: Prices, may_span: bool) -> Mask:

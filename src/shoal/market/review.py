@@ -65,7 +65,7 @@ def emigrants(holdings: Holdings) -> Iterator[tuple[Device, int]]:
     """Of each size, a device that a crowded cell can spare, and the cell that has clearly fewer."""
     catalogue, spread = holdings.catalogue, holdings.spread
     for size_class in range(2, catalogue.layer_slices.bit_length() + 1):
-        counts = sorted((round(spread.rivals(size_class, cell)), cell) for cell in catalogue.by_cell)
+        counts = sorted((spread.residents(cell, size_class), cell) for cell in catalogue.by_cell)
         (fewest, target), (most, source) = counts[0], counts[-1]
         if most <= holdings.rules.crowded_cell * (fewest + 1):
             continue

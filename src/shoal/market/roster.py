@@ -21,7 +21,6 @@ class Roster:
         self.devices: dict[str, Device] = {}
         self.networks: dict[str, Network] = {}
         self.unread: dict[Device, None] = {}  # Devices with news that `read` has not seen.
-        self.present = 0
         self.frozen_until = -math.inf
         self._holdings, self._rules = holdings, holdings.rules
         self._by_dispatcher: dict[str, dict[Device, None]] = {}
@@ -58,7 +57,7 @@ class Roster:
         """Take in what the reports and the clock say about the device."""
         was_present = device.present
         device.merge_reports()
-        self.present += device.present - was_present
+        device.network.present += device.present - was_present
         if now >= device.barred_until:
             device.barred_until = 0.0
         if device.barred_until:
@@ -129,9 +128,11 @@ class Roster:
         domain = next(reversed(device.reports.values())).domain
         if domain != device.network.name:
             self._holdings.release(device, now)  # Its cached slices are granted again, on the new network.
+            device.network.present -= 1
             self._leave_network(device)
             device.network = self._network(domain)
             device.network.members += 1
+            device.network.present += 1
 
     def _count_loss(self, network: Network) -> None:
         """Dispatchers miss a network's devices one by one, as their heartbeats fall due."""

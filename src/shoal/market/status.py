@@ -15,8 +15,8 @@ def describe(holdings: Holdings, roster: Roster) -> dict[str, Any]:
     members = {version: set(slots) for version, slots in catalogue.by_version.items()}
     return {
         "uncovered_slices": len(catalogue.uncovered(shown)),
-        "devices": roster.present,
-        "networks": {name: network.members for name, network in roster.networks.items() if network.members},
+        "devices": sum(network.present for network in roster.networks.values()),
+        "networks": {name: network.present for name, network in roster.networks.items() if network.present},
         "distrusted_networks": [
             name
             for name, network in roster.networks.items()
