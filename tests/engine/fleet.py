@@ -1,41 +1,78 @@
-"""An engine before a stand-in dispatcher, which answers in any order and may lie ahead of a check."""
+"""An engine before a stand-in dispatcher, which answers in any order and may lie ahead of a check.
+
+Batches are committed at any later turn, as they are when threads run them.
+"""
 
 import random
 
 import numpy as np
 
-from shoal.engine.engine import Engine
-from shoal.engine.routes import Peer
+from shoal.engine.engine import TICK_S
 from shoal.model.reference import run_experts
-from shoal.model.trunk.forward import Trunk
-from shoal.wire.cluster_map import Cell
-from shoal.wire.row_messages import Mixed, Rows, Verdict
-from tests.promises.toys import LAYERS, TOP_K, toy, weights
+from shoal.wire.cluster_map import Cell, layer_of
+from shoal.wire.row_messages import CellHealth, Drop, Health, Keep, Mixed, Rows, Verdict
+from tests.engine.hosting import Link, commit, make_engine, step
+from tests.promises.toys import HIDDEN, LAYERS, TOP_K, toy, weights
+
+TURN_S = 0.01
 
 
 class Fleet:
-    def __init__(self, seed=0, kv_bytes=1 << 30, lies=0.0, lie=1.0):
+    def __init__(self, seed=0, kv_bytes=1 << 30, lies=0.0, lie=1.0, drafter=None, **rules):
         self.rng, self.now, self.rows_asked = random.Random(seed), 0.0, 0
-        self.owed = {}  # By job: the rows, or the verdict that is to follow their answer.
+        self.owed = {}  # By job: the rows, or the row that was a lie in the answer that went ahead.
+        self.asked, self.deferred = [], []
+        self.health = {"reply_s": 0.01, "unit_s": 0.01, "rows_per_s": 10_000.0}
+        self.rows_a_turn = float("inf")
         self._lies, self._lie = lies, np.float32(lie)
         self._models = {model.version: model for model in (toy(), toy(1))}
-        self._peer, self.engine = Peer(self._take), Engine(kv_bytes)
-        self.engine.models = {key: (model.manifest, Trunk(model)) for key, model in self._models.items()}
-        self.engine.routes.follow([Cell(layer, ("d",)) for layer in range(LAYERS)])
-        self.engine.routes.peers["d"] = self._peer
+        self._out = {}  # The batches that are running, by whether they are urgent.
+        self.stalled = None  # A batch that never ends.
+        self._turns = 0
+        self.engine = make_engine(self._models.values(), kv_bytes, drafter, **rules)
+        self.follow(self._models)
+        self._link = Link(self._take)
+        self.engine.on_dispatcher("d", self._link)
+        self.tick()
+        self.tick()
+
+    def follow(self, versions):
+        self.engine.follow(set(versions), [Cell(layer, ("d",)) for layer in range(LAYERS)], 1, self.now)
+
+    def metric(self, name):
+        return self.engine.metrics()[name]
 
     def start(self, reply):
+        reply.clock = lambda: self.now
         return reply.start_on(self.engine, self.now)
 
+    def tick(self):
+        cells = [CellHealth(layer, 1, **self.health) for layer in range(LAYERS)]
+        self.engine.handle(self._link, Health(cells), self.now)
+        self.engine.tick(self.now)
+
+    def pass_time(self, seconds):
+        """While nothing is computed."""
+        self.now += seconds
+        self.tick()
+        self.tick()
+
     def turn(self):
-        """Answers a random few of the jobs, and lets the engine take them as one batch."""
-        self.now += 0.01
+        self.now += TURN_S
+        self._turns += 1
+        left_at = self.rows_asked + self.rows_a_turn
         for job in self.rng.sample(list(self.owed), self.rng.randint(0, len(self.owed))):
-            if owed := self.owed.pop(job, None):
-                self._answer(owed)
-        self.engine.scheduler.step(self.now)
-        if self.rng.random() < 0.05:
-            self.engine.review(self.now)
+            if job in self.owed and (self.rows_asked < left_at or not isinstance(self.owed[job], Rows)):
+                self._answer(job, self.owed.pop(job))
+        while self.deferred and self.rng.random() < 0.4:
+            self.deferred.pop(self.rng.randrange(len(self.deferred)))()
+        self._compute()
+        if self._turns % round(TICK_S / TURN_S) == 0:
+            self.tick()
+
+    def run(self, seconds):
+        for _ in range(round(seconds / TURN_S)):
+            self.turn()
 
     def run_until(self, holds):
         for _ in range(100_000):
@@ -50,25 +87,80 @@ class Fleet:
             reply.assert_exact()
         return replies[0]
 
+    def _compute(self):
+        engine = self.engine
+        for is_urgent in self.rng.sample([True, False], 2):
+            if self._out.get(is_urgent, self.stalled) is not self.stalled and self.rng.random() < 0.7:
+                commit(engine, self._out.pop(is_urgent), self.now)
+        if not self._out and self.rng.random() < 0.7:
+            step(engine, self.now)
+            return
+        for is_urgent in {True, False} - self._out.keys():
+            if batch := engine.plan_replies() if is_urgent else engine.plan_prompts(self.now):
+                self._out[is_urgent] = batch
+        engine.release(self.now)
+
     def _take(self, message):
         if isinstance(message, Rows):
             self.owed[message.job] = message
+            self.asked.append(message)
         elif self.rng.random() < 0.5:  # Otherwise the answer was already on its way.
-            self.owed.pop(message.job, None)
+            if isinstance(message, Drop):
+                self.owed.pop(message.job, None)
+            elif isinstance(message, Keep) and (self.owed.get(message.job) or 0) >= message.rows:
+                self.owed[message.job] = None
 
-    def _answer(self, owed):
-        experts = self.engine.scheduler.experts
-        if isinstance(owed, Verdict):
-            experts.on_verdict(self._peer, owed, self.now)
+    def _answer(self, job, owed):
+        if not isinstance(owed, Rows):
+            self.engine.handle(self._link, Verdict(job, owed is None), self.now)
             return
+        model, layer = self._models[owed.version], layer_of(owed.cell)
+        slices = tuple(weights(model)[info.hash] for info in model.manifest.slices[layer])
+        mixed = run_experts(slices, model.manifest.floors[layer], owed.rows, TOP_K)
+        rows = np.frombuffer(mixed, np.float32).reshape(-1, HIDDEN).copy()
+        self.rows_asked += len(rows)
         ahead = owed.may_run_ahead and self.rng.random() < 0.7
-        right = not ahead or self.rng.random() >= self._lies
-        model = self._models[owed.version]
-        slices = tuple(weights(model)[info.hash] for info in model.manifest.slices[owed.cell])
-        mixed = run_experts(slices, model.manifest.floors[owed.cell], owed.rows, TOP_K)
-        self.rows_asked += len(mixed) // (4 * slices[0].hidden)
-        if not right:
-            mixed = (np.frombuffer(mixed, np.float32) + self._lie).tobytes()
         if ahead:
-            self.owed[owed.job] = Verdict(owed.job, right)
-        experts.on_mixed(self._peer, Mixed(owed.job, not ahead, mixed), self.now)
+            self.owed[job] = self.rng.randrange(len(rows)) if self.rng.random() < self._lies else None
+            if self.owed[job] is not None:
+                rows[self.owed[job]] += self._lie
+        self.engine.handle(self._link, Mixed(job, not ahead, rows.tobytes()), self.now)
+
+
+class Pair:
+    """An engine and its mirror, with a link between them that delivers when it is told to."""
+
+    def __init__(self, fleet=None, heir=None):
+        self.fleet, self.heir = fleet or Fleet(), heir or Fleet()
+        self.sent, self.in_flight, self._answers = [], [], []
+        self.link, self._back = Link(self._send), Link(self._answers.append)
+        self.fleet.engine.on_mirror("heir", self.link)
+
+    def start(self, reply):
+        reply.mirror = "heir"
+        return self.fleet.start(reply)
+
+    def deliver(self):
+        while self.in_flight:
+            self.heir.engine.handle(self._back, self.in_flight.pop(0), self.heir.now)
+        while self._answers:
+            self.fleet.engine.handle(self.link, self._answers.pop(0), self.fleet.now)
+
+    def copy(self):
+        """Until the mirror has all that it will be sent."""
+        for _ in range(4):
+            self.fleet.tick()
+            self.deliver()
+
+    def run_to(self, reply, tokens):
+        self.fleet.run_until(lambda: len(reply.tokens) >= tokens)
+        self.copy()
+
+    def take_over(self, reply):
+        """Returns how many tokens the heir had to compute again."""
+        self.heir.finish(self.heir.start(reply))
+        return self.heir.metric("recomputed_tokens_total")
+
+    def _send(self, copy):
+        self.sent.append(copy)
+        self.in_flight.append(copy)

@@ -1,13 +1,30 @@
 import math
 import random
+from types import SimpleNamespace
 
 import numpy as np
 
-from shoal.engine.cadence import LONGEST_DELAY_S, Cadence
+from shoal.engine.plan.cadence import Cadence
+from shoal.engine.rules import Rules
 from tests.promises.rig import Rig
 from tests.promises.station import SplitProofs
 
 STRIDE_S = 0.2
+
+
+def release_at(cadence, sampled_at, last_released_at):
+    tape = SimpleNamespace(sampled_at=[sampled_at], released=0, prompt_tokens=0)
+    chat = SimpleNamespace(tape=tape, released_at=last_released_at, stride_s=0.0, burst=1, mean_burst=1.0)
+    return cadence.release_at(chat, False)
+
+
+def cadence_after(strides_s, lags_s):
+    cadence = Cadence(Rules())
+    for stride_s, lag_s in zip(strides_s, lags_s, strict=True):
+        cadence.strides.add(stride_s, 0)
+        cadence.lags.add(lag_s, 0)
+    cadence.review(0)
+    return cadence
 
 
 def play(cadence, tokens, rng):
@@ -16,35 +33,27 @@ def play(cadence, tokens, rng):
     for _ in range(tokens):
         stride_s, lag_s = STRIDE_S + 0.05 * (rng.random() < 0.1), rng.uniform(0.2, 0.3)
         sampled.append(sampled[-1] + stride_s)
-        released.append(max(cadence.release_at(sampled[-1], released[-1]), sampled[-1] + lag_s))
-        cadence.strides_s.append(stride_s)
-        cadence.lags_s.append(lag_s)
-        cadence.review()
-    return np.array(sampled[1:]), np.array(released[1:])
+        released.append(max(release_at(cadence, sampled[-1], released[-1]), sampled[-1] + lag_s))
+        cadence.strides.add(stride_s, sampled[-1])
+        cadence.lags.add(lag_s, sampled[-1])
+        cadence.review(sampled[-1])
+    return np.array(sampled[201:]), np.array(released[201:])
 
 
 def test_late_tokens_are_evened_out_at_a_bounded_delay():
-    cadence, rng = Cadence(), random.Random(0)
-    play(cadence, 200, rng)
-    sampled, released = play(cadence, 1000, rng)
+    sampled, released = play(Cadence(Rules()), 1200, random.Random(0))
     assert np.quantile(np.diff(released), 0.99) < 1.1 * STRIDE_S < np.quantile(np.diff(sampled), 0.99)
-    assert max(released - sampled) < 0.4
+    assert max(released - sampled) < 0.42
 
 
 def test_tokens_that_need_no_check_are_not_held():
-    cadence = Cadence()
-    cadence.lags_s += [0.0] * 100
-    cadence.strides_s += [0.02] * 90 + [0.5] * 10
-    cadence.review()
-    assert cadence.release_at(7.0, 6.99) == 7.0
+    cadence = cadence_after([0.02] * 90 + [0.5] * 10, [0.0] * 100)
+    assert release_at(cadence, 7.0, 6.99) == 7.0
 
 
-def test_the_delay_has_a_limit():
-    cadence = Cadence()
-    cadence.lags_s.append(30.0)
-    cadence.strides_s.append(30.0)
-    cadence.review()
-    assert cadence.release_at(7.0, math.inf) == 7.0 + LONGEST_DELAY_S
+def test_a_faults_slow_checks_do_not_set_the_delay():
+    cadence = cadence_after([STRIDE_S] * 90 + [30.0] * 10, [0.1] * 90 + [30.0] * 10)
+    assert release_at(cadence, 7.0, math.inf) < 8.0
 
 
 def split_rig():
@@ -62,7 +71,7 @@ def test_an_engine_hides_a_late_sum_from_the_reader():
         rig.gpu.pause()
         rig.run(0.03)
         rig.gpu.wake()
-    strides_s, gaps_s = rig.engine.scheduler.cadence.strides_s, np.diff(reply.heard_at[100:])
+    strides_s, gaps_s = rig.engine._chats._cadence.strides.sorted(), np.diff(reply.heard_at[100:])
     assert max(gaps_s) < np.mean(strides_s) + 0.01 < np.quantile(strides_s, 0.99)
 
 

@@ -1,18 +1,18 @@
 import pytest
 
-from shoal.engine.engine import UNHEARD_S
+from shoal.engine.rules import Rules
 from tests.engine.fleet import Fleet
 from tests.promises.toys import LAYERS, Reply, toy
 
 
-@pytest.mark.parametrize("length", [1, 2, 4, 5, 15, 16, 17, 32, 33, 129, 300])
+@pytest.mark.parametrize("length", [1, 2, 4, 5, 31, 32, 33, 63, 64, 65, 129, 300, 700])
 def test_any_prompt_length_gives_the_references_bits(length):
     fleet = Fleet(seed=length)
     fleet.finish(fleet.start(Reply(fleet.rng.choices(range(200), k=length))))
 
 
 def test_a_reply_outgrows_its_first_memory():
-    fleet = Fleet(lies=0.02)
+    fleet = Fleet(lies=0.02, promised_tokens=64)
     fleet.finish(fleet.start(Reply(max_tokens=300)))
 
 
@@ -22,8 +22,8 @@ def test_any_batch_order_prefix_and_lie_gives_the_references_bits(seed):
     rng = fleet.rng
     for number in range(15):
         earlier = rng.choice(replies)
-        shared = (earlier.prompt + earlier.tokens)[: rng.randrange(80)]
-        prompt = shared + rng.choices(range(200), k=rng.randint(not shared, 40))
+        shared = (earlier.prompt + earlier.tokens)[: rng.randrange(200)]
+        prompt = shared + rng.choices(range(200), k=rng.randint(not shared, 90))
         replies.append(
             fleet.start(
                 Reply(prompt, rng.randint(1, 25), number, model=toy(1) if rng.random() < 0.2 else toy())
@@ -33,8 +33,8 @@ def test_any_batch_order_prefix_and_lie_gives_the_references_bits(seed):
             fleet.turn()
     fleet.finish(*replies[1:])
     assert any(reply.cached_tokens for reply in replies)
-    assert bool(fleet.engine.scheduler.rollbacks) == bool(seed % 3)
-    assert (fleet.engine.chats, fleet.engine.listening, fleet.engine.prefixes.running_bytes) == ({}, {}, 0)
+    assert bool(fleet.metric("rollbacks_total")) == bool(seed % 3)
+    assert fleet.metric("chats") == fleet.metric("kv_promised_bytes") == 0
 
 
 def test_a_next_turn_computes_only_what_is_new():
@@ -59,8 +59,8 @@ def test_a_retry_joins_the_running_attempt_and_outlives_it():
     first = fleet.start(Reply(max_tokens=20))
     fleet.run_until(lambda: len(first.tokens) >= 5)
     retry = fleet.start(Reply(max_tokens=20))
-    assert (retry.tokens, len(fleet.engine.chats)) == (first.tokens, 1)
-    fleet.engine.stop(first.listener, fleet.now)
+    assert (retry.tokens, fleet.metric("chats")) == (first.tokens, 1)
+    first.stop_on(fleet.engine, fleet.now)
     fleet.finish(retry)
     assert not first.done
 
@@ -69,7 +69,7 @@ def test_a_retry_of_a_finished_reply_costs_the_fleet_nothing():
     fleet = Fleet()
     fleet.finish(fleet.start(Reply()))
     fleet.start(Reply()).assert_exact()
-    assert not fleet.engine.chats
+    assert not fleet.metric("chats")
 
 
 @pytest.mark.parametrize("tokens", [1, 7, 18])
@@ -87,28 +87,29 @@ def test_a_chat_stops_when_its_last_listener_does():
     fleet = Fleet()
     reply = fleet.start(Reply(max_tokens=500))
     fleet.run_until(lambda: reply.tokens)
-    fleet.engine.stop(reply.listener, fleet.now)
+    reply.stop_on(fleet.engine, fleet.now)
     fleet.run_until(lambda: not fleet.owed)
     fleet.turn()
-    assert (fleet.owed, fleet.engine.chats, fleet.engine.prefixes.running_bytes) == ({}, {}, 0)
+    assert (fleet.owed, fleet.metric("chats"), fleet.metric("kv_promised_bytes")) == ({}, 0, 0)
 
 
 def test_a_chat_outlasts_its_fronts_link_only_briefly():
-    engine = Fleet().engine
-    gone, back = Reply().start_on(engine), Reply(seed=2).start_on(engine)
+    fleet, unheard_s = Fleet(), Rules().unheard_s
+    gone, back = fleet.start(Reply()), fleet.start(Reply(seed=2))
     for reply in gone, back:
-        engine.stop(reply.listener, 0, at_once=False)
-    engine.review(UNHEARD_S / 2)
-    assert len(engine.chats) == 2
-    back.start_on(engine, UNHEARD_S / 2)
-    engine.review(2 * UNHEARD_S)
-    assert [chat.request.seed for chat in engine.chats.values()] == [2]
+        fleet.engine.on_close(reply, fleet.now)
+    fleet.pass_time(unheard_s / 2)
+    assert fleet.metric("chats") == 2
+    fleet.start(back)
+    fleet.pass_time(2 * unheard_s)
+    assert fleet.metric("chats") == 1
+    fleet.finish(back)
 
 
 def test_a_retired_version_fails_its_chats_and_no_others():
     fleet = Fleet()
     old, new = fleet.start(Reply(max_tokens=50)), fleet.start(Reply(model=toy(1)))
     fleet.turn()
-    fleet.engine.retire({toy(1).version}, fleet.now)
+    fleet.follow({toy(1).version})
     assert old.failure == fleet.start(Reply()).failure == "version"
     fleet.finish(new)

@@ -1,110 +1,98 @@
-"""The KV budget, and the copies that let another engine take over."""
+"""The KV budget, and the pages that chats share."""
 
 import pytest
 
-from shoal.engine import mirror
-from shoal.engine.prefixes import BOOKKEEPING_BYTES_A_TOKEN, IDLE_S
-from tests.engine.fleet import Fleet
-from tests.promises.toys import LAYERS, Reply
-
-BUDGET_BYTES = 250_000
-
-
-class MirrorLink:
-    """Like a link, it counts as unsent only what has been flushed. The mirror reads when it is told to."""
-
-    def __init__(self, heir):
-        self.unsent_bytes, self.copies, self._heir = 0, [], heir
-
-    def send(self, copy):
-        self.copies.append(copy)
-
-    def flush(self):
-        self.unsent_bytes = sum(len(copy.kv) for copy in self.copies)
-
-    def deliver(self):
-        engine, copies, self.copies, self.unsent_bytes = self._heir.engine, self.copies, [], 0
-        for copy in copies:
-            mirror.take_copy(copy, engine.prefixes, lambda version: engine.models[version][1], self._heir.now)
+from shoal.engine.kv.pages import HOLDER_BYTES
+from shoal.engine.rules import Rules
+from shoal.engine.version import Version
+from shoal.model.trunk.forward import PAGE_TOKENS
+from tests.engine.fleet import Fleet, Pair
+from tests.promises.toys import LAYERS, Reply, toy
 
 
-def copy_all(fleet, link):
-    for chat in fleet.engine.chats.values():
-        mirror.send_copy(chat.sequence, link)
+def pages_bytes(pages):
+    return pages * (Version(toy()).trunk.page_bytes + HOLDER_BYTES)
 
 
-def assert_accounted(engine):
-    def size_bytes(sequence):
-        return sequence.cache.nbytes + BOOKKEEPING_BYTES_A_TOKEN * sequence.cache.capacity
+def held_bytes(sequences):
+    pages = {id(page): len(page) for sequence in sequences for page in sequence.cache.pages}
+    return sum(pages.values()) + HOLDER_BYTES * sum(len(sequence.cache.pages) for sequence in sequences)
 
-    prefixes = engine.prefixes
-    assert sum(map(size_bytes, prefixes.by_key.values())) == prefixes.used_bytes <= prefixes.budget_bytes
-    assert sum(size_bytes(chat.sequence) for chat in engine.chats.values()) == prefixes.running_bytes
+
+def assert_accounted(fleet):
+    chats = fleet.engine._chats
+    pages, running = chats.pages, [chat.sequence for chat in chats.by_key.values() if chat.sequence.running]
+    assert held_bytes([*pages.by_key.values(), *running]) == pages.used_bytes <= pages.budget_bytes
+    assert held_bytes(running) <= pages.promised_bytes <= pages.budget_bytes
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_memory_is_accounted_exactly_and_stays_within_the_budget(seed):
-    fleet, heir = Fleet(seed, BUDGET_BYTES, lies=0.05), Fleet(seed, BUDGET_BYTES // 2)
-    rng, link, replies = fleet.rng, MirrorLink(heir), []
-    for number in range(30):
-        prompt = list(range(rng.randrange(30))) + rng.choices(range(200), k=rng.randint(1, 40))
-        replies.append(fleet.start(Reply(prompt, rng.choice([1, 5, 20, 160]), number)))
-        for _ in range(rng.randrange(80)):
-            fleet.turn()
-            copy_all(fleet, link)
-            link.deliver()
-            assert_accounted(fleet.engine)
-            assert_accounted(heir.engine)
-    fleet.run_until(lambda: not fleet.engine.chats)
-    assert {(reply.done, reply.failure) for reply in replies} == {(True, None), (False, "full")}
-    for reply in replies:
-        reply.assert_exact_so_far()
-    fleet.engine.review(fleet.now + 2 * IDLE_S)
-    assert fleet.engine.prefixes.used_bytes == 0
+def test_memory_stays_within_the_budget_and_no_chat_is_lost_to_it(seed):
+    fleet = Fleet(seed, pages_bytes(9), lies=0.05, promised_tokens=32)
+    pair, rng, replies = Pair(fleet, Fleet(seed, pages_bytes(5))), fleet.rng, []
 
-
-@pytest.mark.parametrize("seed", range(6))
-def test_a_mirror_takes_over_without_computing_the_prompt_again(seed):
-    fleet, heir = Fleet(seed, lies=0.2), Fleet(seed)
-    link, reply = MirrorLink(heir), fleet.start(Reply(range(100), max_tokens=30))
-    while len(reply.tokens) < 2 + 4 * seed:
+    def turn():
         fleet.turn()
-        copy_all(fleet, link)
-        if fleet.rng.random() < 0.3 or len(reply.tokens) < 2:
-            link.deliver()
-    heir.finish(heir.start(reply))
-    assert heir.rows_asked <= 30 * LAYERS
+        pair.deliver()
+        assert_accounted(fleet)
+        assert_accounted(pair.heir)
+
+    for number in range(30):
+        prompt = list(range(rng.randrange(150))) + rng.choices(range(200), k=rng.randint(1, 40))
+        replies.append(pair.start(Reply(prompt, rng.choice([1, 5, 20, 160]), number)))
+        for _ in range(rng.randrange(80)):
+            turn()
+    while fleet.metric("chats") and fleet.now < 1000:
+        turn()
+    fleet.finish(*replies)
+    assert any(reply.waits_s for reply in replies)
+    fleet.pass_time(2 * Rules().idle_kept_s)
+    assert fleet.metric("kv_bytes") == fleet.metric("kv_promised_bytes") == 0
 
 
-def test_a_mirror_that_is_ahead_of_the_front_hands_over_what_the_front_missed():
-    fleet, heir = Fleet(), Fleet()
-    link, reply = MirrorLink(heir), fleet.start(Reply(max_tokens=30))
-    fleet.run_until(lambda: len(reply.tokens) >= 3)
-    behind = Reply(max_tokens=30)
-    behind.tokens, behind.digest = list(reply.tokens), reply.digest
-    fleet.run_until(lambda: len(reply.tokens) >= 10)
-    copy_all(fleet, link)
-    link.deliver()
-    assert heir.start(behind).tokens == reply.tokens
-    heir.finish(behind)
+def test_chats_that_outgrow_the_memory_together_take_turns():
+    fleet = Fleet(kv_bytes=pages_bytes(6), promised_tokens=32)
+    replies = [fleet.start(Reply([seed], 300, seed)) for seed in range(4)]
+    assert not any(reply.waits_s for reply in replies)
+    fleet.finish(*replies)
+    assert any(reply.waits_s for reply in replies)
 
 
-def test_a_mirror_that_missed_a_copy_still_gives_the_right_reply():
-    fleet, heir = Fleet(), Fleet()
-    link, reply = MirrorLink(heir), fleet.start(Reply(range(50), max_tokens=30))
-    for tokens in 2, 8, 14:
-        fleet.run_until(lambda tokens=tokens: len(reply.tokens) >= tokens)
-        copy_all(fleet, link)
-    del link.copies[1]
-    link.deliver()
-    heir.finish(heir.start(reply))
+def test_fronts_are_told_what_fits_and_more_is_refused_at_once():
+    fleet = Fleet(kv_bytes=pages_bytes(4) + 1000)
+    context = fleet.engine.load().context[toy().version]
+    assert context == 4 * PAGE_TOKENS
+    assert fleet.start(Reply([7] * 200, context - 199)).failure == "full"
+    fleet.finish(*(fleet.start(Reply([7] * 200, context - 200, seed)) for seed in range(2)))
+    assert Fleet().engine.load().context[toy().version] == toy().manifest.architecture.context
 
 
-def test_one_round_of_copies_cannot_overfill_a_link(monkeypatch):
-    monkeypatch.setattr(mirror, "MOST_UNSENT_BYTES", 100_000)
+def test_a_system_prompt_that_is_being_read_is_read_once_and_held_once():
+    fleet, system = Fleet(), [token % 200 for token in range(10 * PAGE_TOKENS)]
+    replies = [fleet.start(Reply([*system, seed], 2, seed)) for seed in range(10)]
+    fleet.finish(*replies)
+    assert [reply.cached_tokens for reply in replies] == [0] + [len(system)] * 9
+    assert fleet.rows_asked < LAYERS * (len(system) + 20)
+    assert fleet.metric("kv_bytes") < pages_bytes(20) + 100 * HOLDER_BYTES
+
+
+def test_those_who_wait_for_a_prefix_read_it_themselves_if_its_reader_leaves():
+    fleet, system = Fleet(), [token % 200 for token in range(600)]
+    first, second = (fleet.start(Reply([*system, seed], 2, seed)) for seed in range(2))
+    fleet.run(0.1)
+    assert second.cached_tokens is None
+    first.stop_on(fleet.engine, fleet.now)
+    fleet.finish(second)
+
+
+def test_another_account_does_not_wait_for_a_prefix():
     fleet = Fleet()
-    link = MirrorLink(Fleet())
-    replies = [fleet.start(Reply([number] * 200, max_tokens=200)) for number in range(8)]
-    fleet.run_until(lambda: all(reply.tokens for reply in replies))
-    copy_all(fleet, link)
-    assert 0 < sum(len(copy.kv) for copy in link.copies) < 200_000
+    fleet.start(Reply(range(100)))
+    assert fleet.start(Reply(range(100), account="bob")).cached_tokens == 0
+
+
+def test_a_finished_turn_is_kept_while_there_is_room_and_the_oldest_goes_first():
+    fleet = Fleet(kv_bytes=pages_bytes(6))
+    turns = [fleet.finish(fleet.start(Reply([seed] * 100))) for seed in range(4)]
+    again = [fleet.finish(fleet.start(Reply(turn.prompt + turn.tokens))) for turn in (turns[3], turns[0])]
+    assert [reply.cached_tokens for reply in again] == [105, 0]

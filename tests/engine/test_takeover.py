@@ -2,103 +2,140 @@
 
 import pytest
 
-from shoal.engine import mirror
-from shoal.engine.cadence import LONGEST_DELAY_S
-from shoal.engine.prefixes import IDLE_S
+from shoal.engine.kv.mirror import FirstCopy, NextCopy
+from shoal.engine.rules import Rules
+from shoal.wire.chat_messages import Mirror
 from shoal.wire.row_messages import Priority
-from tests.engine.fleet import Fleet
+from tests.engine.fleet import Fleet, Pair
 from tests.promises.toys import Reply
 
-SYSTEM = list(range(26))
+SYSTEM = list(range(90))
+FEW = Rules().tokens_worth_a_copy
 
 
-class Pair:
-    """An engine and its mirror. It stands in for the link too, which delivers at once."""
+def copied_tokens(pair):
+    return sum(len(copy.kv) for copy in pair.sent if isinstance(copy, NextCopy)) // 240
 
-    unsent_bytes = 0
 
-    def __init__(self, mirror_kv_bytes=1 << 30, answers=True):
-        self.fleet, self.heir, self.answers = Fleet(), Fleet(kv_bytes=mirror_kv_bytes), answers
-        self.losing, self.whole_copies = False, 0
-        self._in_flight = []
+@pytest.mark.parametrize("seed", range(6))
+def test_a_mirror_takes_over_without_computing_the_prompt_again(seed):
+    pair = Pair(Fleet(seed, lies=0.2), Fleet(seed))
+    reply = pair.start(Reply(range(100), max_tokens=60))
+    pair.run_to(reply, 1)
+    while len(reply.tokens) < 2 + 4 * seed:
+        pair.fleet.turn()
+        if pair.fleet.rng.random() < 0.3:
+            pair.deliver()
+    assert pair.take_over(reply) < 2 * FEW
 
-    def send(self, copy):
-        self.whole_copies += bool(copy.prompt)
-        self._in_flight += [] if self.losing else [copy]
 
-    def flush(self):
-        pass
-
-    def copy(self):
-        engine = self.heir.engine
-        for chat in self.fleet.engine.chats.values():
-            mirror.send_copy(chat.sequence, self)
-        while self._in_flight:
-            copy = self._in_flight.pop(0)
-            lacks = mirror.take_copy(copy, engine.prefixes, lambda key: engine.models[key][1], self.heir.now)
-            if lacks and self.answers:
-                mirror.copy_again(lacks, self.fleet.engine.prefixes, self)
-
-    def run_to(self, reply, tokens):
-        self.fleet.run_until(lambda: len(reply.tokens) >= tokens)
-        self.copy()
-
-    def take_over(self, reply):
-        self.heir.finish(self.heir.start(reply))
-        return self.heir.engine.recomputed_tokens
+def test_a_mirror_that_is_ahead_of_the_front_hands_over_what_the_front_missed():
+    pair = Pair()
+    reply = pair.start(Reply(max_tokens=60))
+    pair.run_to(reply, 3)
+    behind = Reply(max_tokens=60)
+    behind.tokens, behind.digest = list(reply.tokens), reply.digest
+    pair.run_to(reply, 30)
+    assert len(pair.heir.start(behind).tokens) > 30 - FEW
+    pair.heir.finish(behind)
 
 
 def test_a_copy_that_has_only_the_system_prompt_outlives_a_longer_chats():
-    pair = Pair(answers=False)
-    pair.run_to(pair.fleet.start(Reply([*SYSTEM, 50], max_tokens=90)), 1)
-    short = pair.fleet.start(Reply([*SYSTEM, 60, 61], max_tokens=30))
+    pair = Pair()
+    pair.run_to(pair.start(Reply([*SYSTEM, 50], max_tokens=90)), 1)
+    short = pair.start(Reply([*SYSTEM, 60, 61], max_tokens=30))
     pair.copy()
-    pair.fleet.start(Reply([*SYSTEM, *range(70, 90)], max_tokens=30))
+    pair.start(Reply([*SYSTEM, *range(70, 90)], max_tokens=30))
     pair.copy()
     pair.run_to(short, 10)
-    assert pair.take_over(short) == 0
+    assert pair.take_over(short) < FEW
+
+
+def test_a_next_turn_copies_only_what_is_new_and_can_start_at_the_mirror():
+    pair = Pair()
+    first = pair.start(Reply(range(200)))
+    pair.run_to(first, 6)
+    second = pair.start(Reply([*first.prompt, *first.tokens, 1, 2]))
+    pair.run_to(second, 6)
+    assert copied_tokens(pair) == 213
+    third = pair.heir.start(Reply([*second.prompt, *second.tokens, 3]))
+    assert pair.heir.finish(third).cached_tokens == 213
 
 
 @pytest.mark.parametrize("mishap", ["a copy was lost", "the mirror let it go"])
 def test_a_mirror_asks_for_what_it_lacks(mishap):
     pair = Pair()
-    reply = pair.fleet.start(Reply(range(50), max_tokens=40))
+    reply = pair.start(Reply(range(50), max_tokens=80))
     pair.run_to(reply, 2)
-    pair.losing = mishap == "a copy was lost"
+    pair.fleet.run_until(lambda: pair.in_flight)
+    if mishap == "a copy was lost":
+        pair.in_flight.clear()
+    else:
+        pair.heir.pass_time(2 * Rules().idle_kept_s)
+    pair.run_to(reply, 40)
+    assert pair.take_over(reply) < FEW
+
+
+def test_a_mirror_that_missed_a_copy_still_gives_the_right_reply():
+    pair = Pair()
+    reply = pair.start(Reply(range(50), max_tokens=80))
+    pair.run_to(reply, 2)
+    pair.fleet.run_until(lambda: len(pair.in_flight) == 3)
+    del pair.in_flight[1]
+    pair.deliver()
+    assert pair.take_over(reply) >= FEW
+
+
+def test_a_chat_whose_mirror_is_lost_is_copied_to_its_new_one():
+    pair = Pair()
+    reply = pair.start(Reply(range(200), max_tokens=80))
     pair.run_to(reply, 10)
-    if not pair.losing:
-        pair.heir.engine.review(2 * IDLE_S)
-    pair.losing = False
-    pair.run_to(reply, 20)
-    assert pair.take_over(reply) == 0
+    pair.fleet.engine.on_close(pair.link, pair.fleet.now)
+    renewed = Pair(pair.fleet)
+    pair.fleet.engine.on_mirror("other", renewed.link)
+    pair.fleet.engine.handle(reply, Mirror(1, "other"), pair.fleet.now)
+    renewed.run_to(reply, 20)
+    assert renewed.take_over(reply) < FEW
 
 
 def test_a_mirror_without_room_is_not_sent_the_chat_for_ever():
-    pair = Pair(mirror_kv_bytes=1)
-    reply = pair.fleet.start(Reply(range(50), max_tokens=80))
+    pair = Pair(heir=Fleet(kv_bytes=1))
+    reply = pair.start(Reply(range(50), max_tokens=80))
     for tokens in range(2, 60, 3):
         pair.run_to(reply, tokens)
-    assert pair.whole_copies == 1 + mirror.MOST_COPIES_AGAIN
+    assert sum(isinstance(copy, FirstCopy) for copy in pair.sent) == 1 + Rules().most_copies_again
+
+
+def test_copies_neither_overfill_a_link_nor_hold_up_the_engine():
+    pair = Pair(Fleet(copy_bytes=24_000, copy_bytes_a_tick=100_000))
+    replies = [pair.start(Reply([number] * 200, max_tokens=200)) for number in range(8)]
+    pair.fleet.run_until(lambda: all(reply.tokens for reply in replies))
+    pair.deliver()
+    pair.link.unsent_bytes = 2 * Rules().most_unsent_bytes
+    pair.fleet.tick()
+    assert copied_tokens(pair) == 0
+    pair.link.unsent_bytes = 0
+    pair.fleet.tick()
+    assert 0 < 240 * copied_tokens(pair) < 125_000
 
 
 def test_a_reply_that_has_moved_is_not_held_back_for_the_slow_checks_of_the_fault():
-    pair = Pair()
-    reply = pair.fleet.start(Reply(max_tokens=30))
-    pair.run_to(reply, 5)
-    heir, before = pair.heir, len(reply.tokens)
-    heir.engine.scheduler.cadence.lags_s.append(LONGEST_DELAY_S)
-    heir.engine.scheduler.cadence.strides_s.append(LONGEST_DELAY_S)
-    heir.engine.scheduler.cadence.review()
-    heir.start(reply)
-    heir.run_until(lambda: len(reply.tokens) > before)
-    assert heir.now < LONGEST_DELAY_S
-
-
-@pytest.mark.parametrize(("prompt_tokens", "priority"), [(10, Priority.REPLY), (100, Priority.CATCH_UP)])
-def test_one_pass_of_catching_up_is_as_urgent_as_a_reply(prompt_tokens, priority):
-    pair = Pair()
-    reply = pair.fleet.start(Reply(range(prompt_tokens), max_tokens=30))
+    pair = Pair(heir=Fleet(buffer_deviations=1000))
+    pair.heir.finish(pair.heir.start(Reply([9], max_tokens=30)))
+    assert pair.heir.metric("release_delay_seconds") > 2
+    reply = pair.start(Reply(max_tokens=60))
     pair.fleet.run_until(lambda: reply.tokens)
+    before, moved_at = len(reply.tokens), pair.heir.now
     pair.heir.start(reply)
-    pair.heir.run_until(lambda: pair.heir.owed)
-    assert {rows.priority for rows in pair.heir.owed.values()} == {priority}
+    pair.heir.run_until(lambda: len(reply.tokens) > before)
+    assert pair.heir.now < moved_at + 0.5
+
+
+@pytest.mark.parametrize(("prompt_tokens", "priority"), [(10, Priority.REPLY), (100, Priority.PROMPT)])
+def test_catching_up_goes_before_all_prompts_and_one_pass_of_it_is_a_reply(prompt_tokens, priority):
+    fleet, heir = Fleet(), Fleet()
+    reply = fleet.start(Reply(range(prompt_tokens), max_tokens=30))
+    fleet.run_until(lambda: reply.tokens)
+    heir.start(reply)
+    heir.run_until(lambda: heir.asked)
+    assert {(rows.priority, rows.prompt_tokens) for rows in heir.asked} == {(priority, 0)}

@@ -11,17 +11,17 @@ import random
 from functools import partial
 from types import SimpleNamespace
 
-from shoal.engine.engine import Engine
+from shoal.engine.engine import TICK_S as ENGINE_TICK_S
 from shoal.ledger.balances import Balances
 from shoal.model.experts.expert import compute
 from shoal.model.experts.work import HEADER, PROOFS
-from shoal.model.trunk.forward import Trunk
 from shoal.wire import frames, messages
 from shoal.wire.cluster_map import Cell
 from shoal.wire.credentials import Credentials
 from shoal.wire.market_messages import Grant, Grants
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
+from tests.engine.hosting import make_engine, step
 from tests.promises.station import SplitProofs, Station
 from tests.promises.toys import LAYERS, SLICES, Reply, toy, weights
 from tests.promises.wires import FAR_S, NEAR_S, TICK_S, Actor, Wire
@@ -110,37 +110,32 @@ class Device(Actor):
 class Rig:
     """Every dispatcher serves every layer. The rig itself plays the market."""
 
-    def __init__(self, dispatchers=1, planner=SplitProofs, seed=0, models=None):
+    def __init__(self, dispatchers=1, planner=SplitProofs, seed=0, models=None, drafter=None):
         random.seed(seed)
         self.now, self.rng, self.planner, self.store = 100.0, random.Random(seed), planner, MemoryStore()
         self.models, self.epoch, self.devices, self.replies = models or [toy()], 1, [], []
         self._events, self._serial = [], itertools.count()
         self.names = tuple(f"d{number}" for number in range(dispatchers))
         self.cells = [Cell(layer, self.names) for layer in range(LAYERS)]
-        self.engine = Engine(1 << 30)
-        self.engine.models = {model.version: (model.manifest, Trunk(model)) for model in self.models}
-        self.engine.routes.follow(self.cells)
+        self.engine = make_engine(self.models, drafter=drafter)
+        self.tell_engine()
         self.stations = {name: Station(self, name) for name in self.names}
         Actor(self).every(TICK_S, self.step_engine)
-        Actor(self).every(0.2, lambda: self.engine.review(self.now))
+        Actor(self).every(ENGINE_TICK_S, lambda: self.engine.tick(self.now))
 
     @property
     def station(self):
         return self.stations["d0"]
 
+    @property
+    def rollbacks(self):
+        return self.engine.metrics()["rollbacks_total"]
+
+    def tell_engine(self):
+        self.engine.follow({model.version for model in self.models}, self.cells, 1, self.now)
+
     def step_engine(self):
-        self.engine.scheduler.step(self.now)
-        while self.engine.scheduler.due_at <= self.now:
-            self.engine.scheduler.step(self.now)
-
-    def watch_for_silence(self):
-        """From now on the engine passes over a dispatcher that has missed its report."""
-
-        def tick():
-            for peer in self.engine.routes.tick():
-                self.engine.scheduler.experts.on_quiet(peer)
-
-        Actor(self).every(0.1, tick)
+        step(self.engine, self.now)
 
     def after(self, delay_s, action, *arguments):
         heapq.heappush(self._events, (self.now + delay_s, next(self._serial), action, arguments))

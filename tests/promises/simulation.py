@@ -7,9 +7,10 @@ import sys
 from collections import Counter
 
 from shoal.wire import frames
+from tests.engine.drafters import Oracle
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
-from tests.promises.station import Crowded, SplitProofs, WholeProofs
+from tests.promises.station import SplitProofs, WholeProofs
 from tests.promises.toys import SLICES
 from tests.promises.wires import LEASE_S
 from tests.store.fakes import Delay, away, direct
@@ -19,8 +20,8 @@ LONGEST_FAULT_S = 1.5 * LEASE_S
 
 
 class Simulation:
-    def __init__(self, seed, planner=None):
-        self.rig = rig = Rig(3, planner or (SplitProofs if seed % 3 else WholeProofs), seed)
+    def __init__(self, seed, planner=None, drafter=None):
+        self.rig = rig = Rig(3, planner or (SplitProofs if seed % 3 else WholeProofs), seed, drafter=drafter)
         self.rng, self.cancelled, self.pieces = rig.rng, [], Counter()
         self.honest = [rig.device(delay_s=0.002), rig.device([0, 1], 0.005), *rig.phones()]
         self.liars = [rig.device(), rig.device(), rig.device(self.rng.sample(range(SLICES), 2))]
@@ -40,12 +41,13 @@ class Simulation:
         for reply in self.cancelled:
             reply.assert_exact_so_far()
         rig.settle()
-        assert not rig.engine.chats
+        assert not rig.engine.load().chats
         for station in rig.stations.values():
             assert not any(map(station.barred_s, self.honest))
             assert not station.jobs
             self.pieces += station.pieces_by_fate()
-        return self.pieces + Counter(rollbacks=rig.engine.scheduler.rollbacks)
+        kept_drafts = rig.engine.metrics()["drafts_kept_total"]
+        return self.pieces + Counter(rollbacks=rig.rollbacks, drafts=kept_drafts)
 
     def start_chat(self):
         rng = self.rng
@@ -137,27 +139,21 @@ class Simulation:
     def fault_cancel(self):
         reply = self.rig.replies[-1]
         self.cancelled.append(reply)
-        self.rig.engine.stop(reply.listener, self.rig.now)
+        reply.stop_on(self.rig.engine, self.rig.now)
 
 
-class ConvoySimulation(Simulation):
-    """Enough chats reply at once that the faults strike convoys."""
+class ChainSimulation(Simulation):
+    """Enough chats reply at once that the faults strike chains of drafts. Some of those come late."""
 
     def __init__(self, seed):
-        super().__init__(seed, Crowded)
-        self.rig.watch_for_silence()
-        leaving = self.rig.engine.scheduler.convoys.next_leaving
+        def defer(offer):
+            self.rig.after(self.rng.expovariate(200), offer)
 
-        def counted(now):
-            convoy = leaving(now)
-            self.pieces["convoys"] += len(convoy) > 1
-            return convoy
-
-        self.rig.engine.scheduler.convoys.next_leaving = counted
+        super().__init__(seed, SplitProofs, Oracle(0.8, 0.8, defer, seed=seed))
 
     def start_chat(self):
         super().start_chat()
-        for _ in range(8 - len(self.rig.engine.chats)):
+        for _ in range(8 - self.rig.engine.load().chats):
             self.rig.chat([self.rng.randrange(100)], self.rng.randint(10, 40), self.rng.getrandbits(32))
 
     def fault_stall_primary(self):
@@ -173,5 +169,5 @@ class ConvoySimulation(Simulation):
 
 if __name__ == "__main__":
     for number in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        for simulation in Simulation, ConvoySimulation:
+        for simulation in Simulation, ChainSimulation:
             print(number, dict(simulation(number).play()), flush=True)

@@ -9,14 +9,14 @@ from shoal.dispatch.handshake import Venue
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.policy import Policy
 from shoal.dispatch.rules import Rules
-from shoal.engine.routes import Peer
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.proof import Checker
 from shoal.store.base import StoreAway
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.market_messages import Lead
-from shoal.wire.row_messages import Attach, Health, Mixed, Verdict
+from shoal.wire.row_messages import Mixed
+from tests.engine.hosting import Link
 from tests.promises.toys import toy, weights
 from tests.promises.wires import LEASE_S, NEAR_S, TICK_S, Actor
 
@@ -32,16 +32,6 @@ WholeProofs = WholeProofPolicy
 def _keys(slice_hash):
     held = (weights(toy()) | weights(toy(1))).get(slice_hash)
     return held and Checker(SECRET, held.hidden, held.intermediate).make_keys(held)
-
-
-class Link:
-    """A dispatcher's end of a link."""
-
-    def __init__(self, send):
-        self.send, self.closed = send, False
-
-    def close(self):
-        self.closed = True
 
 
 class Station(Actor):
@@ -91,18 +81,14 @@ class Station(Actor):
                 rig.after(NEAR_S, self.deliver, message, peer)
 
         link = self.link = Link(to_engine)
-        peer = self.peer = Peer(lambda message: rig.after(NEAR_S, self.act, self._take, link, message))
-        self.tell(link, Attach())
-        rig.engine.routes.peers[self.name] = peer
-        rig.engine.routes.changed()
+        peer = self.peer = Link(lambda message: rig.after(NEAR_S, self.act, self._take, link, message))
+        rig.engine.on_dispatcher(self.name, peer)
 
     def detach(self):
         """The engine gives its link up, as it does when the dispatcher is silent."""
-        engine = self.rig.engine
-        if engine.routes.peers.get(self.name) is self.peer:
-            del engine.routes.peers[self.name]
-            engine.routes.changed()
-            engine.scheduler.experts.on_lost(self.peer)
+        if self.peer:
+            self.rig.engine.on_close(self.peer, self.rig.now)
+            self.peer = None
             self.act(self._drop, self.link)
 
     def crash(self):
@@ -112,18 +98,9 @@ class Station(Actor):
             wire.close()
 
     def deliver(self, message, peer):
-        engine, now = self.rig.engine, self.rig.now
-        if engine.routes.peers.get(self.name) is not peer:
-            return
-        if isinstance(message, Mixed):
-            engine.scheduler.experts.on_mixed(peer, message, now)
-        elif isinstance(message, Verdict):
-            engine.scheduler.experts.on_verdict(peer, message, now)
-        elif isinstance(message, Health):
-            engine.routes.update(peer, message.cells)
-        else:
-            engine.scheduler.experts.on_stuck(peer, message)
-        self.rig.step_engine()
+        if peer is self.peer:
+            self.rig.engine.handle(peer, message, self.rig.now)
+            self.rig.step_engine()
 
     def pieces(self, fate):
         return self.dispatcher.metrics()[f"pieces_{fate}_total"]

@@ -32,7 +32,7 @@ def test_replies_stay_exact_while_cells_come_and_go(order):
         rig.grant(devices[1])
 
     news = {
-        "engine": lambda: rig.engine.routes.follow(rig.cells),
+        "engine": rig.tell_engine,
         "dispatcher": lambda: rig.station.follow(rig.models),
         "market": regrant,
     }

@@ -50,7 +50,7 @@ def test_work_for_a_cancelled_chat_is_credited_once(rig):
     rig.holder.withholds = lambda wants: True
     reply = rig.chat()
     rig.run_until(lambda: rig.holder.withheld)
-    rig.engine.stop(reply.listener, rig.now)
+    reply.stop_on(rig.engine, rig.now)
     rig.settle()
     assert reply.tokens == []
 
@@ -80,7 +80,7 @@ def test_a_sum_whose_proofs_never_come_is_claimed():
     holder.withholds = lambda wants: wants == PROOFS
     reply = rig.chat([5])
     rig.run(1)
-    rig.engine.stop(reply.listener, rig.now)
+    reply.stop_on(rig.engine, rig.now)
     rig.run_until(lambda: fates(holder, "claims_credited"))
     rig.settle()
 

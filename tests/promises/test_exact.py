@@ -4,9 +4,10 @@ import pytest
 
 from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire.row_messages import Verdict
+from tests.engine.drafters import Oracle
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import FAR_S, Rig
-from tests.promises.station import Crowded, SplitProofs
+from tests.promises.station import SplitProofs
 from tests.promises.toys import SLICES, toy, weights
 
 
@@ -71,14 +72,14 @@ def test_two_versions_run_side_by_side_each_on_its_own_holders():
 
 
 def test_a_lie_in_one_sum_of_a_bundle_is_rolled_back_and_earns_the_whole_call_nothing():
-    rig = Rig(planner=Crowded)
+    rig = Rig(drafter=Oracle())
     gpu, provers = rig.device(), rig.phones(copies=2)
     rig.warm_up()
     replies = [rig.chat(max_tokens=40, seed=seed) for seed in range(6)]
     rig.run_until(lambda: all(reply.tokens for reply in replies))
     gpu.lie = add_to_sums(1, least_rows=2)
     rig.finish(*replies)
-    assert rig.engine.scheduler.rollbacks
+    assert rig.rollbacks
     assert rig.station.barred_s(gpu) and not any(map(rig.station.barred_s, provers))
     rig.settle()
     assert gpu.receipts.refused_pieces
@@ -88,7 +89,7 @@ def test_a_lie_in_one_sum_of_a_bundle_is_rolled_back_and_earns_the_whole_call_no
 def test_a_lying_sum_is_rolled_back_and_only_its_device_is_barred(split, amount):
     split.gpu.lie = add_to_sums(amount)
     split.finish(split.chat())
-    assert split.engine.scheduler.rollbacks
+    assert split.rollbacks
     assert split.station.barred_s(split.gpu)
     assert not any(map(split.station.barred_s, split.provers))
     split.settle()
@@ -120,7 +121,7 @@ def test_a_lying_prover_is_barred_and_the_sum_still_counts(split):
     assert caught
     split.settle()
     assert all(any(station.barred_s(liar) for station in split.stations.values()) for liar in caught)
-    assert (split.station.barred_s(split.gpu), split.engine.scheduler.rollbacks) == (0, 0)
+    assert (split.station.barred_s(split.gpu), split.rollbacks) == (0, 0)
 
 
 @pytest.mark.parametrize("lying", [False, True])
@@ -134,7 +135,7 @@ def test_the_dispatcher_dies_before_its_verdict(split, lying):
     split.gpu.lie = None
     split.station.crash()
     split.finish(reply)
-    assert bool(split.engine.scheduler.rollbacks) == lying
+    assert bool(split.rollbacks) == lying
     split.settle()
 
 

@@ -1,5 +1,6 @@
 """Two versions of a tiny model, made once a process, and what the reference says of them."""
 
+import math
 import tempfile
 from functools import cache
 from pathlib import Path
@@ -8,7 +9,7 @@ from shoal.model.experts.expert import Slice
 from shoal.model.reference import Reference
 from shoal.model.text.sampling import FIRST_DIGEST
 from shoal.model.toy import make_toy, vary_toy
-from shoal.wire.chat_messages import Failed, Start, Started, Token, Waiting
+from shoal.wire.chat_messages import Failed, Queued, Start, Started, Stop, Token, Waiting
 
 LAYERS, SLICES, TOP_K, HIDDEN = 3, 4, 4, 32
 TEMPERATURE, TOP_P = 0.8, 0.95
@@ -34,14 +35,15 @@ reference = cache(Reference)
 
 
 class Reply:
-    """A front's side of one request. It can be started on any number of engines, one after another."""
+    """A front's side of one request, and its link. It can be started on one engine after another."""
 
     def __init__(self, prompt=(5, 6, 7), max_tokens=6, seed=1, account="ada", model=None, clock=lambda: 0.0):
         self.prompt, self.max_tokens, self.seed, self.account = list(prompt), max_tokens, seed, account
         self.model = model or toy()
         self.tokens, self.digest = [], FIRST_DIGEST
         self.cached_tokens = self.failure = self.waiting_for = None
-        self.listener, self.clock, self.heard_at = (self.hear, 1), clock, []
+        self.clock, self.heard_at, self.waits_s = clock, [], []
+        self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
 
     @property
     def done(self):
@@ -49,11 +51,23 @@ class Reply:
 
     def start_on(self, engine, now=0.0):
         bound = self.account, self.model.version, self.prompt, self.seed, TEMPERATURE, TOP_P, self.max_tokens
-        request = Start(1, repr(bound).encode(), *bound, list(self.tokens), self.digest, None)
-        engine.start(request, self.listener, now)
+        request = Start(
+            1,
+            repr(bound).encode(),
+            *bound,
+            list(self.tokens),
+            self.digest,
+            self.mirror,
+            self.options,
+            self.patience_s,
+        )
+        engine.handle(self, request, now)
         return self
 
-    def hear(self, message):
+    def stop_on(self, engine, now):
+        engine.handle(self, Stop(1), now)
+
+    def send(self, message):
         match message:
             case Token():
                 self.tokens.append(message.token)
@@ -61,10 +75,12 @@ class Reply:
                 self.digest = message.digest
             case Started():
                 self.cached_tokens = message.cached_tokens
+            case Queued():
+                self.waits_s.append(message.wait_s)
             case Waiting():
                 self.waiting_for = message.slice_name
             case Failed():
-                self.failure = message.cause
+                self.failure, self.retry_after_s = message.cause, message.retry_after_s
 
     def assert_exact_so_far(self):
         if self.tokens:

@@ -1,112 +1,189 @@
-"""An engine's chats: starting, joining, resuming and ending them. It does no I/O."""
+"""The one door to an engine's logic, which does no I/O and takes the time as an argument.
 
+Its host passes in links, messages and ticks. Then it plans a batch, runs it anywhere, and commits it.
+"""
+
+import math
 from collections.abc import Callable
+from typing import Any
 
-from shoal.engine import mirror
-from shoal.engine.admission import Admission
-from shoal.engine.chat import Chat, Listener
-from shoal.engine.prefixes import Prefixes
-from shoal.engine.routes import Routes
-from shoal.engine.scheduler import Scheduler, tell
-from shoal.engine.sequence import Sequence
-from shoal.model.format import Manifest
-from shoal.model.trunk.forward import Trunk
-from shoal.wire.chat_messages import Failed, Load, Start, Started
+from shoal.engine.drafter import Drafter
+from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
+from shoal.engine.link import Link
+from shoal.engine.plan.chats import Chats
+from shoal.engine.plan.ready import Batch
+from shoal.engine.remote.gauge import Gauge
+from shoal.engine.remote.routes import Peer, Routes
+from shoal.engine.rules import Rules
+from shoal.engine.run.batch import Results
+from shoal.engine.version import Version
+from shoal.wire.chat_messages import Bulletin, Load, Mirror, Start, Stop, ToEngine, Watch
+from shoal.wire.cluster_map import Cell
+from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Stuck, Verdict
 
-SPARE_TOKENS = 128
-# A front that only stalled is soon back, so its chats outlast its link by a little.
-UNHEARD_S = 2.0
+TICK_S = 0.1
+TICKS_A_REVIEW = 2
+MOST_ROOM = 1 << 20
+BUSY_REMEMBERED_S = 1.0
+
+Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds
 
 
 class Engine:
-    def __init__(self, kv_bytes: int, on_end: Callable[[Chat], None] = lambda chat: None) -> None:
-        self.models: dict[str, tuple[Manifest, Trunk]] = {}
-        self.routes, self.prefixes, self.admission = Routes(), Prefixes(kv_bytes), Admission()
-        self.scheduler = Scheduler(self.routes, self.prefixes, self._end)
-        self.chats: dict[bytes, Chat] = {}
-        self.listening: dict[Listener, Chat] = {}
-        self.recomputed_tokens = 0  # Whose KV was not here when a reply under way moved here.
-        self._on_end = on_end
+    def __init__(
+        self,
+        kv_bytes: int,
+        rules: Rules,
+        drafter: Drafter | None = None,
+        wake: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`wake` is called when there is something to plan that no call has caused."""
+        self._rules = rules
+        self._routes = Routes()
+        self._chats = chats = Chats(kv_bytes, rules, self._routes, drafter, wake)
+        self._scheduler, self._jobs = chats.scheduler, chats.scheduler.jobs
+        self._peers: dict[Link, Peer] = {}
+        self._watchers: set[Link] = set()
+        self._gauge = Gauge()
+        self._ticks = 0
+        self._reviewed_at: float | None = None
+        self._computed_s = [0.0, 0.0]  # Since the last review: on prompts, and on replies.
+        self._busy = 0.0
+        self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
+            Start: chats.start,
+            Stop: chats.stop,
+            Mirror: chats.set_mirror,
+            FirstCopy: chats.take_copy,
+            NextCopy: chats.take_copy,
+            Holds: lambda link, holds, now: chats.mirrors.on_holds(holds),
+            Watch: self._on_watch,
+            Bulletin: self._on_bulletin,
+            Health: self._on_health,
+            Stuck: self._on_stuck,
+        }
 
-    def start(self, request: Start, listener: Listener, now: float) -> None:
-        send, stream = listener
-        if request.key not in self.chats and request.version not in self.models:
-            send(Failed(stream, "version"))
-            return
-        try:
-            chat = self.chats.get(request.key) or self._open(request)
-        except MemoryError:
-            send(Failed(stream, "full"))
-            return
-        chat.listeners[listener], chat.unheard_since = len(request.reply), None
-        self.listening[listener] = chat
-        send(Started(stream, min(chat.sequence.cached_tokens, chat.sequence.prompt_tokens)))
-        tell(chat)
-        self.scheduler.release(chat, now)
+    def add_version(self, version: Version) -> None:
+        self._chats.versions.setdefault(version.id, version)
+        self._report()
 
-    def stop(self, listener: Listener, now: float, at_once: bool = True) -> None:
-        if chat := self.listening.pop(listener, None):
-            del chat.listeners[listener]
-            if not chat.listeners:
-                chat.unheard_since = now
-                if at_once:
-                    self._end(chat, now)
+    def follow(self, versions: set[str], cells: list[Cell], engines: int, now: float) -> None:
+        """The cluster's map has changed."""
+        self._chats.retire(versions, now)
+        self._chats.door.engines = max(engines, 1)
+        self._routes.follow(cells)
 
-    def retire(self, versions: set[str], now: float) -> None:
-        """Keeps only these versions. A chat on another cannot go on here."""
-        self.models = {version: model for version, model in self.models.items() if version in versions}
-        for chat in [chat for chat in self.chats.values() if chat.sequence.version not in versions]:
-            for send, stream in chat.listeners:
-                send(Failed(stream, "version"))
-            self._end(chat, now)
-        self.prefixes.expire(versions, now)
+    def on_dispatcher(self, name: str, link: Link) -> None:
+        self._peers[link] = self._routes.peers[name] = Peer(link.send)
+        self._routes.changed()
+        link.send(Attach())
 
-    def review(self, now: float) -> None:
-        """A few times a second."""
-        for chat in list(self.chats.values()):
-            if chat.unheard_since is not None and now - chat.unheard_since > UNHEARD_S:
-                self._end(chat, now)
-        self.prefixes.expire(None, now)
-        self.scheduler.cadence.review()
-        experts = self.scheduler.experts
-        experts.offer_stuck()
-        routes = [self.routes.best(layer) for layer in {cell.layer for cell in self.routes.cells.values()}]
-        cells = [peer.cells[cell] for peer, cell in filter(None, routes) if cell in peer.cells]
-        self.admission.observe(len(self.chats), experts.replies, experts.replies_s, cells)
-        self.scheduler.convoys.review(cells, self._replying(), now)
-        experts.replies, experts.replies_s = 0, 0.0
+    def on_mirror(self, name: str, link: Link) -> None:
+        self._chats.mirrors.links[name] = link
+
+    def on_close(self, link: Link, now: float) -> None:
+        if peer := self._peers.pop(link, None):
+            self._routes.remove(peer)
+            self._jobs.on_lost(peer)
+        else:
+            self._watchers.discard(link)
+            self._chats.on_close(link, now)
+
+    def handle(self, link: Link, message: Incoming, now: float) -> None:
+        if isinstance(message, Mixed):
+            self._jobs.on_mixed(self._peers[link], message, now)
+        elif isinstance(message, Verdict):
+            self._jobs.on_verdict(self._peers[link], message, now)
+        else:
+            self._handlers[type(message)](link, message, now)
+
+    def plan_replies(self) -> Batch | None:
+        """Only one such batch may be out at a time."""
+        ready = self._scheduler.ready
+        return ready.plan_replies() if ready.replies else None
+
+    def plan_prompts(self, now: float) -> Batch | None:
+        """Only one such batch may be out at a time. It may run beside a batch of replies."""
+        if self._scheduler.prompts_moved:
+            self._chats.door.admit(now)
+        ready = self._scheduler.ready
+        return ready.plan_prompts(self._rules.prompt_budget_s) if ready.prompts else None
+
+    def commit(self, batch: Batch, results: Results, took_s: float, now: float) -> None:
+        self._computed_s[batch.is_urgent] += took_s
+        self._scheduler.ready.learn(batch, took_s)
+        self._scheduler.commit(batch, results, now)
+
+    @property
+    def has_replies(self) -> bool:
+        return bool(self._scheduler.ready.replies)
+
+    @property
+    def has_prompts(self) -> bool:
+        return bool(self._scheduler.ready.prompts) or self._scheduler.prompts_moved
+
+    def release(self, now: float) -> float:
+        """Sends the tokens whose time has come. Returns when the next one's will."""
+        outlet = self._chats.outlet
+        outlet.release_due(now)
+        return outlet.due_at
+
+    def tick(self, now: float) -> None:
+        """Every TICK_S."""
+        for peer in self._routes.tick():
+            self._jobs.on_quiet(peer)
+        self._chats.mirrors.send_copies()
+        self._ticks += 1
+        if self._ticks % TICKS_A_REVIEW == 0:
+            self._review(now)
 
     def load(self) -> Load:
-        replying = self._replying()
-        memory_share = self.prefixes.running_bytes / self.prefixes.budget_bytes
-        room = self.admission.room(replying, len(self.chats) - replying, memory_share) if self.models else 0
-        return Load(len(self.chats), room, sorted({chat.sequence.version for chat in self.chats.values()}))
+        chats, door = self._chats, self._chats.door
+        return Load(
+            chats=len(chats.by_key),
+            room=math.floor(max(min(door.room, MOST_ROOM), 0)) if chats.versions else 0,
+            versions=sorted({chat.version.id for chat in chats.by_key.values()}),
+            context={version.id: chats.pages.context(version) for version in chats.versions.values()},
+            waiting=door.waiting,
+            backlog_tokens=door.backlog_tokens,
+            wait_s=door.longest_wait_s,
+            retry_after_s=door.room_in_s(),
+            work_tokens=self._scheduler.work_tokens,
+            capacity_tokens_per_s=self._gauge.tokens_per_s,
+            layer_s=[self._jobs.layer_s[layer] for layer in range(self._gauge.layers)],
+            busy=self._busy,
+        )
 
-    def _replying(self) -> int:
-        return sum(bool(chat.sequence.digests) for chat in self.chats.values())
+    def metrics(self) -> dict[str, float]:
+        return self._chats.metrics() | {"busy_share": self._busy}
 
-    def _open(self, request: Start) -> Chat:
-        """Goes on from the front's tokens or from an earlier attempt here, whichever got further."""
-        manifest, trunk = self.models[request.version]
-        sequence = Sequence(request.key, request.account, request.version, request.prompt, trunk)
-        if earlier := self.prefixes.by_key.get(request.key):
-            sequence.tokens, sequence.digests = list(earlier.tokens), list(earlier.digests)
-        if len(request.reply) > len(sequence.digests):
-            # Only the digest at a reply's end is ever shown, and the end is not among these.
-            for token in request.reply[len(sequence.digests) :]:
-                sequence.extend(token, b"")
-            sequence.digests[-1] = request.digest
-        source = self.prefixes.open(sequence, min(request.max_tokens - len(sequence.digests), SPARE_TOKENS))
-        mirror.inherit(sequence, source)
-        if sequence.digests:
-            self.recomputed_tokens += len(sequence.tokens) - 1 - sequence.checked
-        chat = self.chats[request.key] = Chat(request, sequence, manifest)
-        return chat
+    def _review(self, now: float) -> None:
+        elapsed_s = now - (now if self._reviewed_at is None else self._reviewed_at)
+        self._reviewed_at = now
+        self._gauge = Gauge.read(self._routes.health())
+        if elapsed_s:
+            busy = min(sum(self._computed_s) / elapsed_s, 1.0)
+            self._busy += min(elapsed_s / BUSY_REMEMBERED_S, 1) * (busy - self._busy)
+        self._computed_s = [0.0, 0.0]
+        self._jobs.offer_stuck()
+        self._chats.review(self._gauge, self._busy, elapsed_s, now)
+        self._report()
 
-    def _end(self, chat: Chat, now: float) -> None:
-        del self.chats[chat.sequence.key]
-        for listener in chat.listeners:
-            del self.listening[listener]
-        self.scheduler.stop(chat)
-        self.prefixes.release(chat.sequence, now)
-        self._on_end(chat)
+    def _report(self) -> None:
+        if self._watchers:
+            load = self.load()
+            for link in self._watchers:
+                link.send(load)
+
+    def _on_watch(self, link: Link, watch: Watch, now: float) -> None:
+        self._watchers.add(link)
+        link.send(self.load())
+
+    def _on_bulletin(self, link: Link, bulletin: Bulletin, now: float) -> None:
+        for watcher in self._watchers:
+            watcher.send(bulletin)
+
+    def _on_health(self, link: Link, health: Health, now: float) -> None:
+        self._routes.update(self._peers[link], health.cells)
+
+    def _on_stuck(self, link: Link, stuck: Stuck, now: float) -> None:
+        self._jobs.on_stuck(self._peers[link], stuck)

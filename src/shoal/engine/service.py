@@ -1,25 +1,30 @@
-"""The engine's process: links and timers around the `Engine`."""
+"""The engine's process: links, timers and runners around the `Engine`."""
 
 import asyncio
 import logging
 import math
 from collections.abc import Callable
+from functools import partial
 from time import monotonic
 
 from shoal.cluster.role import Role
-from shoal.engine import mirror
-from shoal.engine.chat import Chat
-from shoal.engine.engine import Engine
-from shoal.engine.routes import Peer
-from shoal.model.trunk.forward import Trunk
+from shoal.engine.drafter import Drafter
+from shoal.engine.drafts.lookup import LookupDrafter
+from shoal.engine.engine import TICK_S, Engine, Incoming
+from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
+from shoal.engine.plan.ready import Batch
+from shoal.engine.rules import Rules
+from shoal.engine.run.batch import Results
+from shoal.engine.run.cpu import CpuRunner
+from shoal.engine.troubles import Troubles
+from shoal.engine.version import Version
 from shoal.wire import peers
-from shoal.wire.chat_messages import Start, Stop, ToEngine
+from shoal.wire.chat_messages import ToEngine
 from shoal.wire.cluster_map import ClusterMap, Process
-from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Verdict
+from shoal.wire.row_messages import FromDispatcher
 
 log = logging.getLogger(__name__)
 
-TICK_S, TICKS_A_REVIEW = 0.1, 2
 MIRROR_PATIENCE_S = 3.0
 # A quiet dispatcher's rows go to its standby long before this. If it only stalled, its link is still there.
 DISPATCHER_PATIENCE_S = 3.0
@@ -27,161 +32,116 @@ TIMER_RESOLUTION_S = 0.001
 
 
 class Service:
-    def __init__(self, role: Role) -> None:
-        self.engine = Engine(int(role.settings.kv_cache_gb * 1e9), self.copy)
-        self._role, self._experts = role, self.engine.scheduler.experts
+    def __init__(self, role: Role, rules: Rules, drafter: Drafter | None) -> None:
+        self._role = role
+        self._engine = Engine(int(role.settings.kv_cache_gb * 1e9), rules, drafter, self._step_soon)
         self._loop = asyncio.get_running_loop()
+        self._crash: BaseException | None = None
+        self._replies = CpuRunner("replies", rules.inline_replies_s, self._on_crash)
+        self._prompts = CpuRunner("prompts", rules.inline_prompts_s, self._on_crash)
         self._dispatchers: dict[Process, peers.Dialer] = {}
         self._mirrors: dict[Process, peers.Dialer] = {}
-        self._mirrors_by_name: dict[str | None, peers.Dialer] = {}
-        self._watchers: set[peers.Link] = set()
+        self._troubles = Troubles()
         self._step_due = False
         self._alarm_at = math.inf
 
-    async def load(self, version: str) -> None:
-        model = self._role.library.model(version)
-        trunk = await asyncio.to_thread(Trunk, model, self._role.settings.engine_threads)
-        self.engine.models[version] = model.manifest, trunk
-        self._send_load()
+    async def serve(self) -> None:
+        role = self._role
+        role.load_versions(self._load)
+        role.follow_map(self.on_map)
+        role.report_metrics(self._metrics)
+        accepts = ToEngine | FirstCopy | NextCopy
+        await peers.serve(
+            role.settings.listen, role.peer_port, role.security, accepts, self._on_message, self._on_close
+        )
+        while self._crash is None:
+            await asyncio.sleep(TICK_S)
+            self._engine.tick(monotonic())
+            self._step_soon()
+        raise self._crash
 
     def on_map(self, cluster: ClusterMap) -> None:
-        engine = self.engine
-        engine.retire(set(cluster.versions), monotonic())
-        engine.routes.follow(cluster.cells)
+        self._engine.follow(set(cluster.versions), cluster.cells, len(cluster.engines), monotonic())
         serving = {name for cell in cluster.cells for name in cell.dispatchers}
         dispatchers = {process for process in cluster.dispatchers if process.name in serving}
         _keep_dialled(self._dispatchers, dispatchers, self._dial_dispatcher)
         others = {process for process in cluster.engines if process.name != self._role.name}
         _keep_dialled(self._mirrors, others, self._dial_mirror)
-        self._mirrors_by_name = {process.name: dialer for process, dialer in self._mirrors.items()}
 
-    def on_message(self, link: peers.Link, message: ToEngine | mirror.Copy) -> None:
-        now = monotonic()
-        if isinstance(message, mirror.Copy):
-            if lacks := mirror.take_copy(message, self.engine.prefixes, self._trunk_of, now):
-                link.send(lacks)
-        elif isinstance(message, Start):
-            self.engine.start(message, (link.send, message.stream), now)
+    async def _load(self, version: str) -> None:
+        model = self._role.library.model(version)
+        self._engine.add_version(await asyncio.to_thread(Version, model, self._role.settings.engine_threads))
+
+    def _metrics(self) -> dict[str, float]:
+        metrics = self._engine.metrics()
+        for news in self._troubles.review(metrics, monotonic()):
+            log.warning("%s", news)
+        return metrics
+
+    def _on_message(self, link: peers.Link, message: Incoming) -> None:
+        self._engine.handle(link, message, monotonic())
+        if not self._step_due:
             self._step_soon()
-        elif isinstance(message, Stop):
-            self.engine.stop((link.send, message.stream), now)
-        else:
-            self._watchers.add(link)
-            link.send(self.engine.load())
 
-    def on_close(self, link: peers.Link) -> None:
-        self._watchers.discard(link)
-        for listener in [listener for listener in self.engine.listening if listener[0] == link.send]:
-            self.engine.stop(listener, monotonic(), at_once=False)
+    def _on_close(self, link: peers.Link) -> None:
+        self._engine.on_close(link, monotonic())
 
-    def copy(self, chat: Chat) -> None:
-        dialer = self._mirrors_by_name.get(chat.request.mirror)
-        if dialer and dialer.link:
-            mirror.send_copy(chat.sequence, dialer.link)
-
-    async def review_forever(self) -> None:
-        while True:
-            for _ in range(TICKS_A_REVIEW):
-                await asyncio.sleep(TICK_S)
-                for peer in self.engine.routes.tick():
-                    self._experts.on_quiet(peer)
-            self.engine.review(monotonic())
-            self._send_load()
-            for chat in self.engine.chats.values():
-                if mirror.is_behind(chat.sequence):
-                    self.copy(chat)
-
-    def metrics(self) -> dict[str, float]:
-        engine = self.engine
-        return {
-            "chats": len(engine.chats),
-            "kv_bytes": engine.prefixes.used_bytes,
-            "tokens_total": engine.scheduler.released_tokens,
-            "recomputed_tokens_total": engine.recomputed_tokens,
-            "rollbacks_total": engine.scheduler.rollbacks,
-            "release_delay_seconds": engine.scheduler.cadence.delay_s,
-            "layer_delay_seconds": engine.admission.delay_s,
-            "prompt_wait_seconds": engine.admission.prompt_wait_s,
-        }
-
-    def _send_load(self) -> None:
-        load = self.engine.load()
-        for link in self._watchers:
-            link.send(load)
-
-    def _trunk_of(self, version: str) -> Trunk | None:
-        return self.engine.models[version][1] if version in self.engine.models else None
+    def _on_crash(self, error: BaseException) -> None:
+        self._crash = error
 
     def _dial_mirror(self, process: Process) -> peers.Dialer:
-        return peers.Dialer(
-            process.host,
-            process.port,
-            self._role.security,
-            mirror.Lacks,
-            lambda link, lacks: mirror.copy_again(lacks, self.engine.prefixes, link),
-            patience_s=MIRROR_PATIENCE_S,
-        )
+        on_open = partial(self._engine.on_mirror, process.name)
+        address = process.host, process.port, self._role.security
+        return peers.Dialer(*address, Holds, self._on_message, on_open, self._on_close, MIRROR_PATIENCE_S)
 
     def _dial_dispatcher(self, process: Process) -> peers.Dialer:
-        routes, experts = self.engine.routes, self._experts
-        peer: Peer
-
-        def on_open(link: peers.Link) -> None:
-            nonlocal peer
-            peer = routes.peers[process.name] = Peer(link.send)
-            routes.changed()
-            link.send(Attach())
-
-        def on_message(link: peers.Link, message: FromDispatcher) -> None:
-            if isinstance(message, Mixed):
-                experts.on_mixed(peer, message, monotonic())
-            elif isinstance(message, Verdict):
-                experts.on_verdict(peer, message, monotonic())
-            elif isinstance(message, Health):
-                routes.update(peer, message.cells)
-            else:
-                experts.on_stuck(peer, message)
-            if not self._step_due:
-                self._step_soon()
-
         def on_close(link: peers.Link) -> None:
             log.warning("lost dispatcher %s", process.name)
-            if routes.peers.get(process.name) is peer:
-                del routes.peers[process.name]
-            routes.changed()
-            experts.on_lost(peer)
+            self._on_close(link)
 
+        on_open = partial(self._engine.on_dispatcher, process.name)
+        address = process.host, process.port, self._role.security
         return peers.Dialer(
-            process.host,
-            process.port,
-            self._role.security,
-            FromDispatcher,
-            on_message,
-            on_open,
-            on_close,
-            DISPATCHER_PATIENCE_S,
+            *address, FromDispatcher, self._on_message, on_open, on_close, DISPATCHER_PATIENCE_S
         )
 
     def _step_soon(self) -> None:
+        """After all the messages that have come by now, so that their rows make one batch."""
         if not self._step_due:
             self._step_due = True
             self._loop.call_soon(self._step)
 
     def _step(self) -> None:
+        engine = self._engine
+        try:
+            if self._replies.is_free and (batch := engine.plan_replies()):
+                self._replies.run(batch.work, batch.expected_s, partial(self._commit, batch))
+            if self._prompts.is_free and (batch := engine.plan_prompts(monotonic())):
+                self._prompts.run(batch.work, batch.expected_s, partial(self._commit, batch))
+            self._release()
+        except Exception as error:
+            # A batch that is lost would leave its chats hanging. A restart moves them to their mirrors.
+            self._on_crash(error)
+            return
         self._step_due = False
-        scheduler, now = self.engine.scheduler, monotonic()
-        scheduler.step(now)
-        scheduler.convoys.busy_s += monotonic() - now
-        due_at = scheduler.due_at
-        if due_at <= now:
+        if (engine.has_replies and self._replies.is_free) or (engine.has_prompts and self._prompts.is_free):
             self._step_soon()
-        elif due_at < self._alarm_at:
-            self._alarm_at = due_at
-            self._loop.call_later(due_at - now + TIMER_RESOLUTION_S, self._on_alarm)
 
-    def _on_alarm(self) -> None:
-        self._alarm_at = math.inf
-        self._step()
+    def _commit(self, batch: Batch, results: Results, took_s: float) -> None:
+        self._engine.commit(batch, results, took_s, monotonic())
+        self._step_soon()
+
+    def _release(self) -> None:
+        now = monotonic()
+        due_at = self._engine.release(now)
+        if due_at < self._alarm_at:
+            self._alarm_at = due_at
+            self._loop.call_later(due_at - now + TIMER_RESOLUTION_S, self._on_alarm, due_at)
+
+    def _on_alarm(self, due_at: float) -> None:
+        if self._alarm_at == due_at:
+            self._alarm_at = math.inf
+            self._step_soon()
 
 
 def _keep_dialled(
@@ -193,13 +153,9 @@ def _keep_dialled(
         dialers[process] = dial(process)
 
 
-async def main(role: Role, service_type: type[Service] = Service) -> None:
-    service = service_type(role)
-    role.load_versions(service.load)
-    role.follow_map(service.on_map)
-    role.report_metrics(service.metrics)
-    accepts = ToEngine | mirror.Copy
-    await peers.serve(
-        role.settings.listen, role.peer_port, role.security, accepts, service.on_message, service.on_close
-    )
-    await service.review_forever()
+async def main(
+    role: Role,
+    rules: Rules | None = None,
+    drafter: Callable[[Role], Drafter | None] = lambda role: LookupDrafter(),
+) -> None:
+    await Service(role, rules or Rules(), drafter(role)).serve()

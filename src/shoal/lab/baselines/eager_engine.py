@@ -1,8 +1,10 @@
 """An engine that releases each token as soon as it is checked."""
 
+from functools import partial
+
 from shoal.cluster.role import run_role
-from shoal.engine import cadence, service
+from shoal.engine import service
+from shoal.engine.rules import Rules
 
 if __name__ == "__main__":
-    cadence.LONGEST_DELAY_S = 0.0
-    run_role("engine", service.main)
+    run_role("engine", partial(service.main, rules=Rules(paced=False)))

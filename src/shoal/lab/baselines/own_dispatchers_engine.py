@@ -1,11 +1,10 @@
 """An engine that uses only its own coordinator's dispatchers. It goes with `own_dispatchers_steward`."""
 
-from functools import partial
-
 from msgspec.structs import replace
 
 from shoal.cluster.role import run_role
 from shoal.engine import service
+from shoal.engine.rules import Rules
 from shoal.wire.cluster_map import Cell, ClusterMap
 
 
@@ -19,4 +18,4 @@ class OwnDispatchersService(service.Service):
 
 
 if __name__ == "__main__":
-    run_role("engine", partial(service.main, service_type=OwnDispatchersService))
+    run_role("engine", lambda role: OwnDispatchersService(role, Rules(), None).serve())

@@ -4,13 +4,7 @@ from functools import partial
 
 from shoal.cluster.role import run_role
 from shoal.engine import service
-from shoal.engine.chat import Chat
-
-
-class UnmirroredService(service.Service):
-    def copy(self, chat: Chat) -> None:
-        pass
-
+from shoal.engine.rules import Rules
 
 if __name__ == "__main__":
-    run_role("engine", partial(service.main, service_type=UnmirroredService))
+    run_role("engine", partial(service.main, rules=Rules(mirrored=False)))

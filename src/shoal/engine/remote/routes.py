@@ -42,6 +42,10 @@ class Routes:
         self.cells = cells_by_id(cells)
         self.changed()
 
+    def remove(self, peer: Peer) -> None:
+        self.peers = {name: other for name, other in self.peers.items() if other is not peer}
+        self.changed()
+
     def changed(self) -> None:
         self._best.clear()
 
@@ -66,15 +70,25 @@ class Routes:
                 self._best.pop(layer_of(cell), None)
 
     def best(self, layer: int) -> Route | None:
-        routes = self._best.get(layer)
-        if routes is None:
-            routes = self._best[layer] = self._choose(layer)
+        routes = self._best.get(layer) or self._of(layer)
         if len(routes) == 1:
             return routes[0]
         return random.choice(routes) if routes else None
 
+    def health(self) -> list[list[CellHealth]]:
+        """For each layer, the reports of the cells that get its rows."""
+        layers = sorted({cell.layer for cell in self.cells.values()})
+        return [
+            [peer.cells[cell] for peer, cell in self._of(layer) if cell in peer.cells] for layer in layers
+        ]
+
     def every(self, layer: int) -> list[Route]:
         return [route for cell in self._cells_of(layer) for route in self._routes_to(cell)]
+
+    def _of(self, layer: int) -> list[Route]:
+        if layer not in self._best:
+            self._best[layer] = self._choose(layer)
+        return self._best[layer]
 
     def _choose(self, layer: int) -> list[Route]:
         """One route for each of the layer's cells that is covered."""

@@ -1,81 +1,66 @@
 """The engine's jobs at dispatchers. Each is answered once, whichever dispatchers come and go.
 
-A job may be answered before its check. It then stays open until a verdict comes. If its dispatcher
-is lost first, another computes it again with the check, and the two answers are compared.
-A convoy's job has a row of each of its passes, and is split if one of them finds no holder.
+A job is one pass at one layer. It may be answered before its check, and then stays open until a verdict
+comes. If its dispatcher is lost first, another computes it again with the check, and the two are compared.
 """
 
+from collections import defaultdict
 from typing import Protocol
 
-from shoal.engine.chat import Pass
-from shoal.engine.routes import Peer, Route, Routes
-from shoal.wire.row_messages import Drop, Mixed, Priority, Rows, Stuck, Verdict
+from shoal.engine.plan.chat import Pass
+from shoal.engine.remote.routes import Peer, Route, Routes
+from shoal.wire.row_messages import Drop, Keep, Mixed, Priority, Rows, Stuck, Verdict
 
-LONGEST_COUNTED_S = 0.5
+LAYER_TIME_WEIGHT = 1 / 32
 
 
 class Outcomes(Protocol):
-    def on_mixed(self, runs: list[Pass], mixed: bytes) -> None: ...
+    def on_mixed(self, pass_: Pass, mixed: bytes) -> None: ...
 
-    def on_checked(self, run: Pass, now: float) -> None: ...
+    def on_checked(self, pass_: Pass, now: float) -> None: ...
 
-    def on_wrong(self, run: Pass) -> None: ...
+    def on_wrong(self, pass_: Pass, now: float) -> None: ...
 
-    def on_stuck(self, run: Pass, slice_name: str) -> None: ...
+    def on_stuck(self, pass_: Pass, slice_name: str) -> None: ...
 
 
 class Job:
-    __slots__ = (
-        "cell",
-        "id",
-        "layer",
-        "may_run_ahead",
-        "peers",
-        "priority",
-        "rows",
-        "runs",
-        "sent_at",
-        "source",
-        "unchecked",
-    )
+    __slots__ = ("cell", "count", "id", "layer", "pass_", "peers", "rows", "sent_at", "source", "unchecked")
 
-    def __init__(
-        self,
-        job: int,
-        runs: list[Pass],
-        layer: int,
-        rows: bytes,
-        priority: Priority,
-        may_run_ahead: bool,
-        now: float,
-    ) -> None:
-        self.id, self.runs, self.layer, self.rows = job, runs, layer, rows
-        self.priority, self.may_run_ahead = priority, may_run_ahead
-        self.sent_at, self.cell = now, 0
+    def __init__(self, job: int, pass_: Pass, layer: int, rows: bytes, count: int, now: float) -> None:
+        self.id, self.pass_, self.layer = job, pass_, layer
+        self.rows, self.count = rows, count
+        self.sent_at = now
+        self.cell = 0
         self.peers: list[Peer] = []  # Those that work on it.
         self.unchecked: bytes | None = None  # The answer that the engine has gone ahead with.
         self.source: Peer | None = None  # Whose verdict on that answer counts.
 
 
-class Experts:
+class Jobs:
     def __init__(self, routes: Routes, outcomes: Outcomes) -> None:
-        self.replies = 0
-        self.replies_s = 0.0  # How long those took, each counted up to a limit.
+        self.layer_s: dict[int, float] = defaultdict(float)  # What a reply's rows have lately taken.
         self._routes, self._outcomes = routes, outcomes
         self._jobs: dict[int, Job] = {}
         self._stuck: set[int] = set()
         self._issued = 0
 
-    def ask(
-        self, runs: list[Pass], layer: int, rows: bytes, priority: Priority, may_run_ahead: bool, now: float
-    ) -> None:
-        self._route(self._open(runs, layer, rows, priority, may_run_ahead, now))
+    def ask(self, pass_: Pass, layer: int, rows: bytes, count: int, now: float) -> None:
+        self._issued = job_id = self._issued + 1
+        job = self._jobs[job_id] = Job(job_id, pass_, layer, rows, count, now)
+        pass_.jobs.add(job_id)
+        self._route(job)
 
-    def cancel(self, run: Pass) -> None:
-        """The pass is no longer live."""
-        for job in [self._jobs[job_id] for job_id in run.jobs]:
-            if not any(other.live for other in job.runs):
-                self._close(job, None)
+    def cancel(self, pass_: Pass) -> None:
+        for job_id in list(pass_.jobs):
+            self._close(self._jobs[job_id], None)
+
+    def reject(self, pass_: Pass, rows: int) -> None:
+        """So many of the pass's last rows were wrong drafts, so no verdict need wait for their proofs."""
+        for job_id in pass_.jobs:
+            job = self._jobs[job_id]
+            if job.source:
+                job.source.send(Keep(job_id, job.count - rows))
 
     def on_mixed(self, peer: Peer, answer: Mixed, now: float) -> None:
         job = self._jobs.get(answer.job)
@@ -85,9 +70,8 @@ class Experts:
             if answer.checked:
                 self._judge(job, peer, answer.mixed == job.unchecked, now)
             return
-        if job.priority == Priority.REPLY:
-            self.replies += 1
-            self.replies_s += min(now - job.sent_at, LONGEST_COUNTED_S)
+        if job.pass_.is_reply:
+            self.layer_s[job.layer] += LAYER_TIME_WEIGHT * (now - job.sent_at - self.layer_s[job.layer])
         if answer.checked:
             self._close(job, peer)
         else:
@@ -98,7 +82,7 @@ class Experts:
                 job.peers = [peer]
                 if peer.is_quiet:
                     self._stuck.add(job.id)
-        self._outcomes.on_mixed(job.runs, answer.mixed)
+        self._outcomes.on_mixed(job.pass_, answer.mixed)
 
     def on_verdict(self, peer: Peer, verdict: Verdict, now: float) -> None:
         job = self._jobs.get(verdict.job)
@@ -109,14 +93,11 @@ class Experts:
         job = self._jobs.get(stuck.job)
         if job is None or peer not in job.peers:
             return
+        self._stuck.add(job.id)
         if stuck.dropped:
-            self._stuck.add(job.id)
             self._leave(job, peer)
-        elif len(job.runs) > 1:
-            self._split(job)
         else:
-            self._stuck.add(job.id)
-            self._outcomes.on_stuck(job.runs[0], stuck.slice_name)
+            self._outcomes.on_stuck(job.pass_, stuck.slice_name)
 
     def on_lost(self, peer: Peer) -> None:
         for job in self._jobs.values():
@@ -147,29 +128,10 @@ class Experts:
                 if route[0] not in job.peers:
                     self._send(job, route, False)
 
-    def _open(
-        self, runs: list[Pass], layer: int, rows: bytes, priority: Priority, may_run_ahead: bool, now: float
-    ) -> Job:
-        self._issued += 1
-        job = self._jobs[self._issued] = Job(self._issued, runs, layer, rows, priority, may_run_ahead, now)
-        for run in runs:
-            run.jobs.add(job.id)
-        return job
-
-    def _split(self, job: Job) -> None:
-        self._close(job, None)
-        answers = shares(job.unchecked, len(job.runs)) if job.unchecked else [None] * len(job.runs)
-        for run, rows, answer in zip(job.runs, shares(job.rows, len(job.runs)), answers, strict=True):
-            if run.live:
-                alone = self._open([run], job.layer, rows, job.priority, job.may_run_ahead, job.sent_at)
-                alone.unchecked = answer
-                self._route(alone)
-                self._stuck.add(alone.id)
-
     def _route(self, job: Job) -> None:
         route = self._routes.best(job.layer)
         if route and route[0] not in job.peers:
-            self._send(job, route, job.may_run_ahead and job.unchecked is None)
+            self._send(job, route, job.unchecked is None)
             if not route[0].is_quiet:
                 return
         self._stuck.add(job.id)
@@ -177,9 +139,11 @@ class Experts:
     def _send(self, job: Job, route: Route, may_run_ahead: bool) -> None:
         peer, job.cell = route
         job.peers.append(peer)
-        priority = job.priority if job.unchecked is None else Priority.CATCH_UP
-        version = job.runs[0].chat.sequence.version
-        peer.send(Rows(job.id, version, job.cell, priority, may_run_ahead, job.rows))
+        pass_, chat = job.pass_, job.pass_.chat
+        priority = Priority.REPLY if pass_.is_reply and job.unchecked is None else Priority.PROMPT
+        # The reader of a reply that is under way waits for it now, however much must be read again.
+        prompt_tokens = 0 if pass_.is_reply or chat.tape.picks else chat.new_tokens
+        peer.send(Rows(job.id, chat.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens))
 
     def _leave(self, job: Job, peer: Peer) -> None:
         job.peers.remove(peer)
@@ -188,25 +152,18 @@ class Experts:
 
     def _judge(self, job: Job, peer: Peer, right: bool, now: float) -> None:
         self._close(job, peer)
-        for run in job.runs:
-            if run.live and not right:
-                self._outcomes.on_wrong(run)
-            elif run.live and not run.jobs:
-                self._outcomes.on_checked(run, now)
+        if not right:
+            self._outcomes.on_wrong(job.pass_, now)
+        elif not job.pass_.jobs:
+            self._outcomes.on_checked(job.pass_, now)
 
     def _close(self, job: Job, answerer: Peer | None) -> None:
         del self._jobs[job.id]
         self._stuck.discard(job.id)
-        for run in job.runs:
-            run.jobs.remove(job.id)
+        job.pass_.jobs.remove(job.id)
         self._drop_elsewhere(job, answerer)
 
     def _drop_elsewhere(self, job: Job, answerer: Peer | None) -> None:
         for peer in job.peers:
             if peer is not answerer:
                 peer.send(Drop(job.id))
-
-
-def shares(data: bytes, count: int) -> list[bytes]:
-    size = len(data) // count
-    return [data[start : start + size] for start in range(0, len(data), size)]

@@ -1,0 +1,165 @@
+"""The engine's KV memory. Running chats are promised theirs, and idle sequences have what is left.
+
+A page is never used again once it is let go, so a batch that still runs for a dead pass can do no harm.
+"""
+
+from collections import OrderedDict
+from collections.abc import Container
+
+from shoal.engine.kv.prefixes import Prefixes
+from shoal.engine.kv.sequence import Sequence, SharedPage, pages_for
+from shoal.engine.version import Version
+from shoal.model.trunk.forward import PAGE_TOKENS, Page
+
+HOLDER_BYTES = 100 * PAGE_TOKENS  # The tokens and digests of a page, which each holder has for itself.
+
+
+class Pages:
+    def __init__(self, budget_bytes: int) -> None:
+        self.budget_bytes = budget_bytes
+        self.used_bytes = 0
+        self.promised_bytes = 0  # What running sequences hold, and what they may still take.
+        self.prefixes = Prefixes()
+        self.by_key: dict[bytes, Sequence] = {}  # The idle ones, as places to resume from.
+        self._idle: OrderedDict[Sequence, None] = OrderedDict()  # The least recently used first.
+
+    def context(self, version: Version) -> int:
+        """The most tokens that a chat can have, with the engine to itself."""
+        return min(self.budget_bytes // _new_page_bytes(version) * PAGE_TOKENS, version.shape.context)
+
+    def reuse(self, sequence: Sequence, now: float) -> None:
+        """Gives an idle sequence the longest prefix that is known."""
+        self.keep(sequence, now)
+        while True:
+            page, end = self.prefixes.find(sequence)
+            if page is None:
+                break
+            self._put(sequence, sequence.settled // PAGE_TOKENS, page)
+            sequence.settled = end
+        if not self._make_room(0, sequence):
+            self.forget(sequence)
+
+    def keep(self, sequence: Sequence, now: float) -> None:
+        """It is idle, and will be the last to be let go."""
+        sequence.used_at = now
+        self.by_key[sequence.key] = sequence
+        self._idle[sequence] = None
+        self._idle.move_to_end(sequence)
+
+    def run(self, sequence: Sequence, tokens: int) -> bool:
+        """Promises an idle sequence the memory for so many tokens, if running ones leave that much."""
+        version, whole = sequence.version, sequence.settled // PAGE_TOKENS
+        new_pages = pages_for(tokens) - whole
+        unshared = sum(not page.runners for page in sequence.pages[:whole])
+        kept_bytes = unshared * version.trunk.page_bytes + whole * HOLDER_BYTES
+        more_bytes = kept_bytes + new_pages * _new_page_bytes(version)
+        if self.promised_bytes + more_bytes > self.budget_bytes:
+            return False
+        self._remove_idle(sequence)
+        self.promised_bytes += more_bytes
+        self.own_last_page(sequence)
+        for page in sequence.pages:
+            page.runners += 1
+        sequence.running = True
+        sequence.promised_pages = whole + new_pages
+        self.prefixes.claim(sequence)
+        return True
+
+    def promise(self, sequence: Sequence, tokens: int) -> bool:
+        """Whether a running sequence may grow to so many tokens."""
+        more_pages = pages_for(tokens) - sequence.promised_pages
+        if more_pages <= 0:
+            return True
+        more_bytes = more_pages * _new_page_bytes(sequence.version)
+        if self.promised_bytes + more_bytes > self.budget_bytes:
+            return False
+        self.promised_bytes += more_bytes
+        sequence.promised_pages += more_pages
+        return True
+
+    def grow(self, sequence: Sequence, tokens: int) -> bool:
+        """Never fails for what was promised."""
+        while len(sequence.pages) * PAGE_TOKENS < tokens:
+            if not self._make_room(_new_page_bytes(sequence.version), sequence):
+                return False
+            self._put_new(sequence, len(sequence.pages), sequence.version.trunk.new_page())
+        return True
+
+    def own_last_page(self, sequence: Sequence) -> None:
+        """Before it writes on: a page that is only partly settled may be another's, so it is copied."""
+        index, filled = divmod(sequence.settled, PAGE_TOKENS)
+        if filled:
+            self._put_new(sequence, index, sequence.version.trunk.copy_page(sequence.pages[index].memory))
+            self.prefixes.publish(sequence)
+            self._make_room(0, sequence)
+
+    def rest(self, sequence: Sequence, now: float) -> None:
+        """A running sequence becomes idle."""
+        version = sequence.version
+        self.prefixes.unclaim(sequence)
+        self.prefixes.publish(sequence)
+        for page in sequence.pages:
+            page.runners -= 1
+            self.promised_bytes -= HOLDER_BYTES + (0 if page.runners else version.trunk.page_bytes)
+        self.promised_bytes -= (sequence.promised_pages - len(sequence.pages)) * _new_page_bytes(version)
+        sequence.running, sequence.promised_pages = False, 0
+        self._cut(sequence, pages_for(sequence.settled))
+        self.keep(sequence, now)
+
+    def forget(self, sequence: Sequence) -> None:
+        """An idle sequence gives up its KV."""
+        self._remove_idle(sequence)
+        self._cut(sequence, 0)
+        sequence.settled = 0
+
+    def expire(self, unused_since: float) -> None:
+        while self._idle and (oldest := next(iter(self._idle))).used_at < unused_since:
+            self.forget(oldest)
+
+    def retire(self, kept: Container[str]) -> None:
+        for sequence in [sequence for sequence in self._idle if sequence.version.id not in kept]:
+            self.forget(sequence)
+
+    def _make_room(self, more_bytes: int, sequence: Sequence) -> bool:
+        while self.used_bytes + more_bytes > self.budget_bytes:
+            oldest = next((other for other in self._idle if other is not sequence), None)
+            if oldest is None:
+                return False
+            self.forget(oldest)
+        return True
+
+    def _remove_idle(self, sequence: Sequence) -> None:
+        self._idle.pop(sequence, None)
+        if self.by_key.get(sequence.key) is sequence:
+            del self.by_key[sequence.key]
+
+    def _put_new(self, sequence: Sequence, index: int, memory: Page) -> None:
+        page = SharedPage(memory)
+        page.runners = int(sequence.running)
+        self.used_bytes += sequence.version.trunk.page_bytes
+        self._put(sequence, index, page)
+
+    def _put(self, sequence: Sequence, index: int, page: SharedPage) -> None:
+        page.holders += 1
+        self.used_bytes += HOLDER_BYTES
+        self._cut(sequence, index)
+        sequence.pages.append(page)
+        sequence.cache.pages.append(page.memory)
+
+    def _cut(self, sequence: Sequence, pages: int) -> None:
+        if len(sequence.pages) <= pages:
+            return
+        for page in sequence.pages[pages:]:
+            page.holders -= 1
+            self.used_bytes -= HOLDER_BYTES
+            if not page.holders:
+                self.used_bytes -= sequence.version.trunk.page_bytes
+                self.prefixes.withdraw(page)
+        del sequence.pages[pages:]
+        # A running batch may have the old cache, and must find in it no page that is another's by now.
+        sequence.cache = sequence.version.trunk.new_cache()
+        sequence.cache.pages += [page.memory for page in sequence.pages]
+
+
+def _new_page_bytes(version: Version) -> int:
+    return version.trunk.page_bytes + HOLDER_BYTES

@@ -1,0 +1,1 @@
+"""What to compute next, and what to make of the results."""

@@ -1,0 +1,100 @@
+"""Keeps the uneven timing of proofs, hedges and drafts out of the gaps between tokens.
+
+Each token is held a steady delay after its sampling, long enough for nearly every check. The delay doubles
+as a buffer: a token that was sampled late leaves sooner, and the following ones make that up. A reply pays
+the delay once. A stride is the time of one pass, and a burst the tokens that it yields.
+"""
+
+import math
+import statistics
+from bisect import bisect_left
+from collections import deque
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shoal.engine.plan.chat import Chat
+from shoal.engine.rules import Rules
+
+MOST_SAMPLES = 1024
+LEAST_SAMPLES = 32
+REMEMBERED_STRIDES = 64
+RISE = 0.05  # Each review. The buffer hides short slow spells, so gaps follow only longer ones.
+BURST_WEIGHT = 1 / 16
+
+
+class Recent:
+    """The last samples of some duration."""
+
+    def __init__(self) -> None:
+        self._times: deque[float] = deque(maxlen=MOST_SAMPLES)
+        self._samples: deque[float] = deque(maxlen=MOST_SAMPLES)
+
+    def add(self, sample_s: float, now: float) -> None:
+        self._times.append(now)
+        self._samples.append(sample_s)
+
+    def drop_before(self, time: float) -> None:
+        while len(self._times) > LEAST_SAMPLES and self._times[0] < time:
+            self._times.popleft()
+            self._samples.popleft()
+
+    def median_since(self, time: float) -> float:
+        count = max(len(self._times) - bisect_left(self._times, time), LEAST_SAMPLES)
+        return statistics.median(list(self._samples)[-count:] or [0.0])
+
+    def sorted(self) -> NDArray[np.float64]:
+        return np.sort(np.fromiter(self._samples or [0.0], np.float64))
+
+
+def quantile(ordered: NDArray[np.float64], share: float) -> float:
+    return float(ordered[int(share * len(ordered))])
+
+
+class Cadence:
+    def __init__(self, rules: Rules) -> None:
+        self.lags = Recent()  # From a token's sampling to its last check.
+        self.strides = Recent()
+        self.unpaced_gaps = Recent()  # Between the checks of a chat's tokens.
+        self.stride_s = 0.0  # The median of the latest.
+        self.delay_s = 0.0  # Without drafts.
+        self.mean_burst = 1.0
+        self._rules = rules
+        self._long_stride_s = 0.0
+
+    def add_burst(self, chat: Chat, tokens: int) -> None:
+        chat.mean_burst += BURST_WEIGHT * (tokens - chat.mean_burst)
+        self.mean_burst += BURST_WEIGHT**2 * (tokens - self.mean_burst)
+
+    def review(self, now: float) -> None:
+        rules = self._rules
+        for recent in self.lags, self.strides, self.unpaced_gaps:
+            recent.drop_before(now - REMEMBERED_STRIDES * self.stride_s)
+        lags_s, strides_s = self.lags.sorted(), self.strides.sorted()
+        self.stride_s = self.strides.median_since(now - 2 * self.stride_s)
+        # A fault's pause is no jitter.
+        strides_s = strides_s.clip(max=2 * quantile(strides_s, 0.5))
+        lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.stride_s)
+        deviation_s = float(strides_s.std())
+        # Tokens that need not wait for a check are not held for the buffer's sake.
+        self.delay_s = lag_s + rules.buffer_deviations * deviation_s if lag_s else 0.0
+        long_s, last_s = float(strides_s.mean()) + rules.stretch_deviations * deviation_s, self._long_stride_s
+        self._long_stride_s = last_s + RISE * (long_s - last_s) if 0 < last_s < long_s else long_s
+
+    def release_at(self, chat: Chat, is_complete: bool) -> float:
+        """When its next token should leave. `is_complete`: all of its tokens are checked."""
+        rules, tape = self._rules, chat.tape
+        if not rules.paced:
+            return -math.inf
+        last_at = chat.released_at
+        burst = max(chat.mean_burst, chat.burst)
+        soonest = (
+            -math.inf if last_at == math.inf else last_at + min(chat.stride_s, self.stride_s) / burst / 2
+        )
+        if is_complete:
+            return soonest
+        burstiness = min(chat.mean_burst - 1, 1)
+        delay_s = self.delay_s + burstiness * rules.burst_buffer_strides * self.stride_s
+        longest_gap_s = self._long_stride_s * (1 + burstiness * rules.burst_stretch) / chat.mean_burst
+        sampled_at = tape.sampled_at[tape.released - tape.prompt_tokens]
+        return max(soonest, min(sampled_at + delay_s, last_at + longest_gap_s))

@@ -1,0 +1,140 @@
+"""A chat, and its passes: runs of tokens on their way through the layers."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from shoal.engine.drafter import Guesser
+from shoal.engine.kv.sequence import Sequence
+from shoal.engine.link import Link
+from shoal.model.text.options import Options
+from shoal.model.text.sampler import Sampler
+from shoal.model.trunk.forward import Hidden
+from shoal.wire.chat_messages import Start, Token
+from shoal.wire.peers import Message
+
+
+class Listener(NamedTuple):
+    link: Link
+    stream: int
+
+
+class Record:
+    """How a drafter's guesses have turned out, against the chances that it gave them."""
+
+    __slots__ = ("expected", "kept")
+
+    def __init__(self) -> None:
+        self.kept = self.expected = 0.0
+
+    def fade(self, left: float) -> None:
+        self.kept *= left
+        self.expected *= left
+
+    def trust(self, prior: float, weight: float) -> float:
+        """What to multiply its chances by."""
+        return min((self.kept + prior * weight) / (self.expected + weight), 1.0)
+
+
+class Chat:
+    def __init__(self, request: Start, sequence: Sequence) -> None:
+        self.request, self.sequence = request, sequence
+        self.tape, self.version = sequence.tape, sequence.version
+        self.most_tokens = len(request.prompt) + request.max_tokens
+        self.sampler = Sampler(
+            self.version.vocabulary,
+            len(request.prompt),
+            request.seed,
+            request.temperature,
+            request.top_p,
+            request.options,
+        )
+        self.samples_slowly = bool(request.options and Options.unpack(request.options).grammar)
+        self.listeners: dict[Listener, int] = {}  # Each with the number of reply tokens that it has.
+        self.unheard_since: float | None = None
+
+        self.turn = (False, 0)  # Prompts are computed in this order: whether it is long, and a serial.
+        self.new_tokens = 0  # Those that had no KV when it was let in.
+        self.cached_tokens = 0
+        self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.
+        self.fed = 0  # How many tokens have KV or a pass.
+        self.passes: deque[Pass] = deque()  # In order, until they are checked.
+
+        self.guesser: Guesser | None = None
+        self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
+        self.record = Record()
+
+        self.stride_s = 0.0  # How long its last reply pass took.
+        self.burst = 0  # The tokens that have come of the newest real token and its drafts.
+        self.mean_burst = 1.0
+        self.checked_at: float | None = None
+        # The reader of a reply that has moved here has waited long enough.
+        self.released_at = -math.inf if self.tape.picks else math.inf
+        self.release_at = math.inf  # When its next one will, if that is checked.
+
+    @property
+    def sampled_all(self) -> bool:
+        tape = self.tape
+        if not tape.picks:
+            return False
+        return tape.sampled >= self.most_tokens or self.sampler.ends(tape.picks[-1].token, tape.sampled - 1)
+
+    @property
+    def unread_tokens(self) -> int:
+        """Before it is let in: how many have no KV."""
+        return self.tape.checked - self.sequence.settled
+
+    def say(self, message: Callable[[int], Message]) -> None:
+        """Sends each listener the message for its stream."""
+        for link, stream in self.listeners:
+            link.send(message(stream))
+
+    def tell(self) -> None:
+        """Sends each listener the released tokens that it lacks."""
+        picks, released = self.tape.picks, self.tape.released - self.tape.prompt_tokens
+        for listener, has in self.listeners.items():
+            for pick in picks[has:released]:
+                listener.link.send(Token(listener.stream, *pick))
+            self.listeners[listener] = max(has, released)
+
+
+class Pass:
+    __slots__ = (
+        "began_at",
+        "chat",
+        "end",
+        "failed",
+        "finished_at",
+        "following",
+        "hidden",
+        "is_reply",
+        "jobs",
+        "layer",
+        "leads",
+        "live",
+        "mixed",
+        "previous",
+        "scored",
+        "start",
+        "weight",
+    )
+
+    def __init__(self, chat: Chat, start: int, end: int, now: float) -> None:
+        tape = chat.tape
+        self.chat, self.start, self.end, self.began_at = chat, start, end, now
+        self.hidden: Hidden = chat.version.trunk.embed(tape.tokens[start:end])
+        self.is_reply = start >= chat.read_until
+        self.scored = max(end - max(start, tape.sampled - 1), 0)  # How many of its last rows need logits.
+        self.leads = start < tape.sampled <= end  # It has the newest real token.
+        # Its work at one layer, in rows without attention. Reading the weights costs about two.
+        self.weight = 2 + (end - start) * (1 + start / chat.version.shape.hidden)
+        self.layer = 0  # Its next. The head counts as the layer after the last.
+        self.mixed: bytes | None = None  # The experts' output for the layer before, once it has come.
+        self.jobs: set[int] = set()  # Those that are unanswered or unchecked.
+        self.finished_at: float | None = None
+        self.failed = False  # Its grammar did. That counts only once the logits are checked.
+        self.live = True
+        # A pass may enter a layer only when the one before it has left that layer.
+        self.previous: Pass | None = None
+        self.following: Pass | None = None

@@ -1,0 +1,204 @@
+"""An engine's chats, from their start to their end: joining, resuming, refusing and stopping them."""
+
+from collections.abc import Callable
+from typing import Literal
+
+from shoal.engine.drafter import Drafter
+from shoal.engine.kv.mirror import Copies, FirstCopy, Holds, Mirrors, NextCopy
+from shoal.engine.kv.pages import Pages
+from shoal.engine.kv.sequence import Sequence
+from shoal.engine.link import Link
+from shoal.engine.plan.cadence import Cadence, quantile
+from shoal.engine.plan.chat import Chat, Listener
+from shoal.engine.plan.door import Door
+from shoal.engine.plan.drafting import Drafting
+from shoal.engine.plan.outlet import Outlet
+from shoal.engine.plan.scheduler import Scheduler
+from shoal.engine.remote.gauge import Gauge
+from shoal.engine.remote.routes import Routes
+from shoal.engine.rules import Rules
+from shoal.engine.version import Version
+from shoal.model.text.sampler import Pick
+from shoal.wire.chat_messages import Failed, Mirror, Queued, Start, Started, Stop
+
+FULLNESS_STRIDES = 2  # A change of the bar shows in the fleet's load a stride later.
+
+
+class Chats:
+    def __init__(
+        self, kv_bytes: int, rules: Rules, routes: Routes, drafter: Drafter | None, wake: Callable[[], None]
+    ) -> None:
+        self.versions: dict[str, Version] = {}
+        self.by_key: dict[bytes, Chat] = {}
+        self.pages = Pages(kv_bytes)
+        self.mirrors = Mirrors(rules)
+        self._copies = Copies(self.pages, self.versions)
+        self._cadence = Cadence(rules)
+        self._drafting = Drafting(rules, drafter)
+        self.scheduler = Scheduler(rules, routes, self.pages, self._cadence, self._drafting, self)
+        self.door = Door(rules, self.pages, self.scheduler)
+        self.outlet = Outlet(self._cadence, self._end)
+        self._rules, self._wake = rules, wake
+        self._listening: dict[Listener, Chat] = {}
+        self._refusals = 0
+
+    def start(self, link: Link, request: Start, now: float) -> None:
+        listener = Listener(link, request.stream)
+        if chat := self.by_key.get(request.key):
+            self._join(chat, listener, request)
+            return
+        version = self.versions.get(request.version)
+        if version is None:
+            link.send(Failed(request.stream, "version"))
+            return
+        if len(request.prompt) + request.max_tokens > self.pages.context(version):
+            link.send(Failed(request.stream, "full"))
+            return
+        is_new = request.key not in self.pages.by_key
+        chat = self._open(request, version, now)
+        if (retry_after_s := self.door.refusal_s(chat)) is not None:
+            self._refusals += 1
+            if is_new:
+                self.pages.forget(chat.sequence)
+            link.send(Failed(request.stream, "busy", retry_after_s))
+            return
+        self.by_key[request.key] = chat
+        self._listen(chat, listener, request)
+        if chat.sampled_all:
+            link.send(Started(request.stream, chat.tape.prompt_tokens))
+            chat.tell()
+            self._end(chat, now)
+        else:
+            self.door.enter(chat, now)
+            chat.tell()
+
+    def stop(self, link: Link, stop: Stop, now: float) -> None:
+        chat = self._stop_listening(Listener(link, stop.stream), now)
+        if chat and not chat.listeners:
+            self._end(chat, now)
+
+    def set_mirror(self, link: Link, change: Mirror, now: float) -> None:
+        if chat := self._listening.get(Listener(link, change.stream)):
+            self.mirrors.follow(chat.sequence, change.mirror)
+
+    def take_copy(self, link: Link, copy: FirstCopy | NextCopy, now: float) -> None:
+        answer: Holds | None
+        if copy.key in self.by_key:
+            answer = Holds(copy.key, copy.attempt, None)
+        elif isinstance(copy, FirstCopy):
+            answer = self._copies.take_first(copy, now)
+        else:
+            answer = self._copies.take_next(copy, now)
+        if answer:
+            link.send(answer)
+
+    def on_close(self, link: Link, now: float) -> None:
+        self.mirrors.on_close(link)
+        for listener in [listener for listener in self._listening if listener.link is link]:
+            self._stop_listening(listener, now)
+
+    def retire(self, kept: set[str], now: float) -> None:
+        """A chat on another version cannot go on here."""
+        for chat in [chat for chat in self.by_key.values() if chat.version.id not in kept]:
+            self._fail(chat, "version", now)
+        for version in self.versions.keys() - kept:
+            del self.versions[version]
+        self.door.retire(kept)
+        self.pages.retire(kept)
+
+    def review(self, gauge: Gauge, busy: float, elapsed_s: float, now: float) -> None:
+        for chat in list(self.by_key.values()):
+            if chat.unheard_since is not None and now - chat.unheard_since > self._rules.unheard_s:
+                self._end(chat, now)
+        self.pages.expire(now - self._rules.idle_kept_s)
+        self._cadence.review(now)
+        stride_s = self._cadence.stride_s
+        fullness = 1.0 if self.door.is_holding else max(gauge.fullness, busy)
+        self._drafting.review(fullness, elapsed_s / (elapsed_s + FULLNESS_STRIDES * stride_s or 1))
+        self.door.review(gauge, stride_s, elapsed_s, now)
+
+    def metrics(self) -> dict[str, float]:
+        unpaced_gaps_s = self._cadence.unpaced_gaps.sorted()
+        return {
+            "chats": len(self.by_key),
+            "waiting_chats": self.door.waiting,
+            "refusals_total": self._refusals,
+            "door_wait_seconds": self.door.longest_wait_s,
+            "window_tokens": self.door.window_tokens,
+            "kv_bytes": self.pages.used_bytes,
+            "kv_promised_bytes": self.pages.promised_bytes,
+            "tokens_total": self.outlet.released_tokens,
+            "work_tokens_total": self.scheduler.work_tokens,
+            "recomputed_tokens_total": self.door.recomputed_tokens,
+            "rollbacks_total": self.scheduler.rollbacks,
+            "drafts_total": self._drafting.drafts,
+            "drafts_kept_total": self._drafting.kept_drafts,
+            "draft_bar": min(self._drafting.bar, 1.0),
+            "stride_seconds": self._cadence.stride_s,
+            "release_delay_seconds": self._cadence.delay_s,
+            "unpaced_gap_p50_seconds": quantile(unpaced_gaps_s, 0.5),
+            "unpaced_gap_p99_seconds": quantile(unpaced_gaps_s, 0.99),
+        }
+
+    def on_checked(self, chat: Chat, now: float) -> None:
+        self.outlet.release(chat, now)
+
+    def on_outgrown(self, chat: Chat, now: float) -> None:
+        """It waits at the head of the queue for more. Its KV stays, unless running chats need the room."""
+        self.door.leave(chat, now)
+        self.door.enter(chat, now)
+
+    def on_grammar_failed(self, chat: Chat, now: float) -> None:
+        self._fail(chat, "grammar", now)
+
+    def on_late_drafts(self) -> None:
+        self._wake()
+
+    def _open(self, request: Start, version: Version, now: float) -> Chat:
+        """Goes on from the front's tokens or from an earlier attempt here, whichever got further."""
+        sequence = self.pages.by_key.get(request.key)
+        if sequence is None:
+            sequence = Sequence(request.key, request.account, version, request.prompt)
+        self._copies.close(sequence)
+        # Only the digest at a reply's end is ever shown, and the end is not among these.
+        picks = [Pick(token, b"") for token in request.reply[:-1]]
+        picks += [Pick(token, request.digest) for token in request.reply[-1:]]
+        sequence.tape.restore(picks, 0)
+        self.pages.reuse(sequence, now)
+        return Chat(request, sequence)
+
+    def _join(self, chat: Chat, listener: Listener, request: Start) -> None:
+        self._listen(chat, listener, request)
+        if chat.sequence.running:
+            listener.link.send(Started(listener.stream, chat.cached_tokens))
+        else:
+            listener.link.send(Queued(listener.stream, self.door.wait_s(chat)))
+        chat.tell()
+
+    def _listen(self, chat: Chat, listener: Listener, request: Start) -> None:
+        chat.listeners[listener] = len(request.reply)
+        chat.unheard_since = None
+        self._listening[listener] = chat
+        self.mirrors.follow(chat.sequence, request.mirror)
+
+    def _stop_listening(self, listener: Listener, now: float) -> Chat | None:
+        chat = self._listening.pop(listener, None)
+        if chat:
+            del chat.listeners[listener]
+            if not chat.listeners:
+                chat.unheard_since = now
+        return chat
+
+    def _fail(self, chat: Chat, cause: Literal["version", "grammar"], now: float) -> None:
+        chat.say(lambda stream: Failed(stream, cause))
+        self._end(chat, now)
+
+    def _end(self, chat: Chat, now: float) -> None:
+        del self.by_key[chat.request.key]
+        for listener in chat.listeners:
+            del self._listening[listener]
+        self.outlet.stop(chat)
+        self.door.leave(chat, now)
+        self.mirrors.end(chat.sequence)
+        if not chat.sequence.settled:
+            self.pages.forget(chat.sequence)

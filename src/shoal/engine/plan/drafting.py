@@ -1,0 +1,80 @@
+"""Which guesses are worth their rows. The bar for a chain's chance rises as the fleet fills."""
+
+import logging
+import math
+from collections.abc import Sequence
+
+from shoal.engine.drafter import Drafter, Guess, Offer
+from shoal.engine.plan.chat import Chat, Record
+from shoal.engine.rules import Rules
+
+log = logging.getLogger(__name__)
+
+# A record counts for as much as trust in the drafter when it has this many expected hits.
+CHAT_DOUBT, ENGINE_DOUBT = 4.0, 16.0
+CHAT_MEMORY, ENGINE_MEMORY = 0.98, 0.998  # What is left of a record after one of its passes.
+
+
+class Drafting:
+    def __init__(self, rules: Rules, drafter: Drafter | None) -> None:
+        self.bar = rules.least_bar
+        self.drafts = self.kept_drafts = 0
+        self._rules, self._drafter = rules, drafter
+        self._record = Record()
+        self._fullness = 0.0
+
+    def review(self, fullness: float, weight: float) -> None:
+        """`weight` is the share of the past to forget."""
+        rules = self._rules
+        self._fullness += weight * (fullness - self._fullness)
+        risen = (self._fullness / rules.drafts_end_at) ** rules.bar_power
+        self.bar = math.inf if risen >= 1 else rules.least_bar + (1 - rules.least_bar) * risen
+
+    def open(self, chat: Chat) -> None:
+        try:
+            chat.guesser = self._drafter.open(chat.request) if self._drafter else None
+        except Exception:
+            log.exception("the drafter failed")
+
+    def close(self, chat: Chat) -> None:
+        guesser, chat.guesser = chat.guesser, None
+        try:
+            if guesser:
+                guesser.close()
+        except Exception:
+            log.exception("the drafter failed")
+
+    def ask(self, chat: Chat, offer: Offer) -> None:
+        most = min(self._rules.most_drafts, chat.most_tokens - chat.tape.sampled - 1)
+        chat.record.fade(CHAT_MEMORY)
+        self._record.fade(ENGINE_MEMORY)
+        bar = self.bar / self._trust(chat)
+        if chat.guesser and most > 0 and bar <= 1:
+            try:
+                chat.guesser.guess(chat.tape.tokens, most, bar, offer)
+            except Exception:
+                log.exception("the drafter failed")
+                self.close(chat)
+
+    def cut(self, chat: Chat, guesses: Sequence[Guess]) -> list[Guess]:
+        """The start of the chain that is likely enough, by the drafter's chances and by its record."""
+        most = min(self._rules.most_drafts, chat.most_tokens - chat.tape.sampled - 1)
+        trust = self._trust(chat)
+        chain: list[Guess] = []
+        all_right = 1.0
+        for token, chance in guesses[:most]:
+            all_right *= trust * chance
+            if not (0 <= token < chat.version.shape.vocab and 0 < chance <= 1 and all_right >= self.bar):
+                break
+            chain.append(Guess(int(token), chance))
+        self.drafts += len(chain)
+        return chain
+
+    def judge(self, chat: Chat, chance: float, kept: bool) -> None:
+        self.kept_drafts += kept
+        for record in chat.record, self._record:
+            record.kept += kept
+            record.expected += chance
+
+    def _trust(self, chat: Chat) -> float:
+        return chat.record.trust(self._record.trust(1.0, ENGINE_DOUBT), CHAT_DOUBT)

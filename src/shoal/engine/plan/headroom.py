@@ -1,0 +1,48 @@
+"""How many chats may run before one more would wreck their gap."""
+
+import math
+
+from shoal.engine.remote.gauge import Gauge
+from shoal.engine.rules import Rules
+
+AVERAGED_STRIDES = 8
+REMEMBERED_S = 30.0
+LONGEST_RETRY_S = 60.0
+
+
+class Headroom:
+    def __init__(self, rules: Rules) -> None:
+        self.most_chats = math.inf
+        self._rules = rules
+        self._mean_chats = 0.0
+        self._quickest_s = math.inf  # The shortest stride. It is forgotten only while there are few chats.
+        self._ends = 0.0
+
+    def review(self, gauge: Gauge, stride_s: float, chats: int, elapsed_s: float) -> None:
+        """The gap is taken to grow in proportion to the chats, once it is halfway to being wrecked."""
+        rules = self._rules
+        self._ends *= math.exp(-elapsed_s / REMEMBERED_S)
+        if not stride_s:
+            self._mean_chats = chats
+            return
+        self._mean_chats += (chats - self._mean_chats) * min(elapsed_s / (AVERAGED_STRIDES * stride_s), 1)
+        # Dispatchers know nothing of the trunk's time, nor of the way to them.
+        self._quickest_s = min(self._quickest_s, stride_s)
+        if chats <= rules.always_room_for:
+            self._quickest_s += (stride_s - self._quickest_s) * min(elapsed_s / REMEMBERED_S, 1)
+        idle_gap_s = max(gauge.idle_gap_s, self._quickest_s)
+        wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
+        if stride_s < wrecked_s / 2:
+            self.most_chats = math.inf
+        else:
+            self.most_chats = max(self._mean_chats * wrecked_s / stride_s, rules.always_room_for)
+
+    def on_end(self) -> None:
+        self._ends += 1
+
+    def wait_s(self, chats: int) -> float:
+        """Until enough of so many chats have ended to leave room for one more."""
+        excess = chats + 1 - self.most_chats
+        if excess <= 0:
+            return 0.0
+        return min(excess * REMEMBERED_S / (self._ends + 1), LONGEST_RETRY_S)

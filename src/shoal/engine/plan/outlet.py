@@ -1,0 +1,52 @@
+"""Hands checked tokens to their listeners, each at its time."""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+
+from shoal.engine.plan.cadence import Cadence
+from shoal.engine.plan.chat import Chat
+
+
+class Outlet:
+    def __init__(self, cadence: Cadence, on_end: Callable[[Chat, float], None]) -> None:
+        self.released_tokens = 0
+        self._cadence, self._on_end = cadence, on_end
+        self._alarms: list[tuple[float, int, Chat]] = []  # A heap.
+        self._serial = itertools.count()
+
+    @property
+    def due_at(self) -> float:
+        return self._alarms[0][0] if self._alarms else math.inf
+
+    def release_due(self, now: float) -> None:
+        while self._alarms and self._alarms[0][0] <= now:
+            due_at, _, chat = heapq.heappop(self._alarms)
+            if chat.release_at == due_at:
+                self._release_one(chat, now)
+                self.release(chat, now)
+
+    def release(self, chat: Chat, now: float) -> None:
+        """More of its tokens may be checked. The chat ends with its last."""
+        tape = chat.tape
+        is_complete = tape.checked == tape.sampled and chat.sampled_all
+        while tape.released < tape.checked:
+            due_at = self._cadence.release_at(chat, is_complete)
+            if due_at > now:
+                if due_at < chat.release_at:
+                    chat.release_at = due_at
+                    heapq.heappush(self._alarms, (due_at, next(self._serial), chat))
+                return
+            self._release_one(chat, now)
+        if is_complete:
+            self._on_end(chat, now)
+
+    def stop(self, chat: Chat) -> None:
+        chat.release_at = math.inf
+
+    def _release_one(self, chat: Chat, now: float) -> None:
+        chat.tape.released += 1
+        chat.released_at, chat.release_at = now, math.inf
+        self.released_tokens += 1
+        chat.tell()

@@ -1,0 +1,112 @@
+"""The passes that can be computed now, and the batches that are planned from them."""
+
+import heapq
+import itertools
+import math
+from typing import NamedTuple
+
+from shoal.engine.plan.chat import Pass
+from shoal.engine.run.batch import Sampling, Work
+
+COST_MEMORY = 0.95  # After each batch.
+
+
+class Batch(NamedTuple):
+    is_urgent: bool
+    advancing: list[Pass]
+    sampling: list[Pass]
+    work: Work
+    weight: float
+    expected_s: float
+
+
+class Cost:
+    """Learns how long a batch of some weight takes."""
+
+    def __init__(self) -> None:
+        self.unit_s = math.inf
+        self._took_s = self._weight = 0.0
+
+    def learn(self, weight: float, took_s: float) -> None:
+        self._took_s = COST_MEMORY * self._took_s + took_s
+        self._weight = COST_MEMORY * self._weight + weight
+        self.unit_s = self._took_s / self._weight
+
+
+class Ready:
+    """Replies and prompts are batched apart, so that a reply never waits for a prompt's batch.
+
+    An urgent batch and another may run at once. A position of a chat is only ever written by one kind.
+    """
+
+    def __init__(self) -> None:
+        self.replies: list[Pass] = []
+        self.prompts: list[tuple[tuple[bool, int], int, int, Pass]] = []  # A heap.
+        self._serial = itertools.count()
+        self._costs = {True: Cost(), False: Cost()}
+
+    def add(self, pass_: Pass) -> None:
+        chat = pass_.chat
+        if not pass_.is_reply:
+            heapq.heappush(self.prompts, (chat.turn, pass_.start, next(self._serial), pass_))
+        elif chat.samples_slowly and pass_.layer == chat.version.shape.layers:
+            heapq.heappush(self.prompts, ((False, 0), 0, next(self._serial), pass_))
+        else:
+            self.replies.append(pass_)
+
+    def plan_replies(self) -> Batch | None:
+        """All that are ready, of one version."""
+        passes = [pass_ for pass_ in self.replies if pass_.live]
+        if not passes:
+            self.replies = []
+            return None
+        version = passes[0].chat.version
+        self.replies = [pass_ for pass_ in passes if pass_.chat.version is not version]
+        if self.replies:
+            passes = [pass_ for pass_ in passes if pass_.chat.version is version]
+        return self._batch(True, passes)
+
+    def plan_prompts(self, budget_s: float) -> Batch | None:
+        """In their turn, as many as fit the budget, and at least one."""
+        passes: list[Pass] = []
+        unit_s = self._costs[False].unit_s
+        while self.prompts:
+            pass_ = self.prompts[0][-1]
+            if pass_.live:
+                budget_s -= pass_.weight * unit_s
+                if passes and (budget_s < 0 or pass_.chat.version is not passes[0].chat.version):
+                    break
+                passes.append(pass_)
+            heapq.heappop(self.prompts)
+        return self._batch(False, passes) if passes else None
+
+    def learn(self, batch: Batch, took_s: float) -> None:
+        if batch.weight < math.inf:
+            self._costs[batch.is_urgent].learn(batch.weight, took_s)
+
+    def _batch(self, is_urgent: bool, passes: list[Pass]) -> Batch:
+        version = passes[0].chat.version
+        shape = version.shape
+        work = Work(version.trunk, [], [])
+        advancing, sampling = [], []
+        weight = 0.0
+        for pass_ in passes:
+            chat = pass_.chat
+            if pass_.layer < shape.layers:
+                advancing.append(pass_)
+                work.steps.append((chat.sequence.cache, pass_.hidden, pass_.start, pass_.layer, pass_.mixed))
+                weight += pass_.weight
+            else:
+                sampling.append(pass_)
+                work.samplings.append(_sampling(pass_))
+                weight += math.inf if chat.samples_slowly else (2 + pass_.scored) * version.head_weight
+        expected_s = weight * self._costs[is_urgent].unit_s if weight < math.inf else weight
+        return Batch(is_urgent, advancing, sampling, work, weight, expected_s)
+
+
+def _sampling(pass_: Pass) -> Sampling:
+    chat, tape = pass_.chat, pass_.chat.tape
+    assert pass_.mixed is not None and tape.sampled == pass_.end - pass_.scored + 1
+    return Sampling(
+        pass_.hidden, pass_.mixed, pass_.scored, chat.sampler, tape.tokens.copy(), tape.sampled, tape.digest
+    )

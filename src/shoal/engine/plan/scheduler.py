@@ -1,0 +1,244 @@
+"""Moves each chat's passes through the layers, and commits what comes of them. No chat waits for another.
+
+Nothing is settled, and so released, shared or mirrored, until every result under it is checked.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import Protocol
+
+from shoal.engine.drafter import Guess
+from shoal.engine.kv.pages import Pages
+from shoal.engine.plan.cadence import Cadence
+from shoal.engine.plan.chat import Chat, Pass
+from shoal.engine.plan.drafting import Drafting
+from shoal.engine.plan.ready import Batch, Ready
+from shoal.engine.remote.jobs import Jobs
+from shoal.engine.remote.routes import Routes
+from shoal.engine.rules import Rules
+from shoal.engine.run.batch import Results
+from shoal.model.text.sampler import Pick
+from shoal.model.trunk.forward import PAGE_TOKENS
+from shoal.wire.chat_messages import Waiting
+
+
+class Events(Protocol):
+    def on_checked(self, chat: Chat, now: float) -> None:
+        """More of its tokens are."""
+
+    def on_outgrown(self, chat: Chat, now: float) -> None:
+        """It has no memory for its next token, and no pass."""
+
+    def on_grammar_failed(self, chat: Chat, now: float) -> None: ...
+
+    def on_late_drafts(self) -> None:
+        """There is work to plan, though no message has come."""
+
+
+class Scheduler:
+    def __init__(
+        self, rules: Rules, routes: Routes, pages: Pages, cadence: Cadence, drafting: Drafting, events: Events
+    ) -> None:
+        self.jobs = Jobs(routes, self)
+        self.ready = Ready()
+        self.prompts_moved = False  # So the door may be able to send more.
+        self.rollbacks = 0
+        self.work_tokens = 0
+        self._rules, self._pages, self._cadence = rules, pages, cadence
+        self._drafting, self._events = drafting, events
+
+    def begin(self, chat: Chat, now: float) -> None:
+        """A chat is let in. The door feeds its prompt, unless that is little enough to go as a reply."""
+        settled = chat.sequence.settled
+        chat.fed, chat.new_tokens = settled, chat.unread_tokens
+        is_reply = chat.new_tokens <= (self._rules.pass_tokens if chat.tape.picks else 1)
+        chat.read_until = settled if is_reply else chat.tape.checked
+        chat.mean_burst = self._cadence.mean_burst
+        self._drafting.open(chat)
+        self._reply(chat, now)
+
+    def read(self, chat: Chat, now: float) -> int:
+        """Starts the prompt's next pass, unless two still wait for the trunk. Returns its tokens."""
+        if len(chat.passes) > 1 and chat.passes[-2].layer == 0:
+            return 0
+        pass_ = self._start_pass(chat, min(chat.fed + self._rules.pass_tokens, chat.read_until), now)
+        return pass_.end - pass_.start
+
+    def stop(self, chat: Chat) -> None:
+        self._cut_back(chat, chat.sequence.settled, chat.tape.checked)
+        self._drafting.close(chat)
+
+    def commit(self, batch: Batch, results: Results, now: float) -> None:
+        for pass_, rows in zip(batch.advancing, results.rows, strict=True):
+            if pass_.live:
+                self._commit_rows(pass_, rows, now)
+        for pass_, picks in zip(batch.sampling, results.picks, strict=True):
+            if pass_.live:
+                self._commit_picks(pass_, picks, now)
+
+    def on_mixed(self, pass_: Pass, mixed: bytes) -> None:
+        pass_.mixed = mixed
+        if pass_.previous is None or pass_.previous.layer > pass_.layer:
+            self.ready.add(pass_)
+
+    def on_checked(self, pass_: Pass, now: float) -> None:
+        if pass_.finished_at is not None:
+            if pass_.is_reply:
+                self._cadence.lags.add(now - pass_.finished_at, now)
+            self._settle(pass_.chat, now)
+
+    def on_wrong(self, pass_: Pass, now: float) -> None:
+        chat = pass_.chat
+        self.rollbacks += 1
+        self._cut_back(chat, pass_.start, max(pass_.start + 1, chat.tape.checked))
+        chat.tape.truncate(chat.tape.sampled)
+        self.prompts_moved = True
+        self._reply(chat, now)
+
+    def on_stuck(self, pass_: Pass, slice_name: str) -> None:
+        pass_.chat.say(lambda stream: Waiting(stream, slice_name))
+
+    def _reply(self, chat: Chat, now: float) -> None:
+        """Starts a pass for the newest token and its drafts, if that token has none."""
+        tape = chat.tape
+        if not chat.read_until <= chat.fed < tape.sampled or chat.sampled_all:
+            return
+        if tape.sampled - tape.checked >= self._rules.most_unchecked_tokens:
+            return
+        if not self._pages.promise(chat.sequence, tape.sampled):
+            if not chat.passes:
+                self._events.on_outgrown(chat, now)
+            return
+        if dictated := chat.sampler.dictated(tape.sampled):
+            self._draft(chat, dictated[: min(self._rules.pass_tokens, chat.most_tokens - tape.sampled) - 1])
+        elif chat.guesser:
+            self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
+        self._start_pass(chat, tape.drafted, now)
+
+    def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
+        tape = chat.tape
+        if not (chat.guesser and tape.sampled == tape.drafted == position) or chat.sampled_all:
+            return
+        chain = self._drafting.cut(chat, guesses)
+        if chain and self._draft(chat, [guess.token for guess in chain]):
+            chat.chances = {at: guess.chance for at, guess in enumerate(chain, position)}
+            if chat.fed == position:  # They are late, and follow the newest token through the layers.
+                self._start_pass(chat, tape.drafted, chat.passes[-1].began_at)
+                self._events.on_late_drafts()
+
+    def _draft(self, chat: Chat, tokens: list[int]) -> bool:
+        fits = self._pages.promise(chat.sequence, chat.tape.drafted + len(tokens))
+        if fits:
+            chat.tape.tokens += tokens
+        return fits
+
+    def _start_pass(self, chat: Chat, end: int, now: float) -> Pass:
+        self._pages.grow(chat.sequence, end)
+        pass_ = Pass(chat, chat.fed, end, now)
+        if chat.passes and (previous := chat.passes[-1]).finished_at is None:
+            pass_.previous, previous.following = previous, pass_
+        if pass_.previous is None or pass_.previous.layer > 0:
+            self.ready.add(pass_)
+        chat.passes.append(pass_)
+        chat.fed = end
+        return pass_
+
+    def _commit_rows(self, pass_: Pass, rows: bytes, now: float) -> None:
+        layer, count = pass_.layer, pass_.end - pass_.start
+        pass_.layer, pass_.mixed = layer + 1, None
+        if pass_.following:
+            self._let_follow(pass_.following, layer)
+        if layer == 0 and not pass_.is_reply:
+            self.prompts_moved = True
+        if pass_.layer < pass_.chat.version.shape.layers:
+            self.jobs.ask(pass_, layer, rows, count, now)
+        elif pass_.scored:
+            # The last layer's experts feed nothing but the logits.
+            self.jobs.ask(pass_, layer, rows[-(len(rows) // count) * pass_.scored :], pass_.scored, now)
+        else:
+            self._finish(pass_, now)
+
+    def _commit_picks(self, pass_: Pass, picks: list[Pick], now: float) -> None:
+        chat, tape = pass_.chat, pass_.chat.tape
+        was_drafted = False
+        for pick in picks:
+            was_drafted = tape.expects(pick.token)
+            if chance := chat.chances.pop(tape.sampled, None):
+                self._drafting.judge(chat, chance, was_drafted)
+            tape.append(pick, now)
+        self._time(pass_, len(picks), now)
+        rejected = pass_.scored - len(picks)
+        if not picks:
+            pass_.failed = True
+            self._cut_back(chat, pass_.end, tape.drafted)
+        elif rejected or not was_drafted or chat.sampled_all:
+            pass_.end -= rejected
+            self._cut_back(chat, pass_.end, tape.sampled)
+            if rejected:
+                self.jobs.reject(pass_, rejected)
+        elif pass_.following:
+            self._let_follow(pass_.following, pass_.layer)
+        self._reply(chat, now)
+        self._finish(pass_, now)
+
+    def _time(self, pass_: Pass, tokens: int, now: float) -> None:
+        chat = pass_.chat
+        if not pass_.is_reply:
+            return
+        if pass_.leads:
+            chat.stride_s = now - pass_.began_at
+            self._cadence.strides.add(chat.stride_s, now)
+            if chat.burst:
+                self._cadence.add_burst(chat, min(chat.burst, self._rules.most_drafts + 1))
+            chat.burst = 0
+        chat.burst += tokens
+
+    def _let_follow(self, following: Pass, layer: int) -> None:
+        """The pass before it has left this layer."""
+        if following.layer == layer and (following.mixed is not None or layer == 0):
+            self.ready.add(following)
+
+    def _finish(self, pass_: Pass, now: float) -> None:
+        pass_.finished_at = now
+        if following := pass_.following:
+            pass_.following = following.previous = None
+        if not pass_.jobs:
+            self.on_checked(pass_, now)
+
+    def _settle(self, chat: Chat, now: float) -> None:
+        sequence, tape, passes = chat.sequence, chat.tape, chat.passes
+        was_settled, was_checked = sequence.settled, tape.checked
+        while passes and passes[0].finished_at is not None and not passes[0].jobs:
+            if passes[0].failed:
+                self._events.on_grammar_failed(chat, now)
+                return
+            pass_ = passes.popleft()
+            sequence.settled = pass_.end
+            tape.checked = max(tape.checked, pass_.end + 1)
+        self.work_tokens += sequence.settled - was_settled
+        if was_settled < chat.read_until:
+            self.prompts_moved = True
+        if was_settled < chat.read_until or was_settled // PAGE_TOKENS < sequence.settled // PAGE_TOKENS:
+            self._pages.prefixes.publish(sequence)
+        self._reply(chat, now)
+        if tape.checked > was_checked:
+            self._time_checks(chat, tape.checked - was_checked, now)
+            self._events.on_checked(chat, now)
+
+    def _time_checks(self, chat: Chat, tokens: int, now: float) -> None:
+        for _ in range(tokens):
+            if chat.checked_at is not None:
+                self._cadence.unpaced_gaps.add(now - chat.checked_at, now)
+            chat.checked_at = now
+
+    def _cut_back(self, chat: Chat, fed: int, tokens: int) -> None:
+        """Abandons the passes from position `fed` on, and all but so many tokens."""
+        while chat.passes and chat.passes[-1].start >= fed:
+            pass_ = chat.passes.pop()
+            pass_.live = False
+            self.jobs.cancel(pass_)
+            if pass_.previous:
+                pass_.previous.following = None
+        chat.fed = fed
+        chat.chances.clear()
+        chat.tape.truncate(tokens)

@@ -1,0 +1,51 @@
+"""All of an engine's tuning. Seconds here are a reader's or a processor's; the fleet supplies the others."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, kw_only=True)
+class Rules:
+    # A step.
+    pass_tokens: int = 32
+    prompt_budget_s: float = 0.01  # Of one batch of prompts.
+    inline_replies_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
+    inline_prompts_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
+    most_unchecked_tokens: int = 64
+
+    # The door.
+    short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
+    long_share: float = 0.25  # Of the work on prompts, what short ones can never take from long ones.
+    window_units: float = 8.0  # Prompts in flight, as the fleet's work in so many units at every layer.
+    promised_tokens: int = 1024  # How much of a reply's memory is set aside at a time.
+    longest_wait_s: float = 600.0
+    most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
+    readable_gap_s: float = 0.25  # unless it is quicker than anyone reads.
+    always_room_for: int = 8
+
+    # Waiting for others.
+    unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
+    place_kept_s: float = 10.0  # At the door, for a retry.
+    notice_period_s: float = 2.0
+    idle_kept_s: float = 3600.0
+
+    # Releasing tokens.
+    paced: bool = True
+    checked_quantile: float = 0.995
+    buffer_deviations: float = 5.0
+    stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills.
+    burst_buffer_strides: float = 2.0  # More of both where drafts bring tokens in bursts.
+    burst_stretch: float = 0.25
+
+    # Drafts.
+    most_drafts: int = 6
+    least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
+    drafts_end_at: float = 0.95  # How full the fleet, or the engine, is.
+    bar_power: float = 3.0
+
+    # Mirrors.
+    mirrored: bool = True
+    tokens_worth_a_copy: int = 8  # A takeover computes those that are missing in one pass.
+    copy_bytes: int = 1 << 20
+    copy_bytes_a_tick: int = 8 << 20
+    most_unsent_bytes: int = 16 << 20
+    most_copies_again: int = 4  # A mirror that is short of memory would lose the chat for ever.

@@ -1,0 +1,56 @@
+"""A request's tokens, and how sure each is."""
+
+from shoal.model.text.sampler import Pick
+from shoal.model.text.sampling import FIRST_DIGEST
+
+
+class Tape:
+    """prompt_tokens <= released <= checked <= sampled <= drafted. Each counts from the prompt's start.
+
+    A lie and a rejected draft are undone alike, by `truncate`. What is checked is never undone.
+    """
+
+    __slots__ = ("checked", "picks", "prompt_tokens", "released", "sampled_at", "tokens")
+
+    def __init__(self, prompt: list[int]) -> None:
+        self.tokens = list(prompt)
+        self.prompt_tokens = self.released = self.checked = len(prompt)
+        self.picks: list[Pick] = []  # One for each sampled token of the reply,
+        self.sampled_at: list[float] = []  # and when it was sampled.
+
+    @property
+    def sampled(self) -> int:
+        return self.prompt_tokens + len(self.picks)
+
+    @property
+    def drafted(self) -> int:
+        return len(self.tokens)
+
+    @property
+    def digest(self) -> bytes:
+        return self.picks[-1].digest if self.picks else FIRST_DIGEST
+
+    def expects(self, token: int) -> bool:
+        """Whether the next draft is this token."""
+        position = self.sampled
+        return position < len(self.tokens) and self.tokens[position] == token
+
+    def append(self, pick: Pick, now: float) -> None:
+        """The next sampled token. The drafts after it stay only if it was drafted itself."""
+        if not self.expects(pick.token):
+            self.truncate(self.sampled)
+            self.tokens.append(pick.token)
+        self.picks.append(pick)
+        self.sampled_at.append(now)
+
+    def restore(self, picks: list[Pick], after: int) -> None:
+        """Takes tokens that were checked elsewhere. They follow the reply's first `after` tokens."""
+        for pick in picks[len(self.picks) - after :]:
+            self.append(pick, 0.0)
+        self.released = self.checked = self.sampled
+
+    def truncate(self, length: int) -> None:
+        assert length >= self.checked
+        del self.tokens[length:]
+        del self.picks[length - self.prompt_tokens :]
+        del self.sampled_at[length - self.prompt_tokens :]

@@ -1,0 +1,36 @@
+"""What an engine's process does for it, in virtual time."""
+
+from shoal.engine.engine import Engine
+from shoal.engine.rules import Rules
+from shoal.engine.run.batch import compute
+from shoal.engine.version import Version
+
+UNIT_S = 1e-5  # What the engine is told that its batches took, for each unit of their weight.
+
+
+class Link:
+    unsent_bytes = 0
+
+    def __init__(self, send):
+        self.send, self.closed = send, False
+
+    def close(self):
+        self.closed = True
+
+
+def make_engine(models, kv_bytes=1 << 30, drafter=None, **rules):
+    engine = Engine(kv_bytes, Rules(**rules), drafter)
+    for model in models:
+        engine.add_version(Version(model))
+    return engine
+
+
+def commit(engine, batch, now):
+    engine.commit(batch, compute(batch.work), UNIT_S * min(batch.weight, 1e6), now)
+
+
+def step(engine, now):
+    """Computes all that can be computed."""
+    while batch := engine.plan_replies() or engine.plan_prompts(now):
+        commit(engine, batch, now)
+    engine.release(now)

@@ -1,0 +1,132 @@
+"""No drafter can change a reply, and one that is wrong, slow or dead costs only speed."""
+
+import numpy as np
+import pytest
+
+from shoal.engine.drafter import Guess
+from shoal.wire.row_messages import Priority
+from tests.engine.drafters import Oracle, true_tokens
+from tests.engine.fleet import Fleet, Pair
+from tests.engine.test_memory import pages_bytes
+from tests.promises.toys import LAYERS, TEMPERATURE, TOP_P, Reply, toy
+
+KINDS = {
+    "perfect": {},
+    "fair": {"acceptance": 0.7},
+    "random": {"acceptance": 0.0},
+    "slow": {"acceptance": 0.8, "late": True},
+    "dying": {"acceptance": 0.8, "dies": 0.1, "late": True},
+}
+
+
+def drafted_fleet(seed=0, late=False, acceptance=1.0, chance=0.95, dies=0.0, **options):
+    oracle = Oracle(acceptance, chance, dies=dies, seed=seed)
+    fleet = Fleet(seed, drafter=oracle, **options)
+    oracle.defer, fleet.oracle = late and fleet.deferred.append, oracle
+    return fleet
+
+
+def passes(fleet):
+    return sum(rows.priority == Priority.REPLY for rows in fleet.asked) / LAYERS
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("seed", range(4))
+def test_any_drafter_with_lies_failovers_and_short_memory_gives_the_references_bits(kind, seed):
+    options = KINDS[kind] | {"lies": 0.1 * (seed % 2), "kv_bytes": pages_bytes(8), "promised_tokens": 16}
+    pair = Pair(drafted_fleet(seed, **options), drafted_fleet(seed + 1, **options))
+    fleet, rng, replies = pair.fleet, pair.fleet.rng, [Reply()]
+    for number in range(8):
+        earlier = rng.choice(replies)
+        prompt = (earlier.prompt + earlier.tokens)[:150] + rng.choices(range(200), k=rng.randint(1, 30))
+        replies.append(pair.start(Reply(prompt, rng.randint(1, 70), number)))
+        for _ in range(rng.randrange(100)):
+            fleet.turn()
+            pair.deliver()
+    moved = [reply for reply in replies[1::2] if not reply.done]
+    for reply in moved:
+        reply.stop_on(fleet.engine, fleet.now)
+        pair.heir.start(reply)
+    pair.heir.run_until(lambda: all(reply.done for reply in moved))
+    fleet.finish(*replies[1:])
+    assert fleet.metric("drafts_total") and bool(fleet.metric("drafts_kept_total")) == (kind != "random")
+    assert fleet.oracle.open_chats == fleet.metric("kv_promised_bytes") == 0
+
+
+def test_a_perfect_chain_is_one_job_of_seven_tokens():
+    fleet = drafted_fleet(chance=1.0)
+    fleet.finish(fleet.start(Reply(max_tokens=71)))
+    assert passes(fleet) == 10
+
+
+def test_drafts_that_come_late_still_save_time():
+    def time_of(fleet):
+        fleet.finish(fleet.start(Reply(max_tokens=200)))
+        return fleet.now
+
+    assert time_of(drafted_fleet(late=True)) < time_of(Fleet()) / 2
+
+
+@pytest.mark.parametrize("end", range(8, 16))
+def test_a_stop_token_inside_a_chain_ends_the_reply_there(end):
+    fleet, reply = drafted_fleet(end, late=end % 2), Reply(max_tokens=40)
+    truth = true_tokens(toy().version, (5, 6, 7), 1, TEMPERATURE, TOP_P, 40)[3:]
+    fleet.engine._chats.versions[toy().version].vocabulary.end_tokens = lambda options: [truth[end]]
+    fleet.start(reply)
+    fleet.run_until(lambda: not fleet.metric("chats"))
+    assert reply.tokens == truth[: truth.index(truth[end]) + 1]
+    reply.assert_exact_so_far()
+
+
+@pytest.mark.parametrize("tokens", range(2, 9))
+def test_a_reply_that_its_front_stops_inside_a_chain_has_the_digest_of_that_token(tokens):
+    fleet = drafted_fleet(tokens, lies=0.1)
+    reply = fleet.start(Reply(max_tokens=40))
+    hear = reply.send
+    reply.send = lambda message: len(reply.tokens) < tokens and hear(message)
+    fleet.run_until(lambda: len(reply.tokens) == tokens)
+    reply.stop_on(fleet.engine, fleet.now)
+    reply.assert_exact_so_far()
+    fleet.finish(fleet.start(Reply([*reply.prompt, *reply.tokens, 1, 2, 3])))
+
+
+@pytest.mark.parametrize("guess", [(-1, 0.9), (10**9, 0.9), (5, float("nan")), (5, 7.0)])
+def test_nonsense_from_a_drafter_is_not_sent(guess):
+    class Nonsense(Oracle):
+        def open(self, request):
+            guesser = super().open(request)
+            guesser.guess = lambda tokens, most, bar, offer: offer([Guess(*guess)] * 50)
+            return guesser
+
+    fleet = Fleet(drafter=Nonsense())
+    fleet.finish(fleet.start(Reply()))
+    assert fleet.metric("drafts_total") == 0
+
+
+def test_chains_shorten_as_the_fleet_fills_down_to_none():
+    drafts = []
+    for fullness in 0.0, 0.5, 0.75, 0.97:
+        fleet = drafted_fleet(acceptance=0.7, chance=0.7)
+        fleet.health["fullness"] = fullness
+        fleet.pass_time(10)
+        fleet.finish(fleet.start(Reply(max_tokens=200)))
+        drafts.append(fleet.metric("drafts_total") / passes(fleet))
+    assert drafts == sorted(drafts, reverse=True)
+    assert drafts[0] > 4 and 0 < drafts[2] < 2 and drafts[3] == 0
+
+
+def test_a_drafter_that_boasts_is_soon_not_believed():
+    fleet = drafted_fleet(acceptance=0.0)
+    fleet.finish(fleet.start(Reply(max_tokens=300)))
+    assert fleet.metric("drafts_total") < passes(fleet)
+
+
+def test_bursts_reach_the_reader_as_a_steady_stream():
+    def gaps_of(**rules):
+        fleet = drafted_fleet(acceptance=0.8, chance=0.8, **rules)
+        fleet.finish(fleet.start(Reply(max_tokens=300)))
+        return np.diff(fleet.finish(fleet.start(Reply(max_tokens=300, seed=2))).heard_at)
+
+    paced, eager = gaps_of(), gaps_of(paced=False)
+    assert np.quantile(paced, 0.99) < 0.5 * np.quantile(eager, 0.99)
+    assert np.median(eager) == 0 < np.quantile(paced, 0.05)

@@ -1,0 +1,142 @@
+"""Who is let in, when, and what those who wait are told."""
+
+import pytest
+
+from shoal.engine.rules import Rules
+from shoal.engine.troubles import Troubles
+from tests.engine.fleet import Fleet
+from tests.engine.test_memory import pages_bytes
+from tests.promises.toys import Reply
+
+LONG = 400
+
+
+def narrow_fleet(**rules):
+    """It computes about a thousand tokens a second, and says so."""
+    fleet = Fleet(short_prompt_tokens=100, **rules)
+    fleet.rows_a_turn, fleet.health["rows_per_s"] = 16, 1000.0
+    fleet.pass_time(0.2)
+    return fleet
+
+
+def ask(fleet, tokens, patience_s=1000.0, max_tokens=1, **options):
+    reply = Reply(fleet.rng.choices(range(200), k=tokens), max_tokens, **options)
+    reply.patience_s = patience_s
+    return fleet.start(reply)
+
+
+def run_out(fleet, replies):
+    fleet.run_until(lambda: all(reply.done for reply in replies))
+
+
+def test_long_prompts_wait_in_order_without_memory_and_short_ones_pass():
+    fleet = narrow_fleet()
+    documents = [ask(fleet, LONG) for _ in range(12)]
+    assert [bool(reply.waits_s) for reply in documents] == [False] + [True] * 11
+    fleet.run(0.2)
+    assert fleet.metric("kv_promised_bytes") <= pages_bytes(2 * 7)
+    short = ask(fleet, 20)
+    fleet.finish(short, documents[-1])
+    order = sorted([short, *documents], key=lambda reply: reply.heard_at)
+    assert order.index(short) <= 2
+    assert all(abs(order.index(reply) - place) <= 2 for place, reply in enumerate(documents))
+
+
+def test_short_prompts_cannot_starve_a_long_one():
+    fleet = narrow_fleet()
+    shorts = [ask(fleet, 50) for _ in range(200)]
+    run_out(fleet, [ask(fleet, LONG)])
+    assert sum(reply.done for reply in shorts) < 60
+
+
+def test_short_chats_cannot_keep_memory_from_a_long_one():
+    fleet = Fleet(kv_bytes=pages_bytes(8), short_prompt_tokens=100)
+    shorts = [ask(fleet, 10, max_tokens=3 + number % 7) for number in range(400)]
+    run_out(fleet, [ask(fleet, LONG)])
+    assert sum(reply.done for reply in shorts) < 200
+
+
+def test_accounts_share_the_fleet_by_tokens():
+    fleet = narrow_fleet()
+    greedy = [ask(fleet, 2 * LONG) for _ in range(12)]
+    modest = [ask(fleet, LONG, account="bob") for _ in range(8)]
+    run_out(fleet, modest)
+    assert 3 <= sum(reply.done for reply in greedy) <= 6
+
+
+def test_the_expected_wait_is_repeated_and_is_about_right():
+    fleet = narrow_fleet()
+    run_out(fleet, [ask(fleet, LONG) for _ in range(5)])
+    began = fleet.now
+    last = [ask(fleet, LONG) for _ in range(30)][-1]
+    fleet.run_until(lambda: last.cached_tokens is not None)
+    waited_s = fleet.now - began
+    assert 0.7 < last.waits_s[0] / waited_s < 1.4
+    assert len(last.waits_s) >= waited_s // (Rules().notice_period_s + 0.3) > 1
+
+
+@pytest.mark.parametrize("limit", ["its deadline", "the longest wait"])
+def test_only_what_could_not_start_in_time_is_refused_and_told_when_to_come(limit):
+    fleet = narrow_fleet(longest_wait_s=3.0 if limit == "the longest wait" else 600.0)
+    patience_s = 3.0 if limit == "its deadline" else 1000.0
+    run_out(fleet, [ask(fleet, LONG) for _ in range(5)])
+    accepted = [ask(fleet, LONG, float("inf")) for _ in range(20)]
+    assert not any(reply.failure for reply in accepted)
+    refused = ask(fleet, LONG, patience_s)
+    assert refused.failure == "busy"
+    assert ask(fleet, 20, patience_s).failure is None
+    fleet.run(0.6 * refused.retry_after_s)
+    assert ask(fleet, LONG, patience_s).failure == "busy"
+    fleet.run(0.7 * refused.retry_after_s)
+    assert ask(fleet, LONG, patience_s).failure is None
+
+
+def test_a_retry_keeps_its_place():
+    fleet = narrow_fleet()
+    documents = [ask(fleet, LONG) for _ in range(10)]
+    documents[3].stop_on(fleet.engine, fleet.now)
+    fleet.run(0.2)
+    run_out(fleet, [fleet.start(documents[3])])
+    assert not documents[6].done
+
+
+def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwards():
+    fleet = Fleet()
+    fleet.rows_a_turn = 2
+    replies = []
+    for _ in range(150):
+        replies.append(ask(fleet, 1, max_tokens=900))
+        fleet.run(0.25)
+    running = [reply for reply in replies if not reply.failure]
+    assert Rules().always_room_for < len(running) < 50
+    assert replies[-1].retry_after_s > 0
+    assert fleet.metric("stride_seconds") < 0.6
+    for reply in running:
+        reply.stop_on(fleet.engine, fleet.now)
+    assert fleet.finish(ask(fleet, 1))
+
+
+def test_a_batch_of_prompts_keeps_to_its_budget_and_replies_do_not_wait_for_it():
+    fleet = Fleet()
+    reply = ask(fleet, 5, max_tokens=30)
+    fleet.run_until(lambda: reply.tokens and not fleet._out)
+    for _ in range(40):
+        ask(fleet, 90)
+    batch = fleet._out[False] = fleet.engine.plan_prompts(fleet.now)
+    assert Rules().prompt_budget_s / 2 < batch.expected_s <= Rules().prompt_budget_s
+    fleet.stalled = batch
+    fleet.finish(reply)
+
+
+def test_a_jam_a_backlog_and_their_end_are_logged():
+    fleet, troubles, news = narrow_fleet(), Troubles(), []
+    documents = [ask(fleet, LONG) for _ in range(5)]
+    for _ in range(40):
+        fleet.pass_time(1)
+        news += troubles.review(fleet.engine.metrics(), fleet.now)
+    assert sorted(line.split(":")[0] for line in news) == ["backlog", "jam"]
+    run_out(fleet, documents)
+    assert set(troubles.review(fleet.engine.metrics(), fleet.now + 60)) == {
+        "the jam is over",
+        "the backlog is over",
+    }

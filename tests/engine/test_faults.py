@@ -1,0 +1,131 @@
+"""Chains of drafts before real dispatchers, while devices lie and dispatchers fail."""
+
+import itertools
+
+import pytest
+
+from shoal.model.experts.work import HEADER, SUMS
+from shoal.wire.row_messages import Verdict
+from tests.engine.drafters import Oracle
+from tests.promises.lies import add_to_sums
+from tests.promises.rig import Rig
+from tests.promises.station import SplitProofs
+from tests.promises.toys import toy
+
+
+def crowded_rig():
+    """Chains under way, whose sums come from a near holder ahead of their proofs."""
+    rig = Rig(dispatchers=2, planner=SplitProofs, drafter=Oracle())
+    rig.gpu, rig.provers = rig.device(), rig.phones(copies=2)
+    rig.warm_up()
+    for seed in range(6):
+        rig.chat([seed + 1], 250, seed)
+        rig.run(0.0037)
+    rig.run_until(lambda: len(rig.replies[0].tokens) > 5)
+    return rig
+
+
+@pytest.fixture
+def crowded():
+    return crowded_rig()
+
+
+def lie_once(device, nth, afterwards=lambda: None):
+    lie, turns = add_to_sums(1), itertools.count()
+
+    def answer(work, sums, proofs):
+        turn = next(turns) if HEADER.unpack_from(work)[3] == SUMS else -1
+        if turn > nth:
+            afterwards()
+        return lie(work, sums, proofs) if turn == nth else (sums, proofs)
+
+    device.lie = answer
+
+
+def hold_back(station, kind):
+    station.withholds = lambda message: isinstance(message, kind)
+
+
+@pytest.mark.parametrize("nth", range(4))
+def test_one_lie_among_a_chains_sums_is_rolled_back(crowded, nth):
+    lie_once(crowded.gpu, nth)
+    crowded.finish(*crowded.replies)
+    assert crowded.rollbacks and crowded.station.barred_s(crowded.gpu)
+    crowded.settle()
+
+
+def test_a_lie_that_is_found_before_the_chains_last_sum_is_rolled_back():
+    def stop_sums():
+        for device in rig.devices:
+            device.withholds = lambda wants: wants & SUMS
+
+    found_early = 0
+    for nth in range(4):
+        rig = crowded_rig()
+        lie_once(rig.gpu, nth, stop_sums)
+        rig.run(0.3)
+        found_early += any(job.wrong and job.missing for job in rig.station.client.jobs.values())
+        rig.gpu.lie = None
+        for device in rig.devices:
+            device.let_go()
+        rig.finish(*rig.replies)
+    assert found_early
+
+
+def test_a_lie_is_still_checked_after_its_job_was_stuck(crowded):
+    crowded.gpu.lie = add_to_sums(1)
+    crowded.run(0.01)
+    crowded.gpu.lie = None
+    for device in crowded.devices:
+        device.pause()
+    crowded.run(3)
+    assert crowded.gpu.lies_told
+    for device in crowded.devices:
+        device.wake()
+    crowded.finish(*crowded.replies)
+    assert crowded.rollbacks
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+@pytest.mark.parametrize("lying", [False, True])
+def test_the_standby_finishes_a_chains_jobs_and_checks_those_that_ran_ahead(crowded, fault, lying):
+    hold_back(crowded.station, Verdict)
+    crowded.gpu.lie = add_to_sums(1) if lying else None
+    crowded.run(0.01)
+    crowded.gpu.lie = None
+    getattr(crowded.station, fault)()
+    crowded.finish(*crowded.replies)
+    assert bool(crowded.rollbacks) == lying
+
+
+def test_a_primary_that_wakes_without_its_cell_disturbs_no_job_of_the_standby(crowded):
+    crowded.station.pause()
+    crowded.station.follow([])
+    answered = crowded.stations["d1"].answers
+    crowded.run_until(lambda: crowded.stations["d1"].answers > answered + 20)
+    crowded.station.wake()
+    crowded.finish(*crowded.replies)
+
+
+def test_chats_that_hang_up_leave_no_jobs(crowded):
+    for reply in crowded.replies[::2]:
+        reply.stop_on(crowded.engine, crowded.now)
+        crowded.run(0.003)
+    crowded.finish(*crowded.replies[1::2])
+    crowded.run(1)
+    assert not crowded.station.jobs
+    crowded.settle()
+
+
+def test_chains_wait_for_a_slice_without_a_holder(crowded):
+    lost = crowded.gpu.slots[-1]
+    for device in crowded.devices:
+        device.all_slots, device.slots = device.slots, [slot for slot in device.slots if slot != lost]
+        crowded.grant(device)
+    crowded.run(10)
+    assert {reply.waiting_for for reply in crowded.replies} == {toy().manifest.slices[-1][-1].name}
+    for device in crowded.devices:
+        device.slots = device.all_slots
+        crowded.grant(device)
+    crowded.finish(*crowded.replies)
+    crowded.settle()
