@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from tests.promises.simulation import Simulation
+from tests.promises.simulation import ChainSimulation, Simulation
 from tests.promises.station import Crowded
 
 
@@ -10,3 +10,9 @@ from tests.promises.station import Crowded
 def test_every_promise_holds_under_random_faults(planner):
     met = sum((Simulation(seed, planner).play() for seed in range(12)), Counter())
     assert met.keys() >= {"used", "late", "stale", "wrong", "rollbacks"}
+
+
+@pytest.mark.parametrize("seeds", [range(3), range(3, 6)])
+def test_every_promise_holds_for_chains_under_random_faults(seeds):
+    met = sum((ChainSimulation(seed).play() for seed in seeds), Counter())
+    assert met.keys() >= {"used", "late", "stale", "wrong", "rollbacks", "drafts"}
