@@ -54,7 +54,7 @@ def test_one_lie_among_a_chains_sums_is_rolled_back(crowded, nth):
     crowded.settle()
 
 
-def test_a_lie_that_is_found_before_the_chains_last_sum_is_rolled_back():
+def test_a_lie_that_is_found_before_the_chains_last_sum_is_never_used():
     def stop_sums():
         for device in rig.devices:
             device.withholds = lambda wants: wants & SUMS
@@ -64,7 +64,7 @@ def test_a_lie_that_is_found_before_the_chains_last_sum_is_rolled_back():
         rig = crowded_rig()
         lie_once(rig.gpu, nth, stop_sums)
         rig.run(0.3)
-        found_early += any(job.wrong and job.missing for job in rig.station.client.jobs.values())
+        found_early += bool(rig.station.barred_s(rig.gpu) and not rig.rollbacks)
         rig.gpu.lie = None
         for device in rig.devices:
             device.let_go()
