@@ -50,9 +50,9 @@ def toy(out: Path, **options: Any) -> None:
 @click.option("--name", help="As clients see it.  [default: from SOURCE]")
 @click.option("--date", type=click.DateTime(["%Y-%m-%d"]), help="For the chat template.  [default: today]")
 def import_(source: str, out: Path, slice_mb: float | None, name: str | None, date: datetime | None) -> None:
-    """Convert a Granite MoE or Qwen3-MoE checkpoint into the folder OUT.
+    """Convert a checkpoint into the folder OUT. Run again after a kill, it resumes.
 
-    SOURCE is a folder, or a name on Hugging Face.
+    SOURCE is a folder, or a name on Hugging Face: DeepSeek-V3, Granite MoE, Qwen3-MoE, or a Llama to draft.
     """
     _describe(import_model(source, out, slice_mb=slice_mb, name=name, date=date.date() if date else None))
 
@@ -62,6 +62,9 @@ command.add_command(publish.command, "publish")
 
 def _describe(model: Model) -> None:
     slices = [info for layer in model.manifest.slices for info in layer]
-    largest_mb = max(info.size_bytes for info in slices) / 1e6
-    click.echo(f"{model.manifest.name}: {len(slices)} slices of up to {largest_mb:.1f} MB", err=True)
+    largest_mb = max((info.size_bytes for info in slices), default=0) / 1e6
+    size = (
+        f"{len(slices)} slices of up to {largest_mb:.1f} MB" if slices else "no experts, so it can only draft"
+    )
+    click.echo(f"{model.manifest.name}: {size}", err=True)
     click.echo(model.version)

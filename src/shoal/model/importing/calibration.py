@@ -1,49 +1,76 @@
 """Finds each layer's floor, by running a short text through the layers as they are converted."""
 
+import functools
+from concurrent.futures import Executor
 from importlib import resources
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
 from shoal.model.arithmetic import matmul_int8, pow2
-from shoal.model.experts.expert_numpy import MAX_SHIFT, activate, batches
+from shoal.model.experts import expert
+from shoal.model.experts.expert_numpy import MAX_SHIFT, Batch, activate, batches
 from shoal.model.experts.slices import Slice
 from shoal.model.experts.work import PROOFS, Work, read_rows
 from shoal.model.format import Architecture
 from shoal.model.reference import run_experts
+from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.kv_cache import KVCache
-from shoal.model.trunk.spec import NumpyTrunk, add_experts
+from shoal.model.trunk.spec import add_experts
 from shoal.model.trunk.weights import Ends, Layer, Weights
 
 _MAX_TOKENS = 1024
 _BITS_BELOW_MEDIAN = 2
 _TRIAL_FLOORS = range(-48, 48, MAX_SHIFT)  # Between them, their shifts measure any exponent that can occur.
+_NO_EXPERTS = {"layers": 0, "experts": 0, "top_k": 0, "intermediate": 0, "sigmoid_router": None}
 
 
 class Calibration:
-    def __init__(self, shape: Architecture, ends: Ends, tokenizer: Tokenizer) -> None:
+    def __init__(
+        self, shape: Architecture, ends: Ends, tokenizer: Tokenizer, pool: Executor, threads: int
+    ) -> None:
         text = resources.files(__package__).joinpath("calibration.txt").read_text(encoding="utf-8")
         tokens = tokenizer.encode(text).ids[: min(_MAX_TOKENS, shape.context)]
-        self._shape = msgspec.structs.replace(shape, layers=1)
+        self._shape = shape
         self._ends = ends
-        self._hidden = ends.embedding.take(tokens, axis=0)
+        self._pool = pool
+        self._threads = threads
+        self.hidden = ends.embedding.take(tokens, axis=0)  # Before the next layer.
+
+    def pass_dense(self, layer: Layer) -> None:
+        if self._shape.layers:
+            self._advance(layer, msgspec.structs.replace(self._shape, dense_layers=1, **_NO_EXPERTS))
 
     def fit(self, layer: Layer, slices: tuple[Slice, ...]) -> tuple[Layer, int]:
         """The next layer, with its floor folded into `experts_scale`, and that floor."""
-        trunk = NumpyTrunk(Weights(self._shape, [layer], self._ends))
-        (rows,) = trunk.advance([(KVCache(self._shape, len(self._hidden)), self._hidden, 0, 0, None)])
-        floor = self._usual_exponent(slices, rows) - _BITS_BELOW_MEDIAN
         assert layer.routing is not None
+        rows = self._advance(layer, msgspec.structs.replace(self._shape, dense_layers=0, layers=1))
+        floor = self._usual_exponent(slices, rows) - _BITS_BELOW_MEDIAN
         routing = layer.routing._replace(experts_scale=layer.routing.experts_scale * pow2(floor))
-        self._hidden = add_experts(self._hidden, run_experts(slices, floor, rows, self._shape.top_k), routing)
+        compute = functools.partial(expert.compute, threads=self._threads)
+        mixed = run_experts(slices, floor, rows, self._shape.top_k, compute)
+        self.hidden = add_experts(self.hidden, mixed, routing)
         return layer._replace(routing=routing), floor
+
+    def _advance(self, layer: Layer, alone: Architecture) -> bytes:
+        trunk = fastest_kernels(Weights(alone, [layer], self._ends), self._threads)
+        (rows,) = trunk.advance([(KVCache(alone, len(self.hidden)), self.hidden, 0, 0, None)])
+        return rows
 
     def _usual_exponent(self, slices: tuple[Slice, ...], rows: bytes) -> int:
         """The median over tokens of the exponent that a token's loudest expert needs."""
-        loudest = np.zeros(len(self._hidden), np.int64)
-        for batch in batches(slices, Work(0, PROOFS, read_rows(rows, self._shape.hidden))):
-            accumulators = matmul_int8(batch.values, batch.holder.gate_up[batch.offset]).astype(np.int64)
-            shifts = np.hstack([activate(batch, accumulators, floor)[1] for floor in _TRIAL_FLOORS])
-            np.maximum.at(loudest, batch.rows, shifts.sum(axis=1))
+        loudest = np.zeros(len(self.hidden), np.int64)
+        by_expert = list(batches(slices, Work(0, PROOFS, read_rows(rows, self._shape.hidden))))
+        for batch, shifts in zip(by_expert, self._pool.map(_shifts, by_expert), strict=True):
+            np.maximum.at(loudest, batch.rows, shifts)
         return _TRIAL_FLOORS[0] + int(np.median(loudest))
+
+
+def _shifts(batch: Batch[Slice]) -> NDArray[np.int64]:
+    """How far each row's exponent lies above the lowest of the trial floors."""
+    accumulators = matmul_int8(batch.values, batch.holder.gate_up[batch.offset]).astype(np.int64)
+    shifts = np.hstack([activate(batch, accumulators, floor)[1] for floor in _TRIAL_FLOORS])
+    total: NDArray[np.int64] = shifts.sum(axis=1)
+    return total

@@ -1,23 +1,29 @@
-"""A checkpoint's tokenizer, chat template and stop tokens."""
+"""A checkpoint's tokenizer and chat template, as `transformers` would load them."""
 
 import datetime
 from pathlib import Path
 from typing import Any
 
 import msgspec
-from tokenizers import Tokenizer, decoders
+from tokenizers import AddedToken, Tokenizer, decoders
 
 from shoal.errors import BadInput
 from shoal.model.format import Chat
-from shoal.model.importing.checkpoint import read_json
+from shoal.model.importing.source import read_json
 from shoal.model.text.template import compile_template
 from shoal.model.text.tokenizer import load_tokenizer
 
 _NO_TEMPLATE = "{{ raise_exception('the checkpoint has none, so use /v1/completions') }}"
+_ALWAYS_DEFINED: dict[str, str | None] = {"tools": None, "documents": None}
 
 
-class _AddedToken(msgspec.Struct):
+class _Token(msgspec.Struct):
     content: str
+    special: bool = False
+    single_word: bool = False
+    lstrip: bool = False
+    rstrip: bool = False
+    normalized: bool = False
 
 
 class _NamedTemplate(msgspec.Struct):
@@ -25,16 +31,17 @@ class _NamedTemplate(msgspec.Struct):
     template: str
 
 
-class _TokenizerSettings(msgspec.Struct):
-    chat_template: str | list[_NamedTemplate] | None = None
-    bos_token: str | _AddedToken | None = None
-    eos_token: str | _AddedToken | None = None
-    pad_token: str | _AddedToken | None = None
-    unk_token: str | _AddedToken | None = None
+class _Settings(msgspec.Struct):
+    chat_template: str | list[_NamedTemplate] | dict[str, str] | None = None
+    added_tokens_decoder: dict[str, _Token] | None = None
 
 
-def read_tokenizer(folder: Path, vocab: int) -> Tokenizer:
+def read_tokenizer(folder: Path, vocab: int) -> tuple[Tokenizer, bytes]:
+    """With its file, which gains the tokens that only tokenizer_config.json lists."""
     tokenizer = load_tokenizer(folder / "tokenizer.json")
+    known = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
+    missing = [token for token in _listed_tokens(folder) if token.content not in known]
+    tokenizer.add_tokens([AddedToken(**msgspec.structs.asdict(token)) for token in missing])
     if not isinstance(tokenizer.decoder, decoders.ByteLevel):
         raise BadInput("the tokenizer's decoder is not supported: it must be ByteLevel")
     if tokenizer.encode("").ids:
@@ -44,43 +51,81 @@ def read_tokenizer(folder: Path, vocab: int) -> Tokenizer:
             raise BadInput(f"lstrip, rstrip and single_word are not supported, and {token.content} has one")
     if max(tokenizer.get_vocab().values()) >= vocab:
         raise BadInput(f"the tokenizer has more tokens than the checkpoint's vocab_size, {vocab}")
-    return tokenizer
+    return tokenizer, tokenizer.to_str().encode() if missing else (folder / "tokenizer.json").read_bytes()
 
 
 def read_chat(folder: Path, date: datetime.date) -> Chat:
-    settings = _convert(_optional_json(folder / "tokenizer_config.json"), _TokenizerSettings, "tokenizer")
-    variables = msgspec.structs.asdict(settings)
-    template = variables.pop("chat_template")
-    if (folder / "chat_template.jinja").exists():
-        template = (folder / "chat_template.jinja").read_text(encoding="utf-8")
-    elif isinstance(template, list):
-        template = next((named.template for named in template if named.name == "default"), None)
-    chat = Chat(
-        template=template or _NO_TEMPLATE,
-        variables={name: getattr(token, "content", token) for name, token in variables.items() if token},
-        date=date.isoformat(),
-    )
+    templates = _templates(folder)
+    template = templates.get("default") or _NO_TEMPLATE
+    if "tool_use" in templates:
+        template = _either("tools is not none", templates["tool_use"], template)
+    chat = Chat(template=template, variables=_ALWAYS_DEFINED | _named_tokens(folder), date=date.isoformat())
     compile_template(chat)
     return chat
 
 
-def read_stop_tokens(folder: Path, tokenizer: Tokenizer, chat: Chat) -> list[int]:
-    """A checkpoint may name them in any of three places."""
-    tokens = [tokenizer.token_to_id(chat.variables.get("eos_token") or "")]
-    for name in ("config.json", "generation_config.json"):
-        given = _convert(
-            _optional_json(folder / name).get("eos_token_id"), int | list[int] | None, "eos_token_id"
-        )
-        tokens += given if isinstance(given, list) else [given]
-    return sorted({token for token in tokens if token is not None})
+def _either(condition: str, template: str, otherwise: str) -> str:
+    """Jinja drops a template's last newline, and the one after a tag. The comments keep its last spaces."""
+    first, second = (text.removesuffix("\n") for text in (template, otherwise))
+    return f"{{% if {condition} %}}\n{first}{{#+ #}}{{% else %}}\n{second}{{#+ #}}{{% endif %}}"
+
+
+def _templates(folder: Path) -> dict[str, str]:
+    """By name. Any template in a file of its own replaces all of the settings' templates."""
+    paths = {path.stem: path for path in folder.glob("additional_chat_templates/*.jinja")}
+    if (folder / "chat_template.jinja").exists():
+        paths.setdefault("default", folder / "chat_template.jinja")
+    if paths:
+        return {name: _read_text(path) for name, path in paths.items()}
+    given = _settings(folder).chat_template
+    if isinstance(given, list):
+        return {named.name: named.template for named in given}
+    return {"default": given} if isinstance(given, str) else given or {}
+
+
+def _read_text(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except (OSError, UnicodeDecodeError) as error:
+        raise BadInput(f"the checkpoint's {path.name} is not readable as UTF-8: {error}") from None
+
+
+def _token_settings(folder: Path) -> dict[str, Any]:
+    """special_tokens_map.json counts only in the older layout, and there it wins."""
+    settings = _optional_json(folder / "tokenizer_config.json")
+    if "added_tokens_decoder" not in settings:
+        settings |= _optional_json(folder / "special_tokens_map.json")
+    return settings
+
+
+def _named_tokens(folder: Path) -> dict[str, str]:
+    """Such as `eos_token`."""
+    settings = _token_settings(folder)
+    named = {name: token for name, token in settings.items() if name.endswith("_token")}
+    if isinstance(extra := settings.get("extra_special_tokens"), dict):
+        named |= extra
+    return {name: content for name, token in named.items() if (content := _content(token))}
+
+
+def _listed_tokens(folder: Path) -> list[_Token]:
+    """In the order in which they get their ids."""
+    by_id = _settings(folder).added_tokens_decoder or {}
+    settings = _token_settings(folder)
+    extra = settings.get("extra_special_tokens") or settings.get("additional_special_tokens")
+    special = [*_named_tokens(folder).values(), *map(_content, extra if isinstance(extra, list) else [])]
+    listed = [by_id[index] for index in sorted(by_id, key=lambda index: (len(index), index))]
+    return listed + [_Token(content, special=True) for content in special if content]
+
+
+def _content(token: object) -> str:
+    content = token.get("content") if isinstance(token, dict) else token
+    return content if isinstance(content, str) else ""
+
+
+def _settings(folder: Path) -> _Settings:
+    path = folder / "tokenizer_config.json"
+    return read_json(path, _Settings) if path.exists() else _Settings()
 
 
 def _optional_json(path: Path) -> dict[str, Any]:
-    return read_json(path) if path.exists() else {}
-
-
-def _convert(value: Any, kind: Any, name: str) -> Any:
-    try:
-        return msgspec.convert(value, kind)
-    except msgspec.ValidationError as error:
-        raise BadInput(f"the checkpoint's {name} is unusable: {error}") from None
+    return read_json(path, dict[str, Any]) if path.exists() else {}

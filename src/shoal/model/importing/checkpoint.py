@@ -1,137 +1,169 @@
-"""A checkpoint on disk, read one tensor or one expert at a time."""
+"""A checkpoint's weights, as `transformers` would load them, read a few rows or one expert at a time."""
 
-from collections.abc import Iterator
-from pathlib import Path
+import math
+from collections.abc import Iterable
 from typing import Any
 
-import huggingface_hub
-import ml_dtypes  # noqa: F401 (It teaches NumPy bfloat16, which safetensors then reads.)
-import msgspec
 import numpy as np
-from huggingface_hub.errors import HFValidationError
-from safetensors import SafetensorError, safe_open
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
-from shoal.model.importing.config import Config, read_config
+from shoal.model.importing import tensor_names
+from shoal.model.importing.config import read_config
+from shoal.model.importing.shard import FLOAT_TYPES, FP8, StoredTensor, list_tensors
+from shoal.model.importing.source import Source, read_json
+from shoal.model.importing.tensor_names import EMBEDDING, FUSED_STACKS, GRANITE_STACKS, HEAD, in_layer
 
-EMBEDDING = "model.embed_tokens.weight"
-HEAD = "lm_head.weight"
-LAST_NORM = "model.norm.weight"
-
-_FLOAT_TYPES = ("BF16", "F16", "F32")
-_WEIGHT_FILES = "model*.safetensors"
-
-
-def fetch(source: str) -> Path:
-    """The checkpoint's folder. A name is downloaded, but its weights only if its config is supported."""
-    if Path(source).is_dir():
-        return Path(source)
-    try:
-        folder = Path(huggingface_hub.snapshot_download(source, allow_patterns=["*.json", "*.jinja"]))
-        read_config(read_json(folder / "config.json"))
-        huggingface_hub.snapshot_download(source, revision=folder.name, allow_patterns=[_WEIGHT_FILES])
-    except (OSError, HFValidationError) as error:
-        cause = str(error).strip().partition("\n")[0]
-        raise BadInput(f"{source} is not a folder, and Hugging Face did not supply it: {cause}") from None
-    return folder
-
-
-def read_json(path: Path) -> dict[str, Any]:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
-    except (OSError, msgspec.DecodeError) as error:
-        raise BadInput(f"the checkpoint's {path.name} is unusable: {error}") from None
+_SCALES = "_scale_inv"  # After an FP8 tensor's name: what each of its blocks is multiplied by.
+_ROPE_BUFFER = "rotary_emb.inv_freq"  # Older checkpoints hold it, and `transformers` computes it anew.
 
 
 class Checkpoint:
-    """Opening it checks that it has the tensors that its config calls for, and no others."""
+    """Opening it checks that it has the tensors that its config calls for, and no others.
 
-    def __init__(self, folder: Path) -> None:
-        self.config = read_config(read_json(folder / "config.json"))
-        self._paths: dict[str, Path] = {}
-        expected = dict(_expected_tensors(self.config))
-        for path in sorted(folder.glob(_WEIGHT_FILES)):
-            for name, dtype, shape in _list_tensors(path):
-                if name == HEAD and self.config.tied_embedding:
-                    continue
-                if name not in expected:
-                    raise BadInput(f"the checkpoint's tensor {name} is not supported")
-                if dtype not in _FLOAT_TYPES or shape != expected[name]:
-                    raise BadInput(f"{name} must be floats of shape {expected[name]}, not {dtype} {shape}")
-                self._paths[name] = path
-        if missing := [name for name in expected if name not in self._paths]:
-            raise BadInput(f"the checkpoint has no tensor {missing[0]} in {_WEIGHT_FILES}")
+    It is read in parts: 0 is the ends, and each layer is the next. A part must be opened first.
+    """
 
-    def tensor(self, name: str, part: int | slice = slice(None)) -> Floats:
-        # Opened anew each time, so that the pages which were read don't stay in this process.
-        with safe_open(self._paths[name], "numpy") as file:
-            tensor: Floats = file.get_slice(name)[part].astype(np.float32)
+    def __init__(self, source: Source) -> None:
+        self._source = source
+        self.config = read_config(read_json(source.folder / "config.json", dict[str, Any]))
+        shards, index = source.weight_files(self.config.weights_file)
+        self._stored: dict[str, StoredTensor] = {}
+        self._shard_of = index.weight_map
+        self._shard_bytes = 0
+        if all(map(source.is_here, shards)):
+            self._list_all(shards)
+        elif isinstance(total_bytes := index.metadata.get("total_size"), int):
+            self._shard_bytes = total_bytes // len(shards)
+        self._shard_of = {name: shard for name, shard in self._shard_of.items() if not self._is_spare(name)}
+        self._stacks = GRANITE_STACKS if self.config.granite_names else None
+        if in_layer(self.config.architecture.depth - 1, FUSED_STACKS.gate_up) in self._shard_of:
+            self._stacks = FUSED_STACKS
+        self._aliases = self._tie()
+        self._parts = self._expected_parts()
+        self._check_names()
+        if self._stored:
+            for sizes in self._parts:
+                self._check_sizes(sizes)
+
+    @property
+    def download_room_bytes(self) -> int:
+        """For the shards that are here at once: those of one part, and those that wait for a later one."""
+        needs = [self._shards([part]) for part in range(len(self._parts))]
+        held = (set().union(*needs[: part + 1]) & set().union(*needs[part:]) for part in range(len(needs)))
+        return self._shard_bytes * max(
+            sum(not self._source.is_here(shard) for shard in each) for each in held
+        )
+
+    def trunk_weights(self, part: int) -> int:
+        """How many weights a part has, less its experts'."""
+        shape = self.config.architecture
+        experts = 3 * shape.experts * shape.hidden * shape.intermediate if part > shape.dense_layers else 0
+        return sum(map(math.prod, self._parts[part].values())) - experts
+
+    def open(self, part: int) -> None:
+        """Parts are opened in order. The shards that only earlier ones need may go."""
+        later, needed = self._shards(range(part, len(self._parts))), self._shards([part])
+        self._source.discard(self._shards(range(part)) - later)
+        self._source.fetch(sorted(needed))
+        for shard in {self._shard_of[name] for name in self._names([part]) if name not in self._stored}:
+            listed = list_tensors(self._source.path(shard))
+            indexed = {name for name, its_shard in self._shard_of.items() if its_shard == shard}
+            if {name for name in listed if not self._is_spare(name)} != indexed:
+                raise BadInput(f"the checkpoint's {shard} has other tensors than its index says")
+            self._stored |= listed
+        self._check_sizes(self._parts[part])
+
+    def size(self, name: str) -> list[int]:
+        return self._stored[self._aliases.get(name, name)].shape
+
+    def tensor(self, name: str, start: int = 0, end: int | None = None) -> Floats:
+        """A range of its first axis."""
+        stored = self._stored[self._aliases.get(name, name)]
+        end = stored.shape[0] if end is None else min(end, stored.shape[0])
+        tensor = stored.read(start, end)
+        if stored.dtype == FP8 and self.config.fp8_block:
+            height, width = self.config.fp8_block
+            first = start // height
+            scales = self._stored[self._aliases.get(name, name) + _SCALES].read(first, -(-end // height))
+            tensor *= scales.repeat(width, axis=1)[np.arange(start, end) // height - first, : tensor.shape[1]]
         if not np.isfinite(tensor).all():
             raise BadInput(f"the checkpoint's tensor {name} has values that are not finite")
         return tensor
 
-    def of_layer(self, layer: int, name: str) -> Floats:
-        return self.tensor(f"model.layers.{layer}.{name}")
-
-    def router(self, layer: int) -> Floats:
-        name = "block_sparse_moe.router.layer" if self.config.stacked_experts else "mlp.gate"
-        return self.of_layer(layer, f"{name}.weight")
-
-    def gate_up(self, layer: int, expert: int) -> Floats:
-        if self.config.stacked_experts:
-            return self.tensor(f"model.layers.{layer}.block_sparse_moe.input_linear.weight", expert)
+    def gate_up(self, index: int, expert: int) -> list[Floats]:
+        """The gate's rows, then the others, in one or two arrays."""
+        if self._stacks:
+            return list(self.tensor(in_layer(index, self._stacks.gate_up), expert, expert + 1))
         names = (f"mlp.experts.{expert}.{part}_proj.weight" for part in ("gate", "up"))
-        return np.concatenate([self.of_layer(layer, name) for name in names])
+        return [self.tensor(in_layer(index, name)) for name in names]
 
-    def down(self, layer: int, expert: int) -> Floats:
-        if self.config.stacked_experts:
-            return self.tensor(f"model.layers.{layer}.block_sparse_moe.output_linear.weight", expert)
-        return self.of_layer(layer, f"mlp.experts.{expert}.down_proj.weight")
+    def down(self, index: int, expert: int) -> Floats:
+        if self._stacks:
+            return self.tensor(in_layer(index, self._stacks.down), expert, expert + 1).squeeze(axis=0)
+        return self.tensor(in_layer(index, f"mlp.experts.{expert}.down_proj.weight"))
 
+    def _list_all(self, shards: list[str]) -> None:
+        """The index only names the files. Of a tensor that two of them hold, the later file's counts."""
+        self._shard_of = {}
+        for shard in shards:
+            listed = list_tensors(self._source.path(shard))
+            self._stored |= listed
+            self._shard_of |= dict.fromkeys(listed, shard)
 
-def _list_tensors(path: Path) -> list[tuple[str, str, list[int]]]:
-    try:
-        with safe_open(path, "numpy") as file:
-            names = file.keys()
-            views = {name: file.get_slice(name) for name in names}
-            return [(name, view.get_dtype(), view.get_shape()) for name, view in views.items()]
-    except (OSError, SafetensorError) as error:
-        raise BadInput(f"the checkpoint's {path.name} is unusable: {error}") from None
+    def _is_spare(self, name: str) -> bool:
+        depth = self.config.architecture.depth
+        spare_layers = tuple(in_layer(depth + index) for index in range(self.config.spare_layers))
+        return name.startswith(spare_layers) or name.endswith(_ROPE_BUFFER)
 
+    def _tie(self) -> dict[str, str]:
+        """Either of a tied pair stands in for the other. If both are there, each keeps its own values."""
+        pairs = ((HEAD, EMBEDDING), (EMBEDDING, HEAD)) if self.config.tied_embedding else ()
+        return {
+            name: other for name, other in pairs if name not in self._shard_of and other in self._shard_of
+        }
 
-def _expected_tensors(config: Config) -> Iterator[tuple[str, list[int]]]:
-    shape = config.architecture
-    yield EMBEDDING, [shape.vocab, shape.hidden]
-    yield LAST_NORM, [shape.hidden]
-    if not config.tied_embedding:
-        yield HEAD, [shape.vocab, shape.hidden]
-    for layer in range(shape.layers):
-        for name, size in _layer_tensors(config):
-            yield f"model.layers.{layer}.{name}", size
+    def _expected_parts(self) -> list[tensor_names.Sizes]:
+        indexes = range(self.config.architecture.depth)
+        layers = [tensor_names.layer_sizes(self.config, index, self._stacks) for index in indexes]
+        return [tensor_names.end_sizes(self.config), *layers]
 
+    def _names(self, parts: Iterable[int]) -> list[str]:
+        """Those of their tensors that are stored, with their scales."""
+        suffixes = ("", _SCALES) if self.config.fp8_block else ("",)
+        names = (name + suffix for part in parts for name in self._parts[part] for suffix in suffixes)
+        return [name for name in names if name in self._shard_of]
 
-def _layer_tensors(config: Config) -> Iterator[tuple[str, list[int]]]:
-    shape = config.architecture
-    experts, hidden, width = shape.experts, shape.hidden, shape.intermediate
-    queries, keys = shape.heads * shape.head_dim, shape.kv_heads * shape.head_dim
-    yield "input_layernorm.weight", [hidden]
-    yield "post_attention_layernorm.weight", [hidden]
-    sizes = {"q": [queries, hidden], "k": [keys, hidden], "v": [keys, hidden], "o": [hidden, queries]}
-    for part, size in sizes.items():
-        yield f"self_attn.{part}_proj.weight", size
-        if config.attention_bias:
-            yield f"self_attn.{part}_proj.bias", size[:1]
-    if shape.qk_norm:
-        yield "self_attn.q_norm.weight", [shape.head_dim]
-        yield "self_attn.k_norm.weight", [shape.head_dim]
-    if config.stacked_experts:
-        yield "block_sparse_moe.router.layer.weight", [experts, hidden]
-        yield "block_sparse_moe.input_linear.weight", [experts, 2 * width, hidden]
-        yield "block_sparse_moe.output_linear.weight", [experts, hidden, width]
-    else:
-        yield "mlp.gate.weight", [experts, hidden]
-        for expert in range(experts):
-            yield f"mlp.experts.{expert}.gate_proj.weight", [width, hidden]
-            yield f"mlp.experts.{expert}.up_proj.weight", [width, hidden]
-            yield f"mlp.experts.{expert}.down_proj.weight", [hidden, width]
+    def _shards(self, parts: Iterable[int]) -> set[str]:
+        return {self._shard_of[name] for name in self._names(parts)}
+
+    def _check_names(self) -> None:
+        known = set(self._names(range(len(self._parts))))
+        for name in self._shard_of:
+            if name not in known:
+                raise BadInput(f"the checkpoint's tensor {name} is not supported")
+        for name in (name for sizes in self._parts for name in sizes):
+            if name not in known and name not in self._aliases:
+                raise BadInput(f"the checkpoint has no tensor {name}")
+
+    def _check_sizes(self, sizes: tensor_names.Sizes) -> None:
+        for name, size in sizes.items():
+            if name in self._aliases:
+                continue
+            scales = self._stored.get(name + _SCALES)
+            is_scaled = scales is not None and len(size) == 2
+            self._check_size(name, size, {FP8} if is_scaled else FLOAT_TYPES.keys() - {FP8})
+            if scales and self.config.fp8_block:
+                blocks = [
+                    -(-length // block) for length, block in zip(size, self.config.fp8_block, strict=False)
+                ]
+                self._check_size(name + _SCALES, blocks if is_scaled else [], FLOAT_TYPES.keys() - {FP8})
+
+    def _check_size(self, name: str, size: list[int], dtypes: set[str]) -> None:
+        _, _, dtype, shape = self._stored[name]
+        if shape != size:
+            raise BadInput(f"{name} must be floats of shape {size}, not {shape}")
+        if dtype not in dtypes:
+            raise BadInput(
+                f"{name} is {dtype}: it must be BF16, F16 or F32, or else {FP8} with its block scales"
+            )

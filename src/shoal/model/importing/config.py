@@ -5,52 +5,24 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.model.format import Architecture, Size
+from shoal.model.format import Architecture, Index, Latent, SigmoidRouter, Size
+from shoal.model.importing.yarn import Yarn
 
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 
-# A setting listed here must be absent, null or have this value.
+# A setting listed here must be absent, null or have this value, unless the family reads it.
 _REQUIRED_VALUES: dict[str, Any] = {
     "decoder_sparse_step": 1,
     "hidden_act": "silu",
+    "mlp_bias": False,
     "mlp_only_layers": [],
+    "moe_layer_freq": 1,
     "partial_rotary_factor": 1,
     "quantization_config": None,
-    "rope_scaling": None,
-    "rope_type": "default",
+    "scoring_func": "sigmoid",
+    "topk_method": "noaux_tc",
     "use_sliding_window": False,
 }
-
-
-class _Common(msgspec.Struct, kw_only=True, tag_field="model_type"):
-    """Defaults are those of `transformers`."""
-
-    num_hidden_layers: Size
-    num_local_experts: Size
-    num_experts_per_tok: Size
-    hidden_size: Size
-    num_attention_heads: Size
-    num_key_value_heads: Size
-    vocab_size: Size
-    max_position_embeddings: Size
-    head_dim: Size | None = None
-    rms_norm_eps: Positive = 1e-6
-    rope_theta: Positive = 10_000.0
-    attention_bias: bool = False
-    tie_word_embeddings: bool = False
-
-
-class _Granite(_Common, tag="granitemoe", kw_only=True):
-    intermediate_size: Size
-    attention_multiplier: Positive = 1.0
-    embedding_multiplier: Positive = 1.0
-    residual_multiplier: Positive = 1.0
-    logits_scaling: Positive = 1.0
-
-
-class _Qwen(_Common, tag="qwen3_moe", kw_only=True):
-    moe_intermediate_size: Size
-    norm_topk_prob: bool = False
 
 
 class Config(NamedTuple):
@@ -58,59 +30,209 @@ class Config(NamedTuple):
     rope_theta: float
     attention_bias: bool
     tied_embedding: bool
-    stacked_experts: bool  # One tensor holds a layer's experts, under Granite's names; else Qwen's names.
+    weights_file: str | None
+    granite_names: bool = False
     embedding_factor: float = 1.0
     residual_factor: float = 1.0
+    gates_factor: float = 1.0
     logits_factor: float = 1.0
+    yarn: Yarn | None = None
+    rope_in_pairs: bool = False  # A RoPE key's values turn with their neighbours, not with the other half.
+    fp8_block: tuple[int, int] | None = None
+    spare_layers: int = 0  # After the model's own. They predict further tokens, and are passed over.
+
+
+class _Family(msgspec.Struct, kw_only=True):
+    """Names and defaults are those of `transformers`."""
+
+    num_hidden_layers: Size
+    hidden_size: Size
+    num_attention_heads: Size
+    vocab_size: Size
+    max_position_embeddings: Size
+    num_key_value_heads: Size | None = None
+    head_dim: Size | None = None
+    rms_norm_eps: Positive = 1e-6
+    rope_theta: Positive = 10_000.0
+    attention_bias: bool = False
+    tie_word_embeddings: bool = False
+    transformers_weights: str | None = None
+
+    def config(self) -> Config:
+        raise NotImplementedError
+
+    def _with(self, **sizes: Any) -> Config:
+        head_dim = self.head_dim or self.hidden_size // self.num_attention_heads
+        usual: dict[str, Any] = {
+            "layers": self.num_hidden_layers,
+            "hidden": self.hidden_size,
+            "heads": self.num_attention_heads,
+            "kv_heads": self.num_key_value_heads or self.num_attention_heads,
+            "head_dim": head_dim,
+            "vocab": self.vocab_size,
+            "context": self.max_position_embeddings,
+            "norm_epsilon": self.rms_norm_eps,
+            "attention_scale": max(head_dim, 1) ** -0.5,
+            "qk_norm": False,
+            "renormalize_gates": True,
+        }
+        shape = Architecture(**usual | sizes)
+        return Config(
+            shape, self.rope_theta, self.attention_bias, self.tie_word_embeddings, self.transformers_weights
+        )
+
+
+class _Llama(_Family, kw_only=True):
+    intermediate_size: Size
+
+    def config(self) -> Config:
+        dense = {"dense_layers": self.num_hidden_layers, "dense_intermediate": self.intermediate_size}
+        return self._with(**dense, layers=0, experts=0, top_k=0, intermediate=0)
+
+
+class _Granite(_Family, kw_only=True):
+    num_local_experts: Size
+    num_experts_per_tok: Size
+    intermediate_size: Size
+    attention_multiplier: Positive = 1.0
+    embedding_multiplier: Positive = 1.0
+    residual_multiplier: Positive = 1.0
+    logits_scaling: Positive = 1.0
+
+    def config(self) -> Config:
+        return self._with(
+            experts=self.num_local_experts,
+            top_k=self.num_experts_per_tok,
+            intermediate=self.intermediate_size,
+            attention_scale=self.attention_multiplier,
+        )._replace(
+            granite_names=True,
+            embedding_factor=self.embedding_multiplier,
+            residual_factor=self.residual_multiplier,
+            logits_factor=1 / self.logits_scaling,
+        )
+
+
+class _Qwen(_Family, kw_only=True):
+    num_local_experts: Size
+    num_experts_per_tok: Size
+    moe_intermediate_size: Size
+    num_key_value_heads: Size | None = 4
+    norm_topk_prob: bool = False
+
+    def config(self) -> Config:
+        return self._with(
+            experts=self.num_local_experts,
+            top_k=self.num_experts_per_tok,
+            intermediate=self.moe_intermediate_size,
+            qk_norm=True,
+            renormalize_gates=self.norm_topk_prob,
+        )
+
+
+class _Fp8(msgspec.Struct):
+    quant_method: str
+    fmt: str = "e4m3"
+    weight_block_size: tuple[Size, Size] = (128, 128)
+
+    def __post_init__(self) -> None:
+        if (self.quant_method, self.fmt) != ("fp8", "e4m3"):
+            raise ValueError(f"only fp8 in e4m3 is supported, not {self.quant_method} in {self.fmt}")
+
+
+class _DeepSeek(_Family, kw_only=True):
+    n_routed_experts: Size
+    num_experts_per_tok: Size
+    moe_intermediate_size: Size
+    intermediate_size: Size = 18432
+    first_k_dense_replace: Index = 3
+    n_shared_experts: Size = 1
+    n_group: Size = 8
+    topk_group: Size = 4
+    norm_topk_prob: bool | None = True
+    routed_scaling_factor: Positive = 2.5
+    q_lora_rank: Size | None = 1536
+    kv_lora_rank: Size = 512
+    qk_nope_head_dim: Size = 128
+    qk_rope_head_dim: Size = 64
+    v_head_dim: Size = 128
+    rope_interleave: bool | None = True
+    num_nextn_predict_layers: Index = 1
+    yarn: Yarn | None = None
+    quantization_config: _Fp8 | None = None
+
+    def config(self) -> Config:
+        if self.num_key_value_heads not in (None, self.num_attention_heads):
+            raise BadInput("latent attention needs num_key_value_heads to equal num_attention_heads")
+        if self.first_k_dense_replace >= self.num_hidden_layers:
+            raise BadInput("the checkpoint's first_k_dense_replace leaves no layer with experts")
+        scale = (self.qk_nope_head_dim + self.qk_rope_head_dim) ** -0.5
+        return self._with(
+            layers=self.num_hidden_layers - self.first_k_dense_replace,
+            experts=self.n_routed_experts,
+            top_k=self.num_experts_per_tok,
+            intermediate=self.moe_intermediate_size,
+            kv_heads=1,
+            head_dim=self.qk_rope_head_dim,
+            attention_scale=scale * (self.yarn.scores_factor if self.yarn else 1),
+            renormalize_gates=bool(self.norm_topk_prob),
+            dense_layers=self.first_k_dense_replace,
+            dense_intermediate=self.intermediate_size if self.first_k_dense_replace else 0,
+            shared_intermediate=self.n_shared_experts * self.moe_intermediate_size,
+            latent=Latent(
+                query_rank=self.q_lora_rank or 0,
+                rank=self.kv_lora_rank,
+                key_dim=self.qk_nope_head_dim,
+                value_dim=self.v_head_dim,
+            ),
+            sigmoid_router=SigmoidRouter(groups=self.n_group, top_groups=self.topk_group),
+        )._replace(
+            gates_factor=self.routed_scaling_factor,
+            yarn=self.yarn,
+            rope_in_pairs=bool(self.rope_interleave),
+            fp8_block=self.quantization_config.weight_block_size if self.quantization_config else None,
+            spare_layers=self.num_nextn_predict_layers,
+        )
+
+
+_FAMILIES: dict[str, type[_Family]] = {
+    "deepseek_v3": _DeepSeek,
+    "granitemoe": _Granite,
+    "llama": _Llama,
+    "qwen3_moe": _Qwen,
+}
+# Releases of `transformers` differ in these names.
+_OLDER_NAMES = {"num_experts": "num_local_experts", "num_mtp_layers": "num_nextn_predict_layers"}
 
 
 def read_config(settings: dict[str, Any]) -> Config:
     """Refuses by name whatever the forward pass would not reproduce."""
-    given = _parse(settings)
-    head_dim = given.head_dim or given.hidden_size // given.num_attention_heads
-    architecture = Architecture(
-        layers=given.num_hidden_layers,
-        experts=given.num_local_experts,
-        top_k=given.num_experts_per_tok,
-        hidden=given.hidden_size,
-        intermediate=given.moe_intermediate_size if isinstance(given, _Qwen) else given.intermediate_size,
-        heads=given.num_attention_heads,
-        kv_heads=given.num_key_value_heads,
-        head_dim=head_dim,
-        vocab=given.vocab_size,
-        context=given.max_position_embeddings,
-        norm_epsilon=given.rms_norm_eps,
-        attention_scale=max(head_dim, 1) ** -0.5 if isinstance(given, _Qwen) else given.attention_multiplier,
-        qk_norm=isinstance(given, _Qwen),
-        renormalize_gates=given.norm_topk_prob if isinstance(given, _Qwen) else True,
-    )
-    common = architecture, given.rope_theta, given.attention_bias, given.tie_word_embeddings
-    if isinstance(given, _Qwen):
-        return Config(*common, stacked_experts=False)
-    return Config(
-        *common,
-        stacked_experts=True,
-        embedding_factor=given.embedding_multiplier,
-        residual_factor=given.residual_multiplier,
-        logits_factor=1 / given.logits_scaling,
-    )
-
-
-def _parse(settings: dict[str, Any]) -> _Granite | _Qwen:
-    if settings.get("model_type") not in ("granitemoe", "qwen3_moe"):
-        raise BadInput(
-            f"model_type {settings.get('model_type')!r} is not supported, only 'granitemoe' and 'qwen3_moe'"
-        )
-    # Releases of `transformers` differ in where they write RoPE's settings and the number of experts.
-    rope = settings.get("rope_parameters")
-    flat = {"num_local_experts": settings.get("num_experts"), **settings}
-    flat |= rope if isinstance(rope, dict) else {}
-    flat = {name: value for name, value in flat.items() if value is not None}
+    model_type = str(settings.get("model_type"))
+    if model_type not in _FAMILIES:
+        raise BadInput(f"model_type {model_type!r} is not supported, only {', '.join(_FAMILIES)}")
+    family = _FAMILIES[model_type]
+    flat = {new: settings[old] for old, new in _OLDER_NAMES.items() if old in settings}
+    flat |= settings | _rope_settings(settings, "yarn" in family.__struct_fields__)
     for name, required in _REQUIRED_VALUES.items():
-        if flat.get(name, required) != required:
+        if name not in family.__struct_fields__ and flat.get(name) not in (None, required):
             raise BadInput(f"the checkpoint's {name} = {flat[name]!r} is not supported")
     try:
-        parsed: _Granite | _Qwen = msgspec.convert(flat, _Granite | _Qwen)
+        return msgspec.convert(flat, family).config()
     except msgspec.ValidationError as error:
-        raise BadInput(f"the checkpoint's config.json is unusable: {error}") from None
-    return parsed
+        raise BadInput(f"the checkpoint's config.json is unusable for {model_type}: {error}") from None
+
+
+def _rope_settings(settings: dict[str, Any], knows_yarn: bool) -> dict[str, Any]:
+    """`rope_scaling` is the older place, and it wins."""
+    place = "rope_scaling" if settings.get("rope_scaling") else "rope_parameters"
+    rope = settings.get(place) or {}
+    if not isinstance(rope, dict):
+        raise BadInput(f"the checkpoint's {place} = {rope!r} is not supported")
+    kind = rope.get("rope_type", rope.get("type", "default"))
+    if kind != "default" and not (kind == "yarn" and knows_yarn):
+        raise BadInput(f"the checkpoint's {place} has rope_type = {kind!r}, which is not supported")
+    original = {"original_max_position_embeddings": settings.get("max_position_embeddings")} | rope
+    if settings.get("original_max_position_embeddings"):
+        original["original_max_position_embeddings"] = settings["original_max_position_embeddings"]
+    common = {name: rope[name] for name in ("rope_theta", "partial_rotary_factor") if name in rope}
+    return common | {"yarn": original if kind == "yarn" else None}

@@ -1,11 +1,17 @@
 """Converts a checkpoint a layer at a time, so memory does not grow with the number of layers."""
 
 import datetime
+import math
+import shutil
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 from threadpoolctl import threadpool_limits
+from tokenizers import Tokenizer
 from tqdm import tqdm
 
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.experts.slices import Slice
@@ -19,15 +25,19 @@ from shoal.model.format import (
     SliceInfo,
 )
 from shoal.model.importing.calibration import Calibration
-from shoal.model.importing.chat import read_chat, read_stop_tokens, read_tokenizer
-from shoal.model.importing.checkpoint import Checkpoint, fetch
-from shoal.model.importing.quantize import convert_ends, convert_layer, convert_slice, output_scales
+from shoal.model.importing.chat import read_chat, read_tokenizer
+from shoal.model.importing.checkpoint import Checkpoint
+from shoal.model.importing.convert_experts import convert_slice, output_scales
+from shoal.model.importing.convert_trunk import LayerConverter, convert_ends
+from shoal.model.importing.generation import read_generation
+from shoal.model.importing.progress import PROGRESS_FOLDER, Part, Progress
+from shoal.model.importing.source import HubSource, Source
 from shoal.model.trunk.weights import encode_weights, load_ends
 
 _DEFAULT_EXPERTS_PER_SLICE = 16
 _PHONE_SLICE_MB = 800
-_DEFAULT_MAX_TOKENS = 1024
 _SLICE_OVERHEAD_BYTES = 34_000  # The header and the sigmoid table.
+_DISK_MARGIN = 1.02  # For scales, tables and the record of progress.
 
 
 def import_model(
@@ -39,63 +49,124 @@ def import_model(
     date: datetime.date | None = None,
 ) -> Model:
     """`source` is a folder, or a name on Hugging Face. `date` is the chat template's "today", for good."""
-    if (Path(out) / MANIFEST_NAME).exists():
+    out = Path(out)
+    if (out / MANIFEST_NAME).exists():
         raise BadInput(f"{out} already holds a model: remove it, or choose another folder")
-    folder = fetch(str(source))
-    checkpoint = Checkpoint(folder)
+    origin = Source(Path(source)) if Path(source).is_dir() else HubSource(str(source), out / PROGRESS_FOLDER)
+    stamp = origin.stamp()
+    checkpoint = Checkpoint(origin)
     shape = checkpoint.config.architecture
-    tokenizer, chat = read_tokenizer(folder, shape.vocab), read_chat(folder, date or datetime.date.today())
-    stop_tokens = read_stop_tokens(folder, tokenizer, chat)
+    tokenizer, tokenizer_file = read_tokenizer(origin.folder, shape.vocab)
+    chat = read_chat(origin.folder, date or datetime.date.today())
+    generation = read_generation(origin.folder, tokenizer, chat)
     per_slice = _experts_per_slice(shape, slice_mb)
 
-    writer = FolderWriter(out)
-    ends = writer.add(encode_weights(convert_ends(checkpoint)))
-    calibration = Calibration(shape, load_ends(writer.path(ends.hash), shape), tokenizer)
-    slices, floors, layers = [], [], []
-    for index in tqdm(range(shape.layers), "Converting", unit="layer"):
-        with threadpool_limits(1, "blas"):  # The products are too small to gain from more.
-            column_scales = output_scales(checkpoint, index)
-            slices.append(_write_slices(writer, checkpoint, index, per_slice, column_scales))
-            written = tuple(Slice.load(writer.path(info.hash)) for info in slices[-1])
-            layer, floor = calibration.fit(convert_layer(checkpoint, index, column_scales), written)
-        layers.append(writer.add(encode_weights(layer)))
-        floors.append(floor)
-    return writer.finish(
+    writer, progress = FolderWriter(out), Progress(out, f"{stamp} {per_slice}")
+    try:
+        # Each thread has its own products, so BLAS needs no more.
+        with ThreadPoolExecutor(usable_cores()) as pool, threadpool_limits(1, "blas"):
+            progress.resume(writer, pool)
+            _check_disk(checkpoint, out, len(progress.parts))
+            _Conversion(checkpoint, writer, pool, per_slice).run(progress, tokenizer)
+    except OSError as error:
+        raise BadInput(f"the import stopped, and the same command will resume it: {error}") from None
+    if origin.stamp() != stamp:
+        raise BadInput(f"{source} changed during the import: run it again")
+    ends, *layers = progress.parts
+    model = writer.finish(
         Manifest(
-            name=name or (folder.resolve().name if Path(source).is_dir() else str(source)),
+            name=name or origin.name,
             arithmetic=ARITHMETIC_REVISION,
             architecture=shape,
-            slices=slices,
-            floors=floors,
-            layers=layers,
-            ends=ends,
-            tokenizer=writer.add((folder / "tokenizer.json").read_bytes()),
+            slices=[layer.slices for layer in layers if layer.slices],
+            floors=[layer.floor for layer in layers if layer.floor is not None],
+            layers=[layer.trunk for layer in layers],
+            ends=ends.trunk,
+            tokenizer=writer.add(tokenizer_file),
             chat=chat,
-            stop_tokens=stop_tokens,
-            default_max_tokens=_DEFAULT_MAX_TOKENS,
+            stop_tokens=generation.stop_tokens,
+            default_max_tokens=generation.max_tokens,
+            sampling_defaults=generation.sampling,
         )
     )
+    progress.finish()
+    return model
+
+
+class _Conversion:
+    def __init__(self, checkpoint: Checkpoint, writer: FolderWriter, pool: Executor, per_slice: int) -> None:
+        self._checkpoint = checkpoint
+        self._shape = checkpoint.config.architecture
+        self._writer = writer
+        self._pool = pool
+        self._per_slice = per_slice
+
+    def run(self, progress: Progress, tokenizer: Tokenizer) -> None:
+        if not progress.parts:
+            self._checkpoint.open(0)
+            progress.add(Part(self._writer.add(encode_weights(convert_ends(self._checkpoint, self._pool)))))
+        ends = load_ends(self._writer.path(progress.parts[0].trunk.hash), self._shape)
+        calibration = Calibration(self._shape, ends, tokenizer, self._pool, usable_cores())
+        done, depth = len(progress.parts) - 1, self._shape.depth
+        if done:
+            calibration.hidden.flat = np.frombuffer(progress.parts[-1].hidden, np.float32)
+        for index in tqdm(range(done, depth), "Converting", total=depth, initial=done, unit="layer"):
+            self._checkpoint.open(index + 1)
+            progress.add(self._convert_layer(index, calibration))
+
+    def _convert_layer(self, index: int, calibration: Calibration) -> Part:
+        converter = LayerConverter(self._checkpoint, index, self._pool)
+        if index < self._shape.dense_layers:
+            layer, slices, floor = converter.convert(None), [], None
+            calibration.pass_dense(layer)
+        else:
+            column_scales = output_scales(self._checkpoint, index, self._pool)
+            slices = self._write_slices(index, column_scales)
+            written = tuple(Slice.load(self._writer.path(info.hash)) for info in slices)
+            layer, floor = calibration.fit(converter.convert(column_scales), written)
+        return Part(self._writer.add(encode_weights(layer)), slices, floor, calibration.hidden.tobytes())
+
+    def _write_slices(self, index: int, column_scales: Floats) -> list[SliceInfo]:
+        experts = range(self._shape.experts)
+
+        def write(first: int) -> SliceInfo:
+            part = experts[first : first + self._per_slice]
+            data = convert_slice(self._checkpoint, index, part, column_scales, self._pool)
+            return self._writer.add_slice(data, index - self._shape.dense_layers, first, len(part))
+
+        # Enough slices to keep every core busy with experts, while one more is hashed and written.
+        with ThreadPoolExecutor(math.ceil(usable_cores() / self._per_slice) + 1) as writers:
+            return list(writers.map(write, experts[:: self._per_slice]))
+
+
+def _expert_bytes(shape: Architecture) -> int:
+    return shape.intermediate * (3 * shape.hidden + 8) + 4
 
 
 def _experts_per_slice(shape: Architecture, slice_mb: float | None) -> int:
     """The fewest slices that keep within the size, made as equal as they can be."""
-    expert_bytes = shape.intermediate * (3 * shape.hidden + 8) + 4
+    if not shape.experts:
+        return 0
     limit_mb = _PHONE_SLICE_MB if slice_mb is None else slice_mb
-    fitting = min((limit_mb * 1e6 - _SLICE_OVERHEAD_BYTES) / expert_bytes, shape.experts)
+    fitting = min((limit_mb * 1e6 - _SLICE_OVERHEAD_BYTES) / _expert_bytes(shape), shape.experts)
     if not fitting >= 1:
-        least_mb = (expert_bytes + _SLICE_OVERHEAD_BYTES) / 1e6
+        least_mb = (_expert_bytes(shape) + _SLICE_OVERHEAD_BYTES) / 1e6
         raise BadInput(f"a slice of {limit_mb:g} MB can't hold one expert, which needs {least_mb:.3f} MB")
     most = min(int(fitting), _DEFAULT_EXPERTS_PER_SLICE) if slice_mb is None else int(fitting)
     slices = -(-shape.experts // most)
     return -(-shape.experts // slices)
 
 
-def _write_slices(
-    writer: FolderWriter, checkpoint: Checkpoint, layer: int, per_slice: int, column_scales: Floats
-) -> list[SliceInfo]:
-    experts, written = range(checkpoint.config.architecture.experts), []
-    for first in experts[::per_slice]:
-        part = experts[first : first + per_slice]
-        data = convert_slice(checkpoint, layer, part, column_scales)
-        written.append(writer.add_slice(data, layer, first, len(part)))
-    return written
+def _check_disk(checkpoint: Checkpoint, out: Path, parts_done: int) -> None:
+    """A weight takes a byte, and one of the embedding takes four."""
+    shape = checkpoint.config.architecture
+    parts = range(parts_done, shape.depth + 1)
+    model_bytes = sum(map(checkpoint.trunk_weights, parts))
+    model_bytes += sum(part > shape.dense_layers for part in parts) * shape.experts * _expert_bytes(shape)
+    if not parts_done:
+        model_bytes += 3 * shape.vocab * shape.hidden + 4 * shape.context * shape.head_dim
+    needed_bytes = model_bytes * _DISK_MARGIN + checkpoint.download_room_bytes
+    if needed_bytes > (free_bytes := shutil.disk_usage(out).free):
+        raise BadInput(
+            f"the import needs {needed_bytes / 1e9:,.2f} GB at {out}, and {free_bytes / 1e9:,.2f} GB are free"
+        )

@@ -12,16 +12,26 @@ from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.spec import Hidden, Last, NumpyTrunk, Step
 from shoal.model.trunk.weights import Weights
 
-__all__ = ["PAGE_TOKENS", "Hidden", "KVCache", "Last", "Page", "Step", "Trunk", "self_test"]
+__all__ = [
+    "PAGE_TOKENS",
+    "Hidden",
+    "KVCache",
+    "Last",
+    "Page",
+    "Step",
+    "Trunk",
+    "fastest_kernels",
+    "self_test",
+]
 
 
 @functools.cache
 def self_test() -> None:
     """Raises WrongArithmetic unless the kernels in use give the known answer. Runs once in a process."""
-    check_known_answer(_fastest_kernels, sample)
+    check_known_answer(fastest_kernels, sample)
 
 
-def _fastest_kernels(weights: Weights, threads: int = 1) -> NativeTrunk | NumpyTrunk:
+def fastest_kernels(weights: Weights, threads: int = 1) -> NativeTrunk | NumpyTrunk:
     return NativeTrunk(weights, BEST_BUILD, threads) if BEST_BUILD else NumpyTrunk(weights)
 
 
@@ -33,7 +43,7 @@ class Trunk:
         weights = Weights.load(model)
         self._shape = weights.architecture
         self._embedding = weights.ends.embedding
-        self._kernels = _fastest_kernels(weights, threads)
+        self._kernels = fastest_kernels(weights, threads)
         self.kv_bytes_per_token = kv_bytes_per_token(self._shape)
         self.page_bytes = PAGE_TOKENS * self.kv_bytes_per_token
 

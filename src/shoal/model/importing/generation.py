@@ -1,0 +1,53 @@
+"""How a checkpoint wants its replies sampled and ended."""
+
+from pathlib import Path
+from typing import Annotated, NamedTuple
+
+import msgspec
+from tokenizers import Tokenizer
+
+from shoal.model.format import Chat, Index, Size
+from shoal.model.importing.source import read_json
+
+_DEFAULT_MAX_TOKENS = 1024
+
+Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+
+class Generation(NamedTuple):
+    stop_tokens: list[int]
+    max_tokens: int
+    sampling: dict[str, float]
+
+
+class _Ending(msgspec.Struct):
+    eos_token_id: Index | list[Index] | None = None
+
+    def tokens(self) -> list[int | None]:
+        return [*self.eos_token_id] if isinstance(self.eos_token_id, list) else [self.eos_token_id]
+
+
+class _Settings(_Ending):
+    max_new_tokens: Size | None = None
+    do_sample: bool | None = None
+    temperature: Annotated[float, msgspec.Meta(ge=0, le=2)] | None = None
+    top_p: Share | None = None
+    top_k: Index | None = None
+    min_p: Share | None = None
+    repetition_penalty: Annotated[float, msgspec.Meta(gt=0)] | None = None
+
+
+def read_generation(folder: Path, tokenizer: Tokenizer, chat: Chat) -> Generation:
+    path = folder / "generation_config.json"
+    settings = read_json(path, _Settings) if path.exists() else _Settings()
+    names = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty")
+    sampling = {name: value for name in names if (value := getattr(settings, name)) is not None}
+    if settings.do_sample is False:
+        sampling["temperature"] = 0.0
+    # A checkpoint may name its stop tokens in any of three places.
+    stop_tokens = {
+        tokenizer.token_to_id(chat.variables.get("eos_token") or ""),
+        *read_json(folder / "config.json", _Ending).tokens(),
+        *settings.tokens(),
+    }
+    return Generation(sorted(stop_tokens - {None}), settings.max_new_tokens or _DEFAULT_MAX_TOKENS, sampling)

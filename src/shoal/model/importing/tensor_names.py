@@ -1,0 +1,112 @@
+"""The names and sizes of the tensors that a config calls for."""
+
+from typing import NamedTuple
+
+from shoal.model.importing.config import Config
+
+EMBEDDING = "model.embed_tokens.weight"
+HEAD = "lm_head.weight"
+LAST_NORM = "model.norm.weight"
+CHOICE_BIAS = "mlp.gate.e_score_correction_bias"
+
+Sizes = dict[str, list[int]]
+
+
+class Stacks(NamedTuple):
+    """The two tensors that hold all of a layer's experts, where each has not its own."""
+
+    gate_up: str
+    down: str
+
+
+GRANITE_STACKS = Stacks("block_sparse_moe.input_linear.weight", "block_sparse_moe.output_linear.weight")
+FUSED_STACKS = Stacks("mlp.experts.gate_up_proj", "mlp.experts.down_proj")
+
+
+def in_layer(index: int, name: str = "") -> str:
+    return f"model.layers.{index}.{name}"
+
+
+def router_name(config: Config) -> str:
+    return "block_sparse_moe.router.layer.weight" if config.granite_names else "mlp.gate.weight"
+
+
+def swiglu_name(config: Config, index: int) -> str:
+    return "mlp" if index < config.architecture.dense_layers else "mlp.shared_experts"
+
+
+def end_sizes(config: Config) -> Sizes:
+    shape = config.architecture
+    return {
+        EMBEDDING: [shape.vocab, shape.hidden],
+        HEAD: [shape.vocab, shape.hidden],
+        LAST_NORM: [shape.hidden],
+    }
+
+
+def layer_sizes(config: Config, index: int, stacks: Stacks | None) -> Sizes:
+    shape = config.architecture
+    sizes = {"input_layernorm.weight": [shape.hidden], "post_attention_layernorm.weight": [shape.hidden]}
+    attention = _latent_attention(config) if shape.latent else _grouped_attention(config)
+    sizes |= {f"self_attn.{name}": size for name, size in attention.items()}
+    if width := shape.swiglu_width(index):
+        sizes |= _swiglu(swiglu_name(config, index), shape.hidden, width)
+    if index >= shape.dense_layers:
+        sizes |= _experts(config, stacks)
+    return {in_layer(index, name): size for name, size in sizes.items()}
+
+
+def _linear(name: str, outputs: int, inputs: int, has_bias: bool = False) -> Sizes:
+    return {f"{name}.weight": [outputs, inputs]} | ({f"{name}.bias": [outputs]} if has_bias else {})
+
+
+def _grouped_attention(config: Config) -> Sizes:
+    shape, has_bias = config.architecture, config.attention_bias
+    queries, keys = shape.heads * shape.head_dim, shape.kv_heads * shape.head_dim
+    return {
+        **_linear("q_proj", queries, shape.hidden, has_bias),
+        **_linear("k_proj", keys, shape.hidden, has_bias),
+        **_linear("v_proj", keys, shape.hidden, has_bias),
+        **_linear("o_proj", shape.hidden, queries, has_bias),
+        **{f"{part}_norm.weight": [shape.head_dim] for part in "qk" if shape.qk_norm},
+    }
+
+
+def _latent_attention(config: Config) -> Sizes:
+    shape, latent, has_bias = config.architecture, config.architecture.latent, config.attention_bias
+    assert latent is not None
+    queries = shape.heads * (latent.key_dim + shape.head_dim)
+    sizes = {
+        **_linear("kv_a_proj_with_mqa", latent.rank + shape.head_dim, shape.hidden, has_bias),
+        "kv_a_layernorm.weight": [latent.rank],
+        **_linear("kv_b_proj", shape.heads * (latent.key_dim + latent.value_dim), latent.rank),
+        **_linear("o_proj", shape.hidden, shape.heads * latent.value_dim, has_bias),
+    }
+    if not latent.query_rank:
+        return sizes | _linear("q_proj", queries, shape.hidden)
+    return sizes | {
+        **_linear("q_a_proj", latent.query_rank, shape.hidden, has_bias),
+        "q_a_layernorm.weight": [latent.query_rank],
+        **_linear("q_b_proj", queries, latent.query_rank),
+    }
+
+
+def _swiglu(name: str, hidden: int, width: int) -> Sizes:
+    return {
+        **_linear(f"{name}.gate_proj", width, hidden),
+        **_linear(f"{name}.up_proj", width, hidden),
+        **_linear(f"{name}.down_proj", hidden, width),
+    }
+
+
+def _experts(config: Config, stacks: Stacks | None) -> Sizes:
+    shape = config.architecture
+    experts, hidden, width = shape.experts, shape.hidden, shape.intermediate
+    sizes = {router_name(config): [experts, hidden]}
+    if shape.sigmoid_router:
+        sizes[CHOICE_BIAS] = [experts]
+    if stacks:
+        return sizes | {stacks.gate_up: [experts, 2 * width, hidden], stacks.down: [experts, hidden, width]}
+    for expert in range(experts):
+        sizes |= _swiglu(f"mlp.experts.{expert}", hidden, width)
+    return sizes
