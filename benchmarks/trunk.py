@@ -40,7 +40,7 @@ def measure(model: Model, chats: int, rows: int, threads: int) -> None:
     states = []
     for _ in range(chats):
         cache, position = trunk.new_cache(400), rng.randrange(50, 400)
-        cache.copy_from(template, position)
+        cache.pages = [trunk.copy_page(page) for page in template.pages]
         states.append((cache, trunk.embed([rng.randrange(256)]), position))
     calls = [
         [(*state, layer, mixed) for state in states[first : first + rows]]

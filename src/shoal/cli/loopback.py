@@ -26,7 +26,7 @@ from shoal.cluster.publishing import publish
 from shoal.cluster.settings import load_settings
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
-from shoal.model.format import MANIFEST_NAME, Model
+from shoal.model.format import Model
 from shoal.model.toy import make_toy
 from shoal.store.mongod import find_mongod
 from shoal.worker.identity import load_identity
@@ -69,6 +69,7 @@ class LoopbackCluster:
         self._resumed = self._choices_file.exists()
         self._choices = self._choose()
         self._model = Model.open(self._choices.model_dir)
+        self._model.manifest.check_servable()
         self.coordinators = self._plan_coordinators()
         self._worker_dirs = [folder / "workers" / str(index) for index in range(self._choices.workers)]
         self.workers = [self._plan_worker(worker_dir) for worker_dir in self._worker_dirs]
@@ -167,15 +168,9 @@ class LoopbackCluster:
         )
 
     def _find_model(self, source: str) -> Path:
-        if (Path(source) / MANIFEST_NAME).exists():
-            return Path(source).absolute()
-        out = self._folder / "models" / source.strip("/.").replace("/", "--")
-        if not (out / MANIFEST_NAME).exists():
-            from shoal.model.importing import import_model  # Slow to load.
+        from shoal.model.importing import find_or_import  # Slow to load.
 
-            self._say(f"Importing {source}")
-            import_model(source, out)
-        return out
+        return find_or_import(source, self._folder / "models", self._say)
 
     def _plan_coordinators(self) -> list[LocalCoordinator]:
         count = self._choices.coordinators

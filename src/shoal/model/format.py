@@ -184,6 +184,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             if [*starts, (layer, self.architecture.experts)] != [(layer, 0), *ends]:
                 raise BadInput(f"the slices of layer {layer} must cover its experts once, in order")
 
+    def check_servable(self) -> None:
+        if not self.architecture.layers:
+            raise BadInput(f"{self.name} has no experts, so a fleet cannot serve it. It can be a drafter")
+
     def files(self) -> dict[str, int]:
         """The size of every file, by hash."""
         slices = {info.hash: info.size_bytes for layer in self.slices for info in layer}

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
-import numpy as np
 from threadpoolctl import ThreadpoolController
 
 from shoal.model.arithmetic import Floats
@@ -102,14 +101,15 @@ class Reference:
 
     def _extend(self, tokens: Sequence[int], first: int) -> Floats:
         """Appends the tokens to the remembered sequence, and returns the logits after `tokens[first:]`."""
-        hidden, mixed = self._weights.ends.embedding.take(tokens, axis=0), b""
+        hidden, position = self._weights.ends.embedding.take(tokens, axis=0), len(self._tokens)
+        (rows,), mixed = self._trunk.advance([(self._cache, hidden, position, 0, None)]), None
         for layer, slices in enumerate(self._slices):
-            (rows,) = self._trunk.advance([(self._cache, hidden, len(self._tokens), layer, mixed or None)])
+            if layer:
+                (rows,) = self._trunk.advance([(self._cache, hidden, position, layer, mixed)])
             mixed = run_experts(slices, self._floors[layer], rows, self._shape.top_k, self._compute)
         self._tokens += tokens
-        mixed_rows = np.frombuffer(mixed, np.float32).reshape(hidden.shape)
-        wanted = range(first, len(tokens))
-        return self._trunk.logits([(hidden[i : i + 1], mixed_rows[i].tobytes()) for i in wanted])
+        wanted = (hidden[first:], mixed and mixed[hidden[:first].nbytes :])
+        return self._trunk.logits([wanted] if first < len(tokens) else [])
 
     def _keep_prefix(self, tokens: Sequence[int], capacity: int) -> None:
         differences = (i for i, (a, b) in enumerate(zip(tokens, self._tokens, strict=False)) if a != b)

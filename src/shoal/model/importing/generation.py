@@ -50,4 +50,5 @@ def read_generation(folder: Path, tokenizer: Tokenizer, chat: Chat) -> Generatio
         *read_json(folder / "config.json", _Ending).tokens(),
         *settings.tokens(),
     }
-    return Generation(sorted(stop_tokens - {None}), settings.max_new_tokens or _DEFAULT_MAX_TOKENS, sampling)
+    stops = sorted(token for token in stop_tokens if token is not None)
+    return Generation(stops, settings.max_new_tokens or _DEFAULT_MAX_TOKENS, sampling)

@@ -109,7 +109,7 @@ class _Conversion:
         calibration = Calibration(self._shape, ends, tokenizer, self._pool, usable_cores())
         done, depth = len(progress.parts) - 1, self._shape.depth
         if done:
-            calibration.hidden.flat = np.frombuffer(progress.parts[-1].hidden, np.float32)
+            calibration.hidden.ravel()[:] = np.frombuffer(progress.parts[-1].hidden, np.float32)
         for index in tqdm(range(done, depth), "Converting", total=depth, initial=done, unit="layer"):
             self._checkpoint.open(index + 1)
             progress.add(self._convert_layer(index, calibration))

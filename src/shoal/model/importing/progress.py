@@ -23,6 +23,9 @@ class Part(msgspec.Struct, frozen=True):
     floor: int | None = None
     hidden: bytes = b""  # The calibration's state after a layer.
 
+    def hashes(self) -> list[str]:
+        return [self.trunk.hash, *(info.hash for info in self.slices)]
+
 
 class Progress:
     """`recipe` says all that the parts depend on. What was made under another is removed."""
@@ -35,11 +38,10 @@ class Progress:
     def resume(self, writer: FolderWriter, pool: Executor) -> None:
         """Takes the parts up to the first that is not whole."""
         while part := self._read(len(self.parts)):
-            hashes = [part.trunk.hash, *(info.hash for info in part.slices)]
-            if not all(pool.map(_is_whole, map(writer.path, hashes))):
+            if not all(pool.map(_is_whole, map(writer.path, part.hashes()))):
                 break
             self.parts.append(part)
-        kept = {info.hash for part in self.parts for info in (part.trunk, *part.slices)}
+        kept = {file_hash for part in self.parts for file_hash in part.hashes()}
         for path in (self._out / "files").iterdir():
             if _MODEL_FILE.fullmatch(path.name) and path.name not in kept:
                 path.unlink()

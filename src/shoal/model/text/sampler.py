@@ -37,7 +37,7 @@ class Sampler:
         temperature: float,
         top_p: float,
         options: bytes = b"",
-        draw: native.Sampler = sample,
+        draw: native.Draw = sample,
     ) -> None:
         self._vocabulary, self._draw = vocabulary, draw
         self._seed, self._temperature, self._top_p = seed, temperature, top_p

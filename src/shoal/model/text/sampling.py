@@ -6,7 +6,7 @@ import math
 import numpy as np
 
 from shoal.model.arithmetic import TABLE_STEPS, Floats
-from shoal.model.trunk.native import BEST_BUILD, Sampler, native_sampler
+from shoal.model.trunk.native import BEST_BUILD, Draw, native_sampler
 from shoal.model.trunk.softmax import EXP, softmax_levels
 
 FIRST_DIGEST = bytes(32)
@@ -43,4 +43,4 @@ def _scramble(counter: int) -> int:
     return bits ^ bits >> 31
 
 
-sample: Sampler = native_sampler(BEST_BUILD) if BEST_BUILD else sample_numpy
+sample: Draw = native_sampler(BEST_BUILD) if BEST_BUILD else sample_numpy

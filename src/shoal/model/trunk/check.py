@@ -11,7 +11,7 @@ from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.format import Architecture, Latent, SigmoidRouter
 from shoal.model.noise import float_noise, random_linear
 from shoal.model.trunk.kv_cache import KVCache
-from shoal.model.trunk.native import NativeTrunk, Sampler
+from shoal.model.trunk.native import Draw, NativeTrunk
 from shoal.model.trunk.spec import NumpyTrunk
 from shoal.model.trunk.weights import Linear, Weights, build_ends, build_layer
 
@@ -49,14 +49,14 @@ KNOWN_ANSWERS = {
 }
 
 
-def check_known_answer(make_trunk: Callable[[Weights], NumpyTrunk | NativeTrunk], sample: Sampler) -> None:
+def check_known_answer(make_trunk: Callable[[Weights], NumpyTrunk | NativeTrunk], sample: Draw) -> None:
     for shape, expected in KNOWN_ANSWERS.items():
         if _answer(make_trunk, sample, shape) != expected:
             raise WrongArithmetic("the trunk's arithmetic failed its known-answer test")
 
 
 def _answer(
-    make_trunk: Callable[[Weights], NumpyTrunk | NativeTrunk], sample: Sampler, shape: Architecture
+    make_trunk: Callable[[Weights], NumpyTrunk | NativeTrunk], sample: Draw, shape: Architecture
 ) -> str:
     weights = random_weights("known", shape)
     trunk, cache = make_trunk(weights), KVCache(shape, shape.context)

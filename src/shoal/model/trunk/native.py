@@ -12,7 +12,7 @@ from shoal.model.trunk.softmax import EXP
 from shoal.model.trunk.spec import Last, Step
 from shoal.model.trunk.weights import Weights, named_tensors
 
-Sampler = Callable[[Floats, int, int, float, float], int]
+Draw = Callable[[Floats, int, int, float, float], int]
 
 try:
     from shoal.model import _trunk_kernels
@@ -45,5 +45,5 @@ class NativeTrunk:
         return np.frombuffer(flat, np.float32).reshape(-1, self._vocab)
 
 
-def native_sampler(build: str) -> Sampler:
+def native_sampler(build: str) -> Draw:
     return functools.partial(_trunk_kernels.sample, BUILDS[build], EXP)

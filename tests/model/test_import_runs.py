@@ -1,0 +1,167 @@
+"""Imports that are killed, short of disk, fed by a hub, or asked for again."""
+
+import datetime
+import hashlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from shoal.cluster.local import SHOAL
+from shoal.errors import BadInput
+from shoal.model.format import Model
+from shoal.model.importing import find_or_import, import_model
+from shoal.model.importing.checkpoint import Checkpoint
+from tests.model.checkpoints import DEEPSEEK, edit_json, make_checkpoint
+
+SAME = {"name": "tiny", "date": datetime.date(2030, 2, 3)}
+SAME_OPTIONS = ["--name", "tiny", "--date", "2030-02-03"]
+KILLED_AT_THE_THIRD_LAYER = """
+import os, sys
+from shoal.model.importing import calibration, import_model
+fit = calibration.Calibration.fit
+def fit_once(*given):
+    calibration.Calibration.fit = lambda *_: os.kill(os.getpid(), 9)
+    return fit(*given)
+calibration.Calibration.fit = fit_once
+import_model(*sys.argv[1:])
+"""
+
+
+@pytest.fixture(scope="module")
+def deepseek(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("deepseek")
+    make_checkpoint(folder, DEEPSEEK | {"num_hidden_layers": 8}, "float32")
+    return folder
+
+
+@pytest.fixture
+def opened(monkeypatch):
+    """The parts of checkpoints that imports read."""
+    parts, real_open = [], Checkpoint.open
+    monkeypatch.setattr(Checkpoint, "open", lambda self, part: parts.append(part) or real_open(self, part))
+    return parts
+
+
+def flip_a_late_bit(folder):
+    """In a weight, leaving the file's size and modification time as they were."""
+    path = min(folder.glob("*.safetensors"))
+    before, data = path.stat(), bytearray(path.read_bytes())
+    data[-1] ^= 0x80
+    path.write_bytes(data)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+@pytest.mark.parametrize(("meanwhile", "first_part"), [("nothing", 3), ("damage", 0), ("new weights", 0)])
+def test_a_killed_import_resumes_to_the_same_version(deepseek, tmp_path, opened, meanwhile, first_part):
+    source, out = shutil.copytree(deepseek, tmp_path / "source"), tmp_path / "model"
+    killed = subprocess.run([sys.executable, "-c", KILLED_AT_THE_THIRD_LAYER, source, out])
+    assert killed.returncode == -signal.SIGKILL
+    if meanwhile == "damage":
+        max((out / "files").iterdir(), key=lambda path: path.stat().st_size).write_bytes(b"")
+    elif meanwhile == "new weights":
+        flip_a_late_bit(source)
+    resumed = import_model(source, out, **SAME)
+    assert opened == list(range(first_part, 9))
+    assert resumed.version == import_model(source, tmp_path / "whole", **SAME).version
+    assert {path.name for path in out.rglob("*")} == {"manifest.json", "files", *resumed.manifest.files()}
+
+
+def test_the_disk_is_checked_first(deepseek, tmp_path, opened, monkeypatch):
+    size_bytes = sum(import_model(deepseek, tmp_path / "whole").manifest.files().values())
+    usage = shutil.disk_usage(tmp_path)
+    opened.clear()
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=size_bytes * 0.7))
+    with pytest.raises(BadInput, match=r"needs .* GB are free"):
+        import_model(deepseek, tmp_path / "model")
+    assert not opened
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=size_bytes * 1.1))
+    import_model(deepseek, tmp_path / "model")
+
+
+def test_a_checkpoint_that_changes_during_its_import_is_refused(checkpoint, tmp_path, monkeypatch):
+    monkeypatch.setattr(Checkpoint, "open", lambda _, part: part == 2 and flip_a_late_bit(checkpoint))
+    with pytest.raises(BadInput, match="changed during the import"):
+        import_model(checkpoint, tmp_path / "model")
+
+
+def test_an_import_is_reused_until_its_checkpoint_changes(checkpoint, tmp_path, monkeypatch):
+    said = []
+
+    def version(source="checkpoint"):
+        return Model.open(find_or_import(source, tmp_path / "imports", said.append)).version
+
+    monkeypatch.chdir(tmp_path)
+    seen = [version()]
+    assert version() == seen[0] and len(said) == 1
+    (checkpoint / "config.json").touch()
+    assert version() == seen[0]
+    for change in (
+        lambda: flip_a_late_bit(checkpoint),
+        lambda: edit_json(checkpoint / "config.json", rms_norm_eps=0.01),
+        lambda: (checkpoint / "chat_template.jinja").unlink(),
+    ):
+        change()
+        assert version() not in seen
+        seen.append(version())
+    flip_a_late_bit(shutil.copytree(checkpoint, tmp_path / "elsewhere" / "checkpoint"))
+    monkeypatch.chdir(tmp_path / "elsewhere")
+    assert version() not in seen
+    assert version("../checkpoint") == seen[-1]
+    assert len(list((tmp_path / "imports").iterdir())) == 1
+
+
+class Hub(BaseHTTPRequestHandler):
+    """As much of Hugging Face as a download needs."""
+
+    COMMIT = "1" * 40
+
+    def do_HEAD(self):
+        self.answer()
+
+    def do_GET(self):
+        if self.path.endswith(".safetensors"):
+            self.server.downloads.append((self.path, len(list(self.server.watched.rglob("*.safetensors")))))
+        self.wfile.write(self.answer())
+
+    def answer(self):
+        paths = sorted(self.server.folder.iterdir())
+        if "/tree/" in self.path:
+            listing = [
+                {"type": "file", "path": p.name, "size": p.stat().st_size, "oid": "0" * 40} for p in paths
+            ]
+            body = json.dumps(listing).encode()
+        elif self.path.startswith("/api/"):
+            siblings = [{"rfilename": path.name} for path in paths]
+            body = json.dumps({"id": "sea/tiny", "sha": self.COMMIT, "siblings": siblings}).encode()
+        else:
+            body = (self.server.folder / self.path.rpartition("/")[2]).read_bytes()
+        self.send_response(200)
+        self.send_header("Content-Length", len(body))
+        self.send_header("ETag", f'"{hashlib.sha1(body).hexdigest()}"')
+        self.send_header("X-Repo-Commit", self.COMMIT)
+        self.end_headers()
+        return body
+
+    def log_message(self, *_):
+        pass
+
+
+def test_shards_come_from_the_hub_once_each_and_a_few_at_a_time(deepseek, tmp_path):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Hub) as hub:
+        hub.folder, hub.watched, hub.downloads = deepseek, tmp_path, []
+        threading.Thread(target=hub.serve_forever, daemon=True).start()
+        settings = {"HF_ENDPOINT": f"http://127.0.0.1:{hub.server_port}", "HF_HOME": str(tmp_path / "hub")}
+        command = [*SHOAL, "model", "import", "sea/tiny", tmp_path / "model", *SAME_OPTIONS]
+        printed = subprocess.check_output(command, env=os.environ | settings, text=True)
+        hub.shutdown()
+    assert printed.strip() == import_model(deepseek, tmp_path / "local", **SAME).version
+    names, held = zip(*hub.downloads, strict=True)
+    assert len(set(names)) == len(names) == len(list(deepseek.glob("*.safetensors"))) >= 12
+    assert max(held) <= 4 and not list(tmp_path.rglob("*.safetensors"))
