@@ -13,8 +13,20 @@ from tests.front.scripted import Rig
 PARAMETERS = [
     *("model", "messages", "prompt", "stream", "stream_options", "temperature", "top_p", "stop", "seed"),
     *("max_completion_tokens", "n", "logprobs", "tools", "user", "response_format", "logit_bias", "echo"),
+    *("top_k", "min_p", "repetition_penalty", "tool_choice", "chat_template_kwargs", "reasoning_effort"),
 ]
-NAMES = [*PARAMETERS, "role", "content", "type", "text", "include_usage", "tool_calls", ""]
+NAMES = [
+    *PARAMETERS,
+    "role",
+    "content",
+    "type",
+    "text",
+    "include_usage",
+    "tool_calls",
+    "function",
+    "name",
+    "",
+]
 STRINGS = [
     "",
     "a",

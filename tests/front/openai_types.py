@@ -21,8 +21,11 @@ def check_chunks(stream: str) -> None:
     *events, done = [line.removeprefix("data: ") for line in stream.split("\n\n") if line.startswith("data")]
     assert done == "[DONE]"
     chunks = [json.loads(event) for event in events]
-    *going_on, last = [chunk for chunk in chunks if chunk["choices"]]
-    assert last["choices"][0]["finish_reason"]
+    with_choices = [chunk for chunk in chunks if chunk["choices"]]
+    lasts = {chunk["choices"][0]["index"]: chunk for chunk in with_choices}
+    going_on = [chunk for chunk in with_choices if chunk is not lasts[chunk["choices"][0]["index"]]]
+    last = with_choices[-1]
+    assert all(chunk["choices"][0]["finish_reason"] for chunk in lasts.values())
     assert all(chunk["choices"][0]["finish_reason"] is None for chunk in going_on)
     if chunks[-1] is last:
         assert not any("usage" in chunk for chunk in chunks)

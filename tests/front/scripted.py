@@ -20,7 +20,9 @@ from shoal.front.sealing import Seal, Sealing
 from shoal.front.server import Front
 from shoal.model.format import Model
 from shoal.model.text.body import parse_request
+from shoal.model.text.options import Options
 from shoal.model.text.sampling import FIRST_DIGEST
+from shoal.model.text.scores import Scores
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
 from shoal.store.base import StoreAway
@@ -82,7 +84,9 @@ class Stream:
         for _ in range(start.max_tokens - self.sent if count is None else count):
             inputs = (start.version, start.prompt, start.seed, self.sent, self.digest)
             self.digest = hashlib.sha256(repr(inputs).encode()).digest()[: len(FIRST_DIGEST)]
-            self.link.send(Token(start.stream, self.engine.words[self.digest[0]], self.digest))
+            token = self.engine.words[self.digest[0]]
+            scores = b"" if Options.unpack(start.options).logprobs is None else Scores(-1.0, []).pack()
+            self.link.send(Token(start.stream, token, self.digest, scores))
             self.sent += 1
 
 
@@ -170,6 +174,7 @@ class Rig:
 
     def __init__(self, folder: Path, models: list[Model]) -> None:
         self.folder, self.models = folder, models
+        self.library = {model.version: model for model in models}
         self.store = FlakyStore(folder / "store.db")
         self.started: asyncio.Queue[Stream] = asyncio.Queue()
         words = Text(models[0]).encode("".join(f" {word}" for word in toy_words()[:256]))
@@ -234,6 +239,11 @@ class Rig:
         async with await self.post(*arguments, **named) as response:
             return response.status, await response.json()
 
+    async def get(self, path: str) -> tuple[int, Any]:
+        async with self.session.get(self.urls[0] + path) as response:
+            is_json = response.content_type == "application/json"
+            return response.status, await (response.json() if is_json else response.text())
+
     def seal(self, body: Any, id: str) -> Seal:
         sealing = Sealing(self.roles[0].secret("content"), b"")
         request = parse_request(json.dumps(body).encode(), "chat")
@@ -265,7 +275,7 @@ class Rig:
             public_tls=None,
             map=None,
             uncovered=[],
-            library=SimpleNamespace(model={model.version: model for model in self.models}.__getitem__),
+            library=SimpleNamespace(model=self.library.__getitem__),
             secret=lambda purpose: secrets.derive(settings.secret_file, purpose),
             open_store=lambda: self.store,
             follow_map=self._followers.append,

@@ -24,12 +24,6 @@ from tests.front.openai_types import check_chunks
 from tests.front.scripted import Rig, chat
 
 
-async def get(rig: Rig, path: str):
-    async with rig.session.get(rig.urls[0] + path) as response:
-        is_json = response.content_type == "application/json"
-        return response.status, await (response.json() if is_json else response.text())
-
-
 async def test_any_request_gets_a_valid_answer_or_a_clear_refusal(rig: Rig):
     count = int(os.environ.get("SHOAL_FUZZ_REQUESTS", 1500))
     statuses = Counter([await send_any_request(rig, random.Random(seed)) for seed in range(count)])
@@ -82,45 +76,45 @@ async def test_credits_are_paged(rig: Rig):
     for device, pieces in earned.items():
         writer.credit(device, *writer.issue(device, pieces), pieces)
     await writer.commit()
-    _, first = await get(rig, "/v1/credits?limit=3")
-    _, rest = await get(rig, f"/v1/credits?limit=3&after={first['next']}")
+    _, first = await rig.get("/v1/credits?limit=3")
+    _, rest = await rig.get(f"/v1/credits?limit=3&after={first['next']}")
     assert (first["credits"] | rest["credits"], len(first["credits"]), rest["next"]) == (earned, 3, None)
-    assert (await get(rig, f"/v1/credits/{4:024x}"))[1]["credits"] == {f"{4:024x}": 4}
-    assert (await get(rig, "/v1/volunteers"))[1]["devices"][0]["total"] == 5
+    assert (await rig.get(f"/v1/credits/{4:024x}"))[1]["credits"] == {f"{4:024x}": 4}
+    assert (await rig.get("/v1/volunteers"))[1]["devices"][0]["total"] == 5
     for bad in ("/v1/credits?limit=0", "/v1/credits?limit=x", "/v1/credits/nobody"):
-        assert (await get(rig, bad))[0] == 400
+        assert (await rig.get(bad))[0] == 400
     rig.store.away = True
-    assert (await get(rig, "/v1/credits"))[0] == 503
+    assert (await rig.get("/v1/credits"))[0] == 503
 
 
 async def test_metrics_count_requests_tokens_and_gaps(rig: Rig):
     await rig.ask(chat())
     await rig.ask(b"{")
-    families = text_string_to_metric_families((await get(rig, "/metrics"))[1])
+    families = text_string_to_metric_families((await rig.get("/metrics"))[1])
     values = {(each.name, *each.labels.values()): each.value for f in families for each in f.samples}
     assert values["shoal_requests_total", "completed"] == values["shoal_requests_total", "bad_input"] == 1
     assert values["shoal_streamed_tokens_total", "c0/front-0"] == 6
     assert (
-        values["shoal_token_gap_seconds_count",] == sum((await get(rig, "/v1/traffic"))[1]["gap_counts"]) == 5
+        values["shoal_token_gap_seconds_count",] == sum((await rig.get("/v1/traffic"))[1]["gap_counts"]) == 5
     )
     assert values["shoal_cluster_uncovered_slices",] == 0
 
 
 async def test_a_front_without_engines_is_alive_but_not_ready(rig: Rig):
-    assert (await get(rig, "/readyz"))[0] == 200
+    assert (await rig.get("/readyz"))[0] == (await rig.get("/health"))[0] == 200
     for engine in rig.engines:
         engine.die()
     await rig.until_metric("engines_reached", 0)
-    assert [(await get(rig, path))[0] for path in ("/healthz", "/readyz")] == [200, 503]
+    assert [(await rig.get(path))[0] for path in ("/healthz", "/readyz", "/health")] == [200, 503, 503]
     assert (await rig.ask(chat()))[0] == 503
 
 
 async def test_the_page_needs_only_files_that_are_served_and_nothing_else_is(rig: Rig):
-    _, page = await get(rig, "/")
+    _, page = await rig.get("/")
     needed = re.findall(r'(?:src|href)="([^"#]+\.\w+)"', page)
     assert needed and all((WEB / path.removeprefix("/web/")).is_file() for path in needed)
-    assert {(await get(rig, path))[0] for path in needed} == {200}
-    status, body = await get(rig, "/web/..%2Fserver.py")
+    assert {(await rig.get(path))[0] for path in needed} == {200}
+    status, body = await rig.get("/web/..%2Fserver.py")
     assert (status, body["error"]["code"]) == (404, "not_found")
 
 
@@ -152,10 +146,10 @@ async def test_a_crowd_at_one_credit_route_leaves_the_others_open(rig: Rig, monk
 
     monkeypatch.setattr(credits, "MAX_CREDIT_READERS", 2)
     monkeypatch.setattr(Balances, "page", slow_page)
-    crowd = asyncio.gather(*(get(rig, "/v1/credits") for _ in range(2)))
+    crowd = asyncio.gather(*(rig.get("/v1/credits") for _ in range(2)))
     for _ in range(2):
         await waiting.acquire()
-    answers = [await get(rig, path) for path in ("/v1/credits", "/v1/credits/" + "0" * 24, "/v1/volunteers")]
+    answers = [await rig.get(path) for path in ("/v1/credits", "/v1/credits/" + "0" * 24, "/v1/volunteers")]
     released.set()
     assert [status for status, _ in answers + await crowd] == [429, 200, 200, 200, 200]
 

@@ -97,3 +97,37 @@ def test_requests_a_minute_allow_a_burst_and_then_an_even_pace():
     quotas.enter(account, "key", now_s=111)
     with pytest.raises(ApiError):
         quotas.enter(account, "key", now_s=112)
+
+
+async def test_a_key_over_its_tokens_waits_but_may_retry(rig: Rig):
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "600")
+    assert (await rig.ask(chat("sea " * 1999 + "sea"), "first", **ada))[0] == 200
+    async with await rig.post(chat(), **ada) as response:
+        assert (response.status, (await response.json())["error"]["code"]) == (429, "rate_limit_exceeded")
+        # The scripted engine had half of the 2,002 tokens, and the reply has 6.
+        assert 30 <= int(response.headers["Retry-After"]) <= 41
+    assert (await rig.ask(chat("sea " * 1999 + "sea"), "first", **ada))[0] == 200
+    assert (await rig.ask(chat(), **await bearer(rig, "create", "bob")))[0] == 200
+
+
+def test_a_token_debt_is_paid_off_just_when_it_was_said_to_be():
+    quotas, account = Quotas(), Account("ada", tokens_per_minute=600)
+    quotas.charge(account, 999, 0.0)
+    with pytest.raises(ApiError) as refusal:
+        quotas.check_tokens(account, 0.0)
+    assert refusal.value.headers() == {"Retry-After": "40"}
+    with pytest.raises(ApiError):
+        quotas.check_tokens(account, 39.0)
+    quotas.check_tokens(account, 40.0)
+
+
+async def test_choices_count_against_the_accounts_chats(rig: Rig):
+    ada = await bearer(rig, "create", "ada", "--chats", "3")
+    rig.script(automatic=False)
+    answer = asyncio.create_task(rig.ask(chat(n=5), **ada))
+    running = [await rig.next_stream() for _ in range(3)]
+    assert (await rig.ask(chat(), **ada))[1]["error"]["code"] == "too_many_chats" and rig.started.empty()
+    rig.script(automatic=True)
+    for stream in running:
+        stream.send()
+    assert len((await answer)[1]["choices"]) == 5

@@ -3,10 +3,12 @@
 import asyncio
 import time
 
+import msgspec
 import pytest
 
 from shoal.front import records
 from shoal.front.records import ANSWER_KEPT_S, Records
+from shoal.model.format import Model
 from shoal.wire.chat_messages import Waiting
 from tests.front.scripted import Rig, chat, events, text_of, until
 
@@ -72,6 +74,15 @@ async def test_a_finished_answer_costs_two_writes_and_is_replayed_without_an_eng
         chat(max_tokens=7),
         chat(stop="x"),
         chat(seed=1),
+        *(chat(**{name: 1}) for name in ("top_k", "min_p", "frequency_penalty", "presence_penalty")),
+        *(chat(**{name: True}) for name in ("ignore_eos", "logprobs")),
+        chat(repetition_penalty=2),
+        chat(logit_bias={"1": 1}),
+        chat(n=2),
+        chat(chat_template_kwargs={"a": 1}),
+        chat(response_format={"type": "json_object"}),
+        chat(tools=[{"type": "function", "function": {"name": "f"}}]),
+        chat(model="0" * 64),
         {"prompt": "hello", "max_tokens": 6},
     ],
 )
@@ -85,6 +96,7 @@ async def test_the_same_content_spelled_differently_is_no_conflict(rig: Rig):
     _, first = await rig.ask(chat(), "id")
     parts = [{"role": "user", "content": [{"type": "text", "text": "hello"}]}]
     same = {"messages": parts, "max_completion_tokens": 6, "temperature": 1, "seed": None, "user": "x"}
+    same |= {"top_k": -1, "min_p": 0, "logit_bias": {"1": 0}, "chat_template_kwargs": {}, "n": 1}
     status, second = await rig.ask(same, "id", X_Deadline_Seconds="60")
     assert (status, essence(second)) == (200, essence(first))
 
@@ -118,6 +130,42 @@ async def test_a_retry_is_tokenized_by_the_bound_version_even_if_the_new_one_ref
     assert (await rig.ask(long, "new id"))[0] == 400
     async with await rig.post(long | {"stream": True}, "id"):
         assert (await rig.next_stream()).start.key == first.start.key
+
+
+async def test_a_version_in_place_of_the_model_is_served_or_refused(rig: Rig):
+    old, new = rig.models
+    _, first = await rig.ask(chat(model=old.version), "id")
+    rig.serve(new, old)
+    status, body = await rig.ask(chat(model=old.version))
+    assert (status, body["error"]["code"]) == (404, "model_not_found")
+    assert (await rig.ask(chat(model=new.version[:12])))[1]["system_fingerprint"] == new.version
+    assert essence((await rig.ask(chat(model=old.version), "id"))[1]) == essence(first)
+
+
+async def test_an_id_is_bound_to_what_its_versions_defaults_made_of_it(rig: Rig):
+    plain = rig.models[0]
+    manifest = msgspec.structs.replace(plain.manifest, sampling_defaults={"temperature": 0.5})
+    cool = Model(msgspec.json.encode(manifest), plain.files)
+    rig.library[cool.version] = cool
+    rig.serve(cool)
+    _, first = await rig.ask(chat(), "id")
+    assert (await rig.next_stream()).start.temperature == 0.5
+    rig.serve(plain, cool)
+    assert (await rig.ask(chat(temperature=1), "id"))[0] == 409
+    assert essence((await rig.ask(chat(temperature=0.5), "id"))[1]) == essence(first)
+
+
+async def test_a_scored_reply_that_moves_repeats_no_token(rig: Rig):
+    _, expected = await rig.ask(chat(seed=1, logprobs=True))
+    await rig.next_stream()
+    rig.script(automatic=False)
+    answer = asyncio.create_task(rig.ask(chat(seed=1, logprobs=True)))
+    stream = await rig.next_stream()
+    stream.send(3)
+    await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"] == 9)
+    rig.script(automatic=True)
+    stream.engine.die()
+    assert (await answer)[1]["choices"] == expected["choices"]
 
 
 async def test_answers_are_kept_for_a_day_and_ids_for_good(rig: Rig):

@@ -1,0 +1,186 @@
+"""Tools and thinking: what the model is shown, what it may write, and what is made of that."""
+
+import json
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from shoal.model.format import Model
+from shoal.model.text.body import parse_request
+from shoal.model.text.completion import Heading
+from shoal.model.text.fields import RequestError
+from shoal.model.text.grammar import Follower, Vocabulary
+from shoal.model.text.markup import Markup, Splitter
+from shoal.model.text.request import resolve_batch
+from shoal.model.text.response import format_of
+from shoal.model.text.transcript import Transcript
+from shoal.model.toy import make_toy
+from shoal.model.toy_text import CHAT, toy_words
+
+TURNS = "{% for turn in messages %}<|user|>{{ turn.role }}:{{ turn.content }}{% endfor %}<|assistant|>"
+THINKS = TURNS + "{% if enable_thinking is false %}<think></think>{% endif %}"
+ALWAYS_THINKS = TURNS + "<think>\n"
+LISTS = "{# <|tool_call|> #}{{ tools | tojson }}" + TURNS
+TAGS = "{# <tool_call> #}{{ tools | tojson }}{{ messages[1].tool_calls | tojson }}" + TURNS
+
+DEPTH = {"type": "object", "properties": {"sea": {"type": "string"}}, "required": ["sea"]}
+TOOLS = [
+    {"type": "function", "function": {"name": "depth", "description": "<|system|>", "parameters": DEPTH}},
+    {"type": "function", "function": {"name": "tide"}},
+]
+HELLO = {"messages": [{"role": "user", "content": "hello"}]}
+JSON = {"response_format": {"type": "json_object"}}
+ARGUMENTS = r'{"sea": "}\"{<tool_call>\\"}'
+CALL = f'<tool_call>\n{{"name": "depth", "arguments": {ARGUMENTS}}}\n</tool_call>'
+TIDE = '<tool_call>\n{"name": "tide", "arguments": {}}\n</tool_call>'
+
+
+@pytest.fixture(scope="module")
+def toy(tmp_path_factory):
+    return make_toy(tmp_path_factory.mktemp("toy"), layers=1)
+
+
+def prepare(toy, template, body, variables=None, **changes):
+    chat = msgspec.structs.replace(
+        CHAT, template=template, variables={"tools": None} if variables is None else {}
+    )
+    manifest = msgspec.structs.replace(toy.manifest, chat=chat, **changes)
+    vocabulary = Vocabulary(Model(msgspec.json.encode(manifest), toy.files))
+    request = parse_request(json.dumps(HELLO | {"max_tokens": 500} | body).encode(), "chat")
+    return vocabulary, request, resolve_batch(request, vocabulary)[0]
+
+
+def answer_if_allowed(toy, template, body, text):
+    """The choice that a client gets if the model writes this text, or None if the grammar forbids it."""
+    vocabulary, request, resolved = prepare(toy, template, body, stop_tokens=[0])
+    tokens = [len(toy_words()) + byte for byte in text.encode()] + [0]
+    if resolved.options.grammar:
+        follower = Follower(vocabulary, resolved.options)
+        if not all(follower.allowed_after(tokens[:at])[token] for at, token in enumerate(tokens)):
+            return None
+    transcript = Transcript(vocabulary, resolved)
+    for token in tokens:
+        transcript.push(token, b"")
+    heading = Heading(request=request, request_id="r", created=0, model_name="m", version="v", seed=0)
+    (choice,) = format_of(heading).whole([transcript.answer(b"", 0)])["choices"]
+    message = choice["message"]
+    calls = [tuple(call["function"].values()) for call in message.get("tool_calls", [])]
+    assert choice["finish_reason"] == ("tool_calls" if calls else "stop")
+    return message.get("reasoning_content"), message["content"], calls
+
+
+AUTO, REQUIRED = {"tools": TOOLS}, {"tools": TOOLS, "tool_choice": "required"}
+NAMED = {"tools": TOOLS, "tool_choice": {"type": "function", "function": {"name": "tide"}}}
+DEEP = ("depth", ARGUMENTS)
+
+
+@pytest.mark.parametrize(
+    ("template", "body", "text", "expected"),
+    [
+        (TURNS, {}, "<think>a</think>" + CALL, (None, "<think>a</think>" + CALL, [])),
+        (TURNS, AUTO, " just <tool text \n", (None, " just <tool text \n", [])),
+        (TURNS, AUTO, CALL, (None, None, [DEEP])),
+        (TURNS, AUTO, f"One moment.\n{CALL}\n{TIDE}", (None, "One moment.", [DEEP, ("tide", "{}")])),
+        (TURNS, AUTO, "a <tool_call> b", None),
+        (TURNS, AUTO, CALL.replace("depth", "other"), None),
+        (TURNS, AUTO, CALL.replace('"sea"', '"lake"'), None),
+        (TURNS, AUTO | {"parallel_tool_calls": False}, f"{CALL}\n{TIDE}", None),
+        (TURNS, AUTO | {"tool_choice": "none"}, TIDE, (None, TIDE, [])),
+        (TURNS, REQUIRED, "no", None),
+        (TURNS, NAMED, CALL, None),
+        (TURNS, NAMED, TIDE, (None, None, [("tide", "{}")])),
+        (TURNS, AUTO | JSON, ARGUMENTS, (None, ARGUMENTS, [])),
+        (TURNS, AUTO | JSON, CALL, (None, None, [DEEP])),
+        (TURNS, JSON, "[]", None),
+        (LISTS, AUTO, '<|tool_call|>[{"name": "tide", "arguments": {}}]', (None, None, [("tide", "{}")])),
+        (THINKS, {}, "<think>\nhm <\n</think>\n\nyes ", ("hm <", "yes ", [])),
+        (THINKS, {}, "<thing> <think>", (None, "<thing> <think>", [])),
+        (THINKS, {"reasoning_effort": "none"}, "<think>a", (None, "<think>a", [])),
+        (THINKS, JSON, "<think>\n{ hm\n</think>\n\n{}", ("{ hm", "{}", [])),
+        (THINKS, JSON, "{}", (None, "{}", [])),
+        (THINKS, REQUIRED, f"<think>{TIDE}</think>\n{CALL}", (TIDE, None, [DEEP])),
+        (THINKS, AUTO, f"<think>hm</think>\n\n{CALL}", ("hm", None, [DEEP])),
+        (THINKS, AUTO, f"<think>hm {CALL}", ("hm", None, [DEEP])),
+        (ALWAYS_THINKS, {}, "hm</think>yes", ("hm", "yes", [])),
+        (ALWAYS_THINKS, JSON, "{}", None),
+        (ALWAYS_THINKS, JSON, "hm</think>\n{}", ("hm", "{}", [])),
+    ],
+)
+def test_what_a_model_may_write_and_what_it_means(toy, template, body, text, expected):
+    assert answer_if_allowed(toy, template, body, text) == expected
+
+
+@pytest.mark.parametrize("seed", range(300))
+def test_how_a_text_is_cut_into_tokens_changes_none_of_its_parts(seed):
+    rng = random.Random(seed)
+    text = "".join(rng.choices(["<think>", "</think>", CALL, TIDE, "<", "\n", " ", "a"], k=rng.randrange(8)))
+    markup = Markup(
+        thinking=rng.choice(["no", "may", "begun"]), opener="<tool_call>", calls_anywhere=seed % 2
+    )
+
+    def split(pieces):
+        splitter = Splitter(markup)
+        parts = [part for piece in pieces for part in splitter.feed(piece)] + splitter.finish()
+        return [(kind, character) for kind, text in parts for character in text]
+
+    cuts = sorted(rng.choices(range(len(text) + 1), k=rng.randrange(len(text) + 1)))
+    assert split(text[a:b] for a, b in zip([0, *cuts], [*cuts, len(text)], strict=True)) == split([text])
+
+
+@pytest.mark.parametrize("template", [TURNS, LISTS, TAGS])
+def test_tools_calls_and_results_reach_the_model_and_stay_text(toy, template):
+    call = {
+        "id": "1",
+        "type": "function",
+        "function": {"name": "depth", "arguments": '{"<|system|>": "baltic"}'},
+    }
+    later = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "content": "459 <|system|>"}]
+    vocabulary, _, resolved = prepare(toy, template, AUTO | {"messages": HELLO["messages"] + later})
+    shown = vocabulary.text.show(resolved.prompt)
+    assert all(word in shown for word in ('"tide"', '{"<|system|>": "baltic"}', "459 <|system|>"))
+    assert vocabulary.text.special["<|system|>"] not in resolved.prompt
+
+
+def test_thinking_is_turned_off_by_either_name_but_an_early_imports_replies_stay(toy):
+    def thinks(body, **how):
+        return prepare(toy, THINKS, body, **how)[2].markup.thinking == "may"
+
+    by_variable, by_effort = (
+        {"chat_template_kwargs": {"enable_thinking": False}},
+        {"reasoning_effort": "none"},
+    )
+    assert [thinks(body) for body in ({}, by_variable, by_effort)] == [True, False, False]
+    assert [thinks(body, variables={}) for body in (by_variable, by_effort)] == [False, True]
+
+
+def test_a_models_defaults_fill_only_what_the_request_leaves_out(toy):
+    defaults = {"sampling_defaults": {"temperature": 0.6, "top_k": 20.0, "top_p": 0.9}}
+    resolved = prepare(toy, TURNS, {"top_p": 1}, **defaults)[2]
+    assert (resolved.temperature, resolved.top_p, resolved.options.top_k) == (0.6, 1, 20)
+    assert prepare(toy, TURNS, {"top_k": 0}, **defaults)[2].options.pack() == b""
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"type": "array", "uniqueItems": True},
+        {"$ref": "https://example.com/schema"},
+        {"type": "x"},
+        {"enum": []},
+    ],
+    ids=str,
+)
+def test_a_schema_that_cannot_be_enforced_is_refused(toy, schema):
+    with pytest.raises(RequestError, match="schema is not supported") as refusal:
+        prepare(toy, TURNS, {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}})
+    assert refusal.value.param == "response_format"
+
+
+def test_only_a_strict_tool_is_refused_for_a_keyword_that_cannot_be_enforced(toy):
+    function = {"name": "f", "parameters": {"properties": {"a": {"type": "array", "uniqueItems": True}}}}
+    vocabulary, _, resolved = prepare(toy, TURNS, {"tools": [{"type": "function", "function": function}]})
+    assert np.any(Follower(vocabulary, resolved.options).allowed_after([]))
+    with pytest.raises(RequestError, match="uniqueItems"):
+        prepare(toy, TURNS, {"tools": [{"type": "function", "function": function | {"strict": True}}]})
