@@ -1,6 +1,7 @@
 """A role with one guard taken out, for the bench's audit to notice. BROKEN_GUARD names the guard."""
 
 import asyncio
+import random
 import os
 from types import SimpleNamespace
 
@@ -9,7 +10,7 @@ import numpy as np
 from shoal.cluster.role import run_role
 from shoal.dispatch import gather, leases, router
 from shoal.dispatch import service as dispatcher
-from shoal.front import completions, records
+from shoal.front import completions, records, sealing
 from shoal.front import server as front
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.packing import pack
@@ -49,6 +50,7 @@ def id_binding():
         return None
 
     records.Records.bind, records.Records.binding = bind, forget
+    sealing.Sealing.seed = lambda self, key: random.getrandbits(sealing.SEED_BITS)
 
 
 def deadline():
