@@ -8,7 +8,7 @@ import openai
 import pytest
 
 from shoal.front import exchange
-from tests.front.scripted import Rig, chat
+from tests.front.scripted import Rig, chat, until
 
 TIMEOUT_S = 6
 WHOLE_JS = Path(__file__).parent.parent / "js" / "whole.js"
@@ -30,8 +30,8 @@ async def in_python(url):
             return {"raised": str(error)}
 
 
-async def in_node(url):
-    command = "node", WHOLE_JS, url, json.dumps(chat()), str(1000 * TIMEOUT_S)
+async def in_node(url, retries=0):
+    command = "node", WHOLE_JS, url, json.dumps(chat()), str(1000 * TIMEOUT_S), str(retries)
     node = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)
     return json.loads((await node.communicate())[0])
 
@@ -57,11 +57,31 @@ CLIENTS = in_python, in_node, as_a_proxy
 async def test_a_slow_reply_arrives_and_is_computed_once(rig: Rig):
     replies = asyncio.gather(*(ask(rig.urls[0]) for ask in CLIENTS))
     streams = [await rig.next_stream() for _ in CLIENTS]
-    await asyncio.sleep(1.5 * TIMEOUT_S)
+    await asyncio.sleep(TIMEOUT_S + 0.5)
     for stream in streams:
         stream.send()
     assert [reply.get("raised") or reply["usage"]["completion_tokens"] for reply in await replies] == [6] * 3
     assert rig.started.empty()
+
+
+async def test_when_nodes_client_gives_up_its_retry_goes_on_from_there(rig: Rig):
+    reply = asyncio.create_task(in_node(rig.urls[0], retries=1))
+    first = await rig.next_stream()
+    first.send(4)
+    retry = await rig.next_stream()
+    assert (retry.start.key, len(retry.start.reply)) == (first.start.key, 4)
+    retry.send()
+    assert (await reply)["usage"]["completion_tokens"] == 6
+
+
+async def test_a_reply_that_nobody_saw_is_adopted_once_at_any_front(rig: Rig):
+    async with await rig.post(chat()):
+        first = await rig.next_stream()
+    await until(lambda: first.stopped)
+    await asyncio.sleep(0.2)
+    async with await rig.post(chat("other")), await rig.post(chat(), front=1), await rig.post(chat()):
+        keys = [(await rig.next_stream()).start.key for _ in range(3)]
+    assert [key == first.start.key for key in keys] == [False, True, False]
 
 
 @pytest.mark.parametrize("settings", [{"drain_s": 4}])

@@ -1,4 +1,7 @@
-"""What fronts tell each other: where prompts went, and what clients have seen. Any engine passes it on."""
+"""What fronts tell each other: where prompts went, what clients have seen, and which have hung up.
+
+Any engine passes it on. Losing any of it costs only time.
+"""
 
 import asyncio
 import time
@@ -8,6 +11,7 @@ import msgspec
 from shoal.front.choice import Wish
 from shoal.front.engines import Engines
 from shoal.front.homes import Homes, Marks, Placed
+from shoal.front.orphans import Orphan, Orphans
 from shoal.front.traffic import Window
 from shoal.wire.chat_messages import Bulletin
 
@@ -19,12 +23,14 @@ class _News(msgspec.Struct):
     front: str
     placed: list[Placed] = []
     window: Window | None = None
+    orphaned: Orphan | None = None
+    adopted: Orphan | None = None
 
 
 class Bulletins:
     def __init__(self, front: str, engines: Engines) -> None:
         self._front, self._engines = front, engines
-        self._homes = Homes()
+        self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
         self._windows: dict[str, tuple[float, Window]] = {}  # Each with its expiry.
         engines.on_bulletin = self._hear
@@ -44,8 +50,19 @@ class Bulletins:
             asyncio.get_running_loop().call_later(GATHER_S, self._tell_places)
         self._untold.append(placed)
 
+    def abandon(self, orphan: Orphan) -> None:
+        self._orphans.add(orphan, time.monotonic())
+        self._tell(_News(self._front, orphaned=orphan))
+
+    def adopt(self, likeness: bytes) -> Orphan | None:
+        if orphan := self._orphans.find(likeness):
+            self._orphans.remove(orphan)
+            self._tell(_News(self._front, adopted=orphan))
+        return orphan
+
     def tick(self, window: Window, now_s: float) -> None:
         self._homes.expire(now_s)
+        self._orphans.expire(now_s)
         self._tell(_News(self._front, window=window))
 
     def _tell_places(self) -> None:
@@ -62,5 +79,9 @@ class Bulletins:
             return
         for placed in news.placed:
             self._homes.note(placed, now_s)
+        if news.orphaned:
+            self._orphans.add(news.orphaned, now_s)
+        if news.adopted:
+            self._orphans.remove(news.adopted)
         if news.window:
             self._windows[news.front] = now_s + WINDOW_KEPT_S, news.window

@@ -15,6 +15,7 @@ from shoal.front.checkpoints import Checkpoints
 from shoal.front.errors import ApiError
 from shoal.front.exchange import Exchange
 from shoal.front.http import as_api_error, bearer_key, read_body
+from shoal.front.orphans import Orphan, likeness
 from shoal.front.quotas import Quotas
 from shoal.front.records import Records, request_key
 from shoal.model.text.body import Kind, parse_request
@@ -40,7 +41,7 @@ class Completions:
         self.open: set[Exchange] = set()
         self.draining = False
         self._role, self._accounts, self._admission = role, accounts, admission
-        self._engines, self._traffic = around.engines, around.traffic
+        self._engines, self._bulletins, self._traffic = around
         self._records, self._checkpoints, self._quotas = records, checkpoints, quotas
 
     def routes(self) -> list[web.RouteDef]:
@@ -120,9 +121,23 @@ class Completions:
             parsed = parse_request(body, kind)
             may_be_retry = exchange.given_id is not None
             asked = Asked(account, key, may_be_retry, parsed, len(body), exchange.deadline_s)
-            return await self._reply(exchange, asked)
+            if may_be_retry or parsed.stream:
+                return await self._reply(exchange, asked)
+            return await self._reply_to_unnamed(exchange, asked, body)
         finally:
             self._quotas.leave(account, key)
+
+    async def _reply_to_unnamed(self, exchange: Exchange, asked: Asked, body: bytes) -> web.StreamResponse:
+        version = (self._role.map and self._role.map.serving) or ""
+        looks = likeness(asked.account.name, version, asked.request.kind, body)
+        if orphan := self._bulletins.adopt(looks):
+            exchange.request_id = orphan.request_id
+            asked = asked._replace(key=request_key(asked.account.name, orphan.request_id), may_be_retry=True)
+        try:
+            return await self._reply(exchange, asked)
+        except asyncio.CancelledError:
+            self._bulletins.abandon(Orphan(looks, exchange.request_id))
+            raise
 
     async def _reply(self, exchange: Exchange, asked: Asked) -> web.StreamResponse:
         admitted = await self._admission.admit(asked)

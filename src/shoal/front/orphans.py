@@ -1,0 +1,45 @@
+"""Whole replies whose clients hung up, and gave no request id to find them by. No I/O.
+
+Clients that time out send the same body again, again without an id. Nobody has seen the first reply,
+so the new request may as well adopt its id, and go on from where it had got to.
+"""
+
+import hashlib
+
+import msgspec
+
+KEPT_S = 60.0
+MAX_ORPHANS = 10_000
+
+
+class Orphan(msgspec.Struct, frozen=True, array_like=True):
+    likeness: bytes
+    request_id: str
+
+
+def likeness(account: str, version: str, route: str, body: bytes) -> bytes:
+    return hashlib.blake2b(msgspec.msgpack.encode([account, version, route, body]), digest_size=16).digest()
+
+
+class Orphans:
+    def __init__(self) -> None:
+        self._expiries_s: dict[Orphan, float] = {}
+        self._alike: dict[bytes, set[Orphan]] = {}
+
+    def add(self, orphan: Orphan, now_s: float) -> None:
+        if len(self._expiries_s) < MAX_ORPHANS:
+            self._expiries_s.setdefault(orphan, now_s + KEPT_S)
+            self._alike.setdefault(orphan.likeness, set()).add(orphan)
+
+    def find(self, likeness: bytes) -> Orphan | None:
+        return next(iter(self._alike.get(likeness, ())), None)
+
+    def remove(self, orphan: Orphan) -> None:
+        if self._expiries_s.pop(orphan, None) is not None:
+            self._alike[orphan.likeness].remove(orphan)
+            if not self._alike[orphan.likeness]:
+                del self._alike[orphan.likeness]
+
+    def expire(self, now_s: float) -> None:
+        for orphan in [orphan for orphan, expiry_s in self._expiries_s.items() if expiry_s <= now_s]:
+            self.remove(orphan)
