@@ -1,8 +1,8 @@
 """A role with one guard taken out, for the bench's audit to notice. BROKEN_GUARD names the guard."""
 
 import asyncio
-import random
 import os
+import random
 from types import SimpleNamespace
 
 import numpy as np
