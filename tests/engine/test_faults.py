@@ -30,13 +30,11 @@ def crowded():
     return crowded_rig()
 
 
-def lie_once(device, nth, afterwards=lambda: None):
+def lie_once(device, nth):
     lie, turns = add_to_sums(1), itertools.count()
 
     def answer(work, sums, proofs):
         turn = next(turns) if HEADER.unpack_from(work)[3] == SUMS else -1
-        if turn > nth:
-            afterwards()
         return lie(work, sums, proofs) if turn == nth else (sums, proofs)
 
     device.lie = answer
@@ -55,21 +53,18 @@ def test_one_lie_among_a_chains_sums_is_rolled_back(crowded, nth):
 
 
 def test_a_lie_that_is_found_before_the_chains_last_sum_is_never_used():
-    def stop_sums():
-        for device in rig.devices:
-            device.withholds = lambda wants: wants & SUMS
-
-    found_early = 0
-    for nth in range(4):
-        rig = crowded_rig()
-        lie_once(rig.gpu, nth, stop_sums)
-        rig.run(0.3)
-        found_early += bool(rig.station.barred_s(rig.gpu) and not rig.rollbacks)
-        rig.gpu.lie = None
-        for device in rig.devices:
-            device.let_go()
-        rig.finish(*rig.replies)
-    assert found_early
+    rig = Rig(drafter=Oracle())
+    liar, _, _ = rig.device([0, 1]), rig.device([2, 3]), rig.phones(copies=2)
+    rig.warm_up()
+    liar.lie = add_to_sums(1)
+    for device in rig.devices[1:]:
+        device.withholds = lambda wants: wants & SUMS
+    reply = rig.chat([5], max_tokens=20)
+    rig.run_until(lambda: rig.station.barred_s(liar))
+    assert not rig.station.answers
+    for device in rig.devices:
+        device.let_go()
+    rig.finish(reply)
 
 
 def test_a_lie_is_still_checked_after_its_job_was_stuck(crowded):
