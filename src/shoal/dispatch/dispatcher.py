@@ -182,7 +182,7 @@ class Dispatcher:
 
     def _open_pools(self, catalog: Catalog, now: float) -> None:
         policies = self._router.policies
-        for key in catalog.pool_keys() - policies.keys():
+        for key in sorted(catalog.pool_keys() - policies.keys()):
             if layer := catalog.load_layer(*key, self._keyring):
                 pool = Pool(key, layer, self._table, self._rules)
                 policies[key] = self._make_policy(pool, self._router.calls, self._rules)

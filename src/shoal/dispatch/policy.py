@@ -75,7 +75,7 @@ class Policy:
         self.trials.forget_departed()
         self.replies.recall_stranded()
         self.prompts.recall_stranded()
-        for slice_at in self.pool.unserved:
+        for slice_at in self.pool.uncovered:
             self.proofs.forget_unwanted(slice_at)
         if self.replies.items or self.prompts.items:
             self._serve_soon()

@@ -1,0 +1,72 @@
+"""A stand-in for an engine, which asks a dispatcher for rows of the first layer and times the answers."""
+
+import itertools
+
+import numpy as np
+
+from shoal.model.experts.work import Row, encode_row
+from shoal.wire.row_messages import Attach, Health, Mixed, Priority, Rows, Stuck, Verdict
+from tests.promises.station import Link
+from tests.promises.toys import HIDDEN, SLICES, TOP_K, toy
+
+SCALE = 0.37  # Far from that of any made-up row.
+
+
+class Asker:
+    def __init__(self, rig):
+        self.rig, self.link, self._ids = rig, Link(self._hear), itertools.count()
+        self.asked_at, self.answered_at, self.checked_at, self.stuck, self.cells = {}, {}, {}, [], []
+        self.rows, self.chats = [], 0
+        self.tell(Attach())
+
+    @property
+    def health(self):
+        return next((cell for cell in self.cells if cell.cell == 0), None)
+
+    def tell(self, message):
+        self.rig.station.act(self.rig.station.tell, self.link, message)
+
+    def row(self, experts=None):
+        rng = self.rig.rng
+        values = np.array([127] + [rng.randint(-40, 40) for _ in range(HIDDEN - 1)], np.int8)
+        picks = [(expert, rng.random()) for expert in experts or rng.sample(range(2 * SLICES), TOP_K)]
+        self.rows.append(encode_row(Row(SCALE * rng.uniform(0.9, 1.1), values, picks)))
+        return self.rows[-1]
+
+    def ask(self, *rows, prompt_tokens=0, may_run_ahead=True):
+        job = next(self._ids)
+        self.asked_at[job] = self.rig.now
+        priority = Priority.PROMPT if prompt_tokens else Priority.REPLY
+        self.tell(Rows(job, toy().version, 0, priority, may_run_ahead, b"".join(rows), prompt_tokens))
+        return job
+
+    def chat(self, count):
+        """From now on each answer is followed by another row, as in so many chats."""
+        self.chats = count
+        for _ in range(count):
+            self.ask(self.row())
+
+    def rate(self, seconds):
+        """Runs that long. Returns the rows that were checked, a second."""
+        before = len(self.checked_at)
+        self.rig.run(seconds)
+        return (len(self.checked_at) - before) / seconds
+
+    def _hear(self, message):
+        if isinstance(message, Health):
+            self.cells = message.cells
+        elif isinstance(message, Stuck):
+            self.stuck.append(message)
+        elif isinstance(message, Mixed):
+            self.answered_at[message.job] = self.rig.now
+            if self.chats:
+                self.rig.after(0.02, lambda: self.ask(self.row()))
+        if (isinstance(message, Mixed) and message.checked) or (
+            isinstance(message, Verdict) and message.right
+        ):
+            self.checked_at[message.job] = self.rig.now
+
+
+def as_the_market_sees(rig, device):
+    described = (each for report in reversed(rig.station.reports) for each in report.devices)
+    return next(each for each in described if each.device == device.id)

@@ -1,0 +1,124 @@
+"""The planning kernels: what they choose, and that C and Python choose alike."""
+
+import random
+from array import array
+from math import inf
+from types import SimpleNamespace
+
+import pytest
+
+from shoal.dispatch import _plan_kernels, plan_python
+from shoal.dispatch.plan import Lineup
+from shoal.dispatch.table import ENTRY, Column
+from shoal.model.experts.work import row_bytes
+
+NOW = 100.0
+both = pytest.mark.parametrize("kernels", [_plan_kernels, plan_python], ids=["c", "python"])
+
+
+def holder(slices, trip_s, **columns):
+    return {"slices": slices, "trip_s": trip_s, "sum_s": 0.001, "batch_s": 2 * trip_s} | columns
+
+
+def lineup(holders, slices=4):
+    """The holders come nearest first."""
+    entries = [ENTRY.pack(*(each.get(column.name.lower(), 0.0) for column in Column)) for each in holders]
+    by_size = sorted(range(len(holders)), key=lambda at: len(holders[at]["slices"]))
+    return Lineup(
+        table=bytearray().join(entries),
+        seats=bytearray(array("i", range(len(holders)))),
+        idle_s=bytearray(array("d", [each["trip_s"] + each["sum_s"] for each in holders])),
+        holds=bytearray(at in each["slices"] for each in holders for at in range(slices)),
+        by_size=bytearray(array("i", by_size)),
+        slices=slices,
+        short_share=0.25,
+    )
+
+
+def cover(kernels, holders, avoided=-1):
+    return kernels.cover(lineup(holders), [0, 1, 2, 3], 0b1111, avoided, 1.3, 1.0, NOW)
+
+
+@both
+@pytest.mark.parametrize(("trip_s", "calls"), [(0.012, 1), (0.02, 4)])
+def test_a_row_waits_a_little_to_need_fewer_holders(kernels, trip_s, calls):
+    phones = [holder({at}, 0.01) for at in range(4)]
+    assert len(cover(kernels, [*phones, holder({0, 1, 2, 3}, trip_s)])) == calls
+
+
+@both
+@pytest.mark.parametrize("state", [{"handicap_s": inf}, {"handicap_s": 2.0}, {"uplink_at": NOW + 0.5}])
+def test_a_far_holder_is_better_than_one_that_is_stopped_doubted_or_busy(kernels, state):
+    assert cover(kernels, [holder({0, 1, 2, 3}, 0.01, **state), holder({0, 1, 2, 3}, 0.1)]) == [(1, 0b1111)]
+
+
+@both
+def test_the_only_holder_gets_no_endless_queue(kernels):
+    only = lineup([holder({0}, 0.01, sum_s=0.01)], 1)
+    taken = sum(bool(kernels.cover(only, [0], 1, -1, 1.3, 0.5, NOW)) for _ in range(1000))
+    assert 50 <= taken <= 51
+
+
+@both
+def test_a_row_is_placed_whole_or_not_at_all(kernels):
+    holders = [holder({0, 1, 2}, 0.01), holder({3}, 0.02)]
+    assert cover(kernels, holders, avoided=1) == []
+    busy = lineup([holders[0], holders[1] | {"uplink_at": NOW + 0.5}])
+    before = bytes(busy.table)
+    assert (kernels.fill(busy, [0, 1, 2, 3], 0b1111, NOW), busy.table) == ([], before)
+
+
+@both
+def test_prompts_fill_one_batch_before_the_next_and_spare_those_who_serve_replies(kernels):
+    three = lineup([holder({0}, 0.004, short_until=NOW + 1), holder({0}, 0.004), holder({0}, 0.004)], 1)
+    chosen = [at for _ in range(30) for at, _ in kernels.fill(three, [0], 1, NOW)]
+    assert chosen == [1] * 8 + [2] * 8 + [0] * 2
+
+
+def random_holder(rng, slices):
+    return holder(
+        set(rng.sample(range(slices), rng.randint(0, slices))),
+        rng.uniform(0.005, 0.05),
+        expert_s=rng.choice([0.0001, 0.004]),
+        cpu_at=NOW + rng.uniform(-0.1, 0.02),
+        uplink_at=NOW + rng.uniform(-0.1, 0.05),
+        short_until=NOW + rng.uniform(-1, 1),
+        handicap_s=rng.choice([0.0] * 8 + [2.0, inf]),
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_c_and_python_plan_alike(seed):
+    rng = random.Random(seed)
+    slices, top_k = rng.choice([1, 4, 40]), rng.choice([1, 4, 8, 64])
+    holders = sorted(
+        (random_holder(rng, slices) for _ in range(rng.randint(0, 25))), key=lambda h: h["trip_s"]
+    )
+    ours, theirs = lineup(holders, slices), lineup(holders, slices)
+    for _ in range(20):
+        row, picks = rng.choices(range(slices), k=top_k), rng.getrandbits(top_k) | 1
+        name, *arguments = rng.choice(
+            [
+                ("cover", row, picks, rng.randint(-1, 3), 1.3, 0.04, NOW),
+                ("fill", row, picks, NOW),
+                ("first_free", row[0], rng.randint(0, 30), rng.choice([0.0, 2.0]), NOW),
+            ]
+        )
+        found = getattr(_plan_kernels, name)(ours, *arguments)
+        assert (found, ours.table) == (getattr(plan_python, name)(theirs, *arguments), theirs.table)
+        if found and name != "first_free":
+            assert sum(taken for _, taken in found) == picks
+            assert all(
+                row[at] in holders[h]["slices"]
+                for h, taken in found
+                for at in range(top_k)
+                if taken >> at & 1
+            )
+
+
+@pytest.mark.parametrize("top_k", [1, 8, 64])
+def test_c_and_python_encode_alike(top_k):
+    rng = random.Random(top_k)
+    rows = [SimpleNamespace(data=rng.randbytes(row_bytes(16, top_k))) for _ in range(5)]
+    items = [(rng.choice(rows), rng.getrandbits(top_k) | 1) for _ in range(20)]
+    assert _plan_kernels.encode(items, 20) == plan_python.encode(items, 20)
