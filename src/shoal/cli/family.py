@@ -4,6 +4,7 @@ import click
 import tomli_w
 
 from shoal.lab.family import draw_scenario
+from shoal.lab.simulator.cases import draw_case
 
 
 @click.command()
@@ -15,9 +16,10 @@ from shoal.lab.family import draw_scenario
     show_default=True,
     help="Demand, as a share of what the fleet's uplinks could carry.",
 )
-def command(seed: int, load: float) -> None:
+@click.option("--market", is_flag=True, help="Draw one of the market's cases instead, with its own load.")
+def command(seed: int, load: float, market: bool) -> None:
     """Print a small scenario with a model shape, fleet and traffic that are drawn from SEED.
 
     Each runs on eight cores in three minutes.
     """
-    click.echo(tomli_w.dumps(draw_scenario(seed, load)), nl=False)
+    click.echo(tomli_w.dumps(draw_case(seed) if market else draw_scenario(seed, load)), nl=False)

@@ -69,7 +69,7 @@ def _draw_model(rng: random.Random) -> Table:
 def _draw_devices(rng: random.Random, model: Table) -> list[Table]:
     slices = model["experts"] // model["experts_per_slice"]
     phones = LAYERS * max(rng.randint(120, 260), 5 * slices)
-    distance = _between(rng, 0.7, 2.5)
+    distance = between(rng, 0.7, 2.5)
 
     def group(
         name: str, network: str, count: float, budget_gb: int, rtt_ms: int, up_mbit: float, expert_ms: float
@@ -81,26 +81,24 @@ def _draw_devices(rng: random.Random, model: Table) -> list[Table]:
             "networks": 1 if name == "stars" else 5,
             "budget_gb": budget_gb,
             "rtt_ms": [round(rtt_ms * distance), round(rtt_ms * distance * rng.uniform(1.8, 2.8))],
-            "jitter": round(_between(rng, 0.05, 0.3), 2),
+            "jitter": round(between(rng, 0.05, 0.3), 2),
             "up_mbit": round(up_mbit, 1),
             "down_mbit": round(up_mbit * rng.uniform(4, 10)),
             "expert_ms": expert_ms,
-            "slow_rate": round(_between(rng, 0.003, 0.03), 3),
+            "slow_rate": round(between(rng, 0.003, 0.03), 3),
             "slow_s_range": [0.5, 3],
-            "uptime_s": round(_between(rng, 900, 7200)),
+            "uptime_s": round(between(rng, 900, 7200)),
             "downtime_s": 60,
         }
 
-    groups = [group("phones", "carrier", phones, 1, 45, _between(rng, 3, 15), 4)]
-    count, budget_gb = phones * _between(rng, 0.05, 0.4), rng.choice([2, 3, 5])
-    groups.append(group("laptops", "isp", count, budget_gb, 25, _between(rng, 8, 30), 2))
+    groups = [group("phones", "carrier", phones, 1, 45, between(rng, 3, 15), 4)]
+    count, budget_gb = phones * between(rng, 0.05, 0.4), rng.choice([2, 3, 5])
+    groups.append(group("laptops", "isp", count, budget_gb, 25, between(rng, 8, 30), 2))
     if rng.random() < 0.75:
-        count, budget_gb = phones * _between(rng, 0.02, 0.08), rng.choice([5, 7, 11, 22])
-        groups.append(group("gpus", "isp", count, budget_gb, 15, _between(rng, 15, 100), 0.15))
+        count, budget_gb = phones * between(rng, 0.02, 0.08), rng.choice([5, 7, 11, 22])
+        groups.append(group("gpus", "isp", count, budget_gb, 15, between(rng, 15, 100), 0.15))
     if rng.random() < 0.4:
-        groups.append(
-            group("stars", "fibre", LAYERS * rng.randint(1, 3), 22, 8, _between(rng, 200, 600), 0.1)
-        )
+        groups.append(group("stars", "fibre", LAYERS * rng.randint(1, 3), 22, 8, between(rng, 200, 600), 0.1))
     return groups
 
 
@@ -130,7 +128,7 @@ def _draw_chats(rng: random.Random, tokens_per_s: float, gap_s: float) -> list[T
     ]
 
 
-def _between(rng: random.Random, low: float, high: float) -> float:
+def between(rng: random.Random, low: float, high: float) -> float:
     return math.exp(rng.uniform(math.log(low), math.log(high)))
 
 

@@ -13,10 +13,10 @@ from shoal.lab.scenario import BYTES_PER_MBIT, DeviceGroup, Scenario
 STEP_S = 0.05
 SAME_MOMENT_S = 1.0  # Records of an event may be this late.
 RETURN_S = 10.0  # A cache that is back this soon after an outage could have been back at its end.
-USELESS_DELAY_S = 2.0
+USELESS_DELAY_S, USELESS_SLOWDOWN = 2.0, 50
 ROLLOUT_COPIES, ROLLOUT_SLACK, ROLLOUT_DOWNLOADS = 3, 3, 2
 
-Absence = events.Outage | events.DropSlice | events.Pause
+Absence = events.Outage | events.DropSlice | events.Pause | events.Slow
 
 
 class Gap(NamedTuple):
@@ -49,7 +49,7 @@ def coverage_fields(scenario: Scenario, gaps: list[Gap]) -> dict[str, float]:
         "uncovered_slice_s": uncovered_slice_s,
         "covered_at_s": max((gap.end_s for gap in gaps), default=0.0),
     }
-    losses_s = [event.at_s for event in scenario.events if isinstance(event, Absence)]
+    losses_s = [event.at_s for event in _absences(scenario)]
     losses_s += [0.0] * (scenario.start == "cold")
     lost_at_s = max(losses_s, key=lambda at_s: len(_open_at(gaps, at_s)), default=0.0)
     if not losses_s or not (lost := _open_at(gaps, lost_at_s)):
@@ -101,6 +101,16 @@ def download_s(scenario: Scenario, slices: float) -> float:
     return max(slices * _origin_s(scenario), quickest_s) if slices else 0.0
 
 
+def _absences(scenario: Scenario) -> list[Absence]:
+    """The events that take devices out of use."""
+    return [
+        event
+        for event in scenario.events
+        if isinstance(event, Absence)
+        and not (isinstance(event, events.Slow) and event.factor < USELESS_SLOWDOWN)
+    ]
+
+
 def _open_at(gaps: list[Gap], at_s: float) -> list[Gap]:
     return [gap for gap in gaps if gap.start_s <= at_s + SAME_MOMENT_S < gap.end_s]
 
@@ -110,7 +120,7 @@ def _least_backlog(scenario: Scenario, lost: list[Gap], lost_at_s: float) -> Ite
 
     Nobody knows which caches will return, so what the origin has sent of those slices is wasted.
     """
-    returns_s = [event.at_s + event.for_s for event in scenario.events if isinstance(event, Absence)]
+    returns_s = [event.at_s + event.for_s for event in _absences(scenario)]
     back_s = sorted(
         (
             max((at_s for at_s in returns_s if 0 <= gap.end_s - at_s <= RETURN_S), default=gap.end_s)
@@ -143,8 +153,8 @@ def _cohorts(scenario: Scenario, at_s: float) -> Iterator[_Cohort]:
     """The useful devices, by when they are there, as it looks at that time."""
     absences = [
         event
-        for event in scenario.events
-        if isinstance(event, events.Outage | events.Pause) and event.at_s <= at_s < event.at_s + event.for_s
+        for event in _absences(scenario)
+        if event.at_s <= at_s < event.at_s + event.for_s and not isinstance(event, events.DropSlice)
     ]
     absences.sort(key=lambda event: event.at_s + event.for_s, reverse=True)
     for group in scenario.devices:

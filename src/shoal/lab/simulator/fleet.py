@@ -103,9 +103,6 @@ class Fleet:
 
     def slow(self, device: SimulatedDevice, factor: float) -> None:
         device.slowness *= factor
-        self.after(SLOW_NOTICE_S, partial(self._judge_speed, device))
-
-    def _judge_speed(self, device: SimulatedDevice) -> None:
         too_slow = is_useless(device.group) or _call_s(device) > min(
             SLOW_S, SLOW_FACTOR * self._median_call_s
         )
@@ -114,7 +111,7 @@ class Fleet:
         device.too_slow = too_slow
         self._set_proven(device, proven)
         if device.online:
-            self._news[device] = None
+            self.after(SLOW_NOTICE_S, partial(self._tell, device))
 
     def _tell(self, device: SimulatedDevice) -> None:
         self._news[device] = None
