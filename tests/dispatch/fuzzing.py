@@ -15,7 +15,6 @@ from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
 from tests.promises.lies import flip_bit
 from tests.promises.rig import Rig
-from tests.promises.station import SplitProofs
 
 CREDENTIALS = Credentials("5" * 64)
 HELLO = messages.encode(CREDENTIALS.hello(1, messages.Holdings(["a" * 64]), "n"))
@@ -80,7 +79,7 @@ def mangle(frame, rng):
 
 def fuzz(seed, connections):
     """Returns how many strangers were refused. Any exception, wrong token or wrong credit is a failure."""
-    rig = Rig(planner=SplitProofs, seed=seed)
+    rig = Rig(seed=seed)
     rng, honest, refused = rig.rng, rig.device(delay_s=0.01), 0
     calls = _record_calls(honest)
     rig.warm_up()

@@ -7,7 +7,6 @@ import numpy as np
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.rules import Rules
 from tests.promises.rig import Rig
-from tests.promises.station import SplitProofs
 
 STRIDE_S = 0.2
 
@@ -57,7 +56,7 @@ def test_a_faults_slow_checks_do_not_set_the_delay():
 
 
 def split_rig():
-    rig = Rig(planner=SplitProofs)
+    rig = Rig()
     rig.gpu, rig.provers = rig.device(delay_s=0.01), rig.phones(copies=2)
     rig.warm_up()
     return rig

@@ -9,13 +9,12 @@ from shoal.wire.row_messages import Verdict
 from tests.engine.drafters import Oracle
 from tests.promises.lies import add_to_sums
 from tests.promises.rig import Rig
-from tests.promises.station import SplitProofs
 from tests.promises.toys import toy
 
 
 def crowded_rig():
     """Chains under way, whose sums come from a near holder ahead of their proofs."""
-    rig = Rig(dispatchers=2, planner=SplitProofs, drafter=Oracle())
+    rig = Rig(dispatchers=2, drafter=Oracle())
     rig.gpu, rig.provers = rig.device(), rig.phones(copies=2)
     rig.warm_up()
     for seed in range(6):

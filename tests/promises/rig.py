@@ -11,6 +11,7 @@ import random
 from functools import partial
 from types import SimpleNamespace
 
+from shoal.dispatch.policy import Policy
 from shoal.engine.engine import TICK_S as ENGINE_TICK_S
 from shoal.ledger.balances import Balances
 from shoal.model.experts.expert import compute
@@ -22,7 +23,7 @@ from shoal.wire.market_messages import Grant, Grants
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
 from tests.engine.hosting import make_engine, step
-from tests.promises.station import SplitProofs, Station
+from tests.promises.station import Station
 from tests.promises.toys import LAYERS, SLICES, Reply, toy, weights
 from tests.promises.wires import FAR_S, NEAR_S, TICK_S, Actor, Wire
 from tests.store.fakes import MemoryStore, direct
@@ -110,9 +111,9 @@ class Device(Actor):
 class Rig:
     """Every dispatcher serves every layer. The rig itself plays the market."""
 
-    def __init__(self, dispatchers=1, planner=SplitProofs, seed=0, models=None, drafter=None):
+    def __init__(self, dispatchers=1, policy=Policy, seed=0, models=None, drafter=None):
         random.seed(seed)
-        self.now, self.rng, self.planner, self.store = 100.0, random.Random(seed), planner, MemoryStore()
+        self.now, self.rng, self.policy, self.store = 100.0, random.Random(seed), policy, MemoryStore()
         self.models, self.epoch, self.devices, self.replies = models or [toy()], 1, [], []
         self._events, self._serial = [], itertools.count()
         self.names = tuple(f"d{number}" for number in range(dispatchers))

@@ -6,11 +6,12 @@ python -m tests.promises.simulation FIRST_SEED LAST_SEED
 import sys
 from collections import Counter
 
+from shoal.dispatch.policy import Policy
+from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.wire import frames
 from tests.engine.drafters import Oracle
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
-from tests.promises.station import SplitProofs, WholeProofs
 from tests.promises.toys import SLICES
 from tests.promises.wires import LEASE_S
 from tests.store.fakes import Delay, away, direct
@@ -20,8 +21,8 @@ LONGEST_FAULT_S = 1.5 * LEASE_S
 
 
 class Simulation:
-    def __init__(self, seed, planner=None, drafter=None):
-        self.rig = rig = Rig(3, planner or (SplitProofs if seed % 3 else WholeProofs), seed, drafter=drafter)
+    def __init__(self, seed, policy=None, drafter=None):
+        self.rig = rig = Rig(3, policy or (Policy if seed % 3 else WholeProofPolicy), seed, drafter=drafter)
         self.rng, self.cancelled, self.pieces = rig.rng, [], Counter()
         self.honest = [rig.device(delay_s=0.002), rig.device([0, 1], 0.005), *rig.phones()]
         self.liars = [rig.device(), rig.device(), rig.device(self.rng.sample(range(SLICES), 2))]
@@ -149,7 +150,7 @@ class ChainSimulation(Simulation):
         def defer(offer):
             self.rig.after(self.rng.expovariate(200), offer)
 
-        super().__init__(seed, SplitProofs, Oracle(0.8, 0.8, defer, seed=seed))
+        super().__init__(seed, Policy, Oracle(0.8, 0.8, defer, seed=seed))
 
     def start_chat(self):
         super().start_chat()

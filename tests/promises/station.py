@@ -7,9 +7,7 @@ from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.handshake import Venue
 from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.policy import Policy
 from shoal.dispatch.rules import Rules
-from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.proof import Checker
 from shoal.store.base import StoreAway
@@ -22,10 +20,6 @@ from tests.promises.wires import LEASE_S, NEAR_S, TICK_S, Actor
 
 SECRET = bytes(range(32))
 RULES = Rules(tick_s=TICK_S)
-
-
-SplitProofs = Crowded = Policy
-WholeProofs = WholeProofPolicy
 
 
 @cache
@@ -43,7 +37,7 @@ class Station(Actor):
         self.withholds, self.withheld = lambda message: False, []
         writer = CreditWriter(self.store, lambda: rig.now)
         self.dispatcher = Dispatcher(
-            writer, Keyring(SECRET, _keys), [SECRET], Venue(name, SECRET), LEASE_S, RULES, rig.planner
+            writer, Keyring(SECRET, _keys), [SECRET], Venue(name, SECRET), LEASE_S, RULES, rig.policy
         )
         self.follow(rig.models)
         self.reports = []

@@ -6,7 +6,6 @@ from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, messages
 from tests.promises.lies import flip_bit
 from tests.promises.rig import Rig
-from tests.promises.station import SplitProofs
 from tests.store.fakes import Delay, away, direct
 
 
@@ -74,7 +73,7 @@ def test_a_result_that_the_dispatcher_gave_up_on_is_claimed(rig):
 
 
 def test_a_sum_whose_proofs_never_come_is_claimed():
-    rig = Rig(planner=SplitProofs)
+    rig = Rig()
     holder = rig.device()
     rig.warm_up()
     holder.withholds = lambda wants: wants == PROOFS

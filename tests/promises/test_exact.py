@@ -7,14 +7,13 @@ from shoal.wire.row_messages import Verdict
 from tests.engine.drafters import Oracle
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import FAR_S, Rig
-from tests.promises.station import SplitProofs
 from tests.promises.toys import SLICES, toy, weights
 
 
 @pytest.fixture
 def split():
     """A near holder of everything gives the sums, and far phones give the proofs."""
-    rig = Rig(dispatchers=2, planner=SplitProofs)
+    rig = Rig(dispatchers=2)
     rig.gpu, rig.provers = rig.device(), rig.phones(copies=2)
     rig.warm_up()
     return rig

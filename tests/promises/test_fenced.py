@@ -3,17 +3,19 @@
 import pytest
 
 from shoal.dispatch.leases import Leases
+from shoal.dispatch.policy import Policy
+from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.wire import messages
 from shoal.wire.market_messages import Grant, Grants, Lead
 from tests.promises.rig import Rig
-from tests.promises.station import Link, SplitProofs, WholeProofs
+from tests.promises.station import Link
 from tests.promises.wires import LEASE_S
 
 
-@pytest.fixture(params=[WholeProofs, SplitProofs])
+@pytest.fixture(params=[WholeProofPolicy, Policy])
 def rig(request):
     """One device is the only holder of everything, and a chat is under way."""
-    rig = Rig(planner=request.param)
+    rig = Rig(policy=request.param)
     rig.holder = rig.device()
     rig.warm_up()
     rig.reply = rig.chat(max_tokens=40)

@@ -2,13 +2,13 @@ from collections import Counter
 
 import pytest
 
+from shoal.dispatch.policy import Policy
 from tests.promises.simulation import ChainSimulation, Simulation
-from tests.promises.station import Crowded
 
 
-@pytest.mark.parametrize("planner", [None, Crowded])
-def test_every_promise_holds_under_random_faults(planner):
-    met = sum((Simulation(seed, planner).play() for seed in range(12)), Counter())
+@pytest.mark.parametrize("policy", [None, Policy])
+def test_every_promise_holds_under_random_faults(policy):
+    met = sum((Simulation(seed, policy).play() for seed in range(12)), Counter())
     assert met.keys() >= {"used", "late", "stale", "wrong", "rollbacks"}
 
 

@@ -44,7 +44,6 @@ class Gauge:
             rows_per_s=pool.pieces_per_s / row_pieces,
             backlog_s=waiting_pieces / pool.pieces_per_s,
             fullness=min(self._fullness, 1.0),
-            prompt_wait_s=waiting_pieces / pool.pieces_per_s,
         )
 
     def _watch_for_jam(self, patience_s: float, now: float) -> None:

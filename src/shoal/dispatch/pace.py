@@ -78,6 +78,9 @@ class Pace:
     def unit_s(self) -> float:
         return self.trip_s + self.proof_s + self.expert_s
 
+    def queue_s(self, now: float) -> float:
+        return max(self._cpu_at - now, self._uplink_at - now, 0.0)
+
     def batch_s(self, now: float) -> float:
         rules = self._rules
         units = rules.short_batch_units if now < self.short_until else rules.batch_units

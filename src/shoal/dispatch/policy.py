@@ -62,13 +62,16 @@ class Policy:
         if self.replies.items:
             self.replies.serve(self.plan_reply, now)
             self.send_replies(now)
-        self.proofs.serve(now)
+        self.serve_proofs(now)
         if self.prompts.items:
             self.prompts.serve(self.plan_prompt, now)
             self._send_planned(Purpose.BATCH, now)
         self._served_at, self.serve_at = now, inf
         if self.replies.items or self.prompts.items or any(self.proofs.queues):
             self._serve_soon()
+
+    def serve_proofs(self, now: float) -> None:
+        self.proofs.serve(now)
 
     def review(self, now: float) -> None:
         """After the pool has been arranged."""

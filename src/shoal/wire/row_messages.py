@@ -8,10 +8,8 @@ from shoal.wire.peers import Message
 
 
 class Priority(IntEnum):
-    REPLY = 0  # Someone waits for this token now.
-    CATCH_UP = 1  # A reply that is under way waits for these rows, after a failover.
-    PROMPT = 2
-    BACKGROUND = 3  # The rest of a long prompt.
+    REPLY = 0  # Someone waits for this token now, so its rows leave at once.
+    PROMPT = 2  # Its rows wait for a free holder, and fill batches.
 
 
 class Attach(Message):
@@ -66,11 +64,8 @@ class Stuck(Message):
 
 class CellHealth(msgspec.Struct, array_like=True):
     cell: int
-    strength: int  # Leases that can take calls; 0 unless they cover a version's layer.
+    strength: int  # Leases of holders that count; 0 unless they cover a version's layer.
     reply_s: float  # What a reply's row would take if nothing queued.
-    prompt_wait_s: float = 0.0  # How long the oldest short prompt has waited for a free holder.
-    shares_calls: bool = False  # A job's reply rows go in the same calls, and read the weights once.
-    crowded: bool = False  # It gets so many reply rows that it would rather have several in a job.
     unit_s: float = 0.0  # The mean time of a holder's smallest call, weighted by how much each can carry.
     rows_per_s: float = 0.0  # What the holders could carry, for all engines together.
     backlog_s: float = 0.0  # The rows and proofs that wait here, at that rate.

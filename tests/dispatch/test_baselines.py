@@ -1,0 +1,20 @@
+"""A comparison means something only if the baselines give right answers and credit too."""
+
+import pytest
+
+from shoal.lab.baselines.random_dispatch import RandomPolicy
+from shoal.lab.baselines.whole_layer_dispatch import WholeLayerPolicy
+from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
+from tests.promises.rig import Rig
+
+
+@pytest.mark.parametrize("policy", [RandomPolicy, WholeLayerPolicy, WholeProofPolicy])
+def test_a_baseline_serves_with_and_without_a_holder_of_the_whole_layer(policy):
+    rig = Rig(policy=policy)
+    whole, _ = rig.device(), rig.phones(copies=2)
+    rig.warm_up()
+    rig.finish(rig.chat(range(5, 45)))
+    whole.pause()
+    rig.finish(rig.chat(range(6, 46), seed=2))
+    whole.wake()
+    rig.settle()
