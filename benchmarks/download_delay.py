@@ -28,7 +28,7 @@ from shoal.worker.machine import Machine, Uplink
 PORT = 8600
 QUEUE_MS = 300
 CALL_BYTES, CALL_EVERY_S = 7200, 0.05
-ENDLESS_BYTES = 1 << 40
+ENDLESS_BYTES = 1 << 32
 
 
 def shape_downlink(mbit: int) -> None:

@@ -4,14 +4,20 @@ import asyncio
 import contextlib
 import hashlib
 import itertools
+import math
 
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from shoal.front import pages
 from shoal.front.http import json_response
+from shoal.model.experts.expert import Slice, encode_slice
 from shoal.wire import frames, messages, sockets
+from tests.browser.phone import join
 from tests.clusters import PATIENCE_S
+from tests.model.expert_cases import random_tensors
+
+CHUNK_BYTES = 1 << 16
 
 
 def hash_of(file):
@@ -27,7 +33,8 @@ class Peer:
 
     def __init__(self, connection):
         self.connection, self.closed = connection, False
-        self._inbox = asyncio.Queue()
+        self._inbox, self.calls = asyncio.Queue(), itertools.count(100)
+        self.renewal_delay_s, self.heartbeats = 0.0, 0
 
     def say(self, message):
         self.connection.send(messages.encode(message))
@@ -53,7 +60,8 @@ class Peer:
         readers = {frames.RESULT: frames.unpack_result, frames.CLAIM: frames.unpack_claim}
         message = readers.get(frame[0], messages.decode_from_device)(frame)
         if isinstance(message, messages.Heartbeat):
-            self.say(messages.Renewal())
+            self.heartbeats += 1
+            asyncio.get_running_loop().call_later(self.renewal_delay_s, self.say, messages.Renewal())
         else:
             self._inbox.put_nowait(message)
 
@@ -65,6 +73,8 @@ class Script:
     def __init__(self):
         self.files = {}
         self.fetches = []  # (hash, first byte)
+        self.bytes_per_s = math.inf
+        self.total = 0  # Every device's credit.
         self.mishaps = []  # Each alters the body of one response.
         self._peers, self._orders = asyncio.Queue(), itertools.count()
 
@@ -87,6 +97,7 @@ class Script:
         app = web.Application()
         app.add_routes(pages.routes())
         app.add_routes([web.get("/v1/directory", self._directory), web.get("/files/{hash}", self._file)])
+        app.add_routes([web.get("/v1/credits/{device}", self._credit)])
         dispatcher = await sockets.serve("127.0.0.1", 0, None, self._accept)
         self.device_url = f"ws://127.0.0.1:{dispatcher.sockets[0].getsockname()[1]}/"
         with contextlib.closing(dispatcher):
@@ -102,6 +113,9 @@ class Script:
     async def _directory(self, request):
         return json_response(messages.Directory([self.device_url], []))
 
+    async def _credit(self, request):
+        return json_response({"device": request.match_info["device"], "total": self.total})
+
     async def _file(self, request):
         name, start = request.match_info["hash"], request.http_range.start
         self.fetches.append((name, start))
@@ -109,7 +123,24 @@ class Script:
         body = self.mishaps.pop(0)(rest) if self.mishaps else rest
         response = web.StreamResponse(status=206, headers={"Content-Length": str(len(rest))})
         await response.prepare(request)
-        await response.write(body)
+        for at in range(0, len(body), CHUNK_BYTES):
+            await response.write(body[at : at + CHUNK_BYTES])
+            await asyncio.sleep(CHUNK_BYTES / self.bytes_per_s)
         while len(body) < len(rest) and request.transport:  # It stalls.
             await asyncio.sleep(0.05)
         return response
+
+
+def make_files(rng, count, hidden=64, intermediate=32):
+    return [encode_slice(0, 4 * i, **random_tensors(rng, 4, hidden, intermediate)) for i in range(count)]
+
+
+def load(files):
+    return tuple(map(Slice.from_bytes, files))
+
+
+async def serving(phone, script, files, budget_bytes=None):
+    page, peer = await join(phone, script.url, budget_bytes), await script.welcome()
+    script.grant(peer, *files)
+    await peer.holds(*files)
+    return page, peer

@@ -2,51 +2,24 @@
 
 import subprocess
 
-import numpy as np
-import pytest
-
 from shoal.cluster.local import SHOAL
 from shoal.front import pages
-from shoal.model.experts.expert import Slice, compute, encode_slice
+from shoal.model.experts.expert import compute
 from shoal.model.experts.work import BOTH, PROOFS, SUMS, encode_work
 from shoal.wire import frames, messages, sockets
 from shoal.worker.identity import load_identity
 from tests.browser.phone import join, open_phone, shows
-from tests.browser.scripted import Script, hash_of, ticket
+from tests.browser.scripted import hash_of, load, make_files, serving, ticket
 from tests.clusters import eventually
-from tests.model.expert_cases import random_tensors, random_work, wild_work
-
-
-@pytest.fixture
-async def script():
-    async with Script().serve() as served:
-        yield served
-
-
-@pytest.fixture
-def rng():
-    return np.random.default_rng(0)
-
-
-def make_files(rng, count, hidden=64, intermediate=32):
-    return [encode_slice(0, 4 * i, **random_tensors(rng, 4, hidden, intermediate)) for i in range(count)]
-
-
-def load(files):
-    return tuple(map(Slice.from_bytes, files))
+from tests.model.expert_cases import random_work, wild_work
 
 
 async def assert_computes(peer, files, work):
-    peer.call(7, list(range(len(files))), encode_work(work))
+    call = next(peer.calls)
+    peer.call(call, list(range(len(files))), encode_work(work))
     sums, proofs = compute(load(files), encode_work(work))
-    assert await peer.result() == (7, sums, proofs if work.wants & PROOFS else b"")
-
-
-async def serving(phone, script, files, budget_bytes=None):
-    page, peer = await join(phone, script.url, budget_bytes), await script.welcome()
-    script.grant(peer, *files)
-    await peer.holds(*files)
-    return page, peer
+    assert await peer.result() == (call, sums, proofs if work.wants & PROOFS else b"")
+    peer.say(messages.Fates(used=[call]))
 
 
 async def test_the_committed_webassembly_gives_the_bits_of_the_present_c(phone, script, rng):

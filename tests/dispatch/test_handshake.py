@@ -43,6 +43,16 @@ def test_nor_one_that_another_cluster_got_by_relaying_the_challenge(device):
         answer(device.sign(THERE.url, challenge))
 
 
+def test_only_the_clusters_own_fronts_may_relay(device):
+    venue = HERE._replace(fronts=lambda: ["https://here"])
+    answer, challenge = greet(venue, device)
+    signed_there = device.sign(HERE.url, challenge, relay="https://there")
+    for signature in (signed_there, messages.Signature(signed_there.ed25519, "https://here")):
+        with pytest.raises(BadInput):
+            answer(signature)
+    assert answer(device.sign(HERE.url, challenge, relay="https://here"))
+
+
 def test_nor_another_keys(device):
     answer, challenge = greet(HERE, device)
     with pytest.raises(BadInput, match="signature"):

@@ -1,3 +1,5 @@
+from unittest.mock import Mock
+
 import pytest
 
 from shoal.errors import BadInput
@@ -32,3 +34,24 @@ def test_a_gpu_without_cupy_names_the_extra(monkeypatch):
     monkeypatch.setattr(backend, "find_spec", lambda name: None)
     with pytest.raises(BadInput, match="`gpu` extra"):
         backend.choose_backend("cuda", 2, 10**9)
+
+
+def test_the_cpu_stands_in_while_the_gpu_fails():
+    now, gpu = [0.0], Mock(side_effect=MemoryError("out of memory"))
+    compute = backend.Fallback(gpu, expert.compute, lambda: now[0])
+    for _ in range(3):
+        expert.self_test(compute)
+    assert gpu.call_count == 1
+    gpu.side_effect, now[0] = wrong, backend.GPU_REST_S + 1
+    expert.self_test(compute)
+    gpu.side_effect, now[0] = expert.compute, 2 * backend.GPU_REST_S + 2
+    expert.self_test(compute)
+    gpu.reset_mock()
+    expert.self_test(compute)
+    assert gpu.call_count == 1
+
+
+def test_an_install_without_kernels_says_so(monkeypatch, caplog):
+    monkeypatch.setattr(backend.expert_native, "BUILT", False)
+    assert backend.choose_backend("cpu", 2, 10**9) is expert_numpy.compute
+    assert "no C kernels" in caplog.text

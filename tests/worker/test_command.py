@@ -1,4 +1,6 @@
 import asyncio
+import hashlib
+import json
 import re
 import signal
 import socket
@@ -32,6 +34,7 @@ def shoal(*arguments):
     [
         (["{url}"], "--budget"),
         (["{url}", "--budget", "lots"], "lots"),
+        (["{url}", "--budget", "500000GB"], "memory has room"),
         (["{url}", "--budget", "1GB", "--cores", "0"], "--cores"),
         (["{url}", "--budget", "1GB", "--up-mbit", "0"], "--up-mbit"),
         (["{url}", "--budget", "1GB", "--name", "x" * 65], "64 characters"),
@@ -70,6 +73,26 @@ def test_an_identity_is_private_moves_and_never_replaces_another(tmp_path):
     kept = load_identity(third)
     assert shoal("identity", "import", exported, "--dir", third).exit_code == 2
     assert load_identity(third) == kept != load_identity(first) == load_identity(second)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "utf-16-be"])
+def test_an_exported_file_is_imported_however_a_shell_saved_it(tmp_path, encoding):
+    identity, file = load_identity(tmp_path / "a"), tmp_path / "file.json"
+    assert shoal("identity", "export", file, "--dir", tmp_path / "a").exit_code == 0
+    assert not file.stat().st_mode & 0o077
+    file.write_bytes((file.read_text() + "\r\n").encode(encoding))
+    assert shoal("identity", "import", file, "--dir", tmp_path / "b").exit_code == 0
+    assert load_identity(tmp_path / "b") == identity
+
+
+def test_an_old_identity_keeps_its_id_and_gains_a_key_that_its_old_file_does_not_undo(tmp_path):
+    old, folder = tmp_path / "old.json", tmp_path / "worker"
+    old.write_text(json.dumps({"secret": "5" * 64}))
+    shoal("identity", "import", old, "--dir", folder)
+    upgraded = load_identity(folder)
+    assert upgraded.id == hashlib.sha256(b"5" * 64).hexdigest()[:24]
+    assert shoal("identity", "import", old, "--dir", folder).exit_code == 0
+    assert load_identity(folder) == upgraded
 
 
 @pytest.mark.parametrize("action", ["export", "show"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -23,7 +24,7 @@ class Volunteer(Device):
     def __init__(self, rig):
         slots = [(info.layer, info.hash) for layer in toy().manifest.slices for info in layer]
         super().__init__(rig, "volunteer", slots, NEAR_S)
-        self.dialled_at = []
+        self.dialled_at, self.shelf.recheck = [], AsyncMock()
         self.worker = Worker(self, self.credentials, 1 << 30, rng=random.Random(0))
         self.receipts, self.running = self.worker.receipts, asyncio.create_task(self.worker.run())
         rig.devices.append(self)

@@ -93,11 +93,11 @@ async def test_a_real_download_slows_once_the_device_serves(tmp_path):
     app.add_routes([web.get("/line", link.line), web.get("/{hash}", link.slice)])
     async with Server(app) as server, aiohttp.ClientSession() as session:
         url, loaded = f"http://{server.host}:{server.port}", []
-        shelf = DiskShelf(tmp_path, 1 << 40, session, downlink)
+        shelf = DiskShelf(tmp_path, 1 << 31, session, downlink)
         machine = Machine([], session, shelf, lambda slices, work: (b"", b""), Uplink(None), downlink)
         connection = await machine.dial(f"{url}/line", Mock())
         await eventually(lambda: link.pings)
-        fetching = asyncio.create_task(shelf.fetch(Offer("0" * 64, 1 << 40), url, loaded.append))
+        fetching = asyncio.create_task(shelf.fetch(Offer("0" * 64, 1 << 31), url, loaded.append))
         await eventually(lambda: len(loaded) > 100)
         assert (link.pings, downlink.throttle.bytes_per_s) == (1, math.inf)
 

@@ -4,18 +4,27 @@ import asyncio
 import hashlib
 import os
 import random
+import shutil
+from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import aiohttp
+import numpy as np
+import psutil
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
 from shoal.errors import BadInput
-from shoal.wire.messages import Assignment, Offer
+from shoal.model.experts.expert import Slice, encode_slice
+from shoal.wire.messages import Assignment, Fates, Offer
+from shoal.worker.budget import fit_budget
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.downloads import Downloads
+from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from tests.clusters import eventually
+from tests.model.expert_cases import random_tensors
 from tests.promises.toys import toy, weights
 
 
@@ -44,13 +53,16 @@ class Origin:
         if fault == "no ranges":
             return web.Response(body=data)
         data = data[request.http_range.start :]
-        if fault != "cut":
+        if fault not in ("cut", "stall"):
             return web.Response(status=206, body={"corrupt": data[::-1], "long": data * 2}.get(fault, data))
         response = web.StreamResponse(status=206, headers={"Content-Length": str(len(data))})
         await response.prepare(request)
         await response.write(data[:1000])
-        await asyncio.sleep(0.1)
-        request.transport.close()
+        if fault == "stall":
+            await eventually(lambda: not request.transport)
+        else:
+            await asyncio.sleep(0.1)
+            request.transport.close()
         return response
 
 
@@ -118,7 +130,7 @@ async def test_the_budget_holds_whatever_is_assigned_and_however_downloads_fail(
     origin.faults = rng.choices([None, None, "cut", "corrupt", "long", "busy"], k=12)
     shelf, sizes = origin.shelf(budget_bytes), []
     host = SimpleNamespace(shelf=shelf, sleep=lambda seconds: asyncio.sleep(seconds / 200))
-    downloads = Downloads(host, budget_bytes, rng, lambda: sizes.append(origin.on_disk_bytes()))
+    downloads = Downloads(host, budget_bytes, rng, Receipts(), lambda: sizes.append(origin.on_disk_bytes()))
     running = asyncio.create_task(downloads.run())
     for _ in range(12):
         offers = rng.sample(origin.offers, 5)
@@ -132,3 +144,96 @@ async def test_the_budget_holds_whatever_is_assigned_and_however_downloads_fail(
     running.cancel()
     assert (len(origin.starts), len(shelf.slices)) == (downloaded, 3)
     assert budget_bytes / 2 < max(sizes) <= budget_bytes
+
+
+def follow(origin, shelf, budget_bytes=1 << 30, receipts=None):
+    host = SimpleNamespace(shelf=shelf, sleep=lambda seconds: asyncio.sleep(seconds / 200))
+    downloads = Downloads(host, budget_bytes, random.Random(0), receipts or Receipts(), lambda: None)
+    origin.running = asyncio.create_task(downloads.run())
+    return lambda *offers: downloads.follow(Assignment((), list(offers), [], [origin.url])), downloads
+
+
+@pytest.mark.parametrize("harm", [lambda path: path.write_bytes(bytes(100)), Path.unlink])
+async def test_a_damaged_slice_is_found_after_a_refusal_and_fetched_again(origin, harm):
+    shelf, (damaged, whole) = origin.shelf(), origin.offers[:2]
+    assign, downloads = follow(origin, shelf)
+    assign(damaged, whole)
+    await eventually(lambda: len(shelf.slices) == 2)
+    harm(origin.folder / f"{damaged.hash}.slice")
+    downloads.suspect_damage()
+    await eventually(lambda: len(origin.starts) == 3 and len(shelf.slices) == 2)
+    assert (origin.folder / f"{damaged.hash}.slice").read_bytes() == origin.files[damaged.hash]
+
+
+async def test_it_goes_on_when_its_cache_is_cleaned(origin):
+    shelf, (first, second) = origin.shelf(), origin.offers[:2]
+    assign, _ = follow(origin, shelf, first.size_bytes)
+    assign(first)
+    await eventually(lambda: first.hash in shelf.slices)
+    shutil.rmtree(origin.folder)
+    assign(second)
+    await eventually(lambda: list(shelf.slices) == [second.hash])
+
+
+async def test_a_file_that_cannot_be_deleted_yet_is_deleted_later(origin, monkeypatch):
+    shelf, (first, second, third) = origin.shelf(), origin.offers[:3]
+    await origin.fetch(shelf, first)
+    with monkeypatch.context() as windows:
+        windows.setattr(Path, "unlink", Mock(side_effect=PermissionError))
+        shelf.remove(first.hash)
+        await origin.fetch(shelf, second)
+    await origin.fetch(shelf, third)
+    assert {path.stem for path in origin.folder.iterdir()} == {second.hash, third.hash} == shelf.slices.keys()
+
+
+async def test_a_large_slice_holds_no_file_open_and_outlives_its_file(origin):
+    data = encode_slice(0, 0, **random_tensors(np.random.default_rng(0), 4, 512, 256))
+    path = origin.folder / f"{hashlib.sha256(data).hexdigest()}.slice"
+    path.write_bytes(data)
+    (held,) = origin.shelf().slices.values()
+    assert str(path) not in [each.path for each in psutil.Process().open_files()]
+    path.write_bytes(b"")
+    assert (held.down == Slice.from_bytes(data).down).all()
+
+
+async def test_it_leaves_part_of_the_disk_free(origin, monkeypatch):
+    offer = origin.offers[0]
+    usage = SimpleNamespace(total=10**8, free=10**7 + offer.size_bytes - 1)
+    monkeypatch.setattr(shutil, "disk_usage", lambda folder: usage)
+    with pytest.raises(BadInput, match="nearly full"):
+        await origin.fetch(origin.shelf(), offer)
+    assert origin.on_disk_bytes() == 0
+    assert fit_budget(10**8, origin.folder, for_gpu=False) == offer.size_bytes - 1
+
+
+async def test_a_slice_stays_until_its_receipts_are_settled(origin):
+    shelf, (first, second), receipts, awaiting = origin.shelf(), origin.offers[:2], Receipts(), Awaiting()
+    await origin.fetch(shelf, first)
+    receipts.keep(awaiting, 1, Receipt(bytes(44), bytes.fromhex(first.hash), b"", ()))
+    assign, _ = follow(origin, shelf, first.size_bytes, receipts)
+    assign(second)
+    await asyncio.sleep(0.1)
+    assert list(shelf.slices) == [first.hash]
+    receipts.settle(awaiting, Fates(used=[1]))
+    await eventually(lambda: list(shelf.slices) == [second.hash])
+
+
+async def test_a_paused_download_resumes_where_it_was(origin):
+    shelf, offer, origin.faults = origin.shelf(), origin.offers[0], ["stall"]
+    assign, downloads = follow(origin, shelf)
+    assign(offer)
+    await eventually(lambda: downloads.loaded_bytes == 1000)
+    assign()
+    await eventually(lambda: not downloads.loading)
+    assign(offer)
+    await eventually(lambda: offer.hash in shelf.slices)
+    assert origin.starts == [0, 1000]
+
+
+async def test_it_downloads_through_the_owners_proxy(origin, monkeypatch):
+    """The test's server takes a proxy's requests too, so only by it can this host be reached."""
+    monkeypatch.setenv("http_proxy", origin.url)
+    monkeypatch.setenv("no_proxy", "")
+    shelf = origin.shelf()
+    await shelf.fetch(origin.offers[0], "http://origin.invalid", lambda loaded_bytes: None)
+    assert shelf.slices

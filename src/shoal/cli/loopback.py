@@ -201,7 +201,7 @@ class LoopbackCluster:
         budget = worker_budget_bytes(self._model, len(self._worker_dirs))
         options = {"--budget": budget, "--dir": worker_dir, "--cores": self._threads()}
         urls = [coordinator.url for coordinator in self.coordinators]
-        words = [str(word) for option in options.items() for word in option]
+        words = [str(word) for option in options.items() for word in option] + ["--on-battery"]
         return ProcessGroup(
             [*SHOAL, "worker", *urls, *words, "--name", f"local-{worker_dir.name}"], worker_dir / "log"
         )

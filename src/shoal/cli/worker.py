@@ -1,7 +1,6 @@
 """`shoal worker`: lend this device."""
 
 import asyncio
-import contextlib
 import logging
 import signal
 from pathlib import Path
@@ -17,16 +16,11 @@ from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_NAME_CHARS
 from shoal.wire.tls import client_context
-from shoal.worker.backend import choose_backend
-from shoal.worker.core import Worker
-from shoal.worker.deed import fetch_deed
-from shoal.worker.disk_shelf import DiskShelf
-from shoal.worker.display import show
-from shoal.worker.downlink import Downlink
-from shoal.worker.identity import load_identity
-from shoal.worker.machine import Machine, Uplink
+from shoal.worker.backend import Compute, choose_backend
+from shoal.worker.budget import fit_budget
+from shoal.worker.identity import Identity, load_identity
+from shoal.worker.lending import Lending, Terms
 
-DRAIN_S = 8.0
 BYTES_PER_MBIT = 125_000
 
 _megabits = click.FloatRange(min=0, min_open=True)
@@ -42,12 +36,16 @@ def _check_name(ctx: click.Context, param: click.Parameter, name: str | None) ->
 @click.argument("urls", metavar="URL...", nargs=-1, required=True, type=coordinator_url)
 @click.option("--budget", type=ByteSize(), required=True, help="Most memory and disk for slices: 1GB.")
 @folder_option
-@click.option("--name", callback=_check_name, help="Shown beside this device's credit.")
-@click.option("--owner", callback=_check_name, help="Devices of one owner add up.")
+@click.option("--name", callback=_check_name, help="Shown beside this device's credit. It is kept.")
+@click.option("--owner", callback=_check_name, help="Devices of one owner add up. It is kept.")
 @click.option("--cores", type=click.IntRange(min=1), help="Cores to compute on.  [default: half]")
 @click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
 @click.option("--up-mbit", type=_megabits, help="Limit on results sent, in Mbit/s.")
 @click.option("--down-mbit", type=_megabits, help="Limit on downloads, in Mbit/s.")
+@click.option(
+    "--daily-traffic", type=ByteSize(), help="Rest until midnight after this much, both ways: 20GB."
+)
+@click.option("--on-battery", is_flag=True, help="Serve on battery too.")
 @ca_option
 def command(
     urls: tuple[str, ...],
@@ -59,55 +57,40 @@ def command(
     device: str,
     up_mbit: float | None,
     down_mbit: float | None,
+    daily_traffic: int | None,
+    on_battery: bool,
     ca: Path | None,
 ) -> None:
     """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it."""
     logging.basicConfig(level=logging.WARNING, format="%(message)s")
-    identity = load_identity(folder)
+    identity, for_gpu = load_identity(folder), device == "cuda"
     compute = choose_backend(device, cores or max(1, usable_cores() // 2), budget)
-
-    async def lend() -> None:
-        connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)
-        async with aiohttp.ClientSession(connector=connector) as session:
-            uplink = Uplink(up_mbit and up_mbit * BYTES_PER_MBIT)
-            downlink = Downlink(down_mbit and down_mbit * BYTES_PER_MBIT)
-            shelf = DiskShelf(folder / "slices", budget, session, downlink)
-            credentials = identity.credentials()
-
-            async def enrol(url: str) -> None:
-                if identity.secret:
-                    credentials.deed = await fetch_deed(session, url, identity.secret, credentials.public_key)
-
-            machine = Machine(list(urls), session, shelf, compute, uplink, downlink, enrol)
-            worker = Worker(machine, credentials, budget, name, owner)
-            showing = asyncio.create_task(show(worker, shelf))
-            await _serve_until_stopped(worker)
-            showing.cancel()
-            click.echo(f"\nStopped, with {worker.credited:,} pieces credited in this run.", err=True)
-
+    terms = Terms(
+        urls=list(urls),
+        folder=folder,
+        budget_bytes=fit_budget(budget, folder / "slices", for_gpu=for_gpu),
+        for_gpu=for_gpu,
+        name=name,
+        owner=owner,
+        up_bytes_per_s=up_mbit and up_mbit * BYTES_PER_MBIT,
+        down_bytes_per_s=down_mbit and down_mbit * BYTES_PER_MBIT,
+        daily_bytes=daily_traffic,
+        on_battery=on_battery,
+    )
     try:
         with FileLock(folder / "lock", blocking=False):
             click.echo(f"Device {identity.id}", err=True)
-            asyncio.run(lend())
+            credited = asyncio.run(_lend(terms, identity, compute, ca))
     except Timeout:
         raise BadInput(f"another worker is using {folder}: give this one its own --dir") from None
+    click.echo(f"\nStopped, with {credited:,} pieces credited in this run.", err=True)
 
 
-async def _serve_until_stopped(worker: Worker) -> None:
-    loop = asyncio.get_running_loop()
-    serving = asyncio.create_task(worker.run())
-    draining: list[asyncio.Task[None]] = []
-
-    async def drain() -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(0 if len(draining) > 1 else DRAIN_S):
-                await worker.drain()
-        serving.cancel()
-
-    def stop(*_: object) -> None:
-        loop.call_soon_threadsafe(lambda: draining.append(asyncio.create_task(drain())))
-
-    signal.signal(signal.SIGINT, stop)
-    signal.signal(signal.SIGTERM, stop)
-    with contextlib.suppress(asyncio.CancelledError):
-        await serving
+async def _lend(terms: Terms, identity: Identity, compute: Compute, ca: Path | None) -> int:
+    connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)
+    async with aiohttp.ClientSession(connector=connector) as session:
+        lending, loop = Lending(terms, identity, compute, session), asyncio.get_running_loop()
+        for number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, lambda *_: loop.call_soon_threadsafe(lending.stop))
+        await lending.run()
+    return lending.receipts.credited_pieces

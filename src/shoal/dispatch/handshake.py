@@ -2,6 +2,7 @@
 
 import hmac
 import secrets
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +22,7 @@ class Venue(NamedTuple):
 
     url: str  # Where devices dial this dispatcher.
     cluster_secret: bytes  # The same for as long as the cluster lasts.
+    fronts: Callable[[], Collection[str]] = tuple  # The URLs of those that may relay to it.
 
     @property
     def cluster(self) -> str:
@@ -46,6 +48,8 @@ class Handshake:
             self._connection.send(messages.encode(self._challenge))
             return None
         signature = msgspec.json.decode(frame, type=messages.Signature)
+        if signature.relay and signature.relay not in self._venue.fronts():
+            raise BadInput("the connection is relayed by a front that is not this cluster's")
         if not is_signed(self._hello.key, self._venue.url, self._challenge, signature):
             raise BadInput(f"the signature is not this key's, for this challenge, at {self._venue.url}")
         return self._hello

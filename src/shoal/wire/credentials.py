@@ -24,9 +24,9 @@ class Credentials:
     ) -> Hello:
         return Hello(PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.deed)
 
-    def sign(self, url: str, challenge: Challenge) -> Signature:
-        """`url` is the one that was dialled, so a cluster that relays another's challenge gains nothing."""
-        return Signature(self._key.sign(_statement(url, challenge)).hex())
+    def sign(self, url: str, challenge: Challenge, relay: str = "") -> Signature:
+        """It covers what was dialled, so a cluster that passes on another's challenge gains nothing."""
+        return Signature(self._key.sign(_statement(url, relay, challenge)).hex(), relay)
 
 
 def device_id(public_key: str, deed: Deed | None = None) -> str:
@@ -36,7 +36,7 @@ def device_id(public_key: str, deed: Deed | None = None) -> str:
 def is_signed(public_key: str, url: str, challenge: Challenge, signature: Signature) -> bool:
     key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key))
     try:
-        key.verify(bytes.fromhex(signature.ed25519), _statement(url, challenge))
+        key.verify(bytes.fromhex(signature.ed25519), _statement(url, signature.relay, challenge))
     except InvalidSignature:
         return False
     return True
@@ -46,5 +46,5 @@ def seal_deed(cluster_secret: bytes, device: str, public_key: str) -> Deed:
     return Deed(device, hmac.digest(cluster_secret, f"deed\n{device}\n{public_key}".encode(), "sha256").hex())
 
 
-def _statement(url: str, challenge: Challenge) -> bytes:
-    return f"shoal device\n{challenge.nonce}\n{url}".encode()
+def _statement(url: str, relay: str, challenge: Challenge) -> bytes:
+    return f"shoal device\n{challenge.nonce}\n{url}\n{relay}".encode()

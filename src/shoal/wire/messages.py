@@ -49,6 +49,7 @@ class Signature(Control):
     """The answer to a `Challenge`."""
 
     ed25519: Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")]
+    relay: str = ""  # The front that the device dialled, if it did not dial the dispatcher.
 
 
 class Heartbeat(Control):

@@ -1,8 +1,11 @@
 """Chooses what computes the experts. Nothing is used before it has passed its known-answer test."""
 
 import logging
+import time
+from collections.abc import Callable
 from functools import partial
 from importlib.util import find_spec
+from itertools import takewhile
 
 from shoal.errors import BadInput
 from shoal.model.experts import expert, expert_native, expert_numpy
@@ -13,6 +16,8 @@ __all__ = ["Compute", "choose_backend"]
 
 log = logging.getLogger(__name__)
 
+GPU_REST_S = 60.0
+
 
 def choose_backend(device: str, cores: int, budget_bytes: int) -> Compute:
     """The fastest that gives the right bits, of the GPU if it is asked for, the C kernels and NumPy."""
@@ -21,16 +26,42 @@ def choose_backend(device: str, cores: int, budget_bytes: int) -> Compute:
         backends["the GPU"] = _open_gpu(budget_bytes)
     if expert_native.BUILT:
         backends["the C kernels"] = partial(expert.compute, threads=cores)
+    else:
+        log.warning(
+            "This install has no C kernels, so the CPU computes with NumPy, about ten times more slowly. "
+            "Install a wheel, or install again with a C compiler."
+        )
     backends["NumPy"] = expert_numpy.compute
-    failed: list[str] = []
-    for name, backend in backends.items():
-        if not _passes(name, backend):
-            failed.append(name)
-            continue
-        if failed:
-            log.warning("Computing with %s: %s failed the known-answer test.", name, " and ".join(failed))
-        return backend
-    raise BadInput(f"this device can't volunteer: {' and '.join(failed)} failed the known-answer test")
+    passed = [name for name, backend in backends.items() if _passes(name, backend)]
+    failed = " and ".join(takewhile(lambda name: name not in passed, backends))
+    if not passed:
+        raise BadInput(f"this device can't volunteer: {failed} failed the known-answer test")
+    if failed:
+        log.warning("Computing with %s: %s failed the known-answer test.", passed[0], failed)
+    if passed[0] == "the GPU" and len(passed) > 1:
+        return Fallback(backends[passed[0]], backends[passed[1]])
+    return backends[passed[0]]
+
+
+class Fallback:
+    """The GPU, and the CPU while that fails, as it does when a game takes the card's memory."""
+
+    def __init__(self, gpu: Compute, cpu: Compute, monotonic: Callable[[], float] = time.monotonic) -> None:
+        self._gpu, self._cpu, self._monotonic = gpu, cpu, monotonic
+        self._failed_at: float | None = None
+
+    def __call__(self, slices: tuple[Slice, ...], work: bytes) -> tuple[bytes, bytes]:
+        if self._failed_at is not None and self._monotonic() > self._failed_at + GPU_REST_S:
+            self._failed_at = None if _passes("the GPU", self._gpu) else self._monotonic()
+        if self._failed_at is None:
+            try:
+                return self._gpu(slices, work)
+            except BadInput:
+                raise
+            except Exception as error:  # CuPy's have no common base.
+                log.warning("The GPU failed, so the CPU computes for the next minute: %s", error)
+                self._failed_at = self._monotonic()
+        return self._cpu(slices, work)
 
 
 def _passes(name: str, backend: Compute) -> bool:

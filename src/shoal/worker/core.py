@@ -3,14 +3,17 @@
 import asyncio
 import logging
 import random
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from shoal.errors import BadInput
 from shoal.wire import messages
+from shoal.wire.connection import Connection
 from shoal.wire.credentials import Credentials
 from shoal.worker.downloads import Downloads
 from shoal.worker.host import Host
 from shoal.worker.line import Line
+from shoal.worker.network import relay_url
 from shoal.worker.receipts import Receipts
 
 log = logging.getLogger(__name__)
@@ -20,6 +23,7 @@ FIRST_REDIAL_S, LONGEST_REDIAL_S = 0.5, 8.0
 LOOK_AROUND_S = 2.0
 CLAIMS_WHEN_IDLE = 16
 CLAIM_PAUSE_S = 0.05
+NO_ASSIGNMENT = messages.Assignment((), [], [], [], "waiting for the market's first grant")
 
 
 class Worker:
@@ -32,14 +36,19 @@ class Worker:
         owner: str | None = None,
         rng: random.Random | None = None,
         receipts: Receipts | None = None,
+        fronts: Callable[[], Sequence[str]] = tuple,
     ) -> None:
+        """`fronts` relay for a device that can dial no other port."""
         self.lines: dict[str, Line] = {}
-        self.assignment = messages.Assignment((), [], [], [], "waiting for the market's first grant")
+        self.assignment = NO_ASSIGNMENT
         self.receipts = receipts or Receipts()
         self.trouble = ""
         self._host, self._rng = host, rng or random.Random()
-        self.downloads = Downloads(host, budget_bytes, self._rng, self.receipts, self._report_holdings)
-        self._credentials = credentials
+        self.downloads = Downloads(
+            host, budget_bytes, self._rng, self.receipts, self._report_holdings, fronts
+        )
+        self.receipts.on_refusal = self.downloads.suspect_damage
+        self._credentials, self._fronts = credentials, fronts
         self._hello = partial(credentials.hello, budget_bytes, name=name, owner=owner)
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._claimer: asyncio.Task[None] | None = None
@@ -66,6 +75,7 @@ class Worker:
     async def drain(self) -> None:
         """Takes no more calls, and returns when every answered one has its fate."""
         self._leaving = True
+        self.downloads.follow(NO_ASSIGNMENT)
         for line in self.lines.values():
             line.say(messages.Goodbye())
             line.heartbeat()
@@ -111,7 +121,7 @@ class Worker:
     def _on_assignment(self, assignment: messages.Assignment) -> None:
         if assignment.order >= self.assignment.order or not self._is_connected_as_assigned():
             self.assignment = assignment
-            self.downloads.follow(assignment)
+            self.downloads.follow(NO_ASSIGNMENT if self._leaving else assignment)
             self._dial_assigned()
 
     def _is_connected_as_assigned(self) -> bool:
@@ -141,12 +151,16 @@ class Worker:
 
     async def _converse(self, url: str, line: Line) -> None:
         try:
-            connection = await self._host.dial(url, line)
+            connection, relay = await self._connect(url, line)
         except OSError as error:
             self.trouble = f"cannot reach {url}: {error}"
             return
         self.trouble = ""
-        line.open(connection, self._hello(self.downloads.holdings()), partial(self._credentials.sign, url))
+        line.open(
+            connection,
+            self._hello(self.downloads.holdings()),
+            partial(self._credentials.sign, url, relay=relay),
+        )
         if self._leaving:
             line.say(messages.Goodbye())
         self.lines[url] = line
@@ -158,6 +172,16 @@ class Worker:
             line.close()
             if self.lines.get(url) is line:
                 del self.lines[url]
+
+    async def _connect(self, url: str, line: Line) -> tuple[Connection, str]:
+        """Also returns the front that relays the connection, if one does."""
+        try:
+            return await self._host.dial(url, line), ""
+        except OSError:
+            if not self._fronts():
+                raise
+        relay = self._rng.choice(self._fronts())
+        return await self._host.dial(relay_url(relay, url), line), relay
 
     async def _beat(self, url: str, line: Line) -> None:
         # A random first wait keeps devices that dialled together from beating together.

@@ -10,19 +10,27 @@ import msgspec
 from shoal.errors import BadInput
 from shoal.wire import preimage
 from shoal.wire.messages import Deed
+from shoal.worker.network import proxy_for
 
 TIMEOUT = aiohttp.ClientTimeout(sock_connect=10, sock_read=30)
 
 
 async def fetch_deed(session: aiohttp.ClientSession, coordinator: str, secret: str, public_key: str) -> Deed:
-    """Raises aiohttp's and msgspec's errors, which may pass, and BadInput, which won't."""
+    """Raises OSError, which may pass, and BadInput, which won't."""
+    try:
+        return await _fetch_deed(session, coordinator, secret, public_key)
+    except (aiohttp.ClientError, msgspec.DecodeError) as error:
+        raise ConnectionError(f"{coordinator} gave no deed to this device's id: {error}") from error
+
+
+async def _fetch_deed(session: aiohttp.ClientSession, coordinator: str, secret: str, public_key: str) -> Deed:
     device = preimage.id_of_secret(secret.encode())
     url = f"{coordinator}/v1/deeds/{device}/{public_key}"
-    response = await session.get(url, timeout=TIMEOUT)
+    response = await session.get(url, timeout=TIMEOUT, proxy=proxy_for(url))
     if response.status == HTTPStatus.NOT_FOUND:
         response.release()
         proof = await asyncio.to_thread(preimage.prove, secret.encode(), public_key)
-        response = await session.post(url, data=io.BytesIO(proof), timeout=TIMEOUT)
+        response = await session.post(url, data=io.BytesIO(proof), timeout=TIMEOUT, proxy=proxy_for(url))
     async with response:
         if response.status == HTTPStatus.CONFLICT:
             raise BadInput(

@@ -2,50 +2,65 @@
 
 import asyncio
 import sys
+from collections.abc import Iterator
 
 from tqdm import tqdm
 
 from shoal.terminal import printable
 from shoal.worker.core import Worker
 from shoal.worker.host import Shelf
+from shoal.worker.receipts import Receipts
 
 TERMINAL_EVERY_S = 0.5
 LOG_EVERY_S = 60.0
 
 
-def describe_state(worker: Worker, shelf: Shelf) -> str:
-    leased = {slice_hash for line in worker.lines.values() for slice_hash in line.leases.values()}
-    layers = sorted({shelf.slices[slice_hash].layer for slice_hash in leased if slice_hash in shelf.slices})
-    if not worker.lines:
-        return f"connecting ({worker.trouble})" if worker.trouble else "connecting"
-    if layers:
-        where = f"layer {layers[0]}" if len(layers) == 1 else f"{len(layers)} layers"
-        return f"serving {len(leased)} slice{'s' * (len(leased) > 1)} of {where}"
-    if worker.downloads.loading:
-        return "loading"
-    return f"idle: {worker.assignment.idle_reason or 'waiting for a lease'}"
+class Display:
+    def __init__(self, shelf: Shelf, receipts: Receipts) -> None:
+        self.worker: Worker | None = None
+        self.resting = ""  # Why, if it does.
+        self.earlier_credit: int | None = None  # From before this run, once the cluster has said.
+        self._shelf, self._receipts = shelf, receipts
 
+    async def show(self) -> None:
+        last_news, logged_at = ("", False), 0.0
+        with tqdm(bar_format="{desc}", disable=None, dynamic_ncols=True) as terminal:
+            while True:
+                state, now = self._state(), asyncio.get_running_loop().time()
+                line = printable(" | ".join([state, *self._credit(), *self._download()]))
+                terminal.set_description_str(line)
+                news = state, self.earlier_credit is None
+                if terminal.disable and (news != last_news or now > logged_at + LOG_EVERY_S):
+                    print(line, file=sys.stderr, flush=True)
+                    last_news, logged_at = news, now
+                await asyncio.sleep(TERMINAL_EVERY_S)
 
-def describe_progress(worker: Worker) -> str:
-    downloads, receipts = worker.downloads, worker.receipts
-    parts = [f"credit {receipts.credited_pieces:,}"]
-    if receipts.refused_pieces:
-        parts.append(f"refused {receipts.refused_pieces:,}")
-    if downloads.loading:
-        share = downloads.loaded_bytes / max(downloads.loading.size_bytes, 1)
-        size = tqdm.format_sizeof(downloads.loading.size_bytes, "B")
-        parts.append(downloads.trouble or f"downloading {share:.0%} of {size}")
-    return " | ".join(parts)
+    def _state(self) -> str:
+        worker, slices = self.worker, self._shelf.slices
+        if self.resting or worker is None:
+            return f"resting: {self.resting}"
+        leased = {slice_hash for line in worker.lines.values() for slice_hash in line.leases.values()}
+        layers = sorted({slices[slice_hash].layer for slice_hash in leased if slice_hash in slices})
+        if not worker.lines:
+            return f"connecting ({worker.trouble})" if worker.trouble else "connecting"
+        if layers:
+            where = f"layer {layers[0]}" if len(layers) == 1 else f"{len(layers)} layers"
+            return f"serving {len(leased)} slice{'s' * (len(leased) > 1)} of {where}"
+        if worker.downloads.loading:
+            return "waiting to download" if worker.downloads.trouble else "loading"
+        return f"idle: {worker.assignment.idle_reason or 'waiting for a lease'}"
 
+    def _credit(self) -> Iterator[str]:
+        credited = self._receipts.credited_pieces
+        if self.earlier_credit is not None:
+            yield f"credit {self.earlier_credit + credited:,}"
+        if credited:
+            yield f"{credited:,} in this run"
+        if self._receipts.refused_pieces:
+            yield f"refused {self._receipts.refused_pieces:,}"
 
-async def show(worker: Worker, shelf: Shelf) -> None:
-    last_state, logged_at = "", 0.0
-    with tqdm(bar_format="{desc}", disable=None, dynamic_ncols=True) as terminal:
-        while True:
-            state, now = describe_state(worker, shelf), asyncio.get_running_loop().time()
-            line = printable(f"{state} | {describe_progress(worker)}")
-            terminal.set_description_str(line)
-            if terminal.disable and (state != last_state or now > logged_at + LOG_EVERY_S):
-                print(line, file=sys.stderr, flush=True)
-                last_state, logged_at = state, now
-            await asyncio.sleep(TERMINAL_EVERY_S)
+    def _download(self) -> Iterator[str]:
+        if self.worker and (offer := self.worker.downloads.loading):
+            share = self.worker.downloads.loaded_bytes / max(offer.size_bytes, 1)
+            size = tqdm.format_sizeof(offer.size_bytes, "B")
+            yield self.worker.downloads.trouble or f"downloading {share:.0%} of {size}"

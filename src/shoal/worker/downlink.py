@@ -7,6 +7,7 @@ So, like LEDBAT, it slows down while round trips to the dispatchers are longer t
 import asyncio
 import math
 import time
+from collections.abc import Callable
 
 TOLERATED_DELAY_S = 0.025
 REVIEW_S = 0.5
@@ -46,7 +47,11 @@ class Throttle:
 class Downlink:
     """Shared by the shelf, which asks it before reading on, and the connections, which time round trips."""
 
-    def __init__(self, owner_bytes_per_s: float | None = None) -> None:
+    def __init__(
+        self, owner_bytes_per_s: float | None = None, count: Callable[[int], None] = lambda _: None
+    ) -> None:
+        """`count` hears of all the bytes that come down."""
+        self.count = count
         self.throttle = Throttle(time.monotonic())
         self._owner_bytes_per_s = owner_bytes_per_s or math.inf
         self._called_at = self._due_at = -math.inf
@@ -60,6 +65,7 @@ class Downlink:
         await self._contended.wait()
 
     async def admit(self, size_bytes: int) -> None:
+        self.count(size_bytes)
         now = time.monotonic()
         serving = now < self._called_at + SERVING_S
         if not serving or now > self._due_at + NEW_DOWNLOAD_AFTER_S:

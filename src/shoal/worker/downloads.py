@@ -3,11 +3,11 @@
 import asyncio
 import logging
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from shoal.errors import BadInput
 from shoal.wire.messages import Assignment, Holdings, Offer
-from shoal.worker.host import Host
+from shoal.worker.host import Host, Unreachable
 from shoal.worker.receipts import Receipts
 
 log = logging.getLogger(__name__)
@@ -25,15 +25,18 @@ class Downloads:
         rng: random.Random,
         receipts: Receipts,
         on_change: Callable[[], None],
+        fronts: Callable[[], Sequence[str]] = tuple,
     ) -> None:
         self.loading: Offer | None = None
         self.loaded_bytes = 0
         self.trouble = ""
         self._host, self._budget_bytes, self._rng, self._on_change = host, budget_bytes, rng, on_change
-        self._receipts = receipts
+        self._receipts, self._fronts = receipts, fronts
         self._wanted: dict[str, Offer] = {}
         self._origins: list[str] = []
-        self._assigned = asyncio.Event()
+        self._stirred = asyncio.Event()
+        self._suspicious = False
+        self._fetching: asyncio.Task[None] | None = None
 
     def holdings(self) -> Holdings:
         loading = self.loading.hash if self.loading else None
@@ -46,15 +49,27 @@ class Downloads:
             if offer.size_bytes <= free_bytes and offer.hash not in self._wanted:
                 self._wanted[offer.hash] = offer
                 free_bytes -= offer.size_bytes
-        self._assigned.set()
+        if self.loading and self.loading.hash not in self._wanted:
+            self._interrupt()
+        self._stirred.set()
+
+    def suspect_damage(self) -> None:
+        """A result was refused. If a slice is the cause, it is fetched again."""
+        self._suspicious = True
+        self._interrupt()
+        self._stirred.set()
 
     async def run(self) -> None:
         while True:
-            self._assigned.clear()
+            self._stirred.clear()
+            if self._suspicious:
+                self._suspicious = False
+                await self._host.shelf.recheck()
+                self._on_change()
             shelved = self._host.shelf.slices
             offer = next((offer for offer in self._wanted.values() if offer.hash not in shelved), None)
             if offer is None or not self._origins:
-                await self._assigned.wait()
+                await self._stirred.wait()
                 continue
             if not self._make_room(offer.size_bytes):
                 await self._host.sleep(SETTLING_S)
@@ -66,6 +81,10 @@ class Downloads:
             finally:
                 self.loading, self.loaded_bytes = None, 0
             self._on_change()
+
+    def _interrupt(self) -> None:
+        if self._fetching:
+            self._fetching.cancel()
 
     def _make_room(self, size_bytes: int) -> bool:
         """A slice stays while a claim may need it, so there may be no room yet."""
@@ -82,15 +101,15 @@ class Downloads:
         return True
 
     async def _download(self, offer: Offer) -> None:
-        """Returns when the slice is on the shelf, or is no longer wanted."""
-        fetching = asyncio.create_task(self._fetch(offer))
+        """Returns when the slice is on the shelf, or the download is interrupted."""
+        fetching = self._fetching = asyncio.create_task(self._fetch(offer))
         try:
-            while offer.hash in self._wanted:
+            while True:
                 tick = asyncio.create_task(self._host.sleep(PROGRESS_EVERY_S))
                 await asyncio.wait((fetching, tick), return_when=asyncio.FIRST_COMPLETED)
                 tick.cancel()
                 if fetching.done():
-                    return fetching.result()
+                    return None if fetching.cancelled() else fetching.result()
                 self._on_change()
         finally:
             fetching.cancel()
@@ -102,7 +121,7 @@ class Downloads:
 
         while True:
             try:
-                await self._host.shelf.fetch(offer, self._rng.choice(self._origins), on_progress)
+                await self._fetch_by_any_way(offer, on_progress)
             except (OSError, BadInput) as error:
                 self.trouble = f"a download failed and will be retried: {error}"
                 log.info(self.trouble)
@@ -110,3 +129,12 @@ class Downloads:
             else:
                 self.trouble = ""
                 return
+
+    async def _fetch_by_any_way(self, offer: Offer, on_progress: Callable[[int], None]) -> None:
+        try:
+            await self._host.shelf.fetch(offer, self._rng.choice(self._origins), on_progress)
+        except Unreachable:
+            if not self._fronts():
+                raise
+            # This network may let only a front's port out.
+            await self._host.shelf.fetch(offer, f"{self._rng.choice(self._fronts())}/slices", on_progress)

@@ -10,6 +10,10 @@ from shoal.wire.messages import Offer
 NO_RESULT = b"", b""
 
 
+class Unreachable(ConnectionError):
+    """No connection could be made."""
+
+
 class Shelf(Protocol):
     """The slices on this device."""
 
@@ -23,6 +27,9 @@ class Shelf(Protocol):
         """Download a slice, or resume. Raises OSError or BadInput; may be cancelled."""
 
     def remove(self, slice_hash: str) -> None: ...
+
+    async def recheck(self) -> None:
+        """Load and hash every slice anew, and drop those that are damaged."""
 
 
 class Host(Protocol):

@@ -8,6 +8,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import aiohttp
 import msgspec
@@ -21,6 +22,7 @@ from shoal.wire.messages import Directory
 from shoal.worker.backend import Compute
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, Shelf
+from shoal.worker.network import proxy_for
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +31,12 @@ MAX_UNSENT_FRAMES = 4096
 PING_EVERY_S = 0.2  # Only while a download and calls share the link.
 # Below this many weights read, a call costs less than the trip to a thread would add to it.
 INLINE_WEIGHTS = 250_000_000
+
+T = TypeVar("T")
+
+
+class Credit(msgspec.Struct):
+    total: int
 
 
 class WebSocket:
@@ -60,6 +68,7 @@ class WebSocket:
         try:
             async for message in self._socket:
                 if message.type == aiohttp.WSMsgType.BINARY:
+                    self._downlink.count(len(message.data))
                     self._listener.on_frame(message.data)
                 elif message.type == aiohttp.WSMsgType.PONG:
                     self._ponged.set()
@@ -98,11 +107,12 @@ class WebSocket:
 class Uplink:
     """The owner's limit on what all connections send together. Dispatchers measure it, and adapt."""
 
-    def __init__(self, bytes_per_s: float | None) -> None:
-        self._bytes_per_s = bytes_per_s
+    def __init__(self, bytes_per_s: float | None, count: Callable[[int], None] = lambda _: None) -> None:
+        self._bytes_per_s, self._count = bytes_per_s, count
         self._turn = asyncio.Lock()
 
     async def admit(self, size_bytes: int) -> None:
+        self._count(size_bytes)
         if self._bytes_per_s:
             async with self._turn:
                 await asyncio.sleep(size_bytes / self._bytes_per_s)
@@ -122,7 +132,8 @@ class Machine:
         """`downlink` is the one that paces the shelf. `enrol` is given each coordinator that answers."""
         self._downlink, self._enrol = downlink or Downlink(), enrol
         self.shelf = shelf
-        self._given_urls = self._urls = urls
+        self.fronts: list[str] = []  # As the cluster names them.
+        self._urls = urls
         self._session, self._compute, self._uplink = session, compute, uplink
         self._thread = ThreadPoolExecutor(1)
         self._calls_in_thread = 0
@@ -132,23 +143,24 @@ class Machine:
         await asyncio.sleep(seconds)
 
     async def find_dispatchers(self) -> list[str]:
-        url = random.choice(self._urls).rstrip("/")
-        try:
-            async with asyncio.timeout(DIAL_TIMEOUT_S), self._session.get(f"{url}/v1/directory") as response:
-                response.raise_for_status()
-                directory = msgspec.json.decode(await response.read(), type=Directory)
-            if self._enrol:
-                await self._enrol(url)
-        except (aiohttp.ClientError, msgspec.DecodeError) as error:
-            raise ConnectionError(f"{url}: {error}") from error
-        self._urls = list({*self._given_urls, *directory.coordinators})
+        url = self._any_coordinator()
+        directory = await self._get(f"{url}/v1/directory", Directory)
+        self.fronts = directory.coordinators
+        if self._enrol:
+            await self._enrol(url)
         return directory.dispatchers
+
+    async def read_credit(self, device: str) -> int:
+        """Raises OSError."""
+        return (await self._get(f"{self._any_coordinator()}/v1/credits/{device}", Credit)).total
 
     async def dial(self, url: str, listener: Listener) -> Connection:
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 # aiohttp refuses a message that reaches its limit.
-                socket = await self._session.ws_connect(url, max_msg_size=MAX_FRAME_BYTES + 1, autoping=False)
+                socket = await self._session.ws_connect(
+                    url, max_msg_size=MAX_FRAME_BYTES + 1, autoping=False, proxy=proxy_for(url)
+                )
         except aiohttp.ClientError as error:
             raise ConnectionError(str(error)) from error
         connection = WebSocket(socket, listener, self._uplink, self._downlink)
@@ -170,10 +182,24 @@ class Machine:
             self._calls_in_thread -= 1
             try:
                 done(*result.result())
-            except BadInput as error:
+            except (BadInput, MemoryError) as error:
                 log.warning("could not compute a call: %s", error)
                 done(*NO_RESULT)
 
         self._calls_in_thread += 1
         loop = asyncio.get_running_loop()
         loop.run_in_executor(self._thread, self._compute, slices, work).add_done_callback(finish)
+
+    def _any_coordinator(self) -> str:
+        return random.choice(sorted({*self._urls, *self.fronts})).rstrip("/")
+
+    async def _get(self, url: str, kind: type[T]) -> T:
+        try:
+            async with (
+                asyncio.timeout(DIAL_TIMEOUT_S),
+                self._session.get(url, proxy=proxy_for(url)) as response,
+            ):
+                response.raise_for_status()
+                return msgspec.json.decode(await response.read(), type=kind)
+        except (aiohttp.ClientError, msgspec.DecodeError) as error:
+            raise ConnectionError(f"{url}: {error}") from error

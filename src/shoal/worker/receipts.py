@@ -47,6 +47,7 @@ class Receipts:
         self._free_bytes, self._work_bytes = max_bytes, work_bytes
         self._counts: Counter[bytes] = Counter()  # By `hashes`.
         self._next_claim = 0
+        self.on_refusal: Callable[[], None] = lambda: None
 
     def keep(self, awaiting: Awaiting, call: int, receipt: Receipt) -> bool:
         """Returns False if there is no room for it."""
@@ -89,6 +90,8 @@ class Receipts:
         self.credited_pieces += self._settle(claims, fates.claims_credited)
         self.probe_pieces += self._settle(calls, fates.probes) + self._settle(claims, fates.claims_probes)
         self.refused_pieces += self._settle(calls, fates.wrong) + self._settle(claims, fates.claims_refused)
+        if fates.wrong or fates.claims_refused:
+            self.on_refusal()
         self.unclaimed.extend(calls.pop(call) for call in fates.unchecked if call in calls)
         self.unclaimed.extend(claims.pop(claim) for claim in fates.claims_deferred if claim in claims)
 

@@ -1,114 +1,115 @@
-// The chat box. A reply that breaks off is asked for again under the same id, and so goes on.
+// The chat box.
 
-import { byId, element, sleep } from "./page.js";
+import { byId, element } from "./page.js";
+import { askForReply } from "./reply.js";
 
-const MAX_ATTEMPTS = 8;
-const RETRY_MS = 2000;
-const PATIENCE_MS = 8000;
+const DOUBLE_CLICK_MS = 600;
+const NEAR_THE_END_PX = 60;
 
 const turns = byId("turns");
+const prompt = byId("prompt");
 const form = byId("chat").querySelector("form");
 let messages = [];
 let stopper = null; // Set while a reply runs.
+let clickedAt = -Infinity;
 
-function fail({ message, status }) {
-  throw Object.assign(new Error(message), { final: status !== 429 && status !== 503 });
-}
+const scrollToEnd = () => (turns.scrollTop = turns.scrollHeight);
 
-async function* readLines(response, onData) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let partial = "";
-  for (let read; !(read = await reader.read()).done; ) {
-    onData();
-    const lines = (partial + read.value).split("\n");
-    partial = lines.pop();
-    yield* lines;
+/** One message and its reply, in the log. */
+class Turn {
+  text = "";
+  #shownChars = 0;
+  #question;
+  #thinking = element("p", "", "thinking muted");
+  #answer = element("p");
+  #footer = element("p");
+
+  constructor(content) {
+    this.#question = element("p", content, "user");
+    turns.append(this.#question, this.#thinking, this.#answer, this.#footer);
+    this.announce("Reading the prompt…", "muted");
   }
-}
 
-// Returns the last chunk, and calls `show` with all the text so far.
-async function attempt(id, stopped, show, note) {
-  const silence = new AbortController();
-  let timer;
-  const heard = () => {
-    clearTimeout(timer);
-    timer = setTimeout(() => silence.abort(new Error("The coordinator fell silent.")), PATIENCE_MS);
-  };
-  heard();
-  const response = await fetch("/v1/chat/completions", {
-    method: "POST",
-    headers: { "Content-Type": "application/json", "Idempotency-Key": id, Authorization: `Bearer ${byId("key").value}` },
-    body: JSON.stringify({ messages, stream: true }),
-    signal: AbortSignal.any([stopped, silence.signal]),
-  });
-  if (!response.ok) fail((await response.json()).error);
-  let text = "";
-  for await (const line of readLines(response, heard)) {
-    if (line.startsWith(": waiting")) note(`Still ${line.slice(2)}.`);
-    if (!line.startsWith("data: {")) continue;
-    const event = JSON.parse(line.slice(6));
-    if (event.error) fail(event.error);
-    if (event.shoal) return event;
-    show((text += event.choices[0].delta.content));
+  onText({ thinking, text }) {
+    if (thinking.length + text.length <= this.#shownChars) return;
+    this.#shownChars = thinking.length + text.length;
+    this.text = text;
+    this.#follow(() => {
+      this.#thinking.textContent = thinking.trim();
+      this.#answer.textContent = text.trimStart();
+      this.#note("…", "muted");
+    });
   }
-  throw new Error("The connection was lost.");
-}
 
-// Returns the reply, or as much of it as came.
-async function streamReply(stopped, paragraph, footer) {
-  let reply = "";
-  const id = crypto.getRandomValues(new BigUint64Array(2)).join("-");
-  const note = (text, tone = "muted") => Object.assign(footer, { textContent: text, className: `note ${tone}` });
-  const show = (text) => {
-    if (text.length <= reply.length) return;
-    const following = turns.scrollHeight - turns.scrollTop - turns.clientHeight < 60;
-    reply = text;
-    paragraph.textContent = text.trimStart();
-    note("…");
-    if (following) turns.scrollTop = turns.scrollHeight;
-  };
-  note("Reading the prompt…");
-  for (let tries = 1; ; tries++) {
-    try {
-      const { system_fingerprint: version, shoal } = await attempt(id, stopped, show, note);
-      note(`version ${version.slice(0, 8)} · digest ${shoal.logits_digest.slice(0, 8)}`);
-      return reply;
-    } catch (error) {
-      if (stopped.aborted || error.final || tries === MAX_ATTEMPTS) {
-        note(...(stopped.aborted ? ["Stopped."] : [error.message, "bad"]));
-        return reply;
-      }
-      note(`${error.message} Trying again…`, "warn");
-      await sleep(RETRY_MS * (1 + Math.random()));
-    }
+  onWait(why) {
+    // Once a wait has been announced, the reader may scroll back while it lasts.
+    if (this.#footer.classList.contains("warn")) this.#follow(() => this.#note(why, "warn"));
+    else this.announce(why, "warn");
+  }
+
+  finish({ finishReason, version, digest }) {
+    const proof = `version ${version.slice(0, 8)} · digest ${digest.slice(0, 8)}`;
+    if (finishReason === "length") this.announce(`Cut off at its length limit · ${proof}`, "warn");
+    else this.#follow(() => this.#note(proof, "muted"));
+  }
+
+  announce(text, tone) {
+    this.#note(text, tone);
+    scrollToEnd();
+  }
+
+  withdraw() {
+    this.#question.remove();
+  }
+
+  #note(textContent, tone) {
+    Object.assign(this.#footer, { textContent, className: `note ${tone}` });
+  }
+
+  #follow(change) {
+    const following = turns.scrollHeight - turns.scrollTop - turns.clientHeight < NEAR_THE_END_PX;
+    change();
+    if (following) scrollToEnd();
   }
 }
 
 async function send(content) {
-  const [paragraph, footer] = [element("p"), element("p")];
-  turns.append(element("p", content, "user"), paragraph, footer);
-  turns.scrollTop = turns.scrollHeight;
+  const turn = new Turn(content);
   const conversation = messages;
-  conversation.push({ role: "user", content });
-  stopper = new AbortController();
+  const question = { role: "user", content };
+  const { signal } = (stopper = new AbortController());
   byId("send").textContent = "Stop";
-  const reply = await streamReply(stopper.signal, paragraph, footer);
-  if (reply) conversation.push({ role: "assistant", content: reply });
-  else conversation.pop();
+  try {
+    turn.finish(await askForReply([...conversation, question], byId("key").value.trim(), signal, turn));
+  } catch (error) {
+    if (!turn.text && conversation === messages) {
+      turn.withdraw();
+      prompt.value = [content, prompt.value].filter(Boolean).join("\n");
+    }
+    if (signal.aborted) turn.announce("Stopped.", "muted");
+    else turn.announce(`${turn.text ? "The reply is incomplete." : "Not answered."} ${error.message}`, "bad");
+  }
+  if (turn.text) conversation.push(question, { role: "assistant", content: turn.text });
   stopper = null;
   byId("send").textContent = "Send";
 }
 
+// The first click of two turns Send into Stop, or Stop into Send.
+byId("send").addEventListener("click", (event) => {
+  if (event.detail > 1 || event.timeStamp < clickedAt + DOUBLE_CLICK_MS) event.preventDefault();
+  else clickedAt = event.timeStamp;
+});
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const content = byId("prompt").value.trim();
+  const content = prompt.value.trim();
   if (stopper) stopper.abort();
   else if (content) {
-    byId("prompt").value = "";
+    prompt.value = "";
     send(content);
   }
 });
-byId("prompt").addEventListener("keydown", (event) => {
+prompt.addEventListener("input", () => (clickedAt = -Infinity));
+prompt.addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
   event.preventDefault();
   if (!stopper) form.requestSubmit();

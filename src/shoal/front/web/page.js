@@ -8,9 +8,23 @@ export function element(tag, textContent = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent, className });
 }
 
+export const NO_ANSWER = "The coordinator does not answer.";
+
 export async function getJson(url) {
-  const response = await fetch(url, { signal: AbortSignal.timeout(5000) });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error.message);
+  const response = await fetch(url, { signal: AbortSignal.timeout(5000) }).catch(() => null);
+  const body = await response?.json().catch(() => null); // A proxy's error is no JSON.
+  if (!body || !response.ok) throw new Error(body?.error?.message ?? NO_ANSWER);
   return body;
+}
+
+// Each row has a label and a value, and perhaps a tone for the value, or `own`. Numbers get a bar.
+export function showRows(id, rows) {
+  const items = rows.map(({ label, value, tone, own }) => {
+    const item = element("li", "", own ? "own" : "");
+    const isNumber = typeof value === "number";
+    item.append(element("bdi", label), element("span", isNumber ? count(value) : value, tone));
+    if (isNumber) item.style.setProperty("--share", `${(100 * value) / rows[0].value || 0}%`);
+    return item;
+  });
+  byId(id).replaceChildren(...items);
 }

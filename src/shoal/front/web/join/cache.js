@@ -26,7 +26,7 @@ export class Cache {
       .sort((one, other) => other.lastModified - one.lastModified)
       .map((file) => [file, ...file.name.split(".")])
       .filter(([, hash]) => isHash(hash))
-      .map(([file, hash, size]) => ({ hash, size_bytes: Number(size), whole: file.size === Number(size) }));
+      .map(([file, hash, size]) => ({ hash, size_bytes: Number(size), storedBytes: file.size }));
   }
 
   /** A slice's file, which is made if it is missing. It must be closed. */

@@ -5,16 +5,18 @@ import { Downloads } from "./downloads.js";
 import { Kernels } from "./kernels.js";
 import { Shelf } from "./shelf.js";
 import { answer, tell } from "./threads.js";
+import { Throttle } from "./throttle.js";
 
 const REPORT_EVERY_MS = 250;
 
 const cache = new Cache();
+const throttle = new Throttle();
 let shelf;
 let downloads;
 
 function report() {
   const offer = downloads.offer ?? shelf.loading;
-  const loadedBytes = shelf.loading?.loadedBytes ?? 0;
+  const loadedBytes = downloads.offer ? shelf.fetchedBytes(offer) : (shelf.loading?.loadedBytes ?? 0);
   tell(self, "stock", {
     slices: [...shelf.slices].map(([hash, { layer, shape, size }]) => {
       return { hash, layer, firstExpert: shape[0], experts: shape[1], sizeBytes: size };
@@ -26,7 +28,7 @@ function report() {
 
 answer(self, {
   async start(budgetBytes) {
-    shelf = new Shelf(await Kernels.load(), cache);
+    shelf = new Shelf(await Kernels.load(), cache, throttle);
     downloads = new Downloads(shelf, budgetBytes, report);
     setInterval(() => (downloads.offer || shelf.loading) && report(), REPORT_EVERY_MS);
     await shelf.restore(budgetBytes);
@@ -35,5 +37,8 @@ answer(self, {
     await downloads.run();
   },
   follow: (assignment) => downloads.follow(assignment),
+  needed: (hashes) => downloads.keep(hashes),
+  suspect: () => downloads.suspectDamage(),
+  delay: (delayMs) => throttle.noteDelay(delayMs),
   compute: ({ hashes, work }) => tell(self, "result", shelf.compute(hashes, work)),
 }, (error) => tell(self, "failure", error.message));

@@ -23,9 +23,9 @@ export async function openCredentials({ key, secret }) {
     id,
     key: toHex(publicKey),
     fetchDeed: async () => (secret ? fetchDeed(`/v1/deeds/${id}/${toHex(publicKey)}`, secret) : undefined),
-    async sign(url, nonce) {
-      const signature = await crypto.subtle.sign("Ed25519", privateKey, encode(`shoal device\n${nonce}\n${url}`));
-      return toHex(new Uint8Array(signature));
+    async sign(url, relay, nonce) {
+      const statement = encode(`shoal device\n${nonce}\n${url}\n${relay}`);
+      return { ed25519: toHex(new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, statement))), relay };
     },
   };
 }

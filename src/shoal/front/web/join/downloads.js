@@ -2,8 +2,10 @@
 
 import { sleep } from "../page.js";
 import { choice, uniform } from "./random.js";
+import { Unreachable } from "./transfer.js";
 
 const RETRY_MS = [1000, 4000];
+const SETTLING_MS = 500;
 
 export class Downloads {
   offer = null; // The one being fetched, also between attempts.
@@ -12,7 +14,10 @@ export class Downloads {
   #budgetBytes;
   #onChange;
   #wanted = new Map();
+  #needed = new Set();
   #origins = [];
+  #fronts = [];
+  #suspicious = false;
   #attempt = null;
   #wake = () => {};
 
@@ -22,10 +27,11 @@ export class Downloads {
     this.#onChange = onChange;
   }
 
-  follow({ slices, origins }) {
+  follow({ slices, origins, fronts }) {
     let freeBytes = this.#budgetBytes;
     this.#wanted = new Map();
     this.#origins = origins;
+    this.#fronts = fronts;
     for (const offer of slices) {
       if (offer.size_bytes > freeBytes || this.#wanted.has(offer.hash)) continue;
       this.#wanted.set(offer.hash, offer);
@@ -35,8 +41,24 @@ export class Downloads {
     this.#wake();
   }
 
+  /** These stay, since a claim may need them. */
+  keep(hashes) {
+    this.#needed = new Set(hashes);
+  }
+
+  /** A result was refused. If a slice is the cause, it is fetched again. */
+  suspectDamage() {
+    this.#suspicious = true;
+    this.#attempt?.abort();
+    this.#wake();
+  }
+
   async run() {
     for (;;) {
+      while (this.#suspicious) {
+        this.#suspicious = false;
+        await this.#shelf.recheck();
+      }
       const missing = [...this.#wanted.values()].find(({ hash }) => !this.#shelf.slices.has(hash));
       this.offer = (this.#origins.length && missing) || null;
       if (this.offer) {
@@ -52,9 +74,9 @@ export class Downloads {
   async #download(offer) {
     const { signal } = (this.#attempt = new AbortController());
     try {
-      await this.#makeRoom(offer.size_bytes);
+      if (!(await this.#makeRoom(offer.size_bytes))) return await sleep(SETTLING_MS);
       this.#onChange();
-      await this.#shelf.fetch(offer, choice(this.#origins), signal);
+      await this.#fetchByAnyWay(offer, signal);
       this.trouble = "";
     } catch (error) {
       if (signal.aborted) return;
@@ -66,14 +88,25 @@ export class Downloads {
     }
   }
 
+  async #fetchByAnyWay(offer, signal) {
+    try {
+      await this.#shelf.fetch(offer, choice(this.#origins), signal);
+    } catch (error) {
+      if (!(error instanceof Unreachable) || !this.#fronts.length) throw error;
+      await this.#shelf.fetch(offer, `${choice(this.#fronts)}/slices`, signal);
+    }
+  }
+
+  /** Returns whether there is room now. */
   async #makeRoom(sizeBytes) {
     const { slices } = this.#shelf;
     let usedBytes = [...slices.values()].reduce((sum, { size }) => sum + size, 0);
     for (const [hash, { size }] of [...slices]) {
       if (usedBytes + sizeBytes <= this.#budgetBytes) break;
-      if (this.#wanted.has(hash)) continue;
+      if (this.#wanted.has(hash) || this.#needed.has(hash)) continue;
       usedBytes -= size;
       await this.#shelf.remove(hash);
     }
+    return usedBytes + sizeBytes <= this.#budgetBytes;
   }
 }

@@ -16,24 +16,33 @@ export class Line {
   heartbeatMs = FIRST_HEARTBEAT_MS;
   unansweredHeartbeats = 0;
   calls = 0;
+  reached = false;
   welcomed = false;
   refusal = null;
   #socket;
   #volunteer;
   #catchingUp = [];
   #onEnd;
-  #url;
+  #sign;
   #inHand = 0;
+  #quickestMs = Infinity;
   #unsent = []; // What waits for the welcome.
 
-  /** `volunteer` has `receipts`, `greet(line)`, `sign(url, nonce)`, `compute(hashes, work)` and `onAssignment(message)`. */
-  constructor(url, volunteer) {
-    this.#url = url;
+  /**
+   * `relay` is the front to dial in place of the dispatcher, or "". `volunteer` has `receipts`, `greet(line)`,
+   * `sign(url, relay, nonce)`, `compute(hashes, work)` and `onAssignment(message)`.
+   */
+  constructor(url, relay, volunteer) {
+    const dialled = relay ? `${relay.replace("http", "ws")}/relay/${url.split("/")[2]}` : url;
+    this.#sign = (nonce) => volunteer.sign(url, relay, nonce);
     this.#volunteer = volunteer;
     this.ended = new Promise((resolve) => (this.#onEnd = resolve));
-    this.#socket = Object.assign(new WebSocket(url), {
+    this.#socket = Object.assign(new WebSocket(dialled), {
       binaryType: "arraybuffer",
-      onopen: () => volunteer.greet(this),
+      onopen: () => {
+        this.reached = true;
+        volunteer.greet(this);
+      },
       onmessage: ({ data }) => this.#onFrame(new Uint8Array(data)),
       onclose: () => this.close(),
     });
@@ -62,6 +71,15 @@ export class Line {
       this.#catchingUp.push(resolve);
       this.say("heartbeat");
     });
+  }
+
+  /** How much longer than at its best a round trip takes now. */
+  async delayMs() {
+    const sentAt = performance.now();
+    await this.heartbeat();
+    const tookMs = performance.now() - sentAt;
+    this.#quickestMs = Math.min(this.#quickestMs, tookMs);
+    return tookMs - this.#quickestMs;
   }
 
   async claimNext() {
@@ -123,7 +141,7 @@ export class Line {
       case "assignment":
         return this.#volunteer.onAssignment(message);
       case "challenge":
-        return this.say("signature", { ed25519: await this.#volunteer.sign(this.#url, message.nonce) });
+        return this.say("signature", await this.#sign(message.nonce));
       case "welcome":
         this.welcomed = true;
         this.#volunteer.receipts.follow(message.cluster ?? "");

@@ -1,90 +1,104 @@
 // The join page's controls.
 
-import { byId, getJson } from "../page.js";
-import { openCredentials } from "./credentials.js";
-import { exportIdentity, isPartOf, loadIdentity, readIdentity, saveIdentity } from "./identity.js";
-import { lend } from "./session.js";
-import { canRemember, recall, remember } from "./settings.js";
-import { showLending, showNotice, showState, showStatus } from "./view.js";
+import { byId } from "../page.js";
+import { askToPersist, noteCredit, startIdentityCard } from "./identity-card.js";
+import { loadIdentity } from "./identity.js";
+import { lend, someTabLends } from "./session.js";
+import { recall, remember } from "./settings.js";
+import { showStorage } from "./storage-card.js";
+import { showLending, showNotice, showState, showStatus, size } from "./view.js";
 
 const form = byId("choices");
 const FIELDS = ["budget", "name", "owner"];
 
-// Kept for this tab alone, so that it resumes when the browser has reloaded or discarded it.
-const setLending = (lending) => remember("lending", lending, "sessionStorage");
+// Kept for this tab alone, so that it resumes after a reload. A tab that closes in order says so first, so
+// one that is found `SERVING` was killed.
+const SERVING = "serving";
+const RESUMING = "resuming";
+const lending = () => recall("lending", "sessionStorage");
+const setLending = (state) => remember("lending", state, "sessionStorage");
 
-const deviceId = async (identity) => (await openCredentials(identity)).id;
-
-async function showIdentity() {
-  byId("device").textContent = await deviceId(loadIdentity());
-  const warning = "This browser blocks storage. Export the identity, or its credit can't be added to later.";
-  showNotice("identity-notice", canRemember() ? "" : warning);
-}
-
-async function earlierCredit(identity) {
-  return getJson(`/v1/credits/${await deviceId(identity)}`).then(({ total }) => total, () => null);
+/** An empty field leaves the ledger's label alone, unless it has just been emptied. */
+function takeChoices() {
+  const earlier = recall("choices");
+  const choices = Object.fromEntries(new FormData(form));
+  remember("choices", choices);
+  const label = (field) => choices[field] || (earlier?.[field] ? "" : null);
+  return { budget_bytes: Number(choices.budget), name: label("name"), owner: label("owner") };
 }
 
 async function start() {
-  const { budget, name, owner } = Object.fromEntries(new FormData(form));
-  const introduction = { identity: loadIdentity(), budget_bytes: Number(budget), name, owner };
+  const choices = takeChoices();
   const stop = new AbortController();
   byId("stop").onclick = () => {
     byId("stop").disabled = true;
-    setLending(false);
+    setLending(null);
     stop.abort();
   };
-  remember("choices", { budget, name, owner });
-  setLending(true);
+  setLending(RESUMING);
   showNotice("failure", "");
   showLending(true);
   showState("Starting", "warn");
-  showIdentity();
+  askToPersist();
   try {
-    const earlier = await earlierCredit(introduction.identity);
-    await lend(introduction, stop.signal, {
-      onStatus: (status) => showStatus(status, introduction.budget_bytes, earlier),
+    await lend(stop.signal, {
+      onTurn() {
+        setLending(SERVING);
+        noteCredit(0);
+        return { ...choices, identity: loadIdentity() };
+      },
+      onStatus(status) {
+        showStatus(status, choices.budget_bytes);
+        noteCredit(status.credited);
+      },
       onWaiting: () => showState("Waiting", "warn", "Another tab is lending this device. This one is next."),
       onAwake: (held) => showNotice("wake-notice", held ? "" : "Keep the screen on: this browser won't."),
     });
   } catch (error) {
     showNotice("failure", error.message);
   }
-  setLending(false);
+  setLending(null);
+  noteCredit(null);
   showLending(false);
   showState("Stopped", "", "Stored slices are kept for next time.");
+  showStorage();
 }
 
-async function importIdentity({ target }) {
-  try {
-    const identity = await readIdentity(target.files[0]);
-    const question = "Replace this device's identity? Its credit stays with the old one: export that first.";
-    if (!isPartOf(identity, loadIdentity()) && confirm(question)) saveIdentity(identity);
-    await showIdentity();
-  } catch (error) {
-    showNotice("identity-notice", error.message);
-  }
-  target.value = "";
+/** A browser kills a tab that takes too much memory, and would do so again. */
+function resumeWithLess() {
+  const budgets = [...form.elements.budget].map(({ value }) => Number(value));
+  const less = budgets.findLast((bytes) => bytes < Number(recall("choices")?.budget));
+  const next = less ? `It now lends ${size(less)}.` : "Close other tabs and apps before you start again.";
+  showNotice("memory-notice", `The browser ended this tab, most likely for lack of memory. ${next}`);
+  if (!less) return setLending(null);
+  form.elements.budget.value = less;
+  start();
 }
 
-function obstacle() {
+async function obstacle() {
   if (!isSecureContext) return "This page needs https://. Without it, a browser can't store slices.";
-  return navigator.locks ? "" : "This browser is too old to volunteer.";
+  const signs = await crypto.subtle.generateKey("Ed25519", false, ["sign"]).catch(() => null);
+  return signs && navigator.locks ? "" : "This browser is too old to volunteer.";
 }
 
-if (obstacle()) {
-  showNotice("failure", obstacle());
-  form.hidden = byId("identity").hidden = true;
-} else {
+async function open() {
   const choices = recall("choices");
   if (choices) for (const field of FIELDS) form.elements[field].value = choices[field];
+  await startIdentityCard();
   form.onsubmit = (event) => {
     event.preventDefault();
+    showNotice("memory-notice", "");
     start();
   };
-  byId("export").onclick = () => exportIdentity(loadIdentity());
-  byId("import").onclick = () => byId("identity-file").click();
-  byId("identity-file").onchange = importIdentity;
-  if (recall("lending", "sessionStorage")) start();
-  else showIdentity();
+  byId("start").disabled = false;
+  addEventListener("pagehide", () => lending() && setLending(RESUMING));
+  showStorage();
+  // A duplicated tab inherits the state of one that is still alive.
+  if (lending() === SERVING && !(await someTabLends())) resumeWithLess();
+  else if (lending()) start();
 }
+
+const trouble = await obstacle();
+showNotice("failure", trouble);
+if (trouble) form.hidden = byId("identity").hidden = byId("storage").hidden = true;
+else await open();

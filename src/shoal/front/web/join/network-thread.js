@@ -1,11 +1,14 @@
 // The Web Worker that talks to the cluster. Browsers slow a hidden page's timers, but not a worker's.
 
+import { sleep } from "../page.js";
 import { openCredentials } from "./credentials.js";
+import { choice } from "./random.js";
 import { answer, startThread, tell } from "./threads.js";
 import { Volunteer } from "./volunteer.js";
 
 const TICK_MS = 250;
 const PROGRESS_EVERY_MS = 2000;
+const TIME_EVERY_MS = 200; // Only while a download and calls share the link.
 const ASLEEP_MS = 10_000; // After a pause this long, a connection that looks open may well be dead.
 
 const fail = (error) => tell(self, "failure", error.message);
@@ -42,6 +45,15 @@ async function compute(hashes, work) {
   return new Promise((resolve) => queued.push(resolve));
 }
 
+/** Tells the download how much it delays the calls, or null if there are none. */
+async function timeRoundTrips() {
+  for (;;) {
+    const serving = volunteer.welcomedLines.filter((line) => line.leases.size);
+    if (stock.loading) tell(computer, "delay", serving.length ? await choice(serving).delayMs() : null);
+    await sleep(TIME_EVERY_MS);
+  }
+}
+
 function tick() {
   if (Date.now() > tickedAt + ASLEEP_MS) volunteer.redial();
   tickedAt = Date.now();
@@ -62,10 +74,18 @@ function tick() {
 
 answer(self, {
   async start({ identity, ...introduction }) {
-    const follow = (assignment) => tell(computer, "follow", assignment);
-    volunteer = new Volunteer(await openCredentials(identity), introduction, { holdings, compute, follow, fail, busy: () => queued.length > 0 });
+    volunteer = new Volunteer(await openCredentials(identity), introduction, {
+      holdings,
+      compute,
+      fail,
+      busy: () => queued.length > 0,
+      follow: (assignment, fronts) => tell(computer, "follow", { ...assignment, fronts }),
+      onNeeded: (hashes) => tell(computer, "needed", hashes),
+      onRefusal: () => tell(computer, "suspect"),
+    });
     tell(computer, "start", introduction.budget_bytes);
     setInterval(tick, TICK_MS);
+    timeRoundTrips();
   },
   redial: () => volunteer.redial(),
   async drain() {

@@ -21,32 +21,23 @@ export class Receipts {
   creditedPieces = 0;
   refusedPieces = 0;
   cluster = ""; // The one that issued their tickets.
-  all = new Set();
+  count = 0;
   #freeBytes = MAX_KEPT_BYTES;
   #lastClaim = 0;
+  #counts = new Map(); // By slice.
+  #listener;
 
-  get count() {
-    return this.all.size;
-  }
-
-  /** Without these, some receipts could not be claimed. */
-  get neededSlices() {
-    return new Set([...this.all].flatMap(({ hashes }) => hashes));
+  /** `listener` has `onRefusal()`, and `onNeeded(hashes)` for the slices that claims may need. */
+  constructor(listener) {
+    this.#listener = listener;
   }
 
   /** Returns false if there is no room for it. None is dropped to make room. */
   keep({ calls }, id, receipt) {
     if (calls.has(id) || weightBytes(receipt) > this.#freeBytes) return false;
     calls.set(id, receipt);
-    this.#count(receipt);
+    this.#tally(receipt, 1);
     return true;
-  }
-
-  /** Those that an earlier visit left unsettled. */
-  restore({ cluster, receipts }) {
-    this.cluster = cluster;
-    this.unclaimed = receipts;
-    for (const receipt of receipts) this.#count(receipt);
   }
 
   /** Another cluster would take these tickets for forgeries, and bar the device. */
@@ -66,6 +57,7 @@ export class Receipts {
     this.refusedPieces += this.forget([...take(calls, fates.wrong), ...take(claims, fates.claims_refused)]);
     this.forget([...take(calls, fates.probes), ...take(claims, fates.claims_probes)]);
     this.unclaimed = this.unclaimed.concat(take(calls, fates.unchecked), take(claims, fates.claims_deferred));
+    if (fates.wrong?.length || fates.claims_refused?.length) this.#listener.onRefusal();
   }
 
   /** The connection ended, so its fates will never come. */
@@ -77,15 +69,18 @@ export class Receipts {
 
   /** Returns their pieces. */
   forget(receipts) {
-    for (const receipt of receipts) {
-      this.all.delete(receipt);
-      this.#freeBytes += weightBytes(receipt);
-    }
+    for (const receipt of receipts) this.#tally(receipt, -1);
     return receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
   }
 
-  #count(receipt) {
-    this.all.add(receipt);
-    this.#freeBytes -= weightBytes(receipt);
+  #tally(receipt, sign) {
+    this.count += sign;
+    this.#freeBytes -= sign * weightBytes(receipt);
+    const slicesBefore = this.#counts.size;
+    for (const hash of receipt.hashes) {
+      this.#counts.set(hash, (this.#counts.get(hash) ?? 0) + sign);
+      if (!this.#counts.get(hash)) this.#counts.delete(hash);
+    }
+    if (this.#counts.size !== slicesBefore) this.#listener.onNeeded([...this.#counts.keys()]);
   }
 }

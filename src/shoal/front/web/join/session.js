@@ -5,24 +5,34 @@ import { startThread, tell } from "./threads.js";
 const LOCK = "shoal.lending";
 const DRAIN_MS = 8000;
 
+export async function someTabLends() {
+  const { held } = await navigator.locks.query();
+  return held.some(({ name }) => name === LOCK);
+}
+
+/** Runs `action`, which changes what tabs share. Throws if one of them is lending. */
+export function whileNoTabLends(action) {
+  return navigator.locks.request(LOCK, { ifAvailable: true }, (lock) => {
+    if (!lock) throw new Error("Another tab is lending this device. Stop it first.");
+    return action();
+  });
+}
+
 /**
  * Resolves once `stop` has been aborted and the credit is settled. Tabs share an identity and a budget, so
- * they take turns. `listener` has `onWaiting()`, `onStatus(status)` and `onAwake(held)`.
+ * they take turns. `listener` has `onWaiting()`, `onStatus(status)`, `onAwake(held)` and `onTurn()`, which
+ * returns the introduction.
  */
-export async function lend(introduction, stop, listener) {
-  const { held } = await navigator.locks.query();
-  if (held.some(({ name }) => name === LOCK)) listener.onWaiting();
+export async function lend(stop, listener) {
+  if (await someTabLends()) listener.onWaiting();
   const ended = new AbortController();
   try {
     await navigator.locks.request(LOCK, { signal: stop }, () => {
-      navigator.storage?.persist?.(); // Asks that the slices outlast a full disk.
       keepAwake(ended.signal, listener.onAwake);
-      return serve(introduction, stop, ended.signal, listener.onStatus);
+      return serve(listener.onTurn(), stop, ended.signal, listener.onStatus).finally(() => ended.abort());
     });
   } catch (error) {
     if (error !== stop.reason) throw error;
-  } finally {
-    ended.abort();
   }
 }
 

@@ -12,10 +12,12 @@ export class Shelf {
   loading = null; // An offer, with how many of its bytes are here.
   #kernels;
   #cache;
+  #throttle;
   #end;
   #unfinished = [];
 
-  constructor(kernels, cache) {
+  constructor(kernels, cache, throttle) {
+    this.#throttle = throttle;
     this.#kernels = kernels;
     this.#cache = cache;
     this.#end = kernels.firstAddress;
@@ -29,7 +31,7 @@ export class Shelf {
         continue;
       }
       budgetBytes -= file.size_bytes;
-      if (file.whole) await this.#load(file, () => {}).catch(() => this.#cache.remove(file));
+      if (file.storedBytes === file.size_bytes) await this.#load(file, () => {}).catch(() => this.#cache.remove(file));
       else this.#unfinished.push(file);
     }
   }
@@ -37,9 +39,33 @@ export class Shelf {
   /** Downloads a slice, or resumes. */
   async fetch(offer, origin, signal) {
     for (const file of this.#unfinished) if (file.hash !== offer.hash) await this.#cache.remove(file);
-    this.#unfinished = [offer];
-    await this.#load(offer, (sink) => receive(`${origin}/${offer.hash}`, sink, signal));
+    const unfinished = { ...offer, storedBytes: this.fetchedBytes(offer) };
+    this.#unfinished = [unfinished];
+    await this.#load(offer, (sink) =>
+      receive(`${origin}/${offer.hash}`, sink, this.#throttle, signal).finally(() => {
+        unfinished.storedBytes = sink.loadedBytes;
+      }),
+    );
     this.#unfinished = [];
+  }
+
+  /** With those that are stored, and not yet read back. */
+  fetchedBytes({ hash }) {
+    const storedBytes = this.#unfinished.find((file) => file.hash === hash)?.storedBytes ?? 0;
+    return Math.max(storedBytes, this.loading?.loadedBytes ?? 0);
+  }
+
+  /** Hashes every slice anew, and drops those that are damaged. Not for use during a fetch. */
+  async recheck() {
+    for (const [hash, slice] of [...this.slices]) {
+      const hasher = this.#kernels.beginHash(slice.address);
+      for (let hashed = READ_STEP_BYTES; hashed < slice.size; hashed += READ_STEP_BYTES) {
+        hasher.advance(hashed);
+        await sleep(0);
+      }
+      hasher.advance(slice.size);
+      if (hasher.finish(slice.size) !== hash) await this.remove(hash);
+    }
   }
 
   /** Later slices move down, since WebAssembly's memory never shrinks. Not for use during a fetch. */

@@ -1,30 +1,39 @@
 // A slice's bytes from an origin, with little memory beyond the slice's own.
 
 const RANGE_BYTES = 16 << 20; // Bounds what a browser buffers when the network outruns the disk.
+const LEAST_RANGE_BYTES = 64 << 10;
+const RANGE_S = 0.25;
 const CHUNK_BYTES = 512 << 10;
 const STALL_MS = 30_000;
 const PARTIAL_CONTENT = 206;
 
+export class Unreachable extends Error {}
+
 /** Fills the rest of `sink`, which has `size_bytes`, `loadedBytes`, `append(chunk)` and `rewind()`. */
-export async function receive(url, sink, signal) {
+export async function receive(url, sink, throttle, signal) {
   while (sink.loadedBytes < sink.size_bytes) {
     signal.throwIfAborted();
     const start = sink.loadedBytes;
-    await receiveRange(url, sink, signal);
+    await receiveRange(url, sink, throttle, signal);
     if (sink.loadedBytes <= start) throw new Error("the slice is shorter than granted");
   }
 }
 
-async function receiveRange(url, sink, signal) {
+async function receiveRange(url, sink, throttle, signal) {
   const transfer = new AbortController();
   signal.addEventListener("abort", () => transfer.abort(), { signal: transfer.signal });
   const watch = () => setTimeout(() => transfer.abort(new Error("the origin is silent")), STALL_MS);
   let stall = watch();
   try {
-    const end = Math.min(sink.loadedBytes + RANGE_BYTES, sink.size_bytes);
+    // A browser reads far ahead of a page that pauses, so the ranges shrink with the rate.
+    const rangeBytes = Math.min(RANGE_BYTES, Math.max(LEAST_RANGE_BYTES, Math.floor(throttle.bytesPerS * RANGE_S)));
+    const end = Math.min(sink.loadedBytes + rangeBytes, sink.size_bytes);
     const headers = { Range: `bytes=${sink.loadedBytes}-${end - 1}` };
     // The HTTP cache would keep a second copy on disk.
-    const response = await fetch(url, { headers, cache: "no-store", signal: transfer.signal });
+    const response = await fetch(url, { headers, cache: "no-store", signal: transfer.signal }).catch(() => {
+      signal.throwIfAborted();
+      throw new Unreachable("the origin can't be reached");
+    });
     if (!response.ok) throw new Error(`the origin answered ${response.status}`);
     if (response.status !== PARTIAL_CONTENT) sink.rewind();
     const reader = readerOf(response.body);
@@ -34,6 +43,7 @@ async function receiveRange(url, sink, signal) {
       clearTimeout(stall);
       stall = watch();
       sink.append((chunk = value));
+      await throttle.admit(chunk.length);
     }
   } finally {
     clearTimeout(stall);

@@ -4,7 +4,7 @@ import { byId, count, element } from "../page.js";
 
 const MAX_LISTED_SLICES = 6;
 
-function size(bytes) {
+export function size(bytes) {
   const [unit, scale] = bytes >= 1e9 ? ["GB", 1e9] : bytes >= 1e6 ? ["MB", 1e6] : ["kB", 1e3];
   return `${Number((bytes / scale).toPrecision(3))} ${unit}`;
 }
@@ -13,7 +13,7 @@ const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : 
 const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
 
 /** Text is set only when it changes, so that screen readers announce it once. */
-function setText(id, text) {
+export function setText(id, text) {
   if (byId(id).textContent !== text) byId(id).textContent = text;
 }
 
@@ -29,7 +29,7 @@ export function showNotice(id, text) {
 }
 
 export function showLending(lending) {
-  for (const id of ["intro", "choices", "import"]) byId(id).hidden = lending;
+  for (const id of ["intro", "choices", "import", "storage"]) byId(id).hidden = lending;
   byId("stop").hidden = byId("shelf").hidden = !lending;
   byId("stop").disabled = false;
   byId("activity").hidden &&= !lending;
@@ -74,11 +74,9 @@ function showStock({ slices, loading, trouble }, leased, budgetBytes) {
   showNotice("storage-notice", trouble);
 }
 
-/** `earlier` is the device's credit before this spell, or null if the cluster could not say. */
-export function showStatus(status, budgetBytes, earlier) {
+export function showStatus(status, budgetBytes) {
   showState(...describe(status));
   showStock(status.stock, status.leased, budgetBytes);
   setText("credit", count(status.credited));
-  setText("total", earlier === null ? "–" : count(earlier + status.credited));
   showNotice("refused-notice", status.refused ? `${plural(status.refused, "piece")} failed the check.` : "");
 }

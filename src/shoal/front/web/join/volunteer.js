@@ -23,25 +23,28 @@ function precedes(order, other) {
 }
 
 export class Volunteer {
-  receipts = new Receipts();
   assignment = { order: [], dispatchers: [], idle_reason: "waiting for the market's first grant" };
   trouble = "";
   leaving = false;
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
-  #coordinators = [location.origin];
+  #fronts = []; // As the cluster names them.
   #claiming = false;
   #credentials;
   #deed;
   #introduction;
   #host;
 
-  /** `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment)`, `busy()` and `fail(error)`. */
+  /**
+   * `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment, fronts)`, `busy()` and `fail(error)`,
+   * and listens to the receipts.
+   */
   constructor(credentials, introduction, host) {
     this.#credentials = credentials;
     this.sign = credentials.sign;
     this.#introduction = introduction;
     this.#host = host;
     this.compute = host.compute;
+    this.receipts = new Receipts(host);
   }
 
   get welcomedLines() {
@@ -90,7 +93,7 @@ export class Volunteer {
     const leased = this.#assignedLines().some((line) => line.leases.size);
     if (leased && precedes(assignment.order, this.assignment.order)) return;
     this.assignment = assignment;
-    this.#host.follow(assignment);
+    this.#host.follow(assignment, this.#fronts);
     for (const url of assignment.dispatchers) this.#dial(url);
   }
 
@@ -105,8 +108,9 @@ export class Volunteer {
 
   async #lookAround() {
     try {
-      const { dispatchers, coordinators } = await getJson(`${choice(this.#coordinators)}/v1/directory`);
-      this.#coordinators = [...new Set([location.origin, ...coordinators])];
+      const coordinator = choice([location.origin, ...this.#fronts]);
+      const { dispatchers, coordinators } = await getJson(`${coordinator}/v1/directory`);
+      this.#fronts = coordinators;
       this.#deed = await this.#credentials.fetchDeed();
       if (dispatchers.length) this.#dial(choice(dispatchers));
     } catch (error) {
@@ -123,9 +127,9 @@ export class Volunteer {
   async #keep(url) {
     let failures = 0;
     do {
-      const line = new Line(url, this);
-      this.#lines.set(url, line);
-      await line.ended;
+      let line = await this.#converse(url, "");
+      // This network may let only a front's port out.
+      if (!line.reached && this.#fronts.length) line = await this.#converse(url, choice(this.#fronts));
       const { welcomed, refusal } = line;
       if (refusal && refusal.retry_after_s == null) throw new Error(`The cluster refuses: ${refusal.reason}`);
       failures = welcomed && !refusal ? 0 : failures + 1;
@@ -135,11 +139,18 @@ export class Volunteer {
     this.#lines.delete(url);
   }
 
+  async #converse(url, relay) {
+    const line = new Line(url, relay, this);
+    this.#lines.set(url, line);
+    await line.ended;
+    return line;
+  }
+
   async #beat(line) {
     // A random first wait keeps devices that dialled together from beating together.
     await sleep(uniform(100, 1000));
     while (line.open && line.unansweredHeartbeats < MAX_UNANSWERED_HEARTBEATS && !this.#isSpare(line)) {
-      line.heartbeat().then(() => this.#claim());
+      line.delayMs().then(() => this.#claim());
       await sleep(line.heartbeatMs * uniform(0.8, 1));
     }
     line.close();

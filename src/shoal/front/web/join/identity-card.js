@@ -1,0 +1,83 @@
+// The identity that all tabs share, its credit in all, and its Export and Import.
+
+import { byId, count, getJson } from "../page.js";
+import { openCredentials } from "./credentials.js";
+import { exportIdentity, isPartOf, loadIdentity, readIdentity, saveIdentity } from "./identity.js";
+import { whileNoTabLends } from "./session.js";
+import { canRemember, remember } from "./settings.js";
+import { setText, showNotice } from "./view.js";
+
+const ASK_EVERY_MS = 10_000;
+
+let shown; // The identity, and its id.
+let earlier = null; // Its credit before this spell, once the cluster has said.
+let credited = null; // In this spell, or null while this tab is not serving.
+
+async function showIdentity() {
+  const identity = loadIdentity();
+  const { id } = await openCredentials(identity);
+  shown = { identity, id };
+  earlier = null;
+  remember("device", id); // For the dashboard.
+  setText("device", id);
+  const warning = "This browser blocks storage. Export the identity, or its credit can't be added to later.";
+  showNotice("identity-notice", canRemember() ? "" : warning);
+  showTotal();
+  askTotal();
+}
+
+function showTotal() {
+  const total = earlier === null ? null : count(earlier + (credited ?? 0));
+  setText("total", total ?? "–");
+  setText("lifetime", total ? `, which has ${total}` : "");
+}
+
+/** While this tab serves, it counts on by itself. Otherwise another may be earning. */
+async function askTotal() {
+  if (document.hidden || (credited !== null && earlier !== null)) return;
+  const answer = await getJson(`/v1/credits/${shown.id}`).catch(() => null);
+  if (answer?.device !== shown.id) return;
+  earlier = Math.max(answer.total - (credited ?? 0), 0);
+  showTotal();
+}
+
+/** `pieces` is this spell's credit: 0 as it begins, and null when it has ended. */
+export function noteCredit(pieces) {
+  if (pieces === null && earlier !== null) earlier += credited ?? 0;
+  const begins = credited === null && pieces !== null;
+  credited = pieces;
+  if (begins) {
+    earlier = null;
+    askTotal();
+  }
+  showTotal();
+}
+
+/** Safari erases a site's data after a week without a visit, and any browser may when the disk is full. */
+export async function askToPersist() {
+  const granted = await navigator.storage?.persist?.().catch(() => false);
+  const warning = "This browser may erase the identity, and with it the way to your credit. Export it to keep it.";
+  showNotice("persistence-notice", granted ? "" : warning);
+}
+
+async function importIdentity({ target }) {
+  try {
+    const identity = await readIdentity(target.files[0]);
+    const question = "Replace this device's identity? Its credit stays with the old one: export that first.";
+    await whileNoTabLends(() => !isPartOf(identity, loadIdentity()) && confirm(question) && saveIdentity(identity));
+    await showIdentity();
+  } catch (error) {
+    showNotice("identity-notice", error.message);
+  }
+  target.value = "";
+}
+
+export async function startIdentityCard() {
+  await showIdentity();
+  byId("export").onclick = () => exportIdentity(shown.identity);
+  byId("import").onclick = () => byId("identity-file").click();
+  byId("identity-file").onchange = importIdentity;
+  addEventListener("storage", ({ key }) => key === "shoal.identity" && showIdentity());
+  document.addEventListener("visibilitychange", askTotal);
+  setInterval(askTotal, ASK_EVERY_MS);
+}

@@ -1,0 +1,127 @@
+"""One run of `shoal worker`: spells of serving, with rests between them, until it is stopped."""
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine
+from dataclasses import dataclass
+from pathlib import Path
+
+import aiohttp
+
+from shoal.worker.backend import Compute
+from shoal.worker.core import Worker
+from shoal.worker.deed import fetch_deed
+from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.display import Display
+from shoal.worker.downlink import Downlink
+from shoal.worker.identity import Identity
+from shoal.worker.machine import Machine, Uplink
+from shoal.worker.memory import load_memory, load_receipts, save_memory, save_receipts
+from shoal.worker.rest import Rest
+
+DRAIN_S = 8.0
+REMEMBER_EVERY_S = 10.0
+ASK_CREDIT_EVERY_S, ASK_CREDIT_AGAIN_S = 1800.0, 5.0
+
+
+@dataclass(frozen=True)
+class Terms:
+    """What the owner has chosen."""
+
+    urls: list[str]
+    folder: Path
+    budget_bytes: int
+    for_gpu: bool = False
+    name: str | None = None  # None keeps the last one.
+    owner: str | None = None
+    up_bytes_per_s: float | None = None
+    down_bytes_per_s: float | None = None
+    daily_bytes: int | None = None
+    on_battery: bool = False
+
+
+class Lending:
+    def __init__(
+        self, terms: Terms, identity: Identity, compute: Compute, session: aiohttp.ClientSession
+    ) -> None:
+        self._terms, self._identity, self._session = terms, identity, session
+        self._credentials = identity.credentials()
+        memory = self._memory = load_memory(terms.folder)
+        memory.name = memory.name if terms.name is None else terms.name
+        memory.owner = memory.owner if terms.owner is None else terms.owner
+        self._rest = Rest(memory, terms.daily_bytes, on_battery=terms.on_battery)
+        uplink = Uplink(terms.up_bytes_per_s, self._rest.count)
+        downlink = Downlink(terms.down_bytes_per_s, self._rest.count)
+        slices = terms.folder / "slices"
+        shelf = DiskShelf(slices, terms.budget_bytes, session, downlink, for_gpu=terms.for_gpu)
+        self._machine = Machine(terms.urls, session, shelf, compute, uplink, downlink, self._enrol)
+        self.receipts = load_receipts(terms.folder, identity.id, shelf.slices)
+        self._display = Display(shelf, self.receipts)
+        self._stopping, self._hurried = asyncio.Event(), asyncio.Event()
+
+    def stop(self) -> None:
+        """The first time, it settles the credit. The second time, it doesn't wait for that."""
+        (self._hurried if self._stopping.is_set() else self._stopping).set()
+
+    async def run(self) -> None:
+        try:
+            await _race(self._lend(), self._display.show(), self._remember(), self._follow_credit())
+        finally:
+            save_memory(self._memory, self._terms.folder)
+            save_receipts(self.receipts, self._terms.folder, self._identity.id)
+
+    async def _lend(self) -> None:
+        while not self._stopping.is_set():
+            self._display.resting = self._rest.reason()
+            if self._display.resting:
+                await _race(self._rest.ended(), self._stopping.wait())
+            else:
+                worker = self._display.worker = self._new_worker()
+                await _race(worker.run(), self._drain_when_due(worker))
+
+    def _new_worker(self) -> Worker:
+        return Worker(
+            self._machine,
+            self._credentials,
+            self._terms.budget_bytes,
+            self._memory.name,
+            self._memory.owner,
+            receipts=self.receipts,
+            fronts=lambda: self._machine.fronts,
+        )
+
+    async def _drain_when_due(self, worker: Worker) -> None:
+        await _race(self._rest.begun(), self._stopping.wait())
+        await _race(worker.drain(), asyncio.sleep(DRAIN_S), self._hurried.wait())
+
+    async def _enrol(self, url: str) -> None:
+        if secret := self._identity.secret:
+            self._credentials.deed = await fetch_deed(
+                self._session, url, secret, self._credentials.public_key
+            )
+
+    async def _remember(self) -> None:
+        while True:
+            await asyncio.to_thread(save_memory, self._memory, self._terms.folder)
+            await asyncio.sleep(REMEMBER_EVERY_S)
+
+    async def _follow_credit(self) -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                total = await self._machine.read_credit(self._identity.id)
+                self._display.earlier_credit = total - self.receipts.credited_pieces
+                await asyncio.sleep(ASK_CREDIT_EVERY_S)
+            await asyncio.sleep(ASK_CREDIT_AGAIN_S)
+
+
+async def _race(*coroutines: Coroutine[object, None, object]) -> None:
+    """Runs them until one ends, and raises what that one raised."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    for task in done:
+        task.result()

@@ -1,0 +1,112 @@
+"""What the join page does for its volunteer, against a scripted dispatcher."""
+
+import json
+
+from playwright.async_api import expect
+
+from shoal.model.experts.work import SUMS, encode_work
+from shoal.wire import messages
+from shoal.worker.identity import FILE_NAME, load_identity
+from tests.browser.phone import join, shows
+from tests.browser.scripted import load, make_files, serving
+from tests.clusters import eventually
+from tests.model.expert_cases import random_work
+
+
+async def open_page(phone, script):
+    page = await phone.new_page()
+    await page.goto(f"{script.url}/join")
+    await expect(page.locator("#start")).to_be_enabled()
+    return page
+
+
+async def test_stored_slices_can_be_removed_and_the_identity_stays(phone, script, rng):
+    page, peer = await serving(phone, script, make_files(rng, 2))
+    other = await open_page(phone, script)
+    await other.tap("#remove")
+    await shows(other, "#remove-notice", "Another tab")
+    await page.tap("#stop")
+    await page.tap("#remove")
+    await shows(page, "#stored", "None")
+    await page.tap("#start")
+    hello = (await script.welcome()).hello
+    assert (hello.key, hello.holdings.cached) == (peer.hello.key, [])
+
+
+async def test_a_tab_that_takes_over_shows_what_the_first_had_earned(phone, script, rng):
+    first, _ = await serving(phone, script, make_files(rng, 1))
+    second = await join(phone, script.url)
+    await shows(second, "#detail", "Another tab")
+    script.total = 1234
+    await first.close()
+    await script.welcome()
+    await shows(second, "#total", "1,234")
+
+
+async def test_every_tab_exports_the_identity_that_it_shows(phone, script, tmp_path):
+    imported, file = load_identity(tmp_path), tmp_path / "powershell.json"
+    file.write_text((tmp_path / FILE_NAME).read_text(), "utf-16")
+    first, second = await open_page(phone, script), await open_page(phone, script)
+    second.on("dialog", lambda question: question.accept())
+    await first.tap("#start")
+    await script.welcome()
+    await second.set_input_files("#identity-file", file)
+    await shows(second, "#identity-notice", "Another tab")
+    await first.tap("#stop")
+    await shows(first, "#state", "Stopped")
+    await second.set_input_files("#identity-file", file)
+    await shows(first, "#device", imported.id)
+    async with first.expect_download() as download:
+        await first.tap("#export")
+    assert json.loads((await (await download.value).path()).read_text()) == {"key": imported.key}
+
+
+async def test_an_empty_field_keeps_a_label_unless_it_was_emptied(phone, script):
+    page = await join(phone, script.url, name="pocket")
+    hello = (await script.welcome()).hello
+    assert (hello.name, hello.owner) == ("pocket", None)
+    await page.tap("#stop")
+    await page.fill("[name=name]", "")
+    await page.tap("#start")
+    assert (await script.welcome()).hello.name == ""
+
+
+async def test_a_killed_tab_resumes_with_less_and_a_reloaded_one_with_the_same(phone, script):
+    page = await join(phone, script.url)
+    await script.welcome()
+    await page.reload()
+    assert (await script.welcome()).hello.budget_bytes == 750_000_000
+    # A killed page says no goodbye.
+    await page.evaluate("() => { Storage.prototype.setItem = () => {}; }")
+    await page.reload()
+    assert (await script.welcome()).hello.budget_bytes == 250_000_000
+    await shows(page, "#memory-notice", "250 MB")
+
+
+async def test_it_says_when_the_identity_may_be_erased(phone, script):
+    await phone.add_init_script("navigator.storage.persist = async () => false")
+    await shows(await join(phone, script.url), "#persistence-notice", "Export it")
+
+
+async def test_a_download_slows_while_it_delays_the_calls(phone, script, rng):
+    (held,), (wanted,) = make_files(rng, 1), make_files(rng, 1, 2048, 1024)
+    _, peer = await serving(phone, script, [held])
+    await eventually(lambda: peer.heartbeats)
+    script.bytes_per_s, peer.renewal_delay_s = 8e6, 0.1
+    script.grant(peer, held, wanted)
+    await peer.holds(held, wanted)
+    assert len(script.fetches) > 3  # Unpaced, it is one range for the first slice and two for this one.
+
+
+async def test_a_tab_without_room_for_receipts_declines_and_forgets_none(phone, script, rng):
+    files = make_files(rng, 1, 4096, 16)
+    page, peer = await serving(phone, script, files)
+    work = encode_work(random_work(rng, load(files), 250, 1, SUMS))
+    room = (64 << 20) // (len(work) + 1000)
+    for call in range(room):
+        peer.call(call, [0], work)
+        await peer.result()
+    peer.call(room, [0], work)
+    assert await peer.hear(messages.Decline) == messages.Decline(room)
+    peer.say(messages.Fates(used=list(range(room))))
+    await shows(page, "#credit", str(room))

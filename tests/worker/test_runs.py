@@ -1,0 +1,81 @@
+"""`shoal worker` from one run to the next, as a real cluster's only holder."""
+
+import asyncio
+import contextlib
+import hashlib
+import json
+import signal
+import subprocess
+
+import aiohttp
+import pytest
+
+from shoal.cluster.local import SHOAL
+from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
+
+pytestmark = pytest.mark.cluster
+
+OLD_SECRET = "5" * 64
+OLD_ID = hashlib.sha256(OLD_SECRET.encode()).hexdigest()[:24]
+
+
+@contextlib.asynccontextmanager
+async def running(cluster, folder, *options):
+    """Yields what reads the worker's output."""
+    log = folder / "log"
+    with log.open("w") as output:
+        command = [*SHOAL, "worker", cluster.url, "--budget", "1GB", "--dir", folder, *options]
+        worker = subprocess.Popen(command, stderr=output)
+    try:
+        yield log.read_text
+        worker.send_signal(signal.SIGINT)
+        await asyncio.to_thread(worker.wait, PATIENCE_S)
+    finally:
+        worker.kill()
+
+
+def old_folder(folder):
+    folder.mkdir()
+    (folder / "identity.json").write_text(json.dumps({"secret": OLD_SECRET}))
+    return folder
+
+
+async def read(cluster, path):
+    async with aiohttp.ClientSession() as session, session.get(cluster.url + path) as response:
+        return await response.json()
+
+
+async def serve_a_chat(cluster, output, seed):
+    await eventually(lambda: "serving" in output())
+    await status_when(cluster.url, lambda status: status["uncovered_slices"] == 0, ready=True)
+    assert await chat(cluster.url, chat_body(seed)) == cluster.expected(chat_body(seed))
+
+
+async def test_an_old_device_keeps_its_id_labels_and_credit_and_its_secret_counts_once(up, tmp_path):
+    cluster, folder = up("--workers", 0), old_folder(tmp_path / "device")
+    async with running(cluster, folder, "--name", "attic", "--owner", "ada") as output:
+        await serve_a_chat(cluster, output, 1)
+    first = await read(cluster, f"/v1/credits/{OLD_ID}")
+    assert first["total"] > 0
+
+    (folder / "memory.msgpack").unlink()
+    async with running(cluster, folder, "--name", "cellar") as output:
+        await eventually(lambda: f"credit {first['total']:,}" in output())
+        await serve_a_chat(cluster, output, 2)
+    assert "credit 0" not in output()
+    second = await read(cluster, f"/v1/credits/{OLD_ID}")
+    assert (second["name"], second["owner"]) == ("cellar", "ada")
+    assert second["total"] > first["total"]
+
+    async with running(cluster, old_folder(tmp_path / "thief"), "--owner", "mallory") as output:
+        await eventually(lambda: "another key holds the id" in output())
+
+
+async def test_it_rests_when_the_days_traffic_is_used_up_also_after_a_restart(up, tmp_path):
+    cluster = up("--workers", 0)
+    for _ in range(2):
+        async with running(cluster, tmp_path, "--daily-traffic", "20kB") as output:
+            await eventually(lambda: "resting: today's traffic" in output())
+            await status_when(cluster.url, lambda status: status["devices"] == 0)
+    assert "connecting" not in output()
+    assert len(list(tmp_path.glob("slices/*.slice"))) < 16
