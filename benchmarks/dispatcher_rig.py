@@ -16,6 +16,7 @@ from shoal.cluster import secrets
 from shoal.cluster.deployment import add_coordinators
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_for_status, wait_until_ready
 from shoal.cluster.publishing import publish
+from shoal.cluster.tls import peer_security
 from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.proof import Checker, mix
 from shoal.model.experts.work import SUMS, Row, Work, encode_row, encode_work
@@ -99,7 +100,7 @@ class Load:
         self._dialer = peers.Dialer(
             settings.local_host,
             settings.peer_port("dispatcher"),
-            secrets.peer_security(settings),
+            peer_security(settings),
             FromDispatcher,
             self._hear,
             lambda link: link.send(Attach()),

@@ -1,9 +1,7 @@
 """The deployment guide's steps, with three loopback addresses for its three machines."""
 
 import asyncio
-import os
 import ssl
-import subprocess
 
 import aiohttp
 import pytest
@@ -12,22 +10,13 @@ from shoal.cluster.certificates import make_authority, make_certificate
 from shoal.cluster.deployment import add_coordinators
 from shoal.cluster.local import SHOAL, ProcessGroup
 from shoal.cluster.ports import reserve_ports
-from shoal.cluster.secrets import peer_security, public_tls, write_private
+from shoal.cluster.secrets import write_private
 from shoal.cluster.settings import load_settings
+from shoal.cluster.tls import peer_security, public_tls
 from shoal.model.toy import make_toy
 from shoal.wire.tls import client_context
-from tests.clusters import PATIENCE_S, chat, chat_body, reference_reply, status_when
-
-HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
-
-
-def shoal(*arguments, check=True, **environment):
-    command = [*SHOAL, *map(str, arguments)]
-    done = subprocess.run(
-        command, capture_output=True, text=True, timeout=PATIENCE_S, env=os.environ | environment
-    )
-    assert (done.returncode == 0) == check, done.stderr
-    return done.stdout.strip() if check else done.stderr
+from tests.cluster.sites import HOSTS, shoal
+from tests.clusters import chat, chat_body, reference_reply, status_when
 
 
 @pytest.fixture

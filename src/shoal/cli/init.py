@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from shoal.cluster.deployment import add_coordinators
+from shoal.cluster.deployment import add_coordinators, coordinators_in
 from shoal.cluster.settings import parse_assignments
 
 
@@ -20,7 +20,12 @@ def command(folder: Path, hosts: tuple[str, ...], assignments: tuple[str, ...]) 
     Write PRIVATE,PUBLIC for a host that other coordinators dial under another name than users do.
     Run it again on the same DIR to add coordinators.
     """
+    before = coordinators_in(folder)
     coordinators = add_coordinators(folder, hosts, parse_assignments(assignments))
+    if before and not before[0].store_members and coordinators[0].store_members:
+        first = before[0]
+        click.echo(f"Stop {first.name}, give it `mongod` and the new {folder / first.name / 'shoal.toml'},")
+        click.echo("  and start it again. It moves its store into the new one by itself.")
     for settings in coordinators:
         first_start = " --bootstrap" if settings.count("store") else ""
         click.echo(f"Copy {folder / settings.name} to {settings.peer_host}, which will serve {settings.url}.")

@@ -20,6 +20,7 @@ COMMANDS = {
     "init": "Write the settings, secrets and certificates of a deployment.",
     "coordinator": "Run one coordinator of a deployment.",
     "keys": "Manage the accounts' API keys.",
+    "rotate": "Replace the admin key, the secret or the certificates.",
     "store": "Repair, back up or restore the store.",
     "bench": "Play a scenario against a real cluster.",
     "family": "Print a scenario that is drawn from a seed.",

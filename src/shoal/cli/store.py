@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from pathlib import Path
+from typing import TypeVar
 
 import click
 
@@ -15,15 +16,17 @@ from shoal.cluster.settings import Settings, load_settings
 from shoal.cluster.stores import member_settings, open_store
 from shoal.errors import BadInput
 from shoal.ledger import records
-from shoal.store import backup, repairs
+from shoal.store import backup, keys, repairs
 from shoal.store.base import Store, StoreAway
 from shoal.store.member import MemberSettings, run_member
+
+T = TypeVar("T")
 
 FORCE_PATIENCE_S = 120
 VOIDS = """This can void two promises, for whatever was written {since}:
   Ends, once:     a request id may be forgotten, and its retry get a different answer.
   Credited once:  acknowledged credit may be lost.
-Published versions and API keys also go back to that time, so a revoked key may work again."""
+Published versions also go back to that time. Every API key is suspended: it may have been revoked."""
 
 config_option = click.option(
     "--config",
@@ -84,6 +87,8 @@ def force_start(config: Settings, yes: bool) -> None:
     asyncio.run(repairs.force_start(settings))
     if not _survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S).serving:
         raise click.ClickException("the store did not start; the coordinator's log says why")
+    _with_store(config, keys.suspend_all)
+    _tell_of_suspended_keys(config)
     click.echo("Now start the lost members, empty. Once all vote, restart the coordinators one at a time.")
 
 
@@ -106,6 +111,30 @@ def restore(file: Path, config: Settings, yes: bool) -> None:
     if not yes:
         click.confirm("Restore?", abort=True)
     click.echo(f"Restored {_with_store(config, lambda store: backup.restore(store, file))} records.")
+    _tell_of_suspended_keys(config)
+
+
+@command.command()
+@click.argument("accounts", nargs=-1)
+@click.option("--all", "everyone", is_flag=True, help="No key was revoked or rotated since.")
+@config_option
+def reinstate(accounts: tuple[str, ...], everyone: bool, config: Settings) -> None:
+    """Let the suspended keys of ACCOUNTS work again. With none, list the suspended ones.
+
+    Name only those whose keys were neither revoked nor rotated after the backup.
+    """
+    names = _with_store(config, keys.suspended_accounts) if everyone else accounts
+    _with_store(config, lambda store: keys.reinstate(store, names))
+    click.echo(f"Reinstated {len(names)} keys.")
+    _tell_of_suspended_keys(config)
+
+
+def _tell_of_suspended_keys(config: Settings) -> None:
+    if names := _with_store(config, keys.suspended_accounts):
+        click.echo(f"These accounts' keys are suspended: {' '.join(names)}")
+        click.echo(
+            "Use `shoal store reinstate` for those that you know are still good, or `shoal keys rotate`."
+        )
 
 
 @command.command()
@@ -116,7 +145,7 @@ def serve(config: Settings, bootstrap: bool) -> None:
     if not config.count("store"):
         raise BadInput(f"{config.name} is not in `store_members`")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    asyncio.run(_serve_until_stopped(replace(member_settings(config), bootstrap=bootstrap)))
+    asyncio.run(_serve_until_stopped(replace(member_settings(config), bootstrap=bootstrap, embedded=None)))
 
 
 async def _serve_until_stopped(settings: MemberSettings) -> None:
@@ -145,8 +174,8 @@ def _survey_until(
     return found
 
 
-def _with_store(config: Settings, work: Callable[[Store], Awaitable[int]]) -> int:
-    async def run() -> int:
+def _with_store(config: Settings, work: Callable[[Store], Awaitable[T]]) -> T:
+    async def run() -> T:
         store = open_store(config)
         try:
             return await work(store)

@@ -9,7 +9,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-LIFETIME = timedelta(days=3650)
+AUTHORITY_LIFETIME = timedelta(days=3650)
+LIFETIME = timedelta(days=820)  # Apple's systems refuse over 825 days, from any authority.
 CLOCK_SLACK = timedelta(days=1)
 
 
@@ -17,7 +18,7 @@ def make_authority() -> tuple[str, str]:
     """Its certificate and its key."""
     key, name = ec.generate_private_key(ec.SECP256R1()), _name("Shoal cluster authority")
     certificate = (
-        _draft(name, key, signs_certificates=True)
+        _draft(name, key, AUTHORITY_LIFETIME, signs_certificates=True)
         .issuer_name(name)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .sign(key, hashes.SHA256())
@@ -25,7 +26,13 @@ def make_authority() -> tuple[str, str]:
     return _certificate_pem(certificate), _key_pem(key)
 
 
-def make_certificate(name: str, hosts: Iterable[str], authority_pem: str, authority_key_pem: str) -> str:
+def make_certificate(
+    name: str,
+    hosts: Iterable[str],
+    authority_pem: str,
+    authority_key_pem: str,
+    lifetime: timedelta = LIFETIME,
+) -> str:
     """A certificate followed by its key. Store members also show it as clients of each other."""
     authority = x509.load_pem_x509_certificate(authority_pem.encode())
     authority_key = serialization.load_pem_private_key(authority_key_pem.encode(), None)
@@ -33,7 +40,7 @@ def make_certificate(name: str, hosts: Iterable[str], authority_pem: str, author
     key = ec.generate_private_key(ec.SECP256R1())
     uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     certificate = (
-        _draft(_name(name), key, signs_certificates=False)
+        _draft(_name(name), key, lifetime, signs_certificates=False)
         .issuer_name(authority.subject)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
@@ -47,7 +54,7 @@ def make_certificate(name: str, hosts: Iterable[str], authority_pem: str, author
 
 
 def _draft(
-    subject: x509.Name, key: ec.EllipticCurvePrivateKey, signs_certificates: bool
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, lifetime: timedelta, signs_certificates: bool
 ) -> x509.CertificateBuilder:
     usage = x509.KeyUsage(
         digital_signature=True,
@@ -66,7 +73,7 @@ def _draft(
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
         .not_valid_before(datetime.now(UTC) - CLOCK_SLACK)
-        .not_valid_after(datetime.now(UTC) + LIFETIME)
+        .not_valid_after(datetime.now(UTC) + lifetime)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
     )

@@ -3,6 +3,7 @@
 import ipaddress
 import itertools
 import re
+import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -19,9 +20,13 @@ DATA_DIR = "/var/lib/shoal"
 _HOST_NAME = re.compile(r"(?!.{254})[A-Za-z0-9][A-Za-z0-9-]*(\.[A-Za-z0-9][A-Za-z0-9-]*)*")
 
 
+def coordinators_in(folder: Path) -> list[Settings]:
+    return [load_settings(path) for path in sorted(folder.glob("*/shoal.toml"))]
+
+
 def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, Any]) -> list[Settings]:
     """Each host is `HOST` or `PEER_HOST,PUBLIC_HOST`. The first call founds the deployment."""
-    existing = [load_settings(path) for path in sorted(folder.glob("*/shoal.toml"))]
+    existing = coordinators_in(folder)
     names = (name for index in itertools.count() if not (folder / (name := f"c{index}")).exists())
     drafts = [_draft(name, host) | overrides for host, name in zip(hosts, names, strict=False)]
     planned = [parse_settings(values, folder / str(values["name"])) for values in drafts]
@@ -34,7 +39,11 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     store = _store_settings(existing, planned)
     if not (folder / "secret").exists():
         _found(folder)
-    return [_write_coordinator(folder, values | store) for values in drafts]
+    added = [_write_coordinator(folder, values | store) for values in drafts]
+    if existing and not existing[0].store_members and added[0].store_members:
+        [config] = (path for path in folder.glob("*/shoal.toml") if load_settings(path) == existing[0])
+        secrets.write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
+    return added
 
 
 def _draft(name: str, hosts: str) -> dict[str, Any]:
@@ -69,34 +78,38 @@ def _parse_host(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | No
 def _store_settings(existing: Sequence[Settings], planned: Sequence[Settings]) -> dict[str, Any]:
     if uri := (existing or planned)[0].store_uri:
         return {"store_uri": uri}
-    if existing:
-        members = existing[0].store_members
-        if not members:
-            raise BadInput("this deployment has one coordinator, whose embedded store no other can share")
-    elif len(planned) == 1:
+    everyone = [*existing, *planned]
+    if len(everyone) == 1:
         return {}
-    else:
-        members = {each.name: Address(each.peer_host, each.first_port) for each in planned[:STORE_MEMBERS]}
-    return {"store_members": msgspec.to_builtins(members)}
+    founders = {each.name: Address(each.peer_host, each.first_port) for each in everyone[:STORE_MEMBERS]}
+    return {"store_members": msgspec.to_builtins(everyone[0].store_members or founders)}
+
+
+def write_authority(folder: Path) -> None:
+    certificate, key = make_authority()
+    secrets.write_private(folder / "ca.key", key)
+    (folder / "ca.pem").write_text(certificate)
+
+
+def write_certificate(folder: Path, settings: Settings) -> None:
+    home, authority = folder / settings.name, (folder / "ca.pem").read_text()
+    hosts = [settings.peer_host, settings.public_host, settings.local_host, "localhost"]
+    certificate = make_certificate(settings.name, hosts, authority, secrets.read_private(folder / "ca.key"))
+    (home / "ca.pem").write_text(authority)
+    secrets.write_private(home / "coordinator.pem", certificate)
 
 
 def _found(folder: Path) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    certificate, key = make_authority()
-    (folder / "ca.pem").write_text(certificate)
-    secrets.write_private(folder / "ca.key", key)
+    write_authority(folder)
     secrets.write_private(folder / "secret", secrets.new_secret())
 
 
 def _write_coordinator(folder: Path, values: dict[str, Any]) -> Settings:
     home = folder / str(values["name"])
     settings = parse_settings(values, home)
-    authority = (folder / "ca.pem").read_text()
-    hosts = [settings.peer_host, settings.public_host, settings.local_host, "localhost"]
-    certificate = make_certificate(settings.name, hosts, authority, secrets.read_private(folder / "ca.key"))
     home.mkdir(mode=0o700)
-    (home / "ca.pem").write_text(authority)
-    secrets.write_private(home / "coordinator.pem", certificate)
+    write_certificate(folder, settings)
     secrets.write_private(home / "secret", secrets.read_private(folder / "secret"))
     secrets.write_private(home / "shoal.toml", tomli_w.dumps(values))  # A store's URI may hold a password.
     secrets.write_private(folder / "admin.key", secrets.admin_key(settings))

@@ -53,7 +53,7 @@ class Heartbeat:
             coordinator=Coordinator(
                 settings.name,
                 settings.url if settings.count("front") else "",
-                settings.origin_url or own_origin_url,
+                (settings.origin_url or own_origin_url).rstrip("/"),
             ),
             address=Address(settings.peer_host, settings.first_port),
             publish_url=f"{own_origin_url}/publish",

@@ -9,10 +9,12 @@ import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from shoal.addresses import bind_host
 from shoal.cluster.depot import CHUNK_BYTES, Depot, Interrupted
 from shoal.cluster.keeper import Keeper
 from shoal.cluster.role import Role, run_role
 from shoal.cluster.secrets import admin_key
+from shoal.cluster.slice_routes import CORS, FILE, send_file
 from shoal.cluster.state import WANTED_KEY, Follow, overwrite
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest
@@ -20,14 +22,9 @@ from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.weights import Weights
 from shoal.store.base import StoreAway
 
-FILE, VERSION = "{file:[0-9a-f]{64}}", "{version:[0-9a-f]{64}}"
+VERSION = "{version:[0-9a-f]{64}}"
 PEER_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=5)
 SHUTDOWN_S = 0.5  # Transfers resume elsewhere.
-CORS = {
-    "Access-Control-Allow-Origin": "*",
-    "Access-Control-Allow-Headers": "Range",
-    "Access-Control-Expose-Headers": "Content-Range",
-}
 
 
 class Publishing:
@@ -36,7 +33,9 @@ class Publishing:
     def __init__(self, role: Role, depot: Depot, keeper: Keeper) -> None:
         self._depot, self._keeper, self._store = depot, keeper, role.open_store()
         guard = (
-            _require(admin_key(role.settings), "the admin key") if role.settings.needs_keys else _refuse_pages
+            _require(lambda: admin_key(role.settings), "the admin key")
+            if role.settings.needs_keys
+            else _refuse_pages
         )
         self.app = web.Application(middlewares=[guard, _explain])
         self.app.router.add_put(f"/{VERSION}", self._offer)
@@ -86,11 +85,11 @@ class Publishing:
             raise Interrupted("send the manifest first") from None
 
 
-def _require(key: str, name: str) -> Middleware:
+def _require(key: Callable[[], str], name: str) -> Middleware:
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
         given = request.headers.get("Authorization", "")
-        if not given.isascii() or not hmac.compare_digest(given, f"Bearer {key}"):
+        if not given.isascii() or not hmac.compare_digest(given, f"Bearer {key()}"):
             raise web.HTTPUnauthorized(text=f"this needs {name}")
         return await handler(request)
 
@@ -119,11 +118,8 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
 
 def _file_server(role: Role, may_send: Callable[[str], bool], *guards: Middleware) -> web.Application:
     async def send(request: web.Request) -> web.StreamResponse:
-        path = role.library.files / request.match_info["file"]
-        if not may_send(path.name) or not path.exists():
-            raise web.HTTPNotFound(headers=CORS)
-        headers = CORS | {"Cache-Control": "public, max-age=31536000, immutable"}
-        return web.FileResponse(path, CHUNK_BYTES, headers=headers)
+        name = request.match_info["file"]
+        return send_file(role.library.files / name, may_send(name))
 
     async def allow(request: web.Request) -> web.Response:
         return web.Response(headers=CORS)
@@ -145,7 +141,7 @@ async def main(role: Role) -> None:
         keeper = Keeper(role, depot, await stack.enter_async_context(session))
         public = _file_server(role, keeper.is_slice)
         public.add_subapp("/publish", Publishing(role, depot, keeper).app)
-        private = _file_server(role, lambda _: True, _require(peer_key, "the cluster's secret"))
+        private = _file_server(role, lambda _: True, _require(lambda: peer_key, "the cluster's secret"))
         private.add_routes(keeper.retired_keys.routes())
         for app, port, tls in (
             (public, role.public_port, role.public_tls),
@@ -154,7 +150,9 @@ async def main(role: Role) -> None:
             runner = web.AppRunner(app, access_log=None, shutdown_timeout=SHUTDOWN_S)
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
-            await web.TCPSite(runner, role.settings.listen, port, ssl_context=tls, backlog=1024).start()
+            await web.TCPSite(
+                runner, bind_host(role.settings.listen), port, ssl_context=tls, backlog=1024
+            ).start()
         stack.callback(role.dial_steward(Follow("state"), keeper.hear).close)
         await keeper.run()
 

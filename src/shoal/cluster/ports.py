@@ -4,6 +4,7 @@ import random
 import socket
 from collections.abc import Collection, Iterable
 
+from shoal.addresses import EVERY_ADDRESS
 from shoal.errors import BadInput
 
 # Below every system's ephemeral range, so that no outgoing connection takes a stopped server's port.
@@ -39,6 +40,8 @@ def check_free(host: str, ports: Iterable[int]) -> None:
     for port in ports:
         with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as probe:
             probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            if host == EVERY_ADDRESS:
+                probe.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
             try:
                 probe.bind((host, port))
             except OSError as error:

@@ -20,7 +20,7 @@ import msgspec
 import psutil
 import uvloop
 
-from shoal.cluster import secrets
+from shoal.cluster import secrets, tls
 from shoal.cluster.fitness import cluster_obstacle
 from shoal.cluster.library import Library
 from shoal.cluster.logs import start_logging
@@ -31,6 +31,7 @@ from shoal.cluster.stores import open_store
 from shoal.cluster.versions import Versions
 from shoal.cluster.vigil import pulse_forever
 from shoal.cores import pin_to
+from shoal.renewal import renew_forever
 from shoal.store.base import Store, StoreAway
 from shoal.wire.cluster_map import ClusterMap
 
@@ -47,7 +48,8 @@ class Role:
         self.config, self.kind, self.index = config, kind, index
         self.settings = load_settings(config)
         self.name = self.settings.process_name(kind, index)
-        self.security = secrets.peer_security(self.settings)
+        self._secrets = secrets.read_secrets(self.settings.secret_file)
+        self.security = tls.peer_security(self.settings)
         self.library = Library(self.settings.library_dir, self.secret("check"))
         self.uncovered: list[str] = []
         self.lost: dict[str, str] = {}  # The origin's: versions that it cannot make whole, and why.
@@ -72,10 +74,15 @@ class Role:
 
     @cached_property
     def public_tls(self) -> ssl.SSLContext | None:
-        return secrets.public_tls(self.settings)
+        return tls.public_tls(self.settings)
 
     def secret(self, purpose: str) -> bytes:
-        return secrets.derive(self.settings.secret_file, purpose)
+        """The same on every coordinator, and for ever, but for `secrets.ROTATING_PURPOSES`."""
+        return self._secrets.derive(purpose)
+
+    def recent_secrets(self, purpose: str) -> list[bytes]:
+        """The current one, and those from before a recent rotation."""
+        return self._secrets.derive_recent(purpose)
 
     def open_store(self) -> Store:
         return open_store(self.settings)
@@ -116,6 +123,8 @@ class Role:
             return "it has no model to serve yet"
         if self.map.serving not in self._versions.runnable:
             return "it has not loaded the model"
+        if (expiry := tls.first_expiry(self.settings)) and expiry[0] < 0:
+            return f"its certificate {expiry[1].name} has expired"
         if not self._steward.open:
             return "its steward does not answer"
         return cluster_obstacle(self.map, self._unfit)
@@ -138,6 +147,7 @@ class Role:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._versions.run())
+            tasks.create_task(renew_forever())
             await self._report_forever()
 
     async def _report_forever(self) -> None:

@@ -2,6 +2,7 @@
 
 import ipaddress
 import json
+import re
 import tomllib
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -11,6 +12,7 @@ import msgspec
 import tomli_w
 from msgspec import Meta
 
+from shoal.addresses import local_host
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 
@@ -89,6 +91,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             )
         if bool(self.public_cert_file) != bool(self.public_key_file):
             raise ValueError("`public_cert_file` and `public_key_file` go together")
+        if self.origin_url and not re.fullmatch(r"https?://[^\s?#/][^\s?#]*", self.origin_url):
+            raise ValueError("`origin_url` begins with http:// or https://, and has no query")
         if self.store_members and self.store_uri:
             raise ValueError("give `store_members` or `store_uri`, not both")
         if len(self.store_members) > STORE_MEMBERS:
@@ -112,7 +116,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     @property
     def local_host(self) -> str:
         """Where this coordinator's processes reach each other."""
-        return {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(self.listen, self.listen)
+        return local_host(self.listen)
 
     @property
     def url(self) -> str:

@@ -14,6 +14,7 @@ from shoal.cluster.hub import Hub
 from shoal.cluster.leader import Leader
 from shoal.cluster.role import Role, run_role
 from shoal.cluster.state import STATE_KEY, State, round_s
+from shoal.cluster.tls import first_expiry
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.service import MarketService
@@ -25,6 +26,7 @@ from shoal.wire.cluster_map import ClusterMap
 log = logging.getLogger(__name__)
 
 TICK_S = 0.1
+EXPIRY_LOOK_S, EXPIRY_WARNING_S, WARN_EVERY_S = 1.0, 14 * 86_400, 3600
 STAND_IN_AFTER_S = 2.0  # Time to reach the store or the leader, after a start.
 
 
@@ -49,6 +51,7 @@ class Steward:
                 tasks.create_task(self._election.run())
                 tasks.create_task(self._visit_store())
                 tasks.create_task(self._spread_news())
+                tasks.create_task(self._warn_of_expiry())
                 tasks.create_task(self._lead_when_elected())
                 tasks.create_task(self._stand_in_when_leaderless())
 
@@ -99,6 +102,20 @@ class Steward:
             if (leader := self._sure_leader()) and (uncovered := leader.uncovered()) is not None:
                 self._hub.announce_uncovered(uncovered)
             await asyncio.sleep(TICK_S)
+
+    async def _warn_of_expiry(self) -> None:
+        warned = None
+        while True:
+            if expiry := first_expiry(self._role.settings):
+                left_s, path = expiry
+                news = path, left_s // WARN_EVERY_S
+                if left_s < EXPIRY_WARNING_S and news != warned:
+                    warned, fate = (
+                        news,
+                        "has expired" if left_s < 0 else f"expires in {left_s / 86_400:.1f} days",
+                    )
+                    log.error("the certificate %s %s: see `shoal rotate certificates`", path, fate)
+            await asyncio.sleep(EXPIRY_LOOK_S)
 
     async def _lead_when_elected(self) -> None:
         while True:
@@ -157,8 +174,8 @@ class Steward:
         return leader.status() if leader else None
 
     def _metrics(self) -> dict[str, float]:
-        state = self._state
-        return {
+        state, expiry = self._state, first_expiry(self._role.settings)
+        return ({"certificate_seconds_left": expiry[0]} if expiry else {}) | {
             "leading": float(self._election.epoch is not None),
             "store_answers": float(self._store_answers),
             "epoch": state.map.epoch if state else 0,

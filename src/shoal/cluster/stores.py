@@ -6,10 +6,12 @@ from shoal.store.base import Store
 from shoal.store.settings import Address, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
 
+EMBEDDED_NAME = "store.sqlite"
+
 
 def open_store(settings: Settings) -> Store:
     if not (settings.store_members or settings.store_uri):
-        return SqliteStore(settings.dir / "store.sqlite")
+        return SqliteStore(settings.dir / EMBEDDED_NAME)
     # PyMongo is slow to import, and a lone coordinator never needs it.
     from shoal.store.member import connect
     from shoal.store.mongo import MongoStore
@@ -32,5 +34,6 @@ def member_settings(settings: Settings) -> MemberSettings:
         secret=derive(settings.secret_file, "store"),
         tls=tls,
         bootstrap=settings.bootstrap_file.exists(),
+        embedded=settings.dir / EMBEDDED_NAME,
         cache_gb=settings.store_cache_gb,
     )

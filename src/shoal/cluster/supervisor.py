@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import IO
 
-from shoal.cluster import secrets
+from shoal.cluster import secrets, tls
 from shoal.cluster.library import Library
 from shoal.cluster.logs import start_logging
 from shoal.cluster.ports import check_free
@@ -122,8 +122,8 @@ class Child:
 def supervise(config: Path, bootstrap: bool) -> None:
     """Run a coordinator until SIGTERM or Ctrl-C. What can be refused is refused before any role starts."""
     settings = load_settings(config)
-    secrets.peer_security(settings)
-    secrets.public_tls(settings)
+    tls.peer_security(settings)
+    tls.public_tls(settings)
     check_pinnable(settings.pinned_cores)
     if settings.count("store"):
         find_mongod()
@@ -137,7 +137,8 @@ def supervise(config: Path, bootstrap: bool) -> None:
         if bootstrap and settings.count("store"):
             settings.bootstrap_file.touch()
         # The disk may have changed while nothing ran, so the origin checks each version again.
-        library = Library(settings.library_dir, secrets.derive(settings.secret_file, "check"))
+        first_check_secret = secrets.read_secrets(settings.secret_file).unrotated().derive("check")
+        library = Library(settings.library_dir, first_check_secret)
         library.upgrade_seals()
         for version in library.ready_versions():
             library.unmark(version)

@@ -1,6 +1,7 @@
 """The routes behind `shoal keys`."""
 
 import hmac
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -24,7 +25,8 @@ async def _read(request: web.Request, kind: type[T]) -> T:
 class Admin:
     """The admin key is needed even on loopback, where any web page could otherwise call."""
 
-    def __init__(self, accounts: Accounts, admin_key: str) -> None:
+    def __init__(self, accounts: Accounts, admin_key: Callable[[], str]) -> None:
+        """The key is asked for each time, since it may be rotated."""
         self._accounts = accounts
         self._admin_key = admin_key
 
@@ -38,7 +40,7 @@ class Admin:
 
     def _check(self, request: web.Request) -> None:
         key = bearer_key(request)
-        if not key.isascii() or not hmac.compare_digest(key, self._admin_key):
+        if not key.isascii() or not hmac.compare_digest(key, self._admin_key()):
             raise ApiError(401, "invalid_admin_key", "This needs the cluster's admin key.")
 
     async def _list(self, request: web.Request) -> web.Response:

@@ -7,6 +7,8 @@ import time
 
 from aiohttp import web
 
+from shoal.addresses import bind_host
+from shoal.cluster.relay import Relay
 from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
 from shoal.front import http, pages
@@ -65,7 +67,8 @@ class Front:
         app.add_routes(self._reports.routes())
         app.add_routes(Credits(store).routes())
         app.add_routes(Deeds(store, role.secret("cluster id")).routes())
-        app.add_routes(Admin(accounts, admin_key(role.settings)).routes())
+        app.add_routes(Admin(accounts, lambda: admin_key(role.settings)).routes())
+        app.add_routes(Relay(role).routes())
         app.add_routes(pages.routes())
         self._runner = web.AppRunner(
             app,
@@ -82,7 +85,7 @@ class Front:
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
         await self._runner.setup()
-        listen = role.settings.listen, role.public_port
+        listen = bind_host(role.settings.listen), role.public_port
         await web.TCPSite(self._runner, *listen, ssl_context=role.public_tls, backlog=BACKLOG).start()
         try:
             async with asyncio.TaskGroup() as tasks:

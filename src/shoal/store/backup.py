@@ -3,15 +3,21 @@
 import asyncio
 import contextlib
 import sqlite3
+from collections.abc import Callable
 from pathlib import Path
 
 from shoal.errors import BadInput
+from shoal.store import keys
 from shoal.store.base import Store, StoreAway, prefix_end, scan_all
 from shoal.store.sqlite import open_database
 
 MAX_ATTEMPTS = 5
 RESTORED_AT_ONCE = 32
 RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
+
+
+class NotEmpty(BadInput):
+    pass
 
 
 async def back_up(store: Store, path: Path, prefix: str, guard: str) -> int:
@@ -40,14 +46,23 @@ async def back_up(store: Store, path: Path, prefix: str, guard: str) -> int:
 
 
 async def restore(store: Store, path: Path) -> int:
-    """Fill an empty store, and return how many records it got. An interrupted restore may be repeated."""
+    """The backup's API keys come back suspended."""
+    return await copy_into(
+        store, path, lambda key, value: keys.suspended(value) if key.startswith(keys.PREFIX) else value
+    )
+
+
+async def copy_into(
+    store: Store, path: Path, change: Callable[[str, bytes], bytes] = lambda key, value: value
+) -> int:
+    """Fill an empty store, and return how many records it got. An interrupted copy may be repeated."""
     count = 0
     try:
         with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as db:
             rows = db.execute("SELECT key, value FROM records")
             await _claim_empty(store, f"{path.name} {path.stat().st_size}".encode())
             while some := rows.fetchmany(RESTORED_AT_ONCE):
-                await asyncio.gather(*(store.put_if_absent(key, value) for key, value in some))
+                await asyncio.gather(*(store.put_if_absent(key, change(key, value)) for key, value in some))
                 count += len(some)
     except sqlite3.Error as error:
         raise BadInput(f"{path} is not a readable backup: {error}") from None
@@ -60,7 +75,8 @@ async def _claim_empty(store: Store, backup: bytes) -> None:
         await store.put_if_absent(RESTORING, backup)
     mark = await store.get(RESTORING)
     if mark is None or mark.value != backup:
-        raise BadInput("a backup goes only into an empty store, before any coordinator has run on it")
+        error = BadInput if mark else NotEmpty  # With a mark, it holds part of another backup.
+        raise error("a backup goes only into an empty store, before any coordinator has run on it")
 
 
 async def _copy_guarded(store: Store, db: sqlite3.Connection, prefix: str, guard: str) -> None:

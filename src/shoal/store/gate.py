@@ -41,6 +41,7 @@ class Report(msgspec.Struct):
     voters: list[str] = []  # As its running mongod sees them.
     founding: bool = False  # A new store was asked for, and has not opened yet.
     forced: bool = False  # An operator said to go on with the members that answer.
+    moving_in: bool = False  # It has an embedded store to copy, before the new one may open.
 
 
 class Step(Enum):
@@ -110,6 +111,11 @@ def may_commit(reports: Reports) -> bool:
     """Whether a majority of the voters runs."""
     running = _running(reports)
     return any(2 * len(running.keys() & report.voters) > len(report.voters) for report in running.values())
+
+
+def may_open(reports: Reports, members: Collection[str]) -> bool:
+    """Whether a new store may let clients in."""
+    return all(name in reports and not reports[name].moving_in for name in members)
 
 
 def _must_stop(mine: Report, reports: Reports, members: Collection[str]) -> bool:

@@ -10,7 +10,9 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from shoal.addresses import bind_host
 from shoal.errors import BadInput
+from shoal.renewal import load_certificate
 from shoal.store.gate import Report, Reports
 from shoal.store.settings import MemberSettings
 
@@ -37,7 +39,9 @@ async def serve_gate(
     await runner.setup()
     try:
         tls = _tls(settings, ssl.Purpose.CLIENT_AUTH)
-        await web.TCPSite(runner, settings.listen, settings.address.gate_port, ssl_context=tls).start()
+        await web.TCPSite(
+            runner, bind_host(settings.listen), settings.address.gate_port, ssl_context=tls
+        ).start()
         yield
     finally:
         await runner.cleanup()
@@ -86,5 +90,5 @@ def _tls(settings: MemberSettings, purpose: ssl.Purpose) -> ssl.SSLContext | Non
     if settings.tls is None:
         return None
     context = ssl.create_default_context(purpose, cafile=settings.tls.authority)
-    context.load_cert_chain(settings.tls.certificate_and_key)
+    load_certificate(context, settings.tls.certificate_and_key, settings.tls.certificate_and_key)
     return context

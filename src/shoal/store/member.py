@@ -1,21 +1,25 @@
 """A member of the replica set: it takes the steps that the gate decides, and looks after its mongod."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar
 
 from bson import Timestamp
-from pymongo.errors import PyMongoError
+from pymongo.errors import OperationFailure, PyMongoError
 
-from shoal.store import gate
+from shoal import renewal
+from shoal.store import backup, gate
+from shoal.store.base import StoreAway
 from shoal.store.gate import Disk, Phase, Report, Reports, Step
 from shoal.store.gate_http import Gates, serve_gate
 from shoal.store.mongo import MongoStore, brief
-from shoal.store.mongod import BLAMELESS_EXITS, Mongod
+from shoal.store.mongod import Mongod, blames_data, explain_exit
 from shoal.store.replica_set import RECOVERING, REMOVED, SECONDARY, OwnMember, ReplicaSet
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, Address, MemberSettings, TlsFiles
 
@@ -39,11 +43,14 @@ T = TypeVar("T")
 
 def connect(settings: MemberSettings) -> MongoStore:
     """A client of the replica set, for members and other coordinators alike."""
+    return _log_in(settings, username=USER, password=settings.password("clients"))
+
+
+def _log_in(settings: MemberSettings, **login: str) -> MongoStore:
     hosts = ",".join(address.mongod for address in settings.members.values())
     return MongoStore(
         f"mongodb://{hosts}/{DATABASE}?replicaSet={REPLICA_SET}&authMechanism=SCRAM-SHA-256",
-        username=USER,
-        password=settings.password("clients"),
+        **login,
         **settings.tls_options(),
     )
 
@@ -83,6 +90,7 @@ class Member:
         self._noted = ("", 0.0)
         self._warn_at = time.monotonic() + USUAL_WAIT_S
         self._probe: Timestamp | None = None
+        self._looks = renewal.looks(settings.tls.certificate_and_key) if settings.tls else ()
         self._gates = Gates(settings)
         self._connect()
 
@@ -90,7 +98,7 @@ class Member:
         vigil = asyncio.create_task(self._mongod.kill_whenever_stopped())
         try:
             await self._mongod.end_orphan()
-            async with serve_gate(self._settings, lambda: self._report, self._force):
+            async with serve_gate(self._settings, self._current_report, self._force):
                 while True:
                     await _pause(await self._tick())
         finally:
@@ -102,12 +110,15 @@ class Member:
         """Take one step, and return how long to pause."""
         self._report.forced &= time.monotonic() - self._forced_at < FORCE_S
         reports = await self._gates.reports(self._settings.members.keys() - {self._name})
-        reports[self._name] = self._report
+        reports[self._name] = self._current_report()
         try:
             step = gate.next_step(self._name, reports, self._settings.members)
             await self._take(step, reports)
         except PyMongoError as error:
             self._note(f"the store member waits: {brief(error)}")
+            return TICK_S
+        except StoreAway as error:
+            self._note(f"the store member waits: {error}")
             return TICK_S
         except (MongodFailed, OSError) as error:
             await self._recover(error)
@@ -209,6 +220,7 @@ class Member:
         self._mongod.trim_log()
         self._report.forced &= not gate.may_commit(reports)
         self._report.voters = await self._own.voters()
+        await self._renew_certificate()
         state, durable, stranded = await self._own.standing()
         self._stranded_since = (self._stranded_since or time.monotonic()) if stranded else None
         if self._stranded_since and time.monotonic() - self._stranded_since > STRANDED_S:
@@ -226,9 +238,55 @@ class Member:
         elif self._name not in self._report.voters:
             if state == SECONDARY:
                 await self._regain_vote(durable)
-        elif not self._open and gate.may_commit(reports) and await self._set.open_to_clients():
+        elif not self._open and gate.may_commit(reports):
+            await self._open_to_clients(reports)
+
+    async def _open_to_clients(self, reports: Reports) -> None:
+        """A new store opens only once it is whole, and holds the embedded store that it succeeds."""
+        if await self._set.is_open():
+            self._retire_embedded()
             self._founding_mark.unlink(missing_ok=True)
             self._open, self._report.founding = True, False
+        elif await self._set.is_whole():
+            if self._embedded:
+                await self._move_in(self._embedded)
+            if gate.may_open(reports, self._settings.members):
+                await self._set.open_to_clients()
+
+    async def _move_in(self, embedded: Path) -> None:
+        password = self._settings.password("members")
+        store = _log_in(self._settings, username="__system", password=password, authSource="local")
+        try:
+            with contextlib.suppress(backup.NotEmpty):  # An earlier try got to its end.
+                log.info("copied %d records from %s", await backup.copy_into(store, embedded), embedded)
+        finally:
+            await store.close()
+        self._retire_embedded()
+
+    def _retire_embedded(self) -> None:
+        """So that it is never copied again, into a store that is founded later."""
+        if embedded := self._embedded:
+            for suffix in ("", "-wal", "-shm"):
+                with contextlib.suppress(FileNotFoundError):
+                    Path(f"{embedded}{suffix}").rename(f"{embedded}.moved{suffix}")
+
+    @property
+    def _embedded(self) -> Path | None:
+        path = self._settings.embedded
+        return path if path and path.exists() else None
+
+    def _current_report(self) -> Report:
+        self._report.moving_in = self._embedded is not None
+        return self._report
+
+    async def _renew_certificate(self) -> None:
+        if (
+            self._settings.tls
+            and (looks := renewal.looks(self._settings.tls.certificate_and_key)) != self._looks
+        ):
+            with contextlib.suppress(OperationFailure):  # It keeps the old one, and the roles log why.
+                await self._own.reload_certificate()
+            self._looks = looks
 
     async def _restart(self, cause: str) -> None:
         """Its disk cannot have been swapped meanwhile, so it keeps its vote and waits for nobody."""
@@ -249,8 +307,7 @@ class Member:
 
     async def _recover(self, error: Exception) -> None:
         self._note(f"the store member starts over: {error}", logging.ERROR)
-        code = self._mongod.exit_code
-        if code is not None and code not in BLAMELESS_EXITS and self._mongod.has_room:
+        if blames_data(self._mongod.exit_code) and self._mongod.has_room:
             self._crashed_at.append(time.monotonic())
         await self._stop()
 
@@ -273,7 +330,7 @@ class Member:
 
     def _check_alive(self) -> None:
         if (code := self._mongod.exit_code) is not None:
-            raise MongodFailed(f"mongod exited with status {code}; see {self._mongod.log_file}")
+            raise MongodFailed(f"{explain_exit(code)}; see {self._mongod.log_file}")
 
     def _connect(self) -> None:
         self._own = OwnMember(self._settings, self._settings.address.mongod_port)

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import re
+import ssl
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar
+from pathlib import Path
+from typing import Any, TypeVar, cast
 
 import pymongo
 from bson import ObjectId
@@ -12,6 +14,7 @@ from pymongo.errors import BulkWriteError, ConfigurationError, PyMongoError
 from pymongo.read_concern import ReadConcern
 
 from shoal.errors import BadInput
+from shoal.renewal import load_certificate
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
 from shoal.store.turns import Turns
 
@@ -32,6 +35,14 @@ Document = dict[str, Any]
 
 class Overtaken(Exception):
     """The record or the primary changed during an attempt."""
+
+
+def follow_certificate(client: pymongo.AsyncMongoClient[Document], options: dict[str, Any]) -> None:
+    """The driver reads its own certificate once, and has no public way to replace it."""
+    if path := options.get("tlsCertificateKeyFile"):
+        load_certificate(
+            cast(ssl.SSLContext, client.options.pool_options._ssl_context), Path(path), Path(path)
+        )
 
 
 class MongoStore:
@@ -60,6 +71,7 @@ class MongoStore:
             )
         except (ConfigurationError, ValueError, OSError) as error:
             raise BadInput(f"the store's URI or TLS files are unusable: {error}") from None
+        follow_certificate(self._client, options)
         database = self._client.get_default_database("shoal")
         self._records = database.get_collection("records", read_concern=ReadConcern("majority"))
         self._latest = self._records.with_options(read_concern=ReadConcern("linearizable"))

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import logging
 import os
+import platform
+import re
 import shutil
 import signal
 import socket
@@ -11,6 +13,7 @@ import time
 
 import psutil
 
+from shoal.addresses import EVERY_ADDRESS
 from shoal.errors import BadInput
 from shoal.store.settings import REPLICA_SET, MemberSettings
 
@@ -21,8 +24,10 @@ MAX_LOG_BYTES = 64 << 20
 STOP_PATIENCE_S = 10.0
 MAX_CLOCK_STEP_S = 3.0
 LOOK_S, MAX_STOPPED_LOOKS = 0.5, 10
-# Exits that say nothing about the data: asked to stop, killed, bad options, port in use.
-BLAMELESS_EXITS = {0, -signal.SIGTERM, -signal.SIGINT, -signal.SIGKILL, 1, 2, 48}
+# Exits that say nothing about the data: asked to stop, killed, a CPU without AVX, bad options, port in use.
+BLAMELESS_EXITS = {0, -signal.SIGTERM, -signal.SIGINT, -signal.SIGKILL, -signal.SIGILL, 1, 2, 48}
+# On these kernels the per-CPU caches of MongoDB 8's allocator crash it, and its later builds refuse to start.
+FIRST_BAD_KERNEL, FIRST_MENDED_KERNEL = (6, 19), (7, 0, 14)
 PARAMETERS = {
     # Without these two, a secondary keeps reading from a frozen primary for ten seconds.
     # With less, it gives up before heartbeats have shown the primary to be down, and picks it again.
@@ -44,6 +49,37 @@ def find_mongod() -> str:
             "`micromamba install -c conda-forge mongodb=8.0`, or from mongodb.com"
         )
     return program
+
+
+def is_bad_kernel(release: str) -> bool:
+    version = tuple(map(int, re.findall(r"\d+", release)[:3]))
+    return FIRST_BAD_KERNEL <= version < FIRST_MENDED_KERNEL
+
+
+def _on_bad_kernel() -> bool:
+    return platform.system() == "Linux" and is_bad_kernel(platform.release())
+
+
+def blames_data(exit_code: int | None) -> bool:
+    kernels_fault = exit_code == -signal.SIGSEGV and _on_bad_kernel()
+    return exit_code is not None and exit_code not in BLAMELESS_EXITS and not kernels_fault
+
+
+def explain_exit(exit_code: int) -> str:
+    cause = f"mongod exited with status {exit_code}"
+    if _on_bad_kernel():
+        return (
+            f"{cause}. MongoDB 8 may fail on Linux {platform.release()}: use 7.0.14 or later, or before 6.19"
+        )
+    return cause
+
+
+def environment() -> dict[str, str]:
+    """While glibc holds the restartable sequences, the allocator does without its per-CPU caches."""
+    if not _on_bad_kernel():
+        return dict(os.environ)
+    tunables = f"{os.environ.get('GLIBC_TUNABLES', '')}:glibc.pthread.rseq=1"
+    return os.environ | {"GLIBC_TUNABLES": tunables.lstrip(":")}
 
 
 def _clock_offset_s() -> float:
@@ -108,7 +144,7 @@ class Mongod:
         self._highest_offset_s = _clock_offset_s()
         with self.log_file.open("ab") as output:
             self._process = await asyncio.create_subprocess_exec(
-                self._program, *self._options(port), stdout=output, stderr=output
+                self._program, *self._options(port), stdout=output, stderr=output, env=environment()
             )
 
     async def stop(self) -> None:
@@ -145,7 +181,7 @@ class Mongod:
         memory_gb = psutil.virtual_memory().total / 2**30
         options = [
             f"--dbpath={self._data.resolve()}",
-            f"--bind_ip={settings.listen}",
+            "--bind_ip_all" if settings.listen == EVERY_ADDRESS else f"--bind_ip={settings.listen}",
             f"--port={port}",
             f"--replSet={REPLICA_SET}",
             f"--keyFile={self._key_file}",

@@ -9,7 +9,7 @@ from pymongo.errors import OperationFailure
 
 from shoal.errors import BadInput
 from shoal.store.gate import Disk, Plan
-from shoal.store.mongo import Document
+from shoal.store.mongo import Document, follow_certificate
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberSettings
 
 COMMAND_S = 3.0
@@ -49,6 +49,7 @@ class Admin:
             **settings.tls_options(),
             **options,
         )
+        follow_certificate(self._client, settings.tls_options())
         self._oplog = self._client.local["oplog.rs"]
 
     async def aclose(self) -> None:
@@ -106,6 +107,9 @@ class OwnMember(Admin):
             return Standing(REMOVED, Timestamp(0, 0))
         return Standing(status["myState"], status["optimes"]["durableOpTime"]["ts"], _is_stranded(status))
 
+    async def reload_certificate(self) -> None:
+        await self._client.admin.command("rotateCertificates")
+
     async def has_entry(self, time: Timestamp) -> bool:
         return await self._oplog.find_one({"ts": time}, ["ts"]) is not None
 
@@ -154,15 +158,19 @@ class ReplicaSet(Admin):
         votes = _votes(await self._committed_config())
         return all(state in (PRIMARY, SECONDARY) for state in states) and all(votes.values())
 
-    async def open_to_clients(self) -> bool:
-        """A new store gets its one user only once it is whole. Returns whether the user exists."""
-        database = self._client[DATABASE]
-        if (await database.command("usersInfo", USER))["users"]:
-            return True
-        if await self.is_whole():
-            password = self._settings.password("clients")
-            await database.command("createUser", USER, pwd=password, roles=["readWrite"])
-        return False
+    async def is_open(self) -> bool:
+        """Whether the clients' one user exists. Its password follows a rotation of the secret."""
+        users = (await self._client[DATABASE].command("usersInfo", USER))["users"]
+        if users and users[0].get("customData") != self._login()["customData"]:
+            await self._client[DATABASE].command("updateUser", USER, **self._login())
+        return bool(users)
+
+    async def open_to_clients(self) -> None:
+        await self._client[DATABASE].command("createUser", USER, roles=["readWrite"], **self._login())
+
+    def _login(self) -> Document:
+        password = self._settings.password
+        return {"pwd": password("clients"), "customData": {"mark": password("mark")}}
 
     async def _committed_config(self) -> Document:
         answer = await self._client.admin.command("replSetGetConfig", commitmentStatus=True)

@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from shoal.addresses import local_host
+
 REPLICA_SET = DATABASE = USER = "shoal"
 
 
@@ -47,6 +49,7 @@ class MemberSettings:
     bootstrap: bool = False
     cache_gb: float | None = None  # By default it follows the machine's memory.
     oplog_mb: int = 2048
+    embedded: Path | None = None  # A lone coordinator's store, with which a new replica set begins.
 
     @property
     def address(self) -> Address:
@@ -54,8 +57,7 @@ class MemberSettings:
 
     def local(self, port: int) -> Address:
         """Where this machine reaches a mongod of its own."""
-        host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(self.listen, self.listen)
-        return self.address._replace(host=host, mongod_port=port)
+        return self.address._replace(host=local_host(self.listen), mongod_port=port)
 
     def tls_options(self) -> dict[str, Any]:
         """As PyMongo takes them."""

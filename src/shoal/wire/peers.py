@@ -18,6 +18,8 @@ from typing import Any, cast
 
 import msgspec
 
+from shoal.addresses import bind_host
+
 log = logging.getLogger(__name__)
 
 TICK_S = 0.2
@@ -176,7 +178,7 @@ async def serve(
         return Link(accepts, on_message, _ignore, on_close, SERVER_PATIENCE_S, awaited_token=security.token)
 
     return await asyncio.get_running_loop().create_server(
-        accept, host, port, ssl=security.server_tls, reuse_address=True, backlog=1024
+        accept, bind_host(host), port, ssl=security.server_tls, reuse_address=True, backlog=1024
     )
 
 

@@ -9,6 +9,7 @@ from collections.abc import Callable, Mapping
 import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
+from shoal.addresses import EVERY_ADDRESS
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import MAX_FRAME_BYTES
 
@@ -133,7 +134,7 @@ async def serve(
         return Socket(lambda connection: accept(connection, connection.peer_address, forwarded))
 
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    listening = socket.create_server((host, port), family=family)
+    listening = socket.create_server((host, port), family=family, dualstack_ipv6=host == EVERY_ADDRESS)
     if sys.platform == "linux":
         # Otherwise a herd is accepted while it is still silent, and its handshakes then come all at once.
         listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HANDSHAKE_TIMEOUT_S))

@@ -1,0 +1,51 @@
+"""`shoal rotate`."""
+
+from pathlib import Path
+
+import click
+
+from shoal.cluster.rotation import renew_certificates, rotate
+from shoal.cluster.secrets import Secrets
+
+folder_argument = click.argument(
+    "folder", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path)
+)
+
+
+@click.group("rotate")
+def command() -> None:
+    """Replace a secret in DIR, the folder that `shoal init` or `shoal up` made.
+
+    Request ids, stored answers, API keys, devices' identities and credit all stay.
+    """
+
+
+@command.command("admin-key")
+@folder_argument
+def admin_key(folder: Path) -> None:
+    """Replace the admin key, with no restart."""
+    rotate(folder, Secrets.with_new_admin_key)
+    click.echo(f"The new key is in {folder / 'admin.key'}.")
+    click.echo("Copy each coordinator's `secret` to it. The old key ends there at once.")
+
+
+@command.command()
+@folder_argument
+def secret(folder: Path) -> None:
+    """Replace all that lets a coordinator in or checks a device, and the admin key."""
+    rotate(folder, Secrets.rotated)
+    click.echo(f"The new admin key is in {folder / 'admin.key'}.")
+    click.echo("Stop all coordinators, copy each one's `secret` to it, and start them.")
+
+
+@command.command()
+@folder_argument
+@click.option("--new-authority", is_flag=True, help="Also end the trust in every old certificate.")
+def certificates(folder: Path, new_authority: bool) -> None:
+    """Renew every coordinator's certificate."""
+    renew_certificates(folder, new_authority)
+    if new_authority:
+        click.echo("Stop all coordinators, copy each one's `coordinator.pem` and `ca.pem`, and start them.")
+        click.echo(f"Give the new {folder / 'ca.pem'} to users.")
+    else:
+        click.echo("Copy each coordinator's `coordinator.pem` to it. It needs no restart.")

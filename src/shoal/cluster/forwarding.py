@@ -1,0 +1,37 @@
+"""A device's address, when proxies or the cluster's own relay stand between."""
+
+import hmac
+from ipaddress import IPv4Address, IPv6Address, ip_address, ip_network
+
+Address = IPv4Address | IPv6Address
+
+
+class Forwarding:
+    def __init__(self, trusted_proxies: list[str], relay_secret: bytes | None) -> None:
+        self._proxies = [ip_network(proxy) for proxy in trusted_proxies]
+        self._relay_secret = relay_secret
+
+    def observe(self, peer: str, forwarded: str) -> Address:
+        """The last address on the way here that is not one of our own proxies."""
+        relayed, _, _ = forwarded.partition(";")
+        if self._relay_secret and forwarded.isascii() and hmac.compare_digest(forwarded, self.vouch(relayed)):
+            return _parse(relayed)
+        address = _parse(peer)
+        for hop in reversed(forwarded.split(",")):
+            if not any(address in proxy for proxy in self._proxies):
+                break
+            try:
+                address = _parse(hop.strip())
+            except ValueError:
+                break
+        return address
+
+    def vouch(self, address: str) -> str:
+        """An X-Forwarded-For that dispatchers believe, whoever brings it."""
+        assert self._relay_secret
+        return f"{address};{hmac.digest(self._relay_secret, address.encode(), 'sha256').hex()}"
+
+
+def _parse(text: str) -> Address:
+    address = ip_address(text)
+    return (address.ipv4_mapped or address) if isinstance(address, IPv6Address) else address

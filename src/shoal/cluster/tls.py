@@ -1,0 +1,63 @@
+"""A coordinator's TLS contexts, and the expiry of its certificates."""
+
+import ssl
+import time
+from functools import lru_cache
+from pathlib import Path
+
+from shoal import renewal
+from shoal.cluster.secrets import derive, read_private
+from shoal.cluster.settings import Settings
+from shoal.errors import BadInput
+from shoal.wire.peers import Security
+
+
+def peer_security(settings: Settings) -> Security:
+    token = derive(settings.secret_file, "peers")
+    if not settings.uses_tls:
+        return Security(token)
+    server = _server_context(settings.cert_file, settings.cert_file)
+    client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # The cluster's CA signs only coordinators, and they trust each other under any address.
+    client.check_hostname = False
+    try:
+        client.load_verify_locations(settings.ca_file)
+    except OSError as error:
+        raise BadInput(f"cannot use the CA certificate {settings.ca_file}: {error}") from None
+    return Security(token, server, client)
+
+
+def public_tls(settings: Settings) -> ssl.SSLContext | None:
+    if not settings.uses_tls:
+        return None
+    return _server_context(
+        settings.public_cert_file or settings.cert_file, settings.public_key_file or settings.cert_file
+    )
+
+
+def first_expiry(settings: Settings) -> tuple[float, Path] | None:
+    """The seconds that the shortest-lived certificate in use has left, and its file."""
+    paths = (settings.ca_file, settings.cert_file, settings.public_cert_file) if settings.uses_tls else ()
+    ends = [(end, path) for path in paths if path and (end := _expires_at(path, renewal.looks(path)))]
+    return min(((end - time.time(), path) for end, path in ends), default=None)
+
+
+@lru_cache(8)
+def _expires_at(path: Path, looks: object) -> float | None:
+    from cryptography import x509  # Slow to load, and most processes never ask.
+
+    try:
+        return x509.load_pem_x509_certificates(path.read_bytes())[0].not_valid_after_utc.timestamp()
+    except (OSError, ValueError):  # It may be half copied.
+        return None
+
+
+def _server_context(cert_file: Path | None, key_file: Path | None) -> ssl.SSLContext:
+    assert cert_file and key_file
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    read_private(key_file)
+    try:
+        renewal.load_certificate(context, cert_file, key_file)
+    except OSError as error:
+        raise BadInput(f"cannot use the certificate {cert_file} with the key {key_file}: {error}") from None
+    return context

@@ -1,0 +1,154 @@
+"""What operators do to a deployment keeps its request ids, API keys and credit."""
+
+import asyncio
+import shutil
+import socket
+import ssl
+from datetime import timedelta
+
+import aiohttp
+import pytest
+from cryptography import x509
+
+from shoal.cluster.certificates import make_certificate
+from shoal.cluster.secrets import ROTATING_PURPOSES, read_secrets, write_private
+from tests.cluster.sites import HOSTS, Site, shoal
+from tests.clusters import PATIENCE_S, chat_body, eventually, readiness_when
+
+pytestmark = pytest.mark.cluster
+UNSEEDED = chat_body(seed=None)
+
+
+@pytest.fixture
+def site(tmp_path):
+    with Site(tmp_path) as site:
+        yield site
+
+
+async def check_kept(site, key, answer, earned):
+    kept = await site.credits()
+    assert kept.keys() == earned.keys() and all(kept[device] >= earned[device] for device in earned)
+    assert await site.chat(key, UNSEEDED, "kept") == answer
+    with pytest.raises(AssertionError, match="id_reused"):
+        await site.chat(key, chat_body(5), "kept")
+
+
+def served_certificate(host, port):
+    return x509.load_pem_x509_certificate(ssl.get_server_certificate((host, port)).encode())
+
+
+async def test_one_host_grows_to_three_and_then_rotates_its_secrets(site):
+    site.init(HOSTS[0])
+    key = await site.found()
+    answer, earned = await site.chat(key, UNSEEDED, "kept"), await site.credits()
+
+    first_admin_key = (site.folder / "admin.key").read_text()
+    shoal("rotate", "admin-key", site.folder)
+    assert "ada" in site.admin("keys", "list")
+    for command in (("keys", "list"), ("model", "publish", site.root / "toy")):
+        assert "admin key" in site.admin(*command, key=first_admin_key, check=False)
+
+    assert "Stop c0" in site.init(*HOSTS[1:])
+    await site.stop()
+    await site.start("--bootstrap")
+    await check_kept(site, key, answer, earned)
+    await site.check_new_chat(key, 1)
+    assert not (site.folder / "c0" / "data" / "store.sqlite").exists()
+
+    await site.stop()
+    before = read_secrets(site.folder / "secret")
+    shoal("rotate", "secret", site.folder)
+    after = read_secrets(site.folder / "c2" / "secret")
+    assert all(after.derive(purpose) != before.derive(purpose) for purpose in (*ROTATING_PURPOSES, "admin"))
+    assert after.derive_recent("tickets") == [after.derive("tickets"), before.derive("tickets")]
+    await site.start()
+    await check_kept(site, key, answer, earned)
+    await site.check_new_chat(key, 2)
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+async def test_recovery_from_a_backup_serves_again_and_brings_no_revoked_key_back(site, hosts):
+    site.init(*HOSTS[:hosts])
+    key, revoked = await site.found(), site.admin("keys", "create", "eve")
+    answer, earned = await site.chat(key, UNSEEDED, "kept"), await site.credits()
+    backup, config = site.root / "backup", ("--config", site.configs[0])
+    shoal("store", "backup", backup, *config)
+    site.admin("keys", "revoke", "eve")
+    await site.stop()
+    for folder in site.folder.glob("*/data"):
+        shutil.rmtree(folder)
+
+    members = []
+    if hosts > 1:
+        members = [
+            site.run("serve", "store", "serve", "--bootstrap", "--config", each) for each in site.configs
+        ]
+        shoal("store", "status", "--wait", PATIENCE_S, *config)
+    assert "suspended: ada eve" in shoal("store", "restore", backup, "--yes", *config)
+    assert "suspended: eve" in shoal("store", "reinstate", "ada", *config)
+    await asyncio.gather(*(member.stop(PATIENCE_S) for member in members))
+    await site.start()
+    site.admin("model", "publish", site.root / "toy")
+
+    await check_kept(site, key, answer, earned)
+    await site.check_new_chat(key, 1)
+    with pytest.raises(AssertionError, match="invalid_api_key"):
+        await site.chat(revoked, chat_body(1), "revoked")
+
+
+async def test_another_version_takes_over_from_one_whose_files_are_lost(site):
+    site.init(HOSTS[0])
+    key = await site.found()
+    await site.stop()
+    shutil.rmtree(site.folder / "c0" / "data" / "library")
+    shutil.rmtree(site.root / "toy")
+    shoal("model", "toy", site.root / "toy", "--seed", 7)
+    await site.start()
+    await readiness_when(site.url, 503, site.ca)
+    site.admin("model", "publish", site.root / "toy")
+    await site.check_new_chat(key, 1)
+
+
+async def test_a_renewed_certificate_is_served_at_once_and_an_expired_one_is_announced(site):
+    site.init(*HOSTS)
+    key = await site.found()
+    ports = site.port, *range(site.port + 1, site.port + 9)
+    first = served_certificate(HOSTS[0], site.port)
+    assert first.not_valid_after_utc - first.not_valid_before_utc <= timedelta(days=825)
+
+    authority = site.ca.read_text(), (site.folder / "ca.key").read_text()
+    expired = make_certificate("c0", [HOSTS[0]], *authority, lifetime=timedelta(hours=-1))
+    write_private(site.folder / "c0" / "coordinator.pem", expired)
+    await eventually(lambda: "has expired" in site.coordinators[0].log.read_text())
+    async with aiohttp.ClientSession() as session, session.get(f"{site.url}/readyz", ssl=False) as response:
+        assert (response.status, "has expired" in await response.text()) == (503, True)
+
+    shoal("rotate", "certificates", site.folder)
+    renewed = x509.load_pem_x509_certificate((site.folder / "c0" / "coordinator.pem").read_bytes())
+    await eventually(lambda: all(served_certificate(HOSTS[0], port) == renewed for port in ports))
+    await site.check_new_chat(key, 1)
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="this machine has no IPv6")
+async def test_listening_on_every_address_takes_ipv4_too(site):
+    site.init(HOSTS[0], more=['listen="::"'])
+    await site.check_new_chat(await site.found(), 1)
+    for port in (site.port, *range(site.port + 3, site.port + 9)):
+        for host in ("127.0.0.1", "::1"):
+            socket.create_connection((host, port)).close()
+
+
+async def test_the_fronts_port_alone_gives_slices_and_reaches_dispatchers(site):
+    site.init(HOSTS[0], more=[f'origin_url="https://{HOSTS[0]}:{site.port + 5}/"'])
+    await site.check_new_chat(await site.found(), 1)
+    manifest = site.model.manifest
+    async with site.session() as session:
+        got = await session.get(
+            f"{site.url}/slices/{manifest.slices[0][0].hash}", headers={"Range": "bytes=9-"}
+        )
+        assert await got.read() == site.model.read(manifest.slices[0][0].hash)[9:]
+        assert (await session.get(f"{site.url}/slices/{manifest.ends.hash}")).status == 404
+        assert (await session.get(f"{site.url}/relay/{HOSTS[0]}:{site.port + 3}")).status == 404
+        async with session.ws_connect(f"{site.url}/relay/{HOSTS[0]}:{site.port + 6}") as relayed:
+            await relayed.send_bytes(b"no greeting")
+            assert (await relayed.receive(PATIENCE_S)).type is aiohttp.WSMsgType.BINARY
