@@ -94,7 +94,7 @@ def test_init_refuses_what_would_not_work(tmp_path):
     assert "leese_s" in refusal("init", tmp_path, "a.example", "--set", "leese_s=3")
     assert list(tmp_path.iterdir()) == []
     assert CliRunner().invoke(main, ["init", str(tmp_path), "a.example"]).exit_code == 0
-    assert "embedded store" in refusal("init", tmp_path, "b.example")
+    assert "a.example" in refusal("init", tmp_path, "a.example")
 
 
 def test_pinned_cores_go_to_dispatchers_and_then_to_engines_without_threads(tmp_path):

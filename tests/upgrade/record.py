@@ -1,0 +1,75 @@
+"""Packs a folder that `shoal up` has used, with what it answered, as a fixture for later releases.
+
+    PYTHONPATH=RELEASE/src python tests/upgrade/record.py COORDINATORS OUT.tar.xz
+
+It imports nothing of Shoal, so that it runs against any release.
+"""
+
+import json
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+# A replica set keeps its ports. These are below the ones that other tests search.
+UP = "from shoal.cluster import ports; ports.SEARCHED_PORTS = range({0}, {0} + 96); import shoal.__main__"
+BODY = {"messages": [{"role": "user", "content": "the deep blue sea"}], "max_tokens": 8}
+LEFT_OUT = "log", "mongod.log", "journal", "slices", "files"
+
+
+def call(url, body=None, **headers):
+    data = None if body is None else json.dumps(body).encode()
+    with urllib.request.urlopen(urllib.request.Request(url, data, headers), timeout=60) as response:
+        return json.load(response)
+
+
+def use(folder):
+    index = json.loads((folder / "cluster.json").read_text())
+    url, admin = index["coordinators"][0]["url"], f"Bearer {(folder / 'admin.key').read_text()}"
+    key = call(f"{url}/v1/accounts", {"name": "ada"}, Authorization=admin)["key"]
+    headers = {
+        "Authorization": f"Bearer {key}",
+        "Idempotency-Key": "kept",
+        "Content-Type": "application/json",
+    }
+    reply = call(f"{url}/v1/chat/completions", BODY, **headers)
+    time.sleep(4)  # For the credit to be committed.
+    return {
+        "body": BODY,
+        "headers": headers,
+        "reply": [
+            reply["system_fingerprint"],
+            reply["choices"][0]["message"]["content"],
+            reply["shoal"]["logits_digest"],
+        ],
+        "credits": call(f"{url}/v1/credits")["credits"],
+        "workers": [worker["id"] for worker in index["workers"]],
+    }
+
+
+def keep(entry):
+    """The test makes the toy's files again."""
+    return None if Path(entry.name).name in LEFT_OUT else entry.replace(uname="", gname="", deep=False)
+
+
+def main(coordinators, out):
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        options = "--dir", name, "--port", "0", "--workers", "3", "--coordinators", coordinators
+        script = UP.format(8600 + 100 * int(coordinators))
+        with subprocess.Popen([sys.executable, "-c", script, "up", *options]) as up:
+            try:
+                while up.poll() is None and not (folder / "cluster.json").exists():
+                    time.sleep(0.1)
+                (folder / "recorded.json").write_text(json.dumps(use(folder)))
+            finally:
+                up.terminate()
+        with tarfile.open(out, "w:xz") as archive:
+            archive.add(folder, ".", filter=keep)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,46 @@
+"""A folder that an earlier release's `shoal up` used goes on with its answers, ids, keys and credit."""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from shoal.model.toy import make_toy
+from tests.clusters import Cluster, chat, chat_body
+
+pytestmark = pytest.mark.cluster
+
+
+def unpack(archive, folder):
+    with tarfile.open(archive) as packed:
+        packed.extractall(folder, filter="data")
+    model = make_toy(folder / "model")  # It refuses if the manifest there is another's.
+    for library in folder.glob("c*/data/library"):
+        shutil.copytree(model.files, library / "files")
+        (library / "files" / model.version).write_bytes(model.manifest_bytes)
+    choices = json.loads((folder / "choices.json").read_text())
+    (folder / "choices.json").write_text(json.dumps(choices | {"model_dir": str(folder / "model")}))
+    return json.loads((folder / "recorded.json").read_text())
+
+
+@pytest.mark.parametrize(
+    "archive", sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name
+)
+async def test_it_resumes(tmp_path, archive):
+    recorded = unpack(archive, tmp_path)
+    keys = {path: path.read_bytes()[32:] for path in tmp_path.glob("c*/data/library/keys/*")}
+    with Cluster(tmp_path) as cluster:
+        assert [worker["id"] for worker in cluster.workers] == recorded["workers"]
+        async with aiohttp.ClientSession() as session, session.get(f"{cluster.url}/v1/credits") as response:
+            credits = (await response.json())["credits"]
+        assert recorded["credits"] and credits.keys() <= set(recorded["workers"])
+        assert all(credits[device] >= pieces for device, pieces in recorded["credits"].items())
+        for url in cluster.urls:
+            assert list(await chat(url, recorded["body"], recorded["headers"])) == recorded["reply"]
+            with pytest.raises(AssertionError, match="id_reused"):
+                await chat(url, chat_body(1), recorded["headers"])
+            assert await chat(url, chat_body(1)) == cluster.expected(chat_body(1))
+    assert keys and all(path.read_bytes()[32:] == content for path, content in keys.items())
