@@ -52,7 +52,7 @@ class Heartbeat:
         return Member(
             coordinator=Coordinator(
                 settings.name,
-                settings.url if settings.count("front") else "",
+                (settings.front_url or settings.url).rstrip("/") if settings.count("front") else "",
                 (settings.origin_url or own_origin_url).rstrip("/"),
             ),
             address=Address(settings.peer_host, settings.first_port),

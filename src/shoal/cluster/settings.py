@@ -76,6 +76,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     cells_per_layer: Count = 1
     origin_gbit: Positive = 10.0
     origin_url: str | None = None
+    front_url: str | None = None
     kv_cache_gb: Positive = 2.0
     engine_threads: Count = 1
     pinned_cores: list[Annotated[int, Meta(ge=0)]] = []
@@ -91,8 +92,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             )
         if bool(self.public_cert_file) != bool(self.public_key_file):
             raise ValueError("`public_cert_file` and `public_key_file` go together")
-        if self.origin_url and not re.fullmatch(r"https?://[^\s?#/][^\s?#]*", self.origin_url):
-            raise ValueError("`origin_url` begins with http:// or https://, and has no query")
+        for key, url in (("origin_url", self.origin_url), ("front_url", self.front_url)):
+            if url and not re.fullmatch(r"https?://[^\s?#/][^\s?#]*", url):
+                raise ValueError(f"`{key}` begins with http:// or https://, and has no query")
         if self.store_members and self.store_uri:
             raise ValueError("give `store_members` or `store_uri`, not both")
         if len(self.store_members) > STORE_MEMBERS:

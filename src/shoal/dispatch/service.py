@@ -56,7 +56,9 @@ class Service:
     def __init__(self, role: Role, dispatcher: Dispatcher) -> None:
         self._role, self._dispatcher = role, dispatcher
         self._addresses: Counter[Address] = Counter()
-        self._domains = Domains(role.settings.trusted_proxies, role.settings.prefix_table)
+        self._domains = Domains(
+            role.settings.trusted_proxies, role.settings.prefix_table, role.secret("relay")
+        )
         self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_DESCRIPTORS
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(0, self._on_timer)
@@ -123,7 +125,13 @@ async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy =
     writer = CreditWriter(role.open_store())
     venue = Venue(settings.public_url("ws", role.public_port), role.secret("cluster id"))
     dispatcher = Dispatcher(
-        writer, keyring, [role.secret("tickets")], venue, settings.lease_s, rules or Rules(), make_policy
+        writer,
+        keyring,
+        role.recent_secrets("tickets"),
+        venue,
+        settings.lease_s,
+        rules or Rules(),
+        make_policy,
     )
     service = Service(role, dispatcher)
     role.follow_map(service.on_map)
