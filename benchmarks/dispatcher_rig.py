@@ -13,9 +13,9 @@ from typing import NamedTuple
 import psutil
 
 from shoal.cluster import secrets
-from shoal.cluster.deployment import add_coordinators
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_for_status, wait_until_ready
 from shoal.cluster.publishing import publish
+from shoal.cluster.site.deployment import add_coordinators
 from shoal.cluster.tls import peer_security
 from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.proof import Checker, mix

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import psutil
 
-from shoal.cluster.certificates import make_authority, make_certificate
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.cluster.publishing import publish
 from shoal.cluster.secrets import new_secret, write_private
+from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.model.toy import make_toy
 
 

@@ -2,14 +2,14 @@
 
 import shutil
 
-from shoal.cluster import origin
+from shoal.cluster.origin import service
 from shoal.cluster.role import run_role
 
 
 async def main(role):
     real, mark = shutil.disk_usage, role.settings.dir / "full"
     shutil.disk_usage = lambda path: real(path)._replace(free=0) if mark.exists() else real(path)
-    await origin.main(role)
+    await service.main(role)
 
 
 run_role("origin", main)

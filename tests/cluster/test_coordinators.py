@@ -10,8 +10,8 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from shoal.cluster.depot import hash_file
 from shoal.cluster.local import LocalCoordinator, plan_coordinator
+from shoal.cluster.origin.depot import hash_file
 from shoal.cluster.publishing import publish
 from shoal.cluster.secrets import read_private
 from shoal.cluster.settings import load_settings

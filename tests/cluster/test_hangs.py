@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from shoal.cluster import vigil
+from shoal.cluster.process import vigil
 from shoal.cluster.publishing import publish
 from shoal.model.format import Model
 from shoal.model.toy import vary_toy

@@ -10,8 +10,8 @@ import aiohttp
 import pytest
 from cryptography import x509
 
-from shoal.cluster.certificates import make_certificate
 from shoal.cluster.secrets import ROTATING_PURPOSES, read_secrets, write_private
+from shoal.cluster.site.certificates import make_certificate
 from tests.cluster.sites import HOSTS, Site, shoal
 from tests.clusters import PATIENCE_S, chat_body, eventually, readiness_when
 

@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from shoal.cluster.planner import FIRST_STATE, Planner
 from shoal.cluster.settings import Address, Settings
 from shoal.cluster.state import Member
+from shoal.cluster.steward.planner import FIRST_STATE, Planner
 from shoal.wire.cluster_map import Coordinator, Process
 
 NAMES = ("a", "b", "c")

@@ -6,8 +6,8 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from shoal.cluster.depot import Depot, Interrupted, hash_file
 from shoal.cluster.library import Library
+from shoal.cluster.origin.depot import Depot, Interrupted, hash_file
 from shoal.cluster.publishing import publish
 from shoal.errors import BadInput
 from shoal.model.format import Model

@@ -10,10 +10,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
-from shoal.cluster import keeper
-from shoal.cluster.depot import DAY_S, Depot
 from shoal.cluster.library import Library
-from shoal.cluster.retired_keys import RetiredKeys
+from shoal.cluster.origin import keeper
+from shoal.cluster.origin.depot import DAY_S, Depot
+from shoal.cluster.origin.retired_keys import RetiredKeys
 from shoal.cluster.secrets import derive
 from tests.clusters import eventually
 

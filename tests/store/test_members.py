@@ -11,8 +11,8 @@ import psutil
 import pytest
 from pymongo.errors import OperationFailure
 
-from shoal.cluster.certificates import make_authority, make_certificate
 from shoal.cluster.ports import reserve_ports
+from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.errors import BadInput
 from shoal.store import mongod, repairs
 from shoal.store.base import StoreAway

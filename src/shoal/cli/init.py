@@ -4,8 +4,8 @@ from pathlib import Path
 
 import click
 
-from shoal.cluster.deployment import add_coordinators, coordinators_in
 from shoal.cluster.settings import parse_assignments
+from shoal.cluster.site.deployment import add_coordinators, coordinators_in
 
 
 @click.command()

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import click
 
-from shoal.cluster.rotation import renew_certificates, rotate
 from shoal.cluster.secrets import Secrets
+from shoal.cluster.site.rotation import renew_certificates, rotate
 
 folder_argument = click.argument(
     "folder", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path)

@@ -9,7 +9,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from shoal.cluster.depot import CHUNK_BYTES
+from shoal.cluster.origin.depot import CHUNK_BYTES
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.wire.tls import client_context

@@ -11,8 +11,8 @@ import aiohttp
 from aiohttp import web
 
 from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.origin.slice_routes import FILE, send_file
 from shoal.cluster.role import Role
-from shoal.cluster.slice_routes import FILE, send_file
 from shoal.wire.cluster_map import Process
 from shoal.wire.frames import MAX_FRAME_BYTES
 

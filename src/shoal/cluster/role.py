@@ -21,15 +21,15 @@ import psutil
 import uvloop
 
 from shoal.cluster import secrets, tls
-from shoal.cluster.fitness import cluster_obstacle
 from shoal.cluster.library import Library
-from shoal.cluster.logs import start_logging
+from shoal.cluster.process.fitness import cluster_obstacle
+from shoal.cluster.process.logs import start_logging
+from shoal.cluster.process.steward_link import News, StewardLink
+from shoal.cluster.process.versions import Versions
+from shoal.cluster.process.vigil import pulse_forever
 from shoal.cluster.settings import Kind, load_settings
 from shoal.cluster.state import STATE_KEY, Confirmed, Follow, Metrics, State, Uncovered, View
-from shoal.cluster.steward_link import News, StewardLink
 from shoal.cluster.stores import open_store
-from shoal.cluster.versions import Versions
-from shoal.cluster.vigil import pulse_forever
 from shoal.cores import pin_to
 from shoal.renewal import renew_forever
 from shoal.store.base import Store, StoreAway

@@ -16,11 +16,11 @@ from typing import IO
 
 from shoal.cluster import secrets, tls
 from shoal.cluster.library import Library
-from shoal.cluster.logs import start_logging
 from shoal.cluster.ports import check_free
+from shoal.cluster.process.logs import start_logging
+from shoal.cluster.process.vigil import until_hung
 from shoal.cluster.settings import Kind, Settings, load_settings
 from shoal.cluster.stores import open_store
-from shoal.cluster.vigil import until_hung
 from shoal.cores import check_pinnable
 from shoal.errors import BadInput
 from shoal.store.mongod import find_mongod

@@ -9,8 +9,8 @@ from functools import partial
 
 import numpy as np
 
-from shoal.cluster import steward
 from shoal.cluster.role import run_role
+from shoal.cluster.steward import service as steward
 from shoal.market.catalogue import Offering
 from shoal.market.devices import Device
 from shoal.market.market import Market

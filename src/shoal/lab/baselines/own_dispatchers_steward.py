@@ -5,8 +5,9 @@ It goes with `own_dispatchers_engine`.
 
 from collections.abc import Sequence
 
-from shoal.cluster import placement, steward
+from shoal.cluster import placement
 from shoal.cluster.role import run_role
+from shoal.cluster.steward import service as steward
 from shoal.wire.cluster_map import Cell, Process
 
 

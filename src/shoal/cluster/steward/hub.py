@@ -8,10 +8,10 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from shoal.cluster.process.steward_link import News, StewardLink
 from shoal.cluster.role import Role
 from shoal.cluster.settings import STEWARD, WORKING_KINDS, Address
 from shoal.cluster.state import Answer, Ask, Confirmed, Follow, Metrics, State, ToSteward, Uncovered, View
-from shoal.cluster.steward_link import News, StewardLink
 from shoal.wire.peers import Link, serve
 
 METRICS_KEPT_S = 3.0

@@ -13,8 +13,8 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from shoal.cluster.depot import DAY_S
 from shoal.cluster.library import Library
+from shoal.cluster.origin.depot import DAY_S
 
 Ages = dict[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")], float]  # Clocks may differ.
 

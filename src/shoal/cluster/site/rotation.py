@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from shoal.cluster.deployment import coordinators_in, write_authority, write_certificate
 from shoal.cluster.secrets import Secrets, read_secrets, write_private
 from shoal.cluster.settings import Settings
+from shoal.cluster.site.deployment import coordinators_in, write_authority, write_certificate
 from shoal.errors import BadInput
 
 

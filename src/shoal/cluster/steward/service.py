@@ -9,11 +9,11 @@ from typing import Any
 
 import msgspec
 
-from shoal.cluster.heartbeat import Heartbeat
-from shoal.cluster.hub import Hub
-from shoal.cluster.leader import Leader
-from shoal.cluster.role import Role, run_role
+from shoal.cluster.role import Role
 from shoal.cluster.state import STATE_KEY, State, round_s
+from shoal.cluster.steward.heartbeat import Heartbeat
+from shoal.cluster.steward.hub import Hub
+from shoal.cluster.steward.leader import Leader
 from shoal.cluster.tls import first_expiry
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
@@ -186,7 +186,3 @@ class Steward:
 
 async def main(role: Role, market_factory: Callable[..., Market] = Market) -> None:
     await Steward(role, market_factory).run()
-
-
-if __name__ == "__main__":
-    run_role("steward", main)

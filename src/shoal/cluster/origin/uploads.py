@@ -1,7 +1,6 @@
-"""The origin: slices for the public, every file for peers, and the door for publishing."""
+"""The origin's door for publishing."""
 
 import asyncio
-import contextlib
 import hmac
 from collections.abc import Callable
 
@@ -9,13 +8,12 @@ import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from shoal.addresses import bind_host
-from shoal.cluster.depot import CHUNK_BYTES, Depot, Interrupted
-from shoal.cluster.keeper import Keeper
-from shoal.cluster.role import Role, run_role
+from shoal.cluster.origin.depot import CHUNK_BYTES, Depot, Interrupted
+from shoal.cluster.origin.keeper import Keeper
+from shoal.cluster.origin.slice_routes import FILE
+from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
-from shoal.cluster.slice_routes import CORS, FILE, send_file
-from shoal.cluster.state import WANTED_KEY, Follow, overwrite
+from shoal.cluster.state import WANTED_KEY, overwrite
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest
 from shoal.model.text.tokenizer import Text
@@ -23,17 +21,15 @@ from shoal.model.trunk.weights import Weights
 from shoal.store.base import StoreAway
 
 VERSION = "{version:[0-9a-f]{64}}"
-PEER_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=5)
-SHUTDOWN_S = 0.5  # Transfers resume elsewhere.
 
 
-class Publishing:
+class Uploads:
     """Three PUTs: `<version>` offers a manifest, `<version>/<file>` a file, `<version>/wanted` commits."""
 
     def __init__(self, role: Role, depot: Depot, keeper: Keeper) -> None:
         self._depot, self._keeper, self._store = depot, keeper, role.open_store()
         guard = (
-            _require(lambda: admin_key(role.settings), "the admin key")
+            require_key(lambda: admin_key(role.settings), "the admin key")
             if role.settings.needs_keys
             else _refuse_pages
         )
@@ -85,7 +81,7 @@ class Publishing:
             raise Interrupted("send the manifest first") from None
 
 
-def _require(key: Callable[[], str], name: str) -> Middleware:
+def require_key(key: Callable[[], str], name: str) -> Middleware:
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
         given = request.headers.get("Authorization", "")
@@ -114,48 +110,3 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
         raise web.HTTPServiceUnavailable(text=str(error)) from None
     except OSError as error:
         raise web.HTTPInsufficientStorage(text=f"cannot write the model: {error}") from None
-
-
-def _file_server(role: Role, may_send: Callable[[str], bool], *guards: Middleware) -> web.Application:
-    async def send(request: web.Request) -> web.StreamResponse:
-        name = request.match_info["file"]
-        return send_file(role.library.files / name, may_send(name))
-
-    async def allow(request: web.Request) -> web.Response:
-        return web.Response(headers=CORS)
-
-    app = web.Application(middlewares=guards)
-    app.add_routes([web.get(f"/{FILE}", send), web.options(f"/{FILE}", allow)])
-    return app
-
-
-async def main(role: Role) -> None:
-    peer_key = role.secret("files").hex()
-    async with contextlib.AsyncExitStack() as stack:
-        session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=role.security.client_tls or True),
-            headers={"Authorization": f"Bearer {peer_key}"},
-            timeout=PEER_TIMEOUT,
-        )
-        depot = Depot(role.library)
-        keeper = Keeper(role, depot, await stack.enter_async_context(session))
-        public = _file_server(role, keeper.is_slice)
-        public.add_subapp("/publish", Publishing(role, depot, keeper).app)
-        private = _file_server(role, lambda _: True, _require(lambda: peer_key, "the cluster's secret"))
-        private.add_routes(keeper.retired_keys.routes())
-        for app, port, tls in (
-            (public, role.public_port, role.public_tls),
-            (private, role.peer_port, role.security.server_tls),
-        ):
-            runner = web.AppRunner(app, access_log=None, shutdown_timeout=SHUTDOWN_S)
-            await runner.setup()
-            stack.push_async_callback(runner.cleanup)
-            await web.TCPSite(
-                runner, bind_host(role.settings.listen), port, ssl_context=tls, backlog=1024
-            ).start()
-        stack.callback(role.dial_steward(Follow("state"), keeper.hear).close)
-        await keeper.run()
-
-
-if __name__ == "__main__":
-    run_role("origin", main)

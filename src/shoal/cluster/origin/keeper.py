@@ -9,12 +9,12 @@ import time
 import aiohttp
 import msgspec
 
-from shoal.cluster.depot import CHUNK_BYTES, DAY_S, Depot, Interrupted, ShortOfDisk
-from shoal.cluster.retired_keys import RetiredKeys
+from shoal.cluster.origin.depot import CHUNK_BYTES, DAY_S, Depot, Interrupted, ShortOfDisk
+from shoal.cluster.origin.retired_keys import RetiredKeys
+from shoal.cluster.process.steward_link import News
 from shoal.cluster.role import Role
 from shoal.cluster.settings import ORIGIN_PEERS, make_url
 from shoal.cluster.state import MISSING_DISK_METRIC, State
-from shoal.cluster.steward_link import News
 from shoal.errors import BadInput
 from shoal.model.experts.proof import Checker
 from shoal.model.experts.slices import Slice

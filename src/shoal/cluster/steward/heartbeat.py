@@ -5,10 +5,10 @@ from functools import partial
 
 import msgspec
 
-from shoal.cluster.hub import Hub
 from shoal.cluster.role import Role
 from shoal.cluster.settings import WORKING_KINDS, Address, Kind, load_settings
 from shoal.cluster.state import MEMBERS_PREFIX, MISSING_DISK_METRIC, Member, State, overwrite
+from shoal.cluster.steward.hub import Hub
 from shoal.errors import BadInput
 from shoal.store.base import Store
 from shoal.wire.chat_messages import FromEngine, Load, Watch

@@ -8,9 +8,9 @@ from typing import Any
 
 import msgspec
 
-from shoal.cluster.planner import FIRST_STATE, Planner
 from shoal.cluster.role import Role
 from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, WANTED_KEY, Member, State, round_s
+from shoal.cluster.steward.planner import FIRST_STATE, Planner
 from shoal.ledger.folding import fold_forever
 from shoal.market.service import MarketService
 from shoal.model.format import Manifest

@@ -5,10 +5,10 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from shoal.cluster import placement
-from shoal.cluster.membership import Roster
 from shoal.cluster.rollout import Rollout
 from shoal.cluster.settings import Settings
 from shoal.cluster.state import Member, State
+from shoal.cluster.steward.membership import Roster
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
 
 # How long devices get to dial a cell's new dispatcher, and prove their slices there, before the next step.

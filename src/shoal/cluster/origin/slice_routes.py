@@ -4,7 +4,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from shoal.cluster.depot import CHUNK_BYTES
+from shoal.cluster.origin.depot import CHUNK_BYTES
 
 FILE = "{file:[0-9a-f]{64}}"
 CORS = {

@@ -12,8 +12,8 @@ import msgspec
 import tomli_w
 
 from shoal.cluster import secrets
-from shoal.cluster.certificates import make_authority, make_certificate
 from shoal.cluster.settings import STORE_MEMBERS, Address, Settings, load_settings, parse_settings
+from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.errors import BadInput
 
 DATA_DIR = "/var/lib/shoal"

@@ -1,0 +1,1 @@
+"""The operator's folder of settings, secrets and certificates."""
