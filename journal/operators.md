@@ -1,0 +1,24 @@
+# Restores, rotation and growth
+
+**Revoked keys.** A backup cannot know of later revocations. A journal of them on each coordinator's disk would keep good
+keys working, but the restore that matters follows the loss of those disks, and with several fronts nothing proves that the
+journals are complete. So a restore suspends every key, and the operator names those to reinstate. A rewritten account
+record drops the suspended hash, so a later revocation is final.
+
+**Rotation.** One secret gave both names (request ids' hashes, seeds, seals, the cluster's id) and powers (passwords, check
+keys, tickets). Sealing every record again under a new secret is impossible, since answers are under keys that only the
+request gives. So names keep the founding secret, and powers take the current one. A rolling rotation would need every link
+to accept two tokens and three rounds of restarts, so all coordinators stop once instead. The admin key is read at each use.
+
+**Growth.** Backup and restore already moved SQLite into MongoDB, but take five steps and now suspend keys. Instead the
+member that has a `store.sqlite` says so in its gate's report, and the clients' user is not made until it has copied the file.
+
+**Port 443.** Sending every device through the front would put the fleet's traffic on one Python process, and a TLS
+connection cannot be handed to a dispatcher once its path is known. So only devices that reach no other port are relayed.
+
+**Certificates.** A second, ten-year certificate for peers would have spared reloading in mongod and its driver, but doubles
+what operators handle. One certificate of 820 days is reloaded everywhere. PyMongo has no public way, so its context is reached
+through a private attribute.
+
+**The prefix table.** PREFIX_FIGURES
+A compiled cache would start faster still, but is one more file that can be stale or damaged.
