@@ -38,3 +38,15 @@ def test_a_bad_line_is_named(tmp_path, line):
     (tmp_path / "table").write_text(f"10.0.0.0/8 1\n\n{line}\n")
     with pytest.raises(BadInput, match="line 3"):
         PrefixTable(tmp_path / "table")
+
+
+def test_the_cache_follows_the_table_and_outlives_damage(tmp_path):
+    table, cache, address = tmp_path / "table", tmp_path / "cache.npz", ip_address("10.1.2.3")
+    for number in (1, 2):
+        table.write_text(f"10.0.0.0/8 {number}\n")
+        assert PrefixTable(table, cache).network(address) == f"AS{number}"
+    whole, inode = cache.read_bytes(), cache.stat().st_ino
+    assert (PrefixTable(table, cache).network(address), cache.stat().st_ino) == ("AS2", inode)
+    for damaged in (b"", whole[:-40], whole.replace(b"\x0a\0\0\0", b"\x0b\0\0\0")):
+        cache.write_bytes(damaged)
+        assert PrefixTable(table, cache).network(address) == "AS2"

@@ -21,5 +21,5 @@ def command(config: Path, bootstrap: bool) -> None:
     """
     settings = load_settings(config)
     if settings.count("dispatcher"):  # A bad table would otherwise crash each of them, over and over.
-        Domains(settings.trusted_proxies, settings.prefix_table)
+        Domains(settings.trusted_proxies, settings.prefix_table, data_dir=settings.dir)
     supervise(config, bootstrap)

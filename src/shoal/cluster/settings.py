@@ -13,6 +13,7 @@ import tomli_w
 from msgspec import Meta
 
 from shoal.addresses import local_host
+from shoal.cluster.process.memory import usable_memory_bytes
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 
@@ -28,6 +29,7 @@ Positive = Annotated[float, Meta(gt=0, le=1e9)]
 # public ports are one range. The dispatchers' and the engines' peer ports come last.
 MONGOD, GATE, STEWARD, ORIGIN_PEERS, ORIGIN = range(5)
 STORE_MEMBERS = 3
+KV_CACHE_SHARE, MIN_KV_CACHE_BYTES = 1 / 3, 2 * 10**9
 
 
 class Address(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -77,7 +79,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     origin_gbit: Positive = 10.0
     origin_url: str | None = None
     front_url: str | None = None
-    kv_cache_gb: Positive = 2.0
+    kv_cache_gb: Positive | None = None
+    drafter: Path | None = None
     engine_threads: Count = 1
     pinned_cores: list[Annotated[int, Meta(ge=0)]] = []
     log_level: Literal["debug", "info", "warning", "error"] = "info"
@@ -128,6 +131,14 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def ports(self) -> range:
         """Every port but the front's."""
         return range(self.first_port, self.peer_port("engine", self.count("engine")))
+
+    @property
+    def kv_cache_bytes(self) -> int:
+        """For each engine. A coordinator that takes part of the machine's cores takes as much of its memory."""
+        if self.kv_cache_gb:
+            return int(self.kv_cache_gb * 1e9)
+        own_bytes = usable_memory_bytes() * min(self.cores / usable_cores(), 1)
+        return max(MIN_KV_CACHE_BYTES, int(KV_CACHE_SHARE * own_bytes / max(self.count("engine"), 1)))
 
     @property
     def library_dir(self) -> Path:

@@ -13,10 +13,15 @@ DEFAULT_PREFIX_BITS = {4: 16, 6: 32}
 
 class Domains:
     def __init__(
-        self, trusted_proxies: list[str], prefix_table: Path | None, relay_secret: bytes | None = None
+        self,
+        trusted_proxies: list[str],
+        prefix_table: Path | None,
+        relay_secret: bytes | None = None,
+        data_dir: Path | None = None,
     ) -> None:
         self.observe = Forwarding(trusted_proxies, relay_secret).observe
-        self._table = PrefixTable(prefix_table) if prefix_table else None
+        cache = data_dir / "prefixes.npz" if data_dir else None
+        self._table = PrefixTable(prefix_table, cache) if prefix_table else None
 
     def domain(self, address: Address) -> str:
         if self._table and (network := self._table.network(address)):

@@ -1,85 +1,109 @@
 """Which network announces an address. A table of the whole internet has over a million prefixes."""
 
 import codecs
+import contextlib
+import hashlib
+import os
 import socket
+import zipfile
 from array import array
 from collections import defaultdict
+from collections.abc import Iterator
 from ipaddress import IPv4Address, IPv6Address
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 
-
-class _Prefixes:
-    """Those of one IP version and one length, in arrays: objects would take twenty times the memory."""
-
-    def __init__(self) -> None:
-        self.packed, self.networks, self.lines = bytearray(), array("I"), array("I")
-
-    def sort(self, width: int, length: int) -> int | None:
-        """Returns the line of a prefix that has bits set beyond its length, if there is one."""
-        octets = np.frombuffer(self.packed, np.uint8).reshape(-1, width)
-        beyond = np.packbits(np.arange(8 * width) >= length)
-        if (wrong := (octets & beyond).any(axis=1)).any():
-            return self.lines[int(wrong.argmax())]
-        starts = np.frombuffer(self.packed, f"S{width}")
-        order = starts.argsort(kind="stable")
-        self._starts, self._networks = starts[order], np.asarray(self.networks)[order]
-        del self.packed, self.networks, self.lines
-        return None
-
-    def find(self, start: bytes) -> int | None:
-        """Of equal prefixes, the last in the file counts."""
-        first, end = (int(self._starts.searchsorted(start, side)) for side in ("left", "right"))
-        return int(self._networks[end - 1]) if end > first else None
+# `names`, and for each group of prefixes its sorted `starts GROUP` and their `networks GROUP`, which
+# are indices of names. A group is an address's bits and a prefix's length, as in "32/24".
+Compiled = dict[str, NDArray[Any]]
 
 
 class PrefixTable:
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        # By the address's width in bytes, and the prefix's length.
-        self._prefixes: dict[tuple[int, int], _Prefixes] = defaultdict(_Prefixes)
-        self._names = self._read()
-        self._prefixes = dict(sorted(self._prefixes.items(), reverse=True))
-        for (width, length), prefixes in self._prefixes.items():
-            if line := prefixes.sort(width, length):
-                raise self._refusal(line, "it has host bits set")
+    def __init__(self, path: Path, cache: Path | None = None) -> None:
+        """Parsing takes seconds, so its result is kept in the file `cache` while the table is the same."""
+        self._arrays = _compile_once(path, cache) if cache else _compile(path)
+        groups = (key.removeprefix("starts ") for key in self._arrays if key.startswith("starts "))
+        self._groups = sorted((tuple(map(int, group.split("/"))) for group in groups), reverse=True)
 
     def network(self, address: IPv4Address | IPv6Address) -> str | None:
-        """Of the longest prefix that holds the address."""
-        for (width, length), prefixes in self._prefixes.items():
-            if 8 * width == address.max_prefixlen:
-                host_bits = address.max_prefixlen - length
-                found = prefixes.find((int(address) >> host_bits << host_bits).to_bytes(width))
-                if found is not None:
-                    name = self._names[found]
-                    return f"AS{name}" if name.isdigit() else name
+        """Of the longest prefix that holds the address. Of equal ones, the last in the file counts."""
+        for bits, length in self._groups:
+            if bits != address.max_prefixlen:
+                continue
+            start = (int(address) >> (bits - length) << (bits - length)).to_bytes(bits // 8)
+            starts = self._arrays[f"starts {bits}/{length}"]
+            end = starts.searchsorted(start, "right")
+            if end > starts.searchsorted(start, "left"):
+                name = str(self._arrays["names"][self._arrays[f"networks {bits}/{length}"][end - 1]])
+                return f"AS{name}" if name.isdigit() else name
         return None
 
-    def _read(self) -> list[str]:
-        with self._path.open("rb") as file:
-            is_wide = file.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
-        indices: dict[str, int] = {}
-        with self._path.open(encoding="utf-16" if is_wide else "utf-8-sig", errors="replace") as lines:
-            for number, line in enumerate(lines, 1):
-                if not (fields := line.partition("#")[0].split()):
-                    continue
-                try:
-                    prefix, name = fields
-                    start, _, digits = prefix.partition("/")
-                    packed = socket.inet_pton(socket.AF_INET6 if ":" in start else socket.AF_INET, start)
-                    length = int(digits) if digits else 8 * len(packed)
-                except (ValueError, OSError) as error:
-                    raise self._refusal(number, str(error)) from None
-                if not 0 <= length <= 8 * len(packed):
-                    raise self._refusal(number, f"no prefix has the length {length}")
-                prefixes = self._prefixes[len(packed), length]
-                prefixes.packed += packed
-                prefixes.networks.append(indices.setdefault(name, len(indices)))
-                prefixes.lines.append(number)
-        return list(indices)
 
-    def _refusal(self, line: int, cause: str) -> BadInput:
-        return BadInput(f"{self._path}, line {line}: expected 'PREFIX ASN': {cause}")
+def _compile_once(path: Path, cache: Path) -> Compiled:
+    with path.open("rb") as file:
+        source = hashlib.file_digest(file, "sha256").hexdigest()
+    # The archive's checksums show any damage.
+    with (
+        contextlib.suppress(OSError, EOFError, ValueError, KeyError, zipfile.BadZipFile),
+        np.load(cache) as kept,
+    ):
+        if kept["source"] == source:
+            return dict(kept)
+    compiled = _compile(path) | {"source": np.array(source)}
+    with contextlib.suppress(OSError):
+        cache.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        draft = cache.with_suffix(f".{os.getpid()}.npz")
+        np.savez(draft, allow_pickle=False, **compiled)
+        draft.replace(cache)
+    return compiled
+
+
+def _compile(path: Path) -> Compiled:
+    names: dict[str, int] = {}
+    groups: dict[tuple[int, int], tuple[bytearray, array[int], array[int]]] = defaultdict(
+        lambda: (bytearray(), array("I"), array("I"))
+    )
+    for line, start, length, name in _read(path):
+        packed, networks, lines = groups[len(start), length]
+        packed += start
+        networks.append(names.setdefault(name, len(names)))
+        lines.append(line)
+    compiled: Compiled = {"names": np.array(list(names), str)}
+    for (width, length), (packed, networks, lines) in groups.items():
+        host_bits = np.packbits(np.arange(8 * width) >= length)
+        if (wrong := (np.frombuffer(packed, np.uint8).reshape(-1, width) & host_bits).any(axis=1)).any():
+            raise _refusal(path, lines[int(wrong.argmax())], "it has host bits set")
+        starts = np.frombuffer(packed, f"S{width}")
+        order = starts.argsort(kind="stable")
+        compiled[f"starts {8 * width}/{length}"] = starts[order]
+        compiled[f"networks {8 * width}/{length}"] = np.asarray(networks)[order]
+    return compiled
+
+
+def _read(path: Path) -> Iterator[tuple[int, bytes, int, str]]:
+    """Each prefix's line, first address, length and network."""
+    with path.open("rb") as file:
+        is_wide = file.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
+    with path.open(encoding="utf-16" if is_wide else "utf-8-sig", errors="replace") as lines:
+        for number, line in enumerate(lines, 1):
+            if not (fields := line.partition("#")[0].split()):
+                continue
+            try:
+                prefix, name = fields
+                text, _, digits = prefix.partition("/")
+                start = socket.inet_pton(socket.AF_INET6 if ":" in text else socket.AF_INET, text)
+                length = int(digits) if digits else 8 * len(start)
+            except (ValueError, OSError) as error:
+                raise _refusal(path, number, str(error)) from None
+            if not 0 <= length <= 8 * len(start):
+                raise _refusal(path, number, f"no prefix has the length {length}")
+            yield number, start, length, name
+
+
+def _refusal(path: Path, line: int, cause: str) -> BadInput:
+    return BadInput(f"{path}, line {line}: expected 'PREFIX ASN': {cause}")

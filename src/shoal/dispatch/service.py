@@ -57,7 +57,7 @@ class Service:
         self._role, self._dispatcher = role, dispatcher
         self._addresses: Counter[Address] = Counter()
         self._domains = Domains(
-            role.settings.trusted_proxies, role.settings.prefix_table, role.secret("relay")
+            role.settings.trusted_proxies, role.settings.prefix_table, role.secret("relay"), role.settings.dir
         )
         self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_DESCRIPTORS
         self._loop = asyncio.get_running_loop()

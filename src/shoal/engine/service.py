@@ -34,7 +34,7 @@ TIMER_RESOLUTION_S = 0.001
 class Service:
     def __init__(self, role: Role, rules: Rules, drafter: Drafter | None) -> None:
         self._role = role
-        self._engine = Engine(int(role.settings.kv_cache_gb * 1e9), rules, drafter, self._step_soon)
+        self._engine = Engine(role.settings.kv_cache_bytes, rules, drafter, self._step_soon)
         self._loop = asyncio.get_running_loop()
         self._crash: BaseException | None = None
         self._replies = CpuRunner("replies", rules.inline_replies_s, self._on_crash)

@@ -44,7 +44,9 @@ class Uploads:
         self._keeper.offer(version)
         if not await depot.verify(version):
             await depot.receive(version, 0, MAX_MANIFEST_BYTES, request.content.iter_chunked(CHUNK_BYTES))
-        sizes = self._manifest(request).files()
+        manifest = self._manifest(request)
+        manifest.check_servable()
+        sizes = manifest.files()
         missing = [name for name in sizes if not await depot.verify(name)]
         depot.check_room(sizes)
         return web.json_response({name: depot.received_bytes(name) for name in missing})
