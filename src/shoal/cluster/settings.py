@@ -134,7 +134,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     @property
     def kv_cache_bytes(self) -> int:
-        """For each engine. A coordinator that takes part of the machine's cores takes as much of its memory."""
+        """For each engine. A coordinator with part of the cores takes as much of the memory."""
         if self.kv_cache_gb:
             return int(self.kv_cache_gb * 1e9)
         own_bytes = usable_memory_bytes() * min(self.cores / usable_cores(), 1)
