@@ -79,6 +79,7 @@ def test_every_option_changes_a_chat_and_equals_the_reference(cluster, client):
     assert len({json.dumps(answer["choices"]) for answer in answers}) == len(options)
 
 
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_a_batch_is_scored_as_evaluations_ask(cluster, client):
     common = {"model": "toy", "seed": 1, "temperature": 0, "logprobs": 1}
     bodies = [

@@ -95,6 +95,7 @@ DEEP = ("depth", ARGUMENTS)
         (TURNS, AUTO | JSON, CALL, (None, None, [DEEP])),
         (TURNS, JSON, "[]", None),
         (LISTS, AUTO, '<|tool_call|>[{"name": "tide", "arguments": {}}]', (None, None, [("tide", "{}")])),
+        (LISTS, AUTO, 'So <tool_call>[{"name": "tide", "arguments": {}}]', (None, "So", [("tide", "{}")])),
         (THINKS, {}, "<think>\nhm <\n</think>\n\nyes ", ("hm <", "yes ", [])),
         (THINKS, {}, "<thing> <think>", (None, "<thing> <think>", [])),
         (THINKS, {"reasoning_effort": "none"}, "<think>a", (None, "<think>a", [])),
@@ -117,7 +118,7 @@ def test_how_a_text_is_cut_into_tokens_changes_none_of_its_parts(seed):
     rng = random.Random(seed)
     text = "".join(rng.choices(["<think>", "</think>", CALL, TIDE, "<", "\n", " ", "a"], k=rng.randrange(8)))
     markup = Markup(
-        thinking=rng.choice(["no", "may", "begun"]), opener="<tool_call>", calls_anywhere=seed % 2
+        thinking=rng.choice(["no", "may", "begun"]), openers=("<tool_call>",), calls_anywhere=seed % 2
     )
 
     def split(pieces):

@@ -1,6 +1,7 @@
 """The grammar that holds a reply to its schema and its tools' parameters."""
 
 import json
+from collections.abc import Sequence
 
 from shoal.model.text.body import Tools
 from shoal.model.text.chat_types import Function
@@ -23,18 +24,18 @@ def reply_grammar(
         return ""
     rules = [] if tools is None else _call_rules(tools, dialect)
     if markup.calls_anywhere:
-        rules += ["start: TEXT | preface calls", *_text_until("preface", dialect.opener, special)]
+        rules += ["start: TEXT | preface calls", *_text_until("preface", markup.openers, special)]
         return "\n".join(_HEAD + rules)
-    answers = [] if tools is None else [f"{_mark(dialect.opener, special)} calls"]
+    answers = [] if tools is None else [f"{_any_of(markup.openers, special)} calls"]
     if schema is not None and not (tools and tools.is_required):
         answers.append(_json(schema, is_strict=True))
     thinking = {
         "no": "",
-        "may": f"({_mark(THINK, special)} thought /\\n\\n?/?)?",
+        "may": f"({_any_of([THINK], special)} thought /\\n\\n?/?)?",
         "begun": "thought /\\n\\n?/?",
     }[markup.thinking]
     rules += [f"start: {thinking} answer", f"answer: {' | '.join(answers)}"]
-    return "\n".join(_HEAD + rules + _text_until("thought", END_THINK, special))
+    return "\n".join(_HEAD + rules + _text_until("thought", [END_THINK], special))
 
 
 def _call_rules(tools: Tools, dialect: Dialect) -> list[str]:
@@ -55,10 +56,11 @@ def _json(schema: Json, is_strict: bool) -> str:
     return "%json " + json.dumps(schema | {"x-guidance": _STYLE | {"lenient": not is_strict}})
 
 
-def _mark(mark: str, special: dict[str, int]) -> str:
-    return f"<[{special[mark]}]>" if mark in special else json.dumps(mark)
+def _any_of(marks: Sequence[str], special: dict[str, int]) -> str:
+    terms = [f"<[{special[mark]}]>" if mark in special else json.dumps(mark) for mark in marks]
+    return f"({' | '.join(terms)})"
 
 
-def _text_until(rule: str, mark: str, special: dict[str, int]) -> list[str]:
-    by_token = f" | TEXT {_mark(mark, special)}" if mark in special else ""
-    return [f"{rule}: {rule}_spelled{by_token}", f"{rule}_spelled[lazy]: TEXT {json.dumps(mark)}"]
+def _text_until(rule: str, marks: Sequence[str], special: dict[str, int]) -> list[str]:
+    by_token = "".join(f" | TEXT <[{special[mark]}]>" for mark in marks if mark in special)
+    return [f"{rule}: {rule}_spelled{by_token}", f"{rule}_spelled[lazy]: TEXT {_any_of(marks, {})}"]

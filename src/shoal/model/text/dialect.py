@@ -18,6 +18,11 @@ class Dialect(NamedTuple):
     between: str
     last: str
 
+    @property
+    def openers(self) -> tuple[str, ...]:
+        """Granite is told to use its own token, but mostly spells out the common tag."""
+        return tuple(dict.fromkeys([self.opener, TAGGED.opener]))
+
     def write(self, calls: list[Json]) -> str:
         """All but the opener."""
         return self.first + self.between.join(map(_to_json, calls)) + self.last

@@ -1,7 +1,7 @@
 """Splits a reply's text, as it comes, into thinking, content and calls of tools."""
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -16,7 +16,7 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Which marks in one reply mean something."""
 
     thinking: Literal["no", "may", "begun"] = "no"  # "begun": the prompt ends with the opening mark.
-    opener: str = ""  # What begins the calls.
+    openers: tuple[str, ...] = ()  # Any of these begins the calls.
     calls_anywhere: bool = False  # Otherwise they can only stand in place of the content.
 
 
@@ -26,6 +26,9 @@ NO_MARKUP = Markup()
 class Part(NamedTuple):
     kind: Literal["reasoning", "content", "call", "arguments"]
     text: str  # Of a call, its function's name.
+
+
+_State = Callable[[], Iterator[Part]]
 
 
 class Splitter:
@@ -38,8 +41,11 @@ class Splitter:
         self._is_over = False
         self._trims = markup.thinking == "begun"  # White space after a mark is dropped.
         self._depth, self._in_string, self._escaped = 0, False, False
+        self._ways_to_calls = dict.fromkeys(
+            markup.openers if markup.calls_anywhere else (), self._before_call
+        )
         first = {"no": self._before_content, "may": self._before_thinking, "begun": self._thinking}
-        self._state: Callable[[], Iterator[Part]] = first[markup.thinking]
+        self._state: _State = first[markup.thinking]
 
     def feed(self, text: str) -> list[Part]:
         self._held += text
@@ -58,25 +64,18 @@ class Splitter:
         return self.feed("")
 
     def _before_thinking(self) -> Iterator[Part]:
-        self._branch(THINK, self._thinking, self._before_content)
+        self._branch([THINK], self._thinking, self._before_content)
         yield from ()
 
     def _thinking(self) -> Iterator[Part]:
-        exits = {END_THINK: self._before_content}
-        if self._markup.calls_anywhere:
-            exits[self._markup.opener] = self._before_call
-        yield Part("reasoning", self._text_until(exits))
+        yield Part("reasoning", self._text_until({END_THINK: self._before_content, **self._ways_to_calls}))
 
     def _before_content(self) -> Iterator[Part]:
-        if self._markup.opener:
-            self._branch(self._markup.opener, self._before_call, self._content)
-        else:
-            self._state = self._content
+        self._branch(self._markup.openers, self._before_call, self._content)
         yield from ()
 
     def _content(self) -> Iterator[Part]:
-        exits = {self._markup.opener: self._before_call} if self._markup.calls_anywhere else {}
-        yield Part("content", self._text_until(exits))
+        yield Part("content", self._text_until(self._ways_to_calls))
 
     def _before_call(self) -> Iterator[Part]:
         if head := _CALL_HEAD.search(self._held):
@@ -100,16 +99,14 @@ class Splitter:
         self._depth += (character == "{") - (character == "}")
         return character == "}" and not self._depth
 
-    def _branch(
-        self, mark: str, marked: Callable[[], Iterator[Part]], unmarked: Callable[[], Iterator[Part]]
-    ) -> None:
+    def _branch(self, marks: Sequence[str], marked: _State, unmarked: _State) -> None:
         start = self._held.lstrip()
-        if start.startswith(mark):
+        if mark := next(filter(start.startswith, marks), None):
             self._held, self._state, self._trims = start.removeprefix(mark), marked, True
-        elif self._is_over or not mark.startswith(start):
+        elif self._is_over or not any(mark.startswith(start) for mark in marks):
             self._state = unmarked
 
-    def _text_until(self, exits: dict[str, Callable[[], Iterator[Part]]]) -> str:
+    def _text_until(self, exits: Mapping[str, _State]) -> str:
         held = self._held
         if found := [(held.index(mark), mark) for mark in exits if mark in held]:
             at, mark = min(found)

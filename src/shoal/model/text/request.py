@@ -111,7 +111,7 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     tools = request.extras.tools
     return Markup(
         thinking=_thinking(prompt, text),
-        opener=dialect_of(text.chat_template).opener if tools else "",
+        openers=dialect_of(text.chat_template).openers if tools else (),
         calls_anywhere=tools is not None and not tools.is_required and request.extras.schema is None,
     )
 

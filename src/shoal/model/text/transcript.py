@@ -30,7 +30,7 @@ class Transcript:
     def __init__(self, vocabulary: Vocabulary, resolved: Resolved) -> None:
         self._text, self._resolved = vocabulary.text, resolved
         self.markup = markup = resolved.markup
-        marks = [markup.opener] + ([] if markup.thinking == "no" else [THINK, END_THINK])
+        marks = list(markup.openers) + ([] if markup.thinking == "no" else [THINK, END_THINK])
         shown = {self._text.special[mark]: mark.encode() for mark in marks if mark in self._text.special}
         spell = self._text.spell
         self._reply = Reply(
