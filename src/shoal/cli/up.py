@@ -10,6 +10,7 @@ import click
 from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cluster.settings import parse_assignments
 from shoal.cluster.supervisor import own_folder
+from shoal.model.format import Model
 
 
 @click.command()
@@ -20,6 +21,7 @@ from shoal.cluster.supervisor import own_folder
 @click.option("--coordinators", type=click.IntRange(1, 64), help="Several need `mongod`.  [default: 1]")
 @click.option("--workers", type=click.IntRange(0, 1024), help="[default: 8]")
 @click.option("--model", help="A model folder, or a Hugging Face name.  [default: a toy]")
+@click.option("--drafter", help="A small dense model whose guesses speed replies up, named in the same way.")
 @click.option(
     "--set", "assignments", multiple=True, metavar="KEY=VALUE", help="A coordinator setting, in TOML."
 )
@@ -29,14 +31,27 @@ def command(
     coordinators: int | None,
     workers: int | None,
     model: str | None,
+    drafter: str | None,
     assignments: tuple[str, ...],
 ) -> None:
     """Start a whole cluster on this machine, until Ctrl-C. Run again on the same folder, it resumes."""
-    wishes = Wishes(port, coordinators, workers, model, parse_assignments(assignments))
+    settings = parse_assignments(assignments)
     with own_folder(folder) as lock:
+        if drafter:
+            settings["drafter"] = str(_find_drafter(drafter, folder.absolute()))
+        wishes = Wishes(port, coordinators, workers, model, settings)
         cluster = LoopbackCluster(folder.absolute(), wishes, click.echo, [lock.fileno()])
         with contextlib.suppress(asyncio.CancelledError):
             asyncio.run(_run(cluster))
+
+
+def _find_drafter(source: str, folder: Path) -> Path:
+    from shoal.engine.drafts.small_model import require_dense  # These are slow to load.
+    from shoal.model.importing import find_or_import
+
+    found = find_or_import(source, folder / "models", click.echo)
+    require_dense(Model.open(found))
+    return found
 
 
 async def _run(cluster: LoopbackCluster) -> None:

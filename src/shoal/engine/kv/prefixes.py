@@ -24,7 +24,7 @@ class Prefixes:
         place = bisect_left(pages, wanted, key=_tokens_of)
         best, furthest = None, sequence.settled
         for page in pages[max(place - 1, 0) : place + 1]:
-            end = start + _common_length(page.tokens, wanted)
+            end = start + common_length(page.tokens, wanted)
             if end > furthest:
                 best, furthest = page, end
         return best, furthest
@@ -66,7 +66,7 @@ class Prefixes:
         return reader is not None and reader.settled < end
 
 
-def _common_length(some: list[int], others: list[int]) -> int:
+def common_length(some: list[int], others: list[int]) -> int:
     if some == others:
         return len(some)
     pairs = enumerate(zip(some, others, strict=False))

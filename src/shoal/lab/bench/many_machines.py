@@ -50,7 +50,7 @@ async def run_part(
     for path in (out, folder):
         path.mkdir(parents=True, exist_ok=True)
     common = parts.common_settings(scenario, folder)
-    overrides = [common | hosts.settings(index) | options.settings for index in range(scenario.coordinators)]
+    overrides = [options.over(common | hosts.settings(index)) for index in range(scenario.coordinators)]
     plan = plan_cluster(folder, overrides)
     try:
         if part.kind == "coordinator":

@@ -78,7 +78,7 @@ def _plan(scenario: Scenario, options: Options, folder: Path, proxied: bool) -> 
             own | {"pinned_cores": core_numbers()[at * each : (at + 1) * each]}
             for at, own in enumerate(hosts)
         ]
-    return plan_cluster(folder, [common | own | options.settings for own in hosts])
+    return plan_cluster(folder, [options.over(common | own) for own in hosts])
 
 
 async def _warm_up(run: Run, stage: Stage, fleet: Fleet) -> None:

@@ -46,6 +46,10 @@ class Options:
     fleet_processes: int | None = None
     client_processes: int | None = None
 
+    def over(self, settings: dict[str, Any]) -> dict[str, Any]:
+        modules = settings.get("modules", {}) | self.settings.get("modules", {})
+        return settings | self.settings | {"modules": modules}
+
 
 @dataclass(frozen=True)
 class Run:
@@ -69,11 +73,17 @@ class Run:
 
 
 def common_settings(scenario: Scenario, folder: Path) -> dict[str, Any]:
-    """Writes the prefix table into `folder`."""
+    """Writes the files that they name into `folder`."""
     table = folder / "prefixes.txt"
     table.write_text(prefix_table(scenario))
-    lease = {"lease_s": scenario.lease_s} if scenario.lease_s else {}
-    return {"prefix_table": str(table), "origin_gbit": UNTHROTTLED_GBIT, **lease}
+    settings: dict[str, Any] = {"prefix_table": str(table), "origin_gbit": UNTHROTTLED_GBIT}
+    if scenario.lease_s:
+        settings["lease_s"] = scenario.lease_s
+    if scenario.drafts:
+        acceptance = folder / "acceptance.txt"
+        acceptance.write_text(str(scenario.drafts.acceptance))
+        settings |= {"drafter": str(acceptance), "modules": {"engine": "shoal.lab.emulated_drafts"}}
+    return settings
 
 
 def coordinator_events(scenario: Scenario) -> dict[int, CoordinatorEvent]:

@@ -1,0 +1,102 @@
+"""A lone chat's speed on a real model: without drafts, with lookup, and with a small model as well.
+
+    python -m benchmarks.drafts MODEL_DIR DRAFTER_DIR
+
+Each way has a cluster of its own, whose workers are 10 to 20 ms away. The clusters take each prompt in turn,
+and every reply must have the reference's text and digest. Times run from the request to the last token.
+"""
+
+import asyncio
+import contextlib
+import sys
+import tempfile
+import time
+import tomllib
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import aiohttp
+import click
+import numpy as np
+
+from shoal.cli.loopback import worker_budget_bytes
+from shoal.client import Client
+from shoal.cluster.local import ProcessGroup
+from shoal.cores import usable_cores
+from shoal.model.format import Model
+from tests.clusters import Cluster, reference_reply, status_when
+
+PROMPTS = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())
+ROUND_TRIPS_MS = np.linspace(10, 20, 4)
+WORKER_THREADS = 4
+
+
+def bodies(seed: int, every: int, max_tokens: int) -> list[tuple[str, dict]]:
+    def body(chat: list[str], number: int) -> dict:
+        messages = [{"role": ("user", "assistant")[at % 2], "content": text} for at, text in enumerate(chat)]
+        return {"messages": messages, "temperature": 0.7, "max_tokens": max_tokens, "seed": seed + number}
+
+    chats = [(kind, chat) for kind, some in PROMPTS.items() for chat in some]
+    return [(kind, body(chat, number)) for number, (kind, chat) in enumerate(chats)][seed % every :: every]
+
+
+@contextlib.contextmanager
+def far_cluster(model_dir: Path, *options, **settings):
+    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+        options = ("--model", model_dir, "--workers", 0, *options)
+        cluster = stack.enter_context(Cluster(Path(name), *options, **settings))
+        budget = worker_budget_bytes(Model.open(model_dir), len(ROUND_TRIPS_MS))
+        for number, round_trip_ms in enumerate(ROUND_TRIPS_MS):
+            words = ["-m", "benchmarks.far_worker", round_trip_ms, cluster.url, "--budget", budget]
+            words += ["--dir", f"{name}/worker-{number}", "--cores", WORKER_THREADS]
+            worker = ProcessGroup([sys.executable, *map(str, words)], Path(name) / f"worker-{number}.log")
+            worker.start()
+            stack.callback(worker.kill)
+        yield cluster
+
+
+def has_settled(status: dict) -> bool:
+    return status["devices"] == len(ROUND_TRIPS_MS) and status["settled"] and not status["uncovered_slices"]
+
+
+async def measure(urls: dict[str, str], asked: list[tuple[str, dict]], answers: list) -> dict[str, Counter]:
+    seconds = {way: Counter() for way in urls}
+    async with aiohttp.ClientSession() as http:
+        for url in urls.values():
+            await status_when(url, has_settled)
+            await Client(http, [url]).complete({"prompt": "Once upon a time", "max_tokens": 16})
+        for (kind, body), answer in zip(asked, answers, strict=True):
+            for way, url in urls.items():
+                started = time.perf_counter()
+                reply = await Client(http, [url]).complete(body)
+                seconds[way].update(dict.fromkeys([kind, "all"], time.perf_counter() - started))
+                assert (reply.version, reply.text, reply.receipt.logits_digest) == answer
+    return seconds
+
+
+@click.command(help=__doc__)
+@click.argument("model_dir", type=click.Path(resolve_path=True, path_type=Path))
+@click.argument("drafter_dir", type=click.Path(resolve_path=True, path_type=Path))
+@click.option("--seed", default=0)
+@click.option("--every", default=1, help="Take one prompt in so many; the seed picks which.")
+@click.option("--max-tokens", default=128)
+def main(model_dir: Path, drafter_dir: Path, seed: int, every: int, max_tokens: int) -> None:
+    asked = bodies(seed, every, max_tokens)
+    with ProcessPoolExecutor(min(len(asked), usable_cores() // 2)) as pool:
+        answers = list(pool.map(partial(reference_reply, model_dir), [body for _, body in asked]))
+    with (
+        far_cluster(model_dir, modules={"engine": "shoal.lab.baselines.undrafted_engine"}) as none,
+        far_cluster(model_dir) as lookup,
+        far_cluster(model_dir, "--drafter", drafter_dir) as small,
+    ):
+        urls = {"none": none.url, "lookup": lookup.url, "small model": small.url}
+        seconds = asyncio.run(measure(urls, asked, answers))
+    for kind, plain_s in seconds["none"].items():
+        times = (f"{way} {each[kind]:.1f} s ({plain_s / each[kind]:.2f} x)" for way, each in seconds.items())
+        print(f"{kind:14}", *times, sep="  ")
+
+
+if __name__ == "__main__":
+    main()
