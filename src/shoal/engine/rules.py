@@ -35,6 +35,7 @@ class Rules:
     stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills.
     burst_buffer_strides: float = 2.0  # More of both where drafts bring tokens in bursts.
     burst_stretch: float = 0.25
+    averaged_bursts: float = 32.0
 
     # Drafts.
     most_drafts: int = 6

@@ -20,7 +20,6 @@ MOST_SAMPLES = 1024
 LEAST_SAMPLES = 32
 REMEMBERED_STRIDES = 64
 RISE = 0.05  # Each review. The buffer hides short slow spells, so gaps follow only longer ones.
-BURST_WEIGHT = 1 / 16
 
 
 class Recent:
@@ -63,8 +62,9 @@ class Cadence:
         self._long_stride_s = 0.0
 
     def add_burst(self, chat: Chat, tokens: int) -> None:
-        chat.mean_burst += BURST_WEIGHT * (tokens - chat.mean_burst)
-        self.mean_burst += BURST_WEIGHT**2 * (tokens - self.mean_burst)
+        weight = 1 / self._rules.averaged_bursts
+        chat.mean_burst += weight * (tokens - chat.mean_burst)
+        self.mean_burst += (tokens - self.mean_burst) * weight / 8
 
     def review(self, now: float) -> None:
         rules = self._rules

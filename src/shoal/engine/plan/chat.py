@@ -33,8 +33,8 @@ class Record:
         self.expected *= left
 
     def trust(self, prior: float, weight: float) -> float:
-        """What to multiply its chances by."""
-        return min((self.kept + prior * weight) / (self.expected + weight), 1.0)
+        """What to multiply its chances by. Bad luck of about one standard deviation is forgiven."""
+        return min((self.kept + math.sqrt(self.kept) / 2 + prior * weight) / (self.expected + weight), 1.0)
 
 
 class Chat:

@@ -1,0 +1,157 @@
+"""What drafts and their pacing do for a reader, in virtual time. The acceptance is emulated.
+
+    python -m benchmarks.chains --acceptance 0.7 --draft-strides 0.1 --wait --rule burst_stretch=0.4
+
+It is the real engine, before a fleet that never queues and with a trunk that computes nothing.
+"""
+
+import argparse
+import heapq
+import itertools
+import json
+import random
+from types import SimpleNamespace
+
+import numpy as np
+
+from shoal.engine.drafter import Guess
+from shoal.engine.engine import TICK_S, Engine
+from shoal.engine.rules import Rules
+from shoal.wire.chat_messages import Start, Token
+from shoal.wire.cluster_map import Cell, layer_of
+from shoal.wire.row_messages import CellHealth, Health, Mixed, Priority, Rows, Verdict
+from tests.engine.hosting import Link, step
+
+LAYERS, CHATS, REPLIES, REPLY_TOKENS = 60, 12, 8, (50, 160)
+ROW_S, ROW_SPREAD_S, HEDGED_SHARE, HEDGE_S, PROOF_S = 0.014, 0.002, 0.01, 0.03, (0.1, 0.35)
+STRIDE_S = LAYERS * (ROW_S + ROW_SPREAD_S)
+RIGHT, WRONG = 0, 1
+
+
+class Trunk:
+    """A row is one byte, and the next token is always RIGHT."""
+
+    page_bytes = kv_bytes_per_token = 1
+    new_page = copy_page = bytearray
+
+    def new_cache(self):
+        return SimpleNamespace(pages=[])
+
+    def embed(self, tokens):
+        return tokens
+
+    def advance(self, steps):
+        return [bytes(len(hidden)) for _, hidden, *_ in steps]
+
+    def logits(self, lasts):
+        return np.zeros((sum(len(mixed) for _, mixed in lasts), 2), np.float32)
+
+
+class World:
+    def __init__(self, options):
+        self.options, self.now, self.rng = options, 0.0, random.Random(options.seed)
+        self.rows, self.jobs, self.replies = 0, 0, []
+        self._events, self._order, self._streams = [], itertools.count(), itertools.count()
+        rules = Rules(
+            **{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)}
+        )
+        self.engine = Engine(1 << 30, rules, self)
+        shape = SimpleNamespace(layers=LAYERS, hidden=64, vocab=2, context=1 << 20)
+        words = SimpleNamespace(end_tokens=lambda options: [])
+        self.engine.add_version(
+            SimpleNamespace(id="", shape=shape, trunk=Trunk(), vocabulary=words, head_weight=1)
+        )
+        self.engine.follow({""}, [Cell(layer, ("d",)) for layer in range(LAYERS)], 1, 0.0)
+        self._dispatcher = Link(self._take_rows)
+        self.engine.on_dispatcher("d", self._dispatcher)
+
+    def after(self, delay_s, action, *arguments):
+        heapq.heappush(self._events, (self.now + delay_s, next(self._order), action, arguments))
+
+    def run(self):
+        self._tick()
+        for _ in range(CHATS):
+            self.after(self.rng.uniform(1, 20), self._chat)
+        while len(self.replies) < CHATS * REPLIES:
+            self.now, _, action, arguments = heapq.heappop(self._events)
+            action(*arguments)
+            step(self.engine, self.now)
+
+    def open(self, request):
+        return self
+
+    def close(self):
+        pass
+
+    def guess(self, tokens, most, bar, offer):
+        acceptance = self.options.acceptance
+        guesses = [Guess(RIGHT if self.rng.random() < acceptance else WRONG, acceptance) for _ in range(most)]
+        if self.options.wait or not self.options.draft_strides:
+            offer(guesses)
+        else:
+            self.after(self.options.draft_strides * STRIDE_S, offer, guesses)
+
+    def _tick(self):
+        cells = [
+            CellHealth(layer, 1, ROW_S, ROW_S, 1e4, 0.0, self.options.fullness) for layer in range(LAYERS)
+        ]
+        self._tell(Health(cells))
+        self.engine.tick(self.now)
+        self.after(TICK_S, self._tick)
+
+    def _tell(self, message):
+        self.engine.handle(self._dispatcher, message, self.now)
+
+    def _take_rows(self, rows):
+        if not isinstance(rows, Rows):
+            return
+        rng, is_reply = self.rng, rows.priority == Priority.REPLY
+        self.rows += len(rows.rows) * is_reply
+        self.jobs += is_reply
+        extras_s = (
+            rng.expovariate(1 / ROW_SPREAD_S) + HEDGE_S * (rng.random() < HEDGED_SHARE) for _ in rows.rows
+        )
+        took_s = ROW_S + max(extras_s)
+        if self.options.wait and is_reply and layer_of(rows.cell) == 0:
+            took_s += self.options.draft_strides * STRIDE_S  # As if the pass had waited for its drafts.
+        self.after(took_s, self._tell, Mixed(rows.job, False, rows.rows))
+        self.after(took_s + rng.uniform(*PROOF_S), self._tell, Verdict(rows.job, True))
+
+    def _chat(self):
+        def hear(message):
+            if isinstance(message, Token):
+                times.append(self.now)
+                if len(times) > tokens:
+                    self.replies.append(times)
+                    self.after(self.rng.uniform(1, 3), self._chat)
+
+        times, tokens, stream = [self.now], self.rng.randint(*REPLY_TOKENS), next(self._streams)
+        start = Start(
+            stream, b"%d" % stream, str(stream), "", [WRONG] * 8, 0, 0.0, 1.0, tokens, [], b"", None
+        )
+        self.engine.handle(Link(hear), start, self.now)
+
+
+def report(world):
+    replies = world.replies[2 * CHATS :]  # The first ones teach the cadence.
+    gaps = np.concatenate([np.diff(times[1:]) for times in replies])
+    tokens = world.engine.metrics()["tokens_total"] * LAYERS
+    print(
+        f"{len(gaps) / sum(times[-1] - times[0] for times in replies):.2f} tokens/s,",
+        f"gap {np.median(gaps):.2f} s, p99 {np.quantile(gaps, 0.99):.2f} s,",
+        f"first token {np.median([times[1] - times[0] for times in replies]):.1f} s,",
+        f"{world.rows / tokens:.2f} rows and {world.jobs / tokens:.2f} jobs a token",
+    )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--acceptance", type=float, default=0.7)
+    parser.add_argument("--draft-strides", type=float, default=0, help="how long a chain takes to draft")
+    parser.add_argument("--wait", action="store_true", help="a pass waits for its drafts")
+    parser.add_argument("--fullness", type=float, default=0.5, help="what the fleet reports")
+    parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
+    parser.add_argument("--seed", type=int, default=1)
+    world = World(parser.parse_args())
+    world.run()
+    report(world)
