@@ -10,11 +10,11 @@ import asyncio
 import itertools
 import json
 import random
-import statistics
 import tempfile
 import time
 from pathlib import Path
 from pydoc_data.topics import topics
+from statistics import median
 
 import aiohttp
 import click
@@ -67,11 +67,9 @@ async def run_flood(url: str, prompts: int, tokens: int) -> bool:
         documents = asyncio.gather(*(stream(session, body) for body in bodies))
         await asyncio.gather(*(chat() for _ in range(4)))
         waits = sorted(times[1] - times[0] for _, times in await documents)
-    print(
-        f"documents: first after {waits[0]:.1f} s, median {statistics.median(waits):.1f}, last {waits[-1]:.1f}"
-    )
-    print(f"chats: median gap {statistics.median(pauses) * 1e3:.1f} ms, longest {max(pauses):.2f} s")
-    print(f"their first tokens: median {statistics.median(firsts):.2f} s, longest {max(firsts):.2f} s")
+    print(f"documents: first {waits[0]:.1f} s, median {median(waits):.1f}, last {waits[-1]:.1f}")
+    print(f"chats: median gap {median(pauses) * 1e3:.1f} ms, longest {max(pauses):.2f} s")
+    print(f"their first tokens: median {median(firsts):.2f} s, longest {max(firsts):.2f} s")
     return max(pauses) <= 1
 
 
@@ -92,11 +90,9 @@ async def run_needle(url: str, document: str) -> bool:
             beside.append(await chat_s())
             await asyncio.wait([reading], timeout=5)
         text, times = await reading
-    alone_s = statistics.median(alone)
+    alone_s = median(alone)
     print(f"first token after {times[1] - times[0]:.0f} s: {text!r}")
-    print(
-        f"a short chat: {alone_s:.2f} s alone; beside it {statistics.median(beside):.2f}, at most {max(beside):.2f}"
-    )
+    print(f"a short chat: {alone_s:.2f} s alone; beside it {median(beside):.2f}, at most {max(beside):.2f}")
     return ANSWER in text and max(beside) <= 3 * alone_s
 
 
