@@ -58,15 +58,16 @@ class Door:
 
     @property
     def is_holding(self) -> bool:
-        """Whether prompts wait for the fleet."""
-        return any(lane.places and not lane.lacks_memory for lane in self._every_lane())
+        """Whether prompts wait for the fleet, or give way to replies."""
+        return self.headroom.window_share < 1 or any(lane.places and not lane.lacks_memory for lane in self._every_lane())
 
     @property
     def window_tokens(self) -> float:
         gauge, rules = self._gauge, self._rules
         fleets = gauge.tokens_per_s * gauge.layers * rules.window_units * gauge.unit_s
         least = rules.pass_tokens * gauge.layers
-        return max(max(fleets, least) * self._shares / self.engines, rules.pass_tokens * LEAST_WINDOW_PASSES)
+        share = self._shares / self.engines * self.headroom.window_share
+        return max(max(fleets, least) * share, rules.pass_tokens * LEAST_WINDOW_PASSES)
 
     def refusal_s(self, chat: Chat) -> float | None:
         """If the chat must be refused, when to try again."""
