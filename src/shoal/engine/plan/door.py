@@ -59,7 +59,9 @@ class Door:
     @property
     def is_holding(self) -> bool:
         """Whether prompts wait for the fleet, or give way to replies."""
-        return self.headroom.window_share < 1 or any(lane.places and not lane.lacks_memory for lane in self._every_lane())
+        return self.headroom.window_share < 1 or any(
+            lane.places and not lane.lacks_memory for lane in self._every_lane()
+        )
 
     @property
     def window_tokens(self) -> float:
