@@ -1,6 +1,6 @@
 """Compares an imported model with its checkpoint in float32 `transformers`, on text not used to calibrate it.
 
-    python -m benchmarks.quality ibm-granite/granite-3.1-1b-a400m-instruct MODEL_DIR
+    python -m benchmarks.quality ibm-granite/granite-3.1-1b-a400m-instruct MODEL_DIR [--tokens 8000]
 
 Exits with 1 unless the perplexity is within 1% and the top-1 agreement is at least 96%.
 """
@@ -17,10 +17,11 @@ import numpy as np
 import torch
 from transformers import AutoModelForCausalLM
 
+from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
+from shoal.model.trunk.forward import fastest_kernels
 
-TOKENS = 2048
 TEXTS = {  # Half English and half code, all of which come with Python.
     "English: the data model": topics["types"],
     "English: compound statements": topics["compound"],
@@ -47,20 +48,22 @@ def report(name: str, means: np.ndarray) -> None:
     theirs, ours = np.exp(means[:2])
     change = f"{ours / theirs - 1:+.2%}"
     print(
-        f"{name:30} perplexity {theirs:.3f} -> {ours:.3f} ({change}), top-1 {means[2]:.1%}, KL {means[3]:.4f}"
+        f"{name:42} perplexity {theirs:.3f} -> {ours:.3f} ({change}), top-1 {means[2]:.1%}, KL {means[3]:.4f}"
     )
 
 
 @click.command()
 @click.argument("source")
 @click.argument("model_dir", type=click.Path(path_type=Path))
+@click.option("--tokens", default=2048, help="Of each text, in one context.")
 @torch.inference_mode()
-def main(source: str, model_dir: Path) -> None:
+def main(source: str, model_dir: Path, tokens: int) -> None:
     peer = AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
-    reference, results = Reference(Model.open(model_dir)), []
+    reference, results = Reference(Model.open(model_dir), fastest_kernels, expert.compute), []
     for name, text in TEXTS.items():
-        results.append(compare(peer, reference, reference.text.encode(text)[: TOKENS + 1]))
-        report(name, results[-1])
+        start = reference.text.encode(text)[: tokens + 1]
+        results.append(compare(peer, reference, start))
+        report(f"{name}, {len(start) - 1} tokens", results[-1])
     overall = np.mean(results, axis=0)
     report("all", overall)
     sys.exit(int(abs(np.exp(overall[1] - overall[0]) - 1) > 0.01 or overall[2] < 0.96))

@@ -65,8 +65,9 @@ def test_smoke(start, tmp_path):
 
 
 @pytest.mark.cluster
-def test_faults(start, tmp_path):
-    finish(start(SCENARIOS / "faults-short.toml", "--out", tmp_path / "out"))
+@pytest.mark.parametrize("scenario", ["faults-short.toml", "faults-deepseek.toml"])
+def test_faults(start, tmp_path, scenario):
+    finish(start(SCENARIOS / scenario, "--out", tmp_path / "out"))
     report = json.loads((tmp_path / "out" / "report.json").read_text())
     played = [fault.split()[0] for fault in report["faults"]]
     assert played == ["kill_coordinator", "pause_coordinator", "isolate_coordinator"]

@@ -160,6 +160,15 @@ def test_odd_shapes_answer(tmp_path, experts, top_k, hot_experts):
     assert len(Reference(model).generate(question()).text.split()) == 10
 
 
+@pytest.mark.parametrize(("experts", "top_k"), [(256, 8), (64, 4), (6, 3), (5, 5)])
+def test_a_toy_like_deepseek_uses_its_experts_and_has_its_skew(tmp_path, monkeypatch, experts, top_k):
+    options = {"layers": 3, "experts": experts, "top_k": top_k, "architecture": "deepseek_v3"}
+    counts = count_picks(make_toy(tmp_path, **options), monkeypatch)
+    hot = max(round(0.05 * experts), 1)
+    assert (counts > 0).mean() > 0.9
+    assert np.sort(counts)[:, -hot:].sum() / counts.sum() == pytest.approx(min(0.4, hot / top_k), abs=0.06)
+
+
 def test_a_variation_changes_that_share_of_slices_and_the_hot_experts(toy, tmp_path, monkeypatch):
     vary_toy(toy, tmp_path, seed=2, changed=0.25)
     varied = Model.open(tmp_path)

@@ -72,6 +72,7 @@ class ModelShape(Table, frozen=True, kw_only=True):
     hot_experts: Share
     hot_share: Share
     hot_layout: Literal["scattered", "adjacent"] = "scattered"
+    architecture: Literal["plain", "deepseek_v3"] = "plain"
     full_hidden: Width
     full_intermediate: Width
 

@@ -27,6 +27,7 @@ def make_versions(scenario: Scenario, folder: Path) -> list[Path]:
         hot_experts=shape.hot_experts,
         hot_share=shape.hot_share,
         hot_layout=shape.hot_layout,
+        architecture=shape.architecture,
     )
     for number, event in enumerate(publish_events(scenario), 1):
         folders.append(folder / f"version-{number}")

@@ -78,20 +78,9 @@ class KVCache:
     def capacity(self) -> int:
         return len(self.pages) * PAGE_TOKENS
 
-    @property
-    def nbytes(self) -> int:
-        return len(self.pages) * self._layout.page.itemsize
-
     def reserve(self, tokens: int) -> None:
         while self.capacity < tokens:
             self.pages.append(new_page(self._shape))
-
-    def copy_from(self, other: Self, tokens: int) -> None:
-        """Take over the first `tokens` positions. What this cache held after them is lost."""
-        if not 0 <= tokens <= min(self.capacity, other.capacity):
-            raise BadInput(f"{tokens} tokens do not fit both caches")
-        for index in range(-(-tokens // PAGE_TOKENS)):
-            self.pages[index][:] = other.pages[index]
 
     def export(self, start: int, end: int) -> bytes:
         """One record a token, so exports can be joined and cut."""
