@@ -1,6 +1,7 @@
 """A whole cluster on loopback: coordinators, a model and workers, in one folder that it resumes from."""
 
 import asyncio
+import contextlib
 import json
 import math
 import random
@@ -13,6 +14,7 @@ import msgspec
 
 from shoal.cli.reaper import Reaper
 from shoal.cluster import secrets
+from shoal.cluster.library import Library
 from shoal.cluster.local import (
     SHOAL,
     LocalCoordinator,
@@ -26,7 +28,7 @@ from shoal.cluster.publishing import publish
 from shoal.cluster.settings import load_settings
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
-from shoal.model.format import Model
+from shoal.model.format import Damaged, Model
 from shoal.model.toy import make_toy
 from shoal.store.mongod import find_mongod
 from shoal.worker.identity import load_identity
@@ -72,7 +74,7 @@ class LoopbackCluster:
         self._model.manifest.check_servable()
         self.coordinators = self._plan_coordinators()
         self._worker_dirs = [folder / "workers" / str(index) for index in range(self._choices.workers)]
-        self.workers = [self._plan_worker(worker_dir) for worker_dir in self._worker_dirs]
+        self.workers = self._plan_workers([self._model])
         self._reaper = Reaper(self._index_file, lock_fds)
 
     async def start(self) -> None:
@@ -88,6 +90,7 @@ class LoopbackCluster:
         if self._wishes.model or status["wanted"] in (None, self._model.version):
             self._say(f"Publishing {self._model.manifest.name}")
             await self._publish(self.coordinators[0])
+            self._make_room_beside(status["serving"])
         else:
             self._say(f"Resuming version {status['wanted']}. If its files are lost, publish it again")
         self._say(f"Starting {len(self.workers)} worker(s)")
@@ -196,9 +199,19 @@ class LoopbackCluster:
         secrets.write_private(self._folder / "admin.key", secrets.admin_key(plan[0]))
         return coordinators
 
-    def _plan_worker(self, worker_dir: Path) -> ProcessGroup:
+    def _make_room_beside(self, serving: str | None) -> None:
+        """A rollout needs holders for both versions at once."""
+        if serving and serving != self._model.version:
+            with contextlib.suppress(Damaged):  # Then nobody can be given its slices.
+                library = Library(self.coordinators[0].settings.library_dir)
+                self.workers = self._plan_workers([self._model, library.model(serving)])
+
+    def _plan_workers(self, models: list[Model]) -> list[ProcessGroup]:
+        return [self._plan_worker(worker_dir, models) for worker_dir in self._worker_dirs]
+
+    def _plan_worker(self, worker_dir: Path, models: list[Model]) -> ProcessGroup:
         worker_dir.mkdir(parents=True, exist_ok=True)
-        budget = worker_budget_bytes(self._model, len(self._worker_dirs))
+        budget = sum(worker_budget_bytes(model, len(self._worker_dirs)) for model in models)
         options = {"--budget": budget, "--dir": worker_dir, "--cores": self._threads()}
         urls = [coordinator.url for coordinator in self.coordinators]
         words = [str(word) for option in options.items() for word in option] + ["--on-battery"]
