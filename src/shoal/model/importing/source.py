@@ -72,9 +72,9 @@ class HubSource(Source):
 
     def __init__(self, name: str, scratch: Path) -> None:
         self.name = name
-        self._scratch = scratch
         with self._asking():
             self.folder = Path(huggingface_hub.snapshot_download(name, allow_patterns=_SMALL_FILES))
+        self._scratch = scratch / self.folder.name  # By revision: a killed import may have left another's.
 
     def stamp(self) -> str:
         return f"{self.name} {self.folder.name}"
