@@ -19,7 +19,7 @@ import numpy as np
 from shoal.model.experts import expert_numpy
 from shoal.model.experts.expert import compute
 from shoal.model.experts.expert_native import kernels
-from shoal.model.experts.proof import mix
+from shoal.model.experts.proof import add_up, mix_totals
 from shoal.model.experts.work import encode_work
 from tests.model.expert_cases import checker_for, random_slices, random_work
 
@@ -67,8 +67,8 @@ def token_layer(name: str, slices: tuple, limits: tuple, with_numpy: bool) -> It
     terms = [partial(checker.terms, keys, w, proofs) for w, (_, proofs) in zip(works, results, strict=True)]
     yield Case(f"{name}: terms of 8 pieces", terms, limits[1])
     yield Case(f"{name}: read_sums", [partial(checker.read_sums, sums, 1) for sums, _ in results], limits[2])
-    yield Case(f"{name}: mix 1 sum", [partial(mix, [[sums]], hidden) for sums, _ in results], limits[3])
-    yield Case(f"{name}: mix 8 sums", [partial(mix, [[sums for sums, _ in results]], hidden)])
+    yield Case(f"{name}: mix 1 sum", [partial(mix_totals, sums, hidden) for sums, _ in results], limits[3])
+    yield Case(f"{name}: add up 8 sums", [partial(add_up, [[sums for sums, _ in results]], hidden)])
 
 
 def whole_toy_model() -> Iterator[Case]:

@@ -5,26 +5,26 @@ Batches are committed at any later turn, as they are when threads run them.
 
 import random
 
-import numpy as np
-
 from shoal.engine.engine import TICK_S
-from shoal.model.reference import run_experts
+from shoal.model.experts.expert import compute
+from shoal.model.experts.packing import SUM_BITS, pack, split, unpack
+from shoal.model.experts.work import SUMS, Work, encode_work, read_rows
 from shoal.wire.cluster_map import Cell, layer_of
 from shoal.wire.row_messages import CellHealth, Drop, Health, Keep, Mixed, Rows, Verdict
 from tests.engine.hosting import Link, commit, make_engine, step
-from tests.promises.toys import HIDDEN, LAYERS, TOP_K, toy, weights
+from tests.promises.toys import HIDDEN, LAYERS, toy, weights
 
 TURN_S = 0.01
 
 
 class Fleet:
-    def __init__(self, seed=0, kv_bytes=1 << 30, lies=0.0, lie=1.0, drafter=None, **rules):
+    def __init__(self, seed=0, kv_bytes=1 << 30, lies=0.0, lie=1, drafter=None, **rules):
         self.rng, self.now, self.rows_asked = random.Random(seed), 0.0, 0
         self.owed = {}  # By job: the rows, or the row that was a lie in the answer that went ahead.
         self.asked, self.deferred = [], []
         self.health = {"reply_s": 0.01, "unit_s": 0.01, "rows_per_s": 10_000.0}
         self.rows_a_turn = float("inf")
-        self._lies, self._lie = lies, np.float32(lie)
+        self._lies, self._lie = lies, lie
         self._models = {model.version: model for model in (toy(), toy(1))}
         self._out = {}  # The batches that are running, by whether they are urgent.
         self.stalled = None  # A batch that never ends.
@@ -116,15 +116,15 @@ class Fleet:
             return
         model, layer = self._models[owed.version], layer_of(owed.cell)
         slices = tuple(weights(model)[info.hash] for info in model.manifest.slices[layer])
-        mixed = run_experts(slices, model.manifest.floors[layer], owed.rows, TOP_K)
-        rows = np.frombuffer(mixed, np.float32).reshape(-1, HIDDEN).copy()
+        work = Work(model.manifest.floors[layer], SUMS, read_rows(owed.rows, HIDDEN))
+        rows = list(split(compute(slices, encode_work(work))[0], HIDDEN))
         self.rows_asked += len(rows)
         ahead = owed.may_run_ahead and self.rng.random() < 0.7
         if ahead:
             self.owed[job] = self.rng.randrange(len(rows)) if self.rng.random() < self._lies else None
             if self.owed[job] is not None:
-                rows[self.owed[job]] += self._lie
-        self.engine.handle(self._link, Mixed(job, not ahead, rows.tobytes()), self.now)
+                rows[self.owed[job]] = pack(unpack(rows[self.owed[job]], HIDDEN, SUM_BITS) + self._lie)
+        self.engine.handle(self._link, Mixed(job, not ahead, b"".join(rows)), self.now)
 
 
 class Pair:

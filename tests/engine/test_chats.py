@@ -18,7 +18,7 @@ def test_a_reply_outgrows_its_first_memory():
 
 @pytest.mark.parametrize("seed", range(12))
 def test_any_batch_order_prefix_and_lie_gives_the_references_bits(seed):
-    fleet, replies = Fleet(seed, lies=0.15 * (seed % 3), lie=[1.0, 2.0**61][seed % 2]), [Reply()]
+    fleet, replies = Fleet(seed, lies=0.15 * (seed % 3), lie=[1, 2**54][seed % 2]), [Reply()]
     rng = fleet.rng
     for number in range(15):
         earlier = rng.choice(replies)

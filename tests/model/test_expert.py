@@ -9,7 +9,7 @@ from shoal.errors import BadInput
 from shoal.model.arithmetic import hadamard, hadamard_block
 from shoal.model.experts import expert_numpy
 from shoal.model.experts.expert import Slice, WrongArithmetic, compute, encode_slice, self_test
-from shoal.model.experts.proof import mix
+from shoal.model.experts.proof import add_up
 from shoal.model.experts.work import BOTH, PROOFS, SUMS, Row, Work, encode_work, read_work
 from tests.model.expert_backends import backend, path  # noqa: F401
 from tests.model.expert_cases import checker_for, random_slices, random_tensors, random_work, wild_work
@@ -91,7 +91,7 @@ def test_any_grouping_and_order_of_experts_gives_the_same_mix(toy):
             groups = np.split(order, sorted(rng.integers(0, len(order) + 1, rng.integers(0, 8))))
             rows = [row._replace(picks=[row.picks[i] for i in group]) for group in groups]
             parts = [compute(toy, encode_work(work._replace(rows=[part])))[0] for part in rows]
-            assert mix([parts], 64) == mix([[whole]], 64)
+            assert add_up([parts], 64) == whole
 
 
 @pytest.mark.usefixtures("backend")

@@ -8,7 +8,7 @@ from shoal.dispatch.calls import Call
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
 from shoal.dispatch.jobs import Item, Job, Row
-from shoal.model.experts.proof import P, mix
+from shoal.model.experts.proof import P, add_up
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire.row_messages import Mixed, Verdict
 
@@ -155,8 +155,8 @@ class Gatherer:
                 job.client.verdicts.append(Verdict(job.id, True))
         elif checked or job.may_run_ahead:
             job.answered = True
-            mixed = mix([[packed for packed, _ in row.parts.values()] for row in job.rows], job.hidden)
-            job.client.send(Mixed(job.id, checked, mixed))
+            totals = add_up([[packed for packed, _ in row.parts.values()] for row in job.rows], job.hidden)
+            job.client.send(Mixed(job.id, checked, totals))
             if checked:
                 job.close()
 

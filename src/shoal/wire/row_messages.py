@@ -40,11 +40,11 @@ class Drop(Message, gc=False):
 
 
 class Mixed(Message, gc=False):
-    """The sum of each row's experts. If it is not yet checked, a `Verdict` follows."""
+    """The packed total of each row's experts. If it is not yet checked, a `Verdict` follows."""
 
     job: int
     checked: bool
-    mixed: bytes
+    totals: bytes
 
 
 class Verdict(Message, gc=False):

@@ -17,6 +17,7 @@ from shoal.engine.remote.jobs import Jobs
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Results
+from shoal.model.experts.proof import mix_totals
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.wire.chat_messages import Waiting
@@ -76,8 +77,8 @@ class Scheduler:
             if pass_.live:
                 self._commit_picks(pass_, picks, now)
 
-    def on_mixed(self, pass_: Pass, mixed: bytes) -> None:
-        pass_.mixed = mixed
+    def on_mixed(self, pass_: Pass, totals: bytes) -> None:
+        pass_.mixed = mix_totals(totals, pass_.chat.version.shape.hidden)
         if pass_.previous is None or pass_.previous.layer > pass_.layer:
             self.ready.add(pass_)
 

@@ -15,7 +15,7 @@ LAYER_TIME_WEIGHT = 1 / 32
 
 
 class Outcomes(Protocol):
-    def on_mixed(self, pass_: Pass, mixed: bytes) -> None: ...
+    def on_mixed(self, pass_: Pass, totals: bytes) -> None: ...
 
     def on_checked(self, pass_: Pass, now: float) -> None: ...
 
@@ -68,21 +68,21 @@ class Jobs:
             return
         if job.unchecked is not None:
             if answer.checked:
-                self._judge(job, peer, answer.mixed == job.unchecked, now)
+                self._judge(job, peer, answer.totals == job.unchecked, now)
             return
         if job.pass_.is_reply:
             self.layer_s[job.layer] += LAYER_TIME_WEIGHT * (now - job.sent_at - self.layer_s[job.layer])
         if answer.checked:
             self._close(job, peer)
         else:
-            job.unchecked, job.source = answer.mixed, peer
+            job.unchecked, job.source = answer.totals, peer
             if len(job.peers) > 1:
                 # Another's verdict would be on its own answer.
                 self._drop_elsewhere(job, peer)
                 job.peers = [peer]
                 if peer.is_quiet:
                     self._stuck.add(job.id)
-        self._outcomes.on_mixed(job.pass_, answer.mixed)
+        self._outcomes.on_mixed(job.pass_, answer.totals)
 
     def on_verdict(self, peer: Peer, verdict: Verdict, now: float) -> None:
         job = self._jobs.get(verdict.job)
