@@ -18,7 +18,6 @@ from shoal.cluster.publishing import publish
 from shoal.cluster.site.deployment import add_coordinators
 from shoal.cluster.tls import peer_security
 from shoal.model.experts.expert import Slice, compute
-from shoal.model.experts.proof import Checker, mix
 from shoal.model.experts.work import SUMS, Row, Work, encode_row, encode_work
 from shoal.model.format import Model
 from shoal.wire import peers
@@ -34,11 +33,10 @@ class Job(NamedTuple):
 
 def solve(model: Model, rows: Sequence[Row]) -> Job:
     """Rows of the first layer, with the answer that they must get."""
-    shape, floor = model.manifest.architecture, model.manifest.floors[0]
+    floor = model.manifest.floors[0]
     slices = tuple(Slice.load(model.path(info.hash)) for info in model.manifest.slices[0])
     sums, _ = compute(slices, encode_work(Work(floor, SUMS, rows)))
-    vectors = Checker(bytes(32), shape.hidden, shape.intermediate).read_sums(sums, len(rows))
-    return Job(b"".join(map(encode_row, rows)), mix([[vector] for vector, _ in vectors], shape.hidden))
+    return Job(b"".join(map(encode_row, rows)), sums)
 
 
 def pinned(core: int, command: Sequence[object]) -> list[str]:
@@ -131,7 +129,7 @@ class Load:
 
     def _hear(self, link: peers.Link, message: FromDispatcher) -> None:
         if isinstance(message, Mixed):
-            self._wrong += message.mixed != self._owed.pop(message.job)
+            self._wrong += message.totals != self._owed.pop(message.job)
             self.answered += 1
             self.ahead_of_proofs += not message.checked
             if self._sending:

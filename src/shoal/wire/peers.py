@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from functools import cache
 from typing import Any, cast
 
+import aiofastnet
 import msgspec
 
 from shoal.addresses import bind_host
@@ -177,8 +178,9 @@ async def serve(
     def accept() -> Link:
         return Link(accepts, on_message, _ignore, on_close, SERVER_PATIENCE_S, awaited_token=security.token)
 
-    return await asyncio.get_running_loop().create_server(
-        accept, bind_host(host), port, ssl=security.server_tls, reuse_address=True, backlog=1024
+    loop = asyncio.get_running_loop()
+    return await aiofastnet.create_server(
+        loop, accept, bind_host(host), port, ssl=security.server_tls, reuse_address=True, backlog=1024
     )
 
 
@@ -220,7 +222,7 @@ class Dialer:
         while True:
             try:
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
-                    _, link = await loop.create_connection(connect, host, port, ssl=tls)
+                    _, link = await aiofastnet.create_connection(loop, connect, host, port, ssl=tls)
             except OSError as error:
                 level = logging.WARNING if isinstance(error, ssl.SSLError) else logging.DEBUG
                 log.log(level, "cannot reach %s:%d: %r", host, port, error)

@@ -20,7 +20,7 @@ from shoal.model.experts.proof_numpy import P, Residues, SliceKeys
 from shoal.model.experts.slices import Slice, take, view_tensors
 from shoal.model.experts.work import SUMS, read_work
 
-__all__ = ["Checker", "P", "SliceKeys", "add_up", "key_shape", "mix", "mix_totals"]
+__all__ = ["Checker", "P", "SliceKeys", "add_up", "key_shape", "mix_totals"]
 
 if TYPE_CHECKING or not expert_native.BUILT:  # both have the same signatures
     from shoal.model.experts import proof_numpy as _backend
@@ -98,10 +98,6 @@ def add_up(rows: list[list[bytes]], hidden: int) -> bytes:
 def mix_totals(totals: bytes, hidden: int) -> bytes:
     """float32(H . total), for each of the packed totals that lie back to back."""
     return _backend.mix_totals(totals, hidden)
-
-
-def mix(rows: list[list[bytes]], hidden: int) -> bytes:
-    return mix_totals(add_up(rows, hidden), hidden)
 
 
 def _draw(secret: bytes, purpose: str, count: int) -> bytes:
