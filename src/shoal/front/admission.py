@@ -21,7 +21,7 @@ from shoal.front.records import Binding, Records, patiently
 from shoal.front.sealing import Content, Seal, Sealing
 from shoal.model.text.body import Defaults, Request
 from shoal.model.text.fields import RequestError
-from shoal.model.text.request import Resolved, check_fit, choices
+from shoal.model.text.request import Resolved, choices
 from shoal.model.text.sampling import FIRST_DIGEST
 from shoal.model.text.transcript import Answer, Transcript
 from shoal.store.base import StoreAway
@@ -52,6 +52,12 @@ class Admitted(NamedTuple):
 def _chat_key(asked: Asked, binding: Binding, index: int) -> bytes:
     bound = [asked.key, binding.content, binding.version, binding.seed]
     return hashlib.sha256(msgspec.json.encode([*bound, index] if index else bound)).digest()
+
+
+def _most_tokens(prompt: Prompt, resolved: Resolved) -> int:
+    """That an engine is to send. Only a default `max_tokens` can be more than fits."""
+    wanted = len(resolved.options.dictated) + resolved.max_tokens
+    return min(wanted, prompt.context - len(resolved.prompt))
 
 
 class Admission:
@@ -104,7 +110,7 @@ class Admission:
         version = await self._version_to_bind(asked)
         prompt = await self._prepare(asked, version)
         marks, manifest = prompt.marks[0], prompt.vocabulary.model.manifest
-        length = len(prompt.batch[0].prompt) + self._most_tokens(prompt, prompt.batch[0])
+        length = len(prompt.batch[0].prompt) + _most_tokens(prompt, prompt.batch[0])
         ranked = [engine for engine in self._engines.ranked(marks.opening) if engine.fits(version, length)]
         wish = self._around.bulletins.wish(marks)
         if (engine := choose(ranked, wish)) is None:
@@ -142,19 +148,7 @@ class Admission:
         return errors.overloaded(min(waits_s)) if waits_s else errors.unavailable("no engine can be reached")
 
     async def _prepare(self, asked: Asked, version: str) -> Prompt:
-        prompt = await self._prompts.prepare(asked.request, asked.account.name, asked.size_bytes, version)
-        for resolved in prompt.batch:
-            check_fit(asked.request, resolved.prompt_tokens, self._context(prompt))
-        return prompt
-
-    def _context(self, prompt: Prompt) -> int:
-        model = prompt.vocabulary.model
-        return self._engines.context(model.version, model.manifest.architecture.context)
-
-    def _most_tokens(self, prompt: Prompt, resolved: Resolved) -> int:
-        """That an engine is to send. Only a default `max_tokens` can be more than fits."""
-        wanted = len(resolved.options.dictated) + resolved.max_tokens
-        return min(wanted, self._context(prompt) - len(resolved.prompt))
+        return await self._prompts.prepare(asked.request, asked.account.name, asked.size_bytes, version)
 
     async def _earlier_binding(self, asked: Asked, refusal: ApiError | RequestError) -> Binding:
         """What refuses a new request does not refuse one that was accepted before."""
@@ -198,7 +192,7 @@ class Admission:
                 seed=resolved.seed,
                 temperature=resolved.temperature,
                 top_p=resolved.top_p,
-                max_tokens=self._most_tokens(prompt, resolved),
+                max_tokens=_most_tokens(prompt, resolved),
                 reply=[],
                 digest=FIRST_DIGEST,
                 mirror=None,

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from shoal.front.choice import EngineLoad, rank
+from shoal.model.format import Model
 from shoal.wire.chat_messages import (
     Bulletin,
     Failed,
@@ -130,8 +131,9 @@ class Engines:
     def ranked(self, opening: bytes) -> list[Engine]:
         return rank(self._engines.values(), opening)
 
-    def context(self, version: str, model_context: int) -> int:
+    def context(self, model: Model) -> int:
         """The most tokens that one chat can have. An engine that is away for now still counts."""
+        version, model_context = model.version, model.manifest.architecture.context
         reports = [engine.load.context for engine in self._engines.values()]
         fitting = max((report[version] for report in reports if version in report), default=model_context)
         return min(fitting, model_context)

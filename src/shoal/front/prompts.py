@@ -4,11 +4,13 @@ import asyncio
 import itertools
 import math
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple
 
 from shoal.cluster.library import Library
 from shoal.front import errors
 from shoal.front.cache import Cache
+from shoal.front.engines import Engines
 from shoal.front.homes import Marks, marks_of
 from shoal.model.text.body import Request
 from shoal.model.text.fields import TooLong
@@ -26,22 +28,21 @@ HOPELESS_CONTEXTS = 2  # A count by pieces is a little off, so it judges only wh
 
 class Prompt(NamedTuple):
     vocabulary: Vocabulary
+    context: int
     batch: list[Resolved]
     marks: list[Marks]  # For each of the batch.
 
 
-def _prepare(request: Request, account: str, vocabulary: Vocabulary) -> Prompt:
-    _refuse_hopeless(request, vocabulary)
-    batch = resolve_batch(request, vocabulary)
+def _prepare(request: Request, account: str, vocabulary: Vocabulary, context: int) -> Prompt:
+    _refuse_hopeless(request, vocabulary, context)
+    batch = resolve_batch(request, vocabulary, context)
     owner = [account, vocabulary.model.version]
-    return Prompt(
-        vocabulary, batch, [marks_of(owner, request, i, each.prompt) for i, each in enumerate(batch)]
-    )
+    marks = [marks_of(owner, request, index, each.prompt) for index, each in enumerate(batch)]
+    return Prompt(vocabulary, context, batch, marks)
 
 
-def _refuse_hopeless(request: Request, vocabulary: Vocabulary) -> None:
+def _refuse_hopeless(request: Request, vocabulary: Vocabulary, context: int) -> None:
     """Counts by pieces: handing over a million tokens at once would hold up the interpreter."""
-    context = vocabulary.model.manifest.architecture.context
     for whole in [*request.prompts, "".join(message["content"] for message in request.messages)]:
         if isinstance(whole, str) and len(whole) > HOPELESS_CONTEXTS * context:
             pieces = (whole[at : at + PIECE_CHARS] for at in range(0, len(whole), PIECE_CHARS))
@@ -57,8 +58,8 @@ class _Lane:
 
 
 class Prompts:
-    def __init__(self, library: Library) -> None:
-        self._library = library
+    def __init__(self, library: Library, engines: Engines) -> None:
+        self._library, self._engines = library, engines
         self._versions: Cache[Vocabulary] = Cache(math.inf, CACHED_VERSIONS)
         self._ordinary, self._slow = _Lane(), _Lane()
 
@@ -72,14 +73,15 @@ class Prompts:
 
     async def prepare(self, request: Request, account: str, size_bytes: int, version: str) -> Prompt:
         vocabulary = await self.load(version)
+        work = partial(_prepare, request, account, vocabulary, self._engines.context(vocabulary.model))
         has_grammar = request.extras.tools is not None or request.extras.schema is not None
         if size_bytes <= INLINE_BYTES and not has_grammar:
-            return _prepare(request, account, vocabulary)
+            return work()
         lane = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow
         if lane.queued_bytes + size_bytes > MAX_QUEUED_BYTES:
             raise errors.overloaded()
         lane.queued_bytes += size_bytes
         try:
-            return await asyncio.wrap_future(lane.threads.submit(_prepare, request, account, vocabulary))
+            return await asyncio.wrap_future(lane.threads.submit(work))
         finally:
             lane.queued_bytes -= size_bytes

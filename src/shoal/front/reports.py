@@ -54,10 +54,10 @@ class Reports:
         await self._accounts.authenticate(bearer_key(request))
         if not (version := self._role.map and self._role.map.serving):
             return []
-        manifest = (await self._prompts.load(version)).model.manifest
-        context = self._engines.context(version, manifest.architecture.context)
+        model = (await self._prompts.load(version)).model
+        context = self._engines.context(model)
         about = {"version": version, "context_length": context, "max_model_len": context}
-        return [{"id": manifest.name, "object": "model", "created": 0, "owned_by": "shoal", **about}]
+        return [{"id": model.manifest.name, "object": "model", "created": 0, "owned_by": "shoal", **about}]
 
     async def _models(self, request: web.Request) -> web.Response:
         return json_response({"object": "list", "data": await self._served_models(request)})

@@ -52,7 +52,7 @@ class Front:
         self._records = records = Records(store)
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
         accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"))
-        prompts = Prompts(role.library)
+        prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
         self._bulletins, quotas = Bulletins(role.settings.name, engines), Quotas()
         around = Surroundings(engines, self._bulletins, traffic)

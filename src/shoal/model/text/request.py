@@ -38,8 +38,10 @@ class Resolved(NamedTuple):
         return len(self.prompt) + len(self.options.dictated)
 
 
-def resolve(request: Request, text: Text, model: Model, index: int = 0) -> Resolved:
-    """For the prompt with this index in its batch."""
+def resolve(
+    request: Request, text: Text, model: Model, index: int = 0, fitting: int | None = None
+) -> Resolved:
+    """For the prompt with this index in its batch. `fitting` is a context shorter than the model's."""
     request = request.with_defaults(Defaults.of(model.manifest))
     shape, extras, given = model.manifest.architecture, request.extras, request.prompts[index]
     prompt = _prompt_tokens(request, given, text)
@@ -47,7 +49,7 @@ def resolve(request: Request, text: Text, model: Model, index: int = 0) -> Resol
         raise RequestError(f"token ids must be from 0 to {shape.vocab - 1}", request.prompt_param)
     if any(token >= shape.vocab for token, _ in extras.options.logit_bias):
         raise RequestError(f"token ids must be from 0 to {shape.vocab - 1}", "logit_bias")
-    check_fit(request, len(prompt), shape.context)
+    _check_fit(request, len(prompt), fitting or shape.context)
     max_tokens = request.max_tokens
     if max_tokens is None:
         max_tokens = min(model.manifest.default_max_tokens, shape.context - len(prompt))
@@ -62,9 +64,10 @@ def resolve(request: Request, text: Text, model: Model, index: int = 0) -> Resol
     return Resolved(prompt, *sampling, max_tokens, request.stop, request.seed, options, markup, echo)
 
 
-def resolve_batch(request: Request, vocabulary: Vocabulary) -> list[Resolved]:
+def resolve_batch(request: Request, vocabulary: Vocabulary, fitting: int | None = None) -> list[Resolved]:
+    text, model = vocabulary.text, vocabulary.model
     try:
-        batch = [resolve(request, vocabulary.text, vocabulary.model, i) for i in range(len(request.prompts))]
+        batch = [resolve(request, text, model, index, fitting) for index in range(len(request.prompts))]
     except RecursionError:
         raise RequestError("the body is nested too deeply") from None
     if grammar := batch[0].options.grammar:
@@ -81,7 +84,7 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
     return [resolved._replace(seed=each) for resolved in batch for each in seeds]
 
 
-def check_fit(request: Request, prompt_tokens: int, context: int) -> None:
+def _check_fit(request: Request, prompt_tokens: int, context: int) -> None:
     room, cause = context - prompt_tokens, f"the prompt has {prompt_tokens}"
     if room < (request.max_tokens != 0):
         raise TooLong(context, cause, request.prompt_param)
