@@ -63,6 +63,7 @@ class Attempt:
     finish_reason: str | None = None
     receipt: Receipt | None = None
     error: RequestFailed | None = None
+    note: str | None = None  # Why no text comes just now, in the front's words.
 
     @property
     def text(self) -> str:
@@ -71,9 +72,11 @@ class Attempt:
 
 class _Delta(msgspec.Struct):
     content: str | None = None
+    reasoning_content: str | None = None
 
 
 class _Choice(msgspec.Struct):
+    index: int = 0
     delta: _Delta | None = None
     text: str | None = None
     finish_reason: str | None = None
@@ -206,8 +209,8 @@ class Client:
         rounds, rest = divmod(failures, len(self.urls))
         if rest and error.status != 429:
             return self._rng.uniform(0, FIRST_BACKOFF_S)  # The next coordinator may well be fine.
-        backoff_s = max(error.retry_after_s, FIRST_BACKOFF_S * 2.0 ** min(rounds, 10))
-        return min(backoff_s, MAX_BACKOFF_S) * self._rng.uniform(1, 1.5)
+        backoff_s = min(FIRST_BACKOFF_S * 2.0 ** min(rounds, 10), MAX_BACKOFF_S)
+        return max(error.retry_after_s, backoff_s) * self._rng.uniform(1, 1.5)
 
 
 class _Transcript:
@@ -243,6 +246,8 @@ async def _read_events(
         for line in lines:
             if line.startswith(b"data: {"):
                 _take_event(_decode_event(line[6:]), attempt, on_text)
+            elif line.startswith(b": waiting"):
+                attempt.note = line[2:].decode(errors="replace")
     if attempt.finish_reason is None:
         raise RequestFailed(f"{attempt.url} ended the stream before the reply was finished")
 
@@ -252,6 +257,9 @@ def _take_event(event: _Event, attempt: Attempt, on_text: Callable[[str], None])
         raise RequestFailed(event.error.message, event.error.status)
     attempt.version = event.system_fingerprint
     for choice in event.choices:
+        if choice.index:
+            raise RequestFailed("this client follows one choice, so it takes neither `n` nor a batch", 400)
+        attempt.note = "thinking" if choice.delta and choice.delta.reasoning_content else None
         if piece := choice.delta.content if choice.delta else choice.text:
             attempt.pieces.append(piece)
             on_text(piece)

@@ -11,7 +11,8 @@ import openai
 import pytest
 
 from shoal.cluster.local import SHOAL
-from tests.clusters import Cluster, Reply, chat_body, eventually, members_of, status_when
+from shoal.model.format import Model
+from tests.clusters import Cluster, Reply, chat_body, eventually, members_of, roles_of, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -113,3 +114,35 @@ async def test_the_status_and_credits_commands_show_the_fleet(calm):
     assert device in [worker["id"] for worker in calm.workers]
     assert device in run(*SHOAL, "credits", "--url", calm.url)
     assert "refused" in run(*SHOAL, "credits", device, "--url", calm.url)
+
+
+async def test_the_listed_context_really_fits_and_one_token_more_is_refused(up):
+    cluster = up("--workers", 2, cores=2, kv_cache_gb=0.0005)
+    async with openai.AsyncOpenAI(base_url=f"{cluster.url}/v1", api_key="unused", max_retries=0) as client:
+        (model,) = (await client.models.list()).data
+        assert model.context_length < Model.open(cluster.model_dir).manifest.architecture.context
+
+        def body(tokens):
+            return chat_body(1, max_tokens=8, prompt=" ".join(["sea"] * (tokens - 8 - 2)))
+
+        with pytest.raises(openai.BadRequestError) as refusal:
+            await client.chat.completions.create(model="toy", **body(model.context_length + 1))
+        assert refusal.value.code == "context_length_exceeded"
+        longest = body(model.context_length)
+        assert await stream(cluster, longest) == cluster.expected(longest)
+
+
+async def test_steered_and_scored_replies_survive_their_engine(up):
+    cluster = up("--workers", 2, cores=2)
+    words = {"type": "array", "items": {"type": "string", "maxLength": 9}, "minItems": 80, "maxItems": 80}
+    options = [
+        {"response_format": {"type": "json_schema", "json_schema": {"name": "words", "schema": words}}},
+        {"frequency_penalty": 1.5, "max_tokens": 300},
+        {"logprobs": True, "max_tokens": 300},
+    ]
+    bodies, pieces = [chat_body(1, max_tokens=1000) | each for each in options], [[] for _ in options]
+    replies = asyncio.gather(*map(stream, [cluster] * len(bodies), bodies, pieces))
+    await eventually(lambda: min(map(len, pieces)) > 20 or replies.done())
+    assert not replies.done(), replies.result()
+    roles_of(cluster.coordinators[0], "engine")[0].kill()
+    assert await replies == reference(cluster, bodies)

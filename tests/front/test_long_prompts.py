@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 
+from shoal.cluster.local import SHOAL
 from shoal.front import bulletins, prompts
 from shoal.front.choice import EngineLoad, Wish, choose, rank
 from shoal.model.toy import toy_words
@@ -81,6 +82,15 @@ async def test_a_prompt_in_line_is_told_its_wait_and_keeps_its_place(rig: Rig):
         await response.content.readuntil(b": keep-alive\n")
         stream.send()
         assert "shoal" in [chunk async for chunk in events(response)][-1]
+
+
+async def test_the_terminal_chat_says_that_it_waits(rig: Rig):
+    rig.script(automatic=False, busy_for_s=90)
+    command = *SHOAL, "chat", "hello", "--url", rig.urls[0]
+    process = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
+    assert await process.stderr.readline() == b"[waiting in line, about 90 s]\n"
+    (await rig.next_stream()).send()
+    assert await process.wait() == 0
 
 
 @pytest.mark.parametrize("stream", [False, True])

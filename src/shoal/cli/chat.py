@@ -12,6 +12,9 @@ from shoal.cli.remote import ca_option, call, open_session, pasted_key, url_opti
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
 from shoal.terminal import printable
 
+NOTE_POLL_S = 0.2
+NOTE_KEPT_S = 15.0
+
 
 @click.command("chat")
 @click.argument("prompt", required=False)
@@ -60,10 +63,13 @@ def command(
                 click.secho(f"[{printable(str(attempts[-1].error))} Trying again.]", dim=True, err=True)
             attempts.append(attempt)
 
-        async with open_session(ca) as session:
-            return await Client(session, urls, key).complete(
-                body, _show, deadline_s=deadline, on_attempt=note
-            )
+        explaining = asyncio.create_task(_explain_silence(attempts))
+        try:
+            async with open_session(ca) as session:
+                client = Client(session, urls, key)
+                return await client.complete(body, _show, deadline_s=deadline, on_attempt=note)
+        finally:
+            explaining.cancel()
 
     for line in _lines() if prompt is None else [prompt]:
         messages.append({"role": "user", "content": line.encode(errors="replace").decode()})
@@ -78,6 +84,16 @@ def command(
             receipt = f"version {done.version}\nseed {done.receipt.seed}\ndigest {done.receipt.logits_digest}"
             click.secho(receipt, dim=True, err=True)
         messages.append({"role": "assistant", "content": done.text})
+
+
+async def _explain_silence(attempts: list[Attempt]) -> None:
+    shown = None
+    while not any(attempt.pieces for attempt in attempts):
+        if attempts and (note := attempts[-1].note) and note != shown:
+            shown = note
+            click.secho(f"[{printable(note)}]", dim=True, err=True)
+            await asyncio.sleep(NOTE_KEPT_S)
+        await asyncio.sleep(NOTE_POLL_S)
 
 
 def _lines() -> Iterator[str]:
