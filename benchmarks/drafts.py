@@ -2,12 +2,13 @@
 
     python -m benchmarks.drafts MODEL_DIR DRAFTER_DIR
 
-Each way has a cluster of its own, whose workers are 10 to 20 ms away. The clusters take each prompt in turn,
+Each way has a cluster of its own, whose workers are 10 to 20 ms away. All three start each prompt together,
 and every reply must have the reference's text and digest. Times run from the request to the last token.
 """
 
 import asyncio
 import contextlib
+import json
 import sys
 import tempfile
 import time
@@ -21,12 +22,14 @@ import aiohttp
 import click
 import numpy as np
 
+from benchmarks.granite import load_reference
 from shoal.cli.loopback import worker_budget_bytes
 from shoal.client import Client
 from shoal.cluster.local import ProcessGroup
 from shoal.cores import usable_cores
 from shoal.model.format import Model
-from tests.clusters import Cluster, reference_reply, status_when
+from shoal.model.text.request import parse_request, resolve
+from tests.clusters import Cluster, status_when
 
 PROMPTS = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())
 ROUND_TRIPS_MS = np.linspace(10, 20, 4)
@@ -40,6 +43,14 @@ def bodies(seed: int, every: int, max_tokens: int) -> list[tuple[str, dict]]:
 
     chats = [(kind, chat) for kind, some in PROMPTS.items() for chat in some]
     return [(kind, body(chat, number)) for number, (kind, chat) in enumerate(chats)][seed % every :: every]
+
+
+def right_reply(model_dir: Path, body: dict) -> tuple[str, str, str]:
+    model, reference = Model.open(model_dir), load_reference(model_dir)
+    answer = reference.generate(
+        resolve(parse_request(json.dumps(body).encode(), "chat"), reference.text, model)
+    )
+    return model.version, answer.text, answer.digest.hex()
 
 
 @contextlib.contextmanager
@@ -63,16 +74,19 @@ def has_settled(status: dict) -> bool:
 
 async def measure(urls: dict[str, str], asked: list[tuple[str, dict]], answers: list) -> dict[str, Counter]:
     seconds = {way: Counter() for way in urls}
+
+    async def ask(way: str, kind: str, body: dict, answer: tuple) -> None:
+        started = time.perf_counter()
+        reply = await Client(http, [urls[way]]).complete(body)
+        seconds[way].update(dict.fromkeys([kind, "all"], time.perf_counter() - started))
+        assert (reply.version, reply.text, reply.receipt.logits_digest) == answer
+
     async with aiohttp.ClientSession() as http:
         for url in urls.values():
             await status_when(url, has_settled)
             await Client(http, [url]).complete({"prompt": "Once upon a time", "max_tokens": 16})
         for (kind, body), answer in zip(asked, answers, strict=True):
-            for way, url in urls.items():
-                started = time.perf_counter()
-                reply = await Client(http, [url]).complete(body)
-                seconds[way].update(dict.fromkeys([kind, "all"], time.perf_counter() - started))
-                assert (reply.version, reply.text, reply.receipt.logits_digest) == answer
+            await asyncio.gather(*(ask(way, kind, body, answer) for way in urls))
     return seconds
 
 
@@ -84,8 +98,8 @@ async def measure(urls: dict[str, str], asked: list[tuple[str, dict]], answers: 
 @click.option("--max-tokens", default=128)
 def main(model_dir: Path, drafter_dir: Path, seed: int, every: int, max_tokens: int) -> None:
     asked = bodies(seed, every, max_tokens)
-    with ProcessPoolExecutor(min(len(asked), usable_cores() // 2)) as pool:
-        answers = list(pool.map(partial(reference_reply, model_dir), [body for _, body in asked]))
+    with ProcessPoolExecutor(min(len(asked), usable_cores() // 8 + 1)) as pool:
+        answers = list(pool.map(partial(right_reply, model_dir), [body for _, body in asked]))
     with (
         far_cluster(model_dir, modules={"engine": "shoal.lab.baselines.undrafted_engine"}) as none,
         far_cluster(model_dir) as lookup,
@@ -93,7 +107,7 @@ def main(model_dir: Path, drafter_dir: Path, seed: int, every: int, max_tokens: 
     ):
         urls = {"none": none.url, "lookup": lookup.url, "small model": small.url}
         seconds = asyncio.run(measure(urls, asked, answers))
-    for kind, plain_s in seconds["none"].items():
+    for kind, plain_s in sorted(seconds["none"].items()):
         times = (f"{way} {each[kind]:.1f} s ({plain_s / each[kind]:.2f} x)" for way, each in seconds.items())
         print(f"{kind:14}", *times, sep="  ")
 

@@ -19,11 +19,10 @@ class Delayed:
         self._loop.call_later(self._delay_s, self._connection.close)
 
 
-class FarMachine(Machine):
-    async def dial(self, url, listener):
-        return Delayed(await super().dial(url, listener), float(sys.argv[1]) / 1000)
+async def dial_from_afar(machine, url, listener, dial=Machine.dial):
+    return Delayed(await dial(machine, url, listener), float(sys.argv[1]) / 1000)
 
 
 if __name__ == "__main__":
-    worker.Machine = FarMachine
+    Machine.dial = dial_from_afar
     worker.command(sys.argv[2:])
