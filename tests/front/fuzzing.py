@@ -97,3 +97,54 @@ async def send_any_request(rig: Rig, rng: random.Random) -> int:
     else:
         check_whole(text)
     return response.status
+
+
+_FUNCTION = {"name": "f", "description": "d", "parameters": {"properties": {"a": {"type": "string"}}}}
+_CALL = {"name": "f", "arguments": "{}"}
+APP_BODIES = {
+    "chat/completions": {
+        "messages": [
+            {"role": "system", "content": "a"},
+            {"role": "assistant", "tool_calls": [{"id": "1", "function": _CALL}], "reasoning_content": "a"},
+            {"role": "tool", "tool_call_id": "1", "content": "a"},
+        ],
+        "tools": [{"type": "function", "function": _FUNCTION}],
+        "tool_choice": {"type": "function", "function": {"name": "f"}},
+        "response_format": {"type": "json_schema", "json_schema": {"schema": {"type": "array"}}},
+        "chat_template_kwargs": {"a": [{"b": "c"}]},
+        "logit_bias": {"1": 1},
+    },
+    "responses": {
+        "instructions": "a",
+        "input": [
+            {"role": "user", "content": [{"type": "input_text", "text": "a"}]},
+            {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "a"}]},
+            {"type": "function_call", "call_id": "1", **_CALL},
+            {"type": "function_call_output", "call_id": "1", "output": "a"},
+        ],
+        "tools": [{"type": "function", **_FUNCTION}],
+        "tool_choice": {"type": "function", "name": "f"},
+        "text": {"format": {"type": "json_schema", "schema": {"type": "array"}}},
+        "reasoning": {"effort": "low"},
+        "include": [],
+    },
+}
+
+
+def spoil(value: Any, rng: random.Random) -> Any:
+    """Replaces one value, at any depth."""
+    if not value or not isinstance(value, dict | list) or rng.random() < 0.15:
+        return any_value(rng)
+    spoiled = value.copy()
+    at = rng.choice(list(value)) if isinstance(value, dict) else rng.randrange(len(value))
+    spoiled[at] = spoil(value[at], rng)
+    return spoiled
+
+
+async def send_spoiled_app_request(rig: Rig, rng: random.Random) -> int:
+    route = rng.choice(list(APP_BODIES))
+    body = spoil(APP_BODIES[route] | {"max_tokens": 3, "stream": rng.random() < 0.5}, rng)
+    async with rig.session.post(f"{rig.urls[0]}/v1/{route}", json=body) as response:
+        text = await response.text()
+    assert response.status in (200, 400) and '"internal"' not in text, (body, text)
+    return response.status

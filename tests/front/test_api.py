@@ -19,7 +19,7 @@ from shoal.front.pages import WEB
 from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter
 from shoal.model.text.request import MAX_BODY_BYTES
-from tests.front.fuzzing import send_any_request
+from tests.front.fuzzing import send_any_request, send_spoiled_app_request
 from tests.front.openai_types import check_chunks
 from tests.front.scripted import Rig, chat
 
@@ -29,6 +29,12 @@ async def test_any_request_gets_a_valid_answer_or_a_clear_refusal(rig: Rig):
     statuses = Counter([await send_any_request(rig, random.Random(seed)) for seed in range(count)])
     assert statuses[200] > count / 10 and statuses[400] > count / 10 and statuses[409]
     await rig.until_metric("open_requests", 0)
+
+
+async def test_an_apps_request_with_any_value_anywhere_is_answered_or_refused(rig: Rig):
+    count = int(os.environ.get("SHOAL_FUZZ_REQUESTS", 600))
+    statuses = Counter([await send_spoiled_app_request(rig, random.Random(seed)) for seed in range(count)])
+    assert statuses[200] > count / 10 and statuses[400] > count / 10
 
 
 async def test_the_official_client_reads_models_completions_and_errors(rig: Rig):

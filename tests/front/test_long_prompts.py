@@ -64,6 +64,15 @@ async def test_the_listed_context_fits_and_goes_to_an_engine_that_has_it(rig: Ri
         assert (stream.engine, stream.start.mirror) == (rig.engines[1], None)
 
 
+async def test_a_chat_that_no_longer_fits_anywhere_ends_at_once(rig: Rig):
+    rig.script(automatic=False)
+    answer = asyncio.create_task(rig.ask({"prompt": [1] * 90, "max_tokens": 20}))
+    stream = await rig.next_stream()
+    await report(rig, context={rig.models[0].version: 100})
+    stream.engine.die()
+    assert code(await answer) == (400, "context_length_exceeded")
+
+
 async def test_a_reply_of_the_default_length_is_never_cut_short_by_memory(rig: Rig):
     await report(rig, context={rig.models[0].version: 100})
     assert code(await rig.ask({"prompt": [1] * 90})) == (400, "context_length_exceeded")

@@ -169,9 +169,10 @@ def test_a_models_defaults_fill_only_what_the_request_leaves_out(toy):
         {"type": "array", "uniqueItems": True},
         {"$ref": "https://example.com/schema"},
         {"type": "x"},
+        {"properties": {f"p{number}": {"type": "string"} for number in range(5000)}},
         {"enum": []},
     ],
-    ids=str,
+    ids=lambda schema: str(schema)[:30],
 )
 def test_a_schema_that_cannot_be_enforced_is_refused(toy, schema):
     with pytest.raises(RequestError, match="schema is not supported") as refusal:

@@ -180,12 +180,19 @@ class Chat:
         ranked = self._engines.ranked(self._marks.opening)
         return [engine for engine in ranked if engine in always or engine.fits(self.version, self._length)]
 
+    def _refuse_if_hopeless(self) -> None:
+        """Otherwise it waits for an engine."""
+        context = self._engines.context(self.transcript.model)
+        if context < self._length:  # The engines have changed since it was let in.
+            self.fail(TooLong(context, f"the prompt and its reply may need {self._length}"))
+        elif self._busy_for_s:
+            self.fail(errors.backlogged(min(self._busy_for_s)))
+
     def _attach(self) -> None:
         candidates = self._candidates()
         untried = [engine for engine in candidates if engine not in self._passed]
         if not untried:
-            if self._busy_for_s:
-                self.fail(errors.backlogged(min(self._busy_for_s)))
+            self._refuse_if_hopeless()
             return
         wish = self._bulletins.wish(self._marks)
         copies = [engine for name in self._copies for engine in untried if engine.name == name]

@@ -47,7 +47,7 @@ class Reports:
             web.get("/health", self._ready),
         ]
 
-    def overview(self) -> Overview:
+    def _overview(self) -> Overview:
         return survey(self._engines.reached, [self._traffic.window(), *self._bulletins.others_windows])
 
     async def _served_models(self, request: web.Request) -> list[dict[str, object]]:
@@ -72,7 +72,7 @@ class Reports:
         leaders = msgspec.json.decode(
             await self._statuses.get(self._role.status), type=dict[str, msgspec.Raw]
         )
-        return json_response({"chats": self.overview(), **leaders})
+        return json_response({"chats": self._overview(), **leaders})
 
     async def _recent_traffic(self, request: web.Request) -> web.Response:
         about = {"chats": len(self._completions.open), "needs_key": self._role.settings.needs_keys}
@@ -92,7 +92,7 @@ class Reports:
         status: dict[str, Any] = {}
         with contextlib.suppress(StoreAway):
             status = msgspec.json.decode(await self._statuses.get(self._role.status))
-        text = generate_latest(Sample(await self._role.metrics(), status, self._traffic, self.overview()))
+        text = generate_latest(Sample(await self._role.metrics(), status, self._traffic, self._overview()))
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _alive(self, request: web.Request) -> web.Response:

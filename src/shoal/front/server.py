@@ -36,7 +36,6 @@ log = logging.getLogger(__name__)
 
 TICK_S = 1.0
 SWEEP_PERIOD_S = 60.0
-TROUBLE_PERIOD_S = 30.0
 STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients, before the supervisor kills us.
 LAST_WRITES_S = 1.0
 IDLE_CONNECTION_S = 75.0
@@ -58,13 +57,12 @@ class Front:
         around = Surroundings(engines, self._bulletins, traffic)
         admission = Admission(role, around, records, checkpoints, prompts, quotas)
         self._completions = Completions(role, around, accounts, admission, records, checkpoints, quotas)
-        self._reports = Reports(role, around, accounts, prompts, self._completions)
 
         app = web.Application(middlewares=[http.openai_errors], client_max_size=MAX_BODY_BYTES + 1)
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.append(http.add_common_headers)
         app.add_routes(self._completions.routes())
-        app.add_routes(self._reports.routes())
+        app.add_routes(Reports(role, around, accounts, prompts, self._completions).routes())
         app.add_routes(Credits(store).routes())
         app.add_routes(Deeds(store, role.secret("cluster id")).routes())
         app.add_routes(Admin(accounts, lambda: admin_key(role.settings)).routes())
@@ -90,7 +88,6 @@ class Front:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._sweep_forever())
-                tasks.create_task(self._log_trouble_forever())
                 tasks.create_task(self._checkpoints.write_forever())
                 while True:
                     await self._tick()
@@ -100,12 +97,6 @@ class Front:
     def _follow(self, cluster_map: ClusterMap) -> None:
         self._engines.follow(cluster_map)
         self._sites.follow(each.url for each in cluster_map.coordinators if each.url)
-
-    async def _log_trouble_forever(self) -> None:
-        while True:
-            await asyncio.sleep(TROUBLE_PERIOD_S)
-            if (overview := self._reports.overview()).bottleneck:
-                log.warning("%s", " ".join(overview.summary))
 
     async def _tick(self) -> None:
         await asyncio.sleep(TICK_S)

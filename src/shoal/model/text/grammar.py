@@ -12,7 +12,10 @@ from shoal.model.format import Model
 from shoal.model.text.options import Options
 from shoal.model.text.tokenizer import Text
 
-_LIMITS = LLParserLimits(verbose_errors=False)  # A verbose error quotes the reply.
+# About 2,000 properties: compiling takes quadratic time, in which an engine's other replies wait.
+MAX_GRAMMAR_SYMBOLS = 20_000
+# A verbose error would quote the reply.
+_LIMITS = LLParserLimits(max_grammar_size=MAX_GRAMMAR_SYMBOLS, verbose_errors=False)
 
 
 class GrammarFailed(Exception):

@@ -29,6 +29,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
 class Transcript:
     def __init__(self, vocabulary: Vocabulary, resolved: Resolved) -> None:
         self._text, self._resolved = vocabulary.text, resolved
+        self.model = vocabulary.model
         self.markup = markup = resolved.markup
         marks = list(markup.openers) + ([] if markup.thinking == "no" else [THINK, END_THINK])
         shown = {self._text.special[mark]: mark.encode() for mark in marks if mark in self._text.special}
