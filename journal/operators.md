@@ -23,3 +23,7 @@ through a private attribute.
 **The prefix table.** A random table of 1.2 million lines, on a loaded machine, took 9.5 to 10.2 s of CPU and kept 168 MB
 as `ipaddress` objects and dicts. Parsed into sorted arrays it took 2.1 to 3.2 s and 27 MB, which was still too slow for every
 dispatcher's restart. Kept in a file under the table's hash, it loads in 0.05 s and 12 MB. A look-up rose from 9 to 28 µs.
+
+**Epochs after a restore.** By reading: a coordinator keeps its last map, its stand-in shows that epoch to the dispatchers while
+the store starts, and they then refuse the restored leader's lower one. So a restore, and a forced start, raise the epoch to the
+count of seconds since 1970.

@@ -70,13 +70,13 @@ async def status_when(url, holds=lambda status: True, **options):
         return await wait_for_status([url], holds, **options)
 
 
-async def readiness_when(url, status, ca=None):
+async def readiness_when(url, status, ca=None, saying=""):
     connector = aiohttp.TCPConnector(ssl=client_context(ca))
     async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession(connector=connector) as session:
         while True:
             with contextlib.suppress(aiohttp.ClientError):
                 async with session.get(f"{url}/readyz") as response:
-                    if response.status == status:
+                    if response.status == status and saying in await response.text():
                         return
             await asyncio.sleep(0.05)
 

@@ -75,3 +75,13 @@ async def test_a_role_that_lacks_a_file_fails_readiness_until_the_repair(up, kin
     await readiness_when(cluster.url, 503)
     aside.rename(source)
     await check_replies(cluster, 1)
+
+
+async def test_a_coordinator_whose_store_is_unreadable_is_not_ready(up):
+    cluster = up("--workers", 3)
+    [coordinator] = cluster.coordinators
+    await cluster.kill(coordinator)
+    for path in Path(coordinator["dir"]).glob("store.sqlite*"):
+        path.write_bytes(b"\xa5" * 8192)
+    cluster.restart(coordinator)
+    await readiness_when(cluster.url, 503, saying="store")

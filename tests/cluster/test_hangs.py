@@ -1,6 +1,9 @@
 """A hung process is started again, and a busy one is left alone."""
 
 import asyncio
+import socket
+import subprocess
+import sys
 
 import pytest
 
@@ -79,3 +82,22 @@ async def test_what_nobody_restarts_is_routed_around_and_binds_no_retired_versio
     finally:
         for process in stuck:
             process.resume()
+
+
+async def test_a_real_process_that_sleeps_is_hung_and_one_that_computes_is_not():
+    scripts = "import time; time.sleep(600)", "while True: pass"
+    processes = [subprocess.Popen([sys.executable, "-c", script]) for script in scripts]
+    silent, other_end = socket.socketpair()
+    sleeping, busy = (asyncio.create_task(vigil.until_hung(each.pid, silent)) for each in processes)
+    try:
+        async with asyncio.timeout(PATIENCE_S):
+            assert "done nothing" in await sleeping
+        await asyncio.sleep(4 * vigil.PULSE_S)
+        assert not busy.done()
+    finally:
+        busy.cancel()
+        for process in processes:
+            process.kill()
+            process.wait()
+        silent.close()
+        other_end.close()

@@ -13,7 +13,7 @@ from cryptography import x509
 from shoal.cluster.secrets import ROTATING_PURPOSES, read_secrets, write_private
 from shoal.cluster.site.certificates import make_certificate
 from tests.cluster.sites import HOSTS, Site, shoal
-from tests.clusters import PATIENCE_S, chat_body, eventually, readiness_when
+from tests.clusters import PATIENCE_S, chat_body, eventually, readiness_when, roles_of
 
 pytestmark = pytest.mark.cluster
 UNSEEDED = chat_body(seed=None)
@@ -33,6 +33,18 @@ async def check_kept(site, key, answer, earned):
         await site.chat(key, chat_body(5), "kept")
 
 
+async def restore(site, backup):
+    config, members = ("--config", site.configs[0]), []
+    if len(site.configs) > 1:
+        members = [
+            site.run("serve", "store", "serve", "--bootstrap", "--config", each) for each in site.configs
+        ]
+        shoal("store", "status", "--wait", PATIENCE_S, *config)
+    said = shoal("store", "restore", backup, "--yes", *config)
+    await asyncio.gather(*(member.stop(PATIENCE_S) for member in members))
+    return said
+
+
 def served_certificate(host, port):
     return x509.load_pem_x509_certificate(ssl.get_server_certificate((host, port)).encode())
 
@@ -48,6 +60,7 @@ async def test_one_host_grows_to_three_and_then_rotates_its_secrets(site):
     for command in (("keys", "list"), ("model", "publish", site.root / "toy")):
         assert "admin key" in site.admin(*command, key=first_admin_key, check=False)
 
+    assert "already running" in shoal("rotate", "secret", site.folder, check=False)
     assert "Stop c0" in site.init(*HOSTS[1:])
     await site.stop()
     await site.start("--bootstrap")
@@ -78,22 +91,34 @@ async def test_recovery_from_a_backup_serves_again_and_brings_no_revoked_key_bac
     for folder in site.folder.glob("*/data"):
         shutil.rmtree(folder)
 
-    members = []
-    if hosts > 1:
-        members = [
-            site.run("serve", "store", "serve", "--bootstrap", "--config", each) for each in site.configs
-        ]
-        shoal("store", "status", "--wait", PATIENCE_S, *config)
-    assert "suspended: ada eve" in shoal("store", "restore", backup, "--yes", *config)
-    assert "suspended: eve" in shoal("store", "reinstate", "ada", *config)
-    await asyncio.gather(*(member.stop(PATIENCE_S) for member in members))
+    assert "suspended: ada eve" in await restore(site, backup)
     await site.start()
+    assert "suspended: eve" in shoal("store", "reinstate", "ada", *config)
     site.admin("model", "publish", site.root / "toy")
 
     await check_kept(site, key, answer, earned)
     await site.check_new_chat(key, 1)
     with pytest.raises(AssertionError, match="invalid_api_key"):
         await site.chat(revoked, chat_body(1), "revoked")
+
+
+async def test_a_restored_leader_outranks_the_epochs_that_coordinators_remember(site):
+    site.init(*HOSTS)
+    key, config = await site.found(), ("--config", site.configs[0])
+    shoal("store", "backup", site.root / "backup", *config)
+    for _ in range(2):
+        status = await site.status_when(lambda status: True)
+        leader = site.coordinators[int(status["leader"].removeprefix("c"))]
+        roles_of({"pgid": leader.pgid}, "steward")[0].kill()
+        await site.status_when(lambda now, before=status: now["epoch"] > before["epoch"])
+    await site.stop()
+    for folder in site.folder.glob("*/data/store"):
+        shutil.rmtree(folder)
+    await restore(site, site.root / "backup")
+    await site.start()
+    assert (await site.status_when(lambda status: True))["epoch"] > status["epoch"] + 1
+    shoal("store", "reinstate", "--all", *config)
+    await site.check_new_chat(key, 1)
 
 
 async def test_another_version_takes_over_from_one_whose_files_are_lost(site):

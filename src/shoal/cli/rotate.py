@@ -1,11 +1,13 @@
 """`shoal rotate`."""
 
+import contextlib
 from pathlib import Path
 
 import click
 
 from shoal.cluster.secrets import Secrets
 from shoal.cluster.site.rotation import renew_certificates, rotate
+from shoal.cluster.supervisor import own_folder
 
 folder_argument = click.argument(
     "folder", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path)
@@ -33,7 +35,10 @@ def admin_key(folder: Path) -> None:
 @folder_argument
 def secret(folder: Path) -> None:
     """Replace all that lets a coordinator in or checks a device, and the admin key."""
-    rotate(folder, Secrets.rotated)
+    with contextlib.ExitStack() as stopped:  # A role that restarted with the new secret would be shut out.
+        for lock in folder.glob("*/data/lock"):
+            stopped.enter_context(own_folder(lock.parent))
+        rotate(folder, Secrets.rotated)
     click.echo(f"The new admin key is in {folder / 'admin.key'}.")
     click.echo("Stop all coordinators, copy each one's `secret` to it, and start them.")
 

@@ -16,8 +16,8 @@ from shoal.cluster.settings import Settings, load_settings
 from shoal.cluster.stores import member_settings, open_store
 from shoal.errors import BadInput
 from shoal.ledger import records
-from shoal.store import backup, keys, repairs
-from shoal.store.base import Store, StoreAway
+from shoal.store import backup, election, keys, repairs
+from shoal.store.base import Store, StoreAway, update
 from shoal.store.member import MemberSettings, run_member
 
 T = TypeVar("T")
@@ -88,6 +88,7 @@ def force_start(config: Settings, yes: bool) -> None:
     if not _survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S).serving:
         raise click.ClickException("the store did not start; the coordinator's log says why")
     _with_store(config, keys.suspend_all)
+    _with_store(config, lambda store: update(store, election.KEY, election.leapt))
     _tell_of_suspended_keys(config)
     click.echo("Now start the lost members, empty. Once all vote, restart the coordinators one at a time.")
 

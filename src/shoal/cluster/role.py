@@ -38,6 +38,7 @@ from shoal.wire.cluster_map import ClusterMap
 log = logging.getLogger(__name__)
 
 METRICS_PERIOD_S = 1.0
+STORE_MISSED_S = 15.0  # Longer than the store takes to choose a new primary.
 MAP_TRUSTED_S = 4.0  # Half of the least time from a version's last request to its retirement.
 # The token path makes few cycles, and a collection holds up every chat of the process.
 GC_THRESHOLDS = 20_000, 10, 100
@@ -127,6 +128,8 @@ class Role:
             return f"its certificate {expiry[1].name} has expired"
         if not self._steward.open:
             return "its steward does not answer"
+        if time.monotonic() - self._confirmed_at > STORE_MISSED_S:
+            return "it cannot reach the store"
         return cluster_obstacle(self.map, self._unfit)
 
     async def status(self) -> bytes:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from shoal.errors import BadInput
-from shoal.store import keys
+from shoal.store import election, keys
 from shoal.store.base import Store, StoreAway, prefix_end, scan_all
 from shoal.store.sqlite import open_database
 
@@ -46,10 +46,13 @@ async def back_up(store: Store, path: Path, prefix: str, guard: str) -> int:
 
 
 async def restore(store: Store, path: Path) -> int:
-    """The backup's API keys come back suspended."""
-    return await copy_into(
-        store, path, lambda key, value: keys.suspended(value) if key.startswith(keys.PREFIX) else value
-    )
+    return await copy_into(store, path, _after_setback)
+
+
+def _after_setback(key: str, value: bytes) -> bytes:
+    if key == election.KEY:
+        return election.leapt(value)
+    return keys.suspended(value) if key.startswith(keys.PREFIX) else value
 
 
 async def copy_into(

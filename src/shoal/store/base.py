@@ -1,7 +1,7 @@
 """The five calls that every store offers. All other logic is written once, above them."""
 
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple, Protocol
 
 from shoal.errors import BadInput
@@ -50,6 +50,13 @@ async def scan_all(
         if len(found) < page:
             return
         after = found[-1][0]
+
+
+async def update(store: Store, key: str, change: Callable[[bytes], bytes]) -> None:
+    """Changes the record, if there is one, whoever else writes it meanwhile."""
+    while record := await store.get(key):
+        if await store.cas(key, record.revision, change(record.value)):
+            return
 
 
 def first_revision() -> int:

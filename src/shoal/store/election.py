@@ -25,6 +25,15 @@ class Seat(msgspec.Struct):
     candidate: str  # Tells a process from its predecessor of the same name.
 
 
+def leapt(seat: bytes) -> bytes:
+    """For a store that has gone back in time. Dispatchers may remember later epochs, and refuse earlier ones.
+
+    Epochs begin seconds apart, so none can have passed the count of seconds since 1970.
+    """
+    old = msgspec.json.decode(seat, type=Seat)
+    return msgspec.json.encode(Seat(max(old.epoch + 1, int(time.time())), old.name, old.candidate))
+
+
 class Election:
     def __init__(self, store: Store, name: str, monotonic: Callable[[], float] = time.monotonic) -> None:
         self._store, self._name, self._monotonic = store, name, monotonic

@@ -4,12 +4,12 @@ It cannot know which keys were revoked since, so all are suspended until an oper
 Revoking or rotating a key rewrites its record, which ends the suspension for good.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.store.base import Store, scan_all
+from shoal.store.base import Store, scan_all, update
 
 PREFIX = "account/"
 _VALID, _SUSPENDED = "key_hash", "suspended_key_hash"
@@ -22,7 +22,7 @@ def suspended(value: bytes) -> bytes:
 
 async def suspend_all(store: Store) -> None:
     async for key, _ in scan_all(store, PREFIX):
-        await _change(store, key, suspended)
+        await update(store, key, suspended)
 
 
 async def suspended_accounts(store: Store) -> list[str]:
@@ -34,13 +34,7 @@ async def reinstate(store: Store, names: Collection[str]) -> None:
     if unknown := set(names).difference(await suspended_accounts(store)):
         raise BadInput(f"the account {min(unknown)!r} has no suspended key")
     for name in names:
-        await _change(store, PREFIX + name, lambda value: _move(value, _SUSPENDED, _VALID))
-
-
-async def _change(store: Store, key: str, change: Callable[[bytes], bytes]) -> None:
-    while record := await store.get(key):
-        if await store.cas(key, record.revision, change(record.value)):
-            return
+        await update(store, PREFIX + name, lambda value: _move(value, _SUSPENDED, _VALID))
 
 
 def _fields(value: bytes) -> dict[str, object]:
