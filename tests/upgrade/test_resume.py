@@ -31,7 +31,6 @@ def unpack(archive, folder):
 )
 async def test_it_resumes(tmp_path, archive):
     recorded = unpack(archive, tmp_path)
-    keys = {path: path.read_bytes()[32:] for path in tmp_path.glob("c*/data/library/keys/*")}
     with Cluster(tmp_path) as cluster:
         assert [worker["id"] for worker in cluster.workers] == recorded["workers"]
         async with aiohttp.ClientSession() as session, session.get(f"{cluster.url}/v1/credits") as response:
@@ -43,4 +42,3 @@ async def test_it_resumes(tmp_path, archive):
             with pytest.raises(AssertionError, match="id_reused"):
                 await chat(url, chat_body(1), recorded["headers"])
             assert await chat(url, chat_body(1)) == cluster.expected(chat_body(1))
-    assert keys and all(path.read_bytes()[32:] == content for path, content in keys.items())

@@ -9,6 +9,7 @@ from typing import Any
 import click
 
 from shoal.cli.remote import ca_option, call, echo_table, json_option, url_option
+from shoal.terminal import printable
 
 SHORT_VERSION = 12
 
@@ -30,6 +31,11 @@ def command(url: str, ca: Path | None, as_json: bool, top: int) -> None:
     for each in status["coordinators"] + status["joining"]:
         if each["live"] and (missing_gb := each["missing_disk_bytes"] / 1e9):
             click.secho(f"{each['name']} needs {missing_gb:.2f} GB more disk to copy the model.", fg="red")
+        elif each["live"]:
+            for cause in each.get("lost", {}).values():
+                click.secho(f"{each['name']} lacks part of a model: {printable(cause)}.", fg="red")
+            if each.get("unfit"):
+                click.secho(f"Not able to work: {printable(', '.join(each['unfit']))}.", fg="yellow")
     dearest = heapq.nlargest(top, status["slices"], key=lambda each: (not each["holders"], each["price"]))
     tables: dict[tuple[str, ...], list[list[object]]] = {
         ("dearest slices", "cell", "holders", "coming", "price", "why"): [
