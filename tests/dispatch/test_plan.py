@@ -17,7 +17,7 @@ both = pytest.mark.parametrize("kernels", [_plan_kernels, plan_python], ids=["c"
 
 
 def holder(slices, trip_s, **columns):
-    return {"slices": slices, "trip_s": trip_s, "sum_s": 0.001, "batch_s": 2 * trip_s} | columns
+    return {"slices": slices, "trip_s": trip_s, "sum_s": 0.001} | columns
 
 
 def lineup(holders, slices=4):
@@ -31,12 +31,14 @@ def lineup(holders, slices=4):
         holds=bytearray(at in each["slices"] for each in holders for at in range(slices)),
         by_size=bytearray(array("i", by_size)),
         slices=slices,
-        short_share=0.25,
+        short_units=0.5,
+        long_units=2.0,
+        least_unit_s=0.001,
     )
 
 
 def cover(kernels, holders, avoided=-1):
-    return kernels.cover(lineup(holders), [0, 1, 2, 3], 0b1111, avoided, 1.3, 1.0, NOW)
+    return kernels.cover(lineup(holders), [0, 1, 2, 3], 0b1111, avoided, 1.3, 1.0, 0.0, NOW)
 
 
 @both
@@ -55,7 +57,7 @@ def test_a_far_holder_is_better_than_one_that_is_stopped_doubted_or_busy(kernels
 @both
 def test_the_only_holder_gets_no_endless_queue(kernels):
     only = lineup([holder({0}, 0.01, sum_s=0.01)], 1)
-    taken = sum(bool(kernels.cover(only, [0], 1, -1, 1.3, 0.5, NOW)) for _ in range(1000))
+    taken = sum(bool(kernels.cover(only, [0], 1, -1, 1.3, 0.5, 0.0, NOW)) for _ in range(1000))
     assert 50 <= taken <= 51
 
 
@@ -99,7 +101,7 @@ def test_c_and_python_plan_alike(seed):
         row, picks = rng.choices(range(slices), k=top_k), rng.getrandbits(top_k) | 1
         name, *arguments = rng.choice(
             [
-                ("cover", row, picks, rng.randint(-1, 3), 1.3, 0.04, NOW),
+                ("cover", row, picks, rng.randint(-1, 3), 1.3, 0.04, rng.choice([0, 0.005]), NOW),
                 ("fill", row, picks, NOW),
                 ("first_free", row[0], rng.randint(0, 30), rng.choice([0.0, 2.0]), NOW),
             ]
@@ -122,3 +124,28 @@ def test_c_and_python_encode_alike(top_k):
     rows = [SimpleNamespace(data=rng.randbytes(row_bytes(16, top_k))) for _ in range(5)]
     items = [(rng.choice(rows), rng.getrandbits(top_k) | 1) for _ in range(20)]
     assert _plan_kernels.encode(items, 20) == plan_python.encode(items, 20)
+
+
+@both
+@pytest.mark.parametrize(("call_cost_s", "calls"), [(0.0, 2), (0.002, 1)])
+def test_rows_share_a_call_if_that_costs_them_less_than_a_call_costs(kernels, call_cost_s, calls):
+    two = lineup([holder({0}, 0.01), holder({0}, 0.0101)], 1)
+    assert len({kernels.cover(two, [0], 1, -1, 1.3, 1.0, call_cost_s, NOW)[0] for _ in range(2)}) == calls
+
+
+@both
+def test_proofs_queue_in_order_and_prove_each_row_once(kernels):
+    rng, queues, orders = random.Random(0), [[], [], []], [bytearray() for _ in range(3)]
+    rows = [
+        SimpleNamespace(order=rng.randrange(9), unproved=15, terms=[0] * 4, number=at) for at in range(50)
+    ]
+    for row in rows:
+        kernels.enqueue(queues, orders, row, rng.choices(range(3), k=4), 15, row.order)
+    for queue, packed in zip(queues, orders, strict=True):
+        places = [(row.order, row.number, pick) for row, pick in queue]
+        assert places == sorted(places)
+        assert list(array("d", packed)) == [row.order for row, _ in queue]
+    found = [kernels.add_terms(queue, [pick for _, pick in queue]) for queue in queues * 2]
+    assert [used for used, _ in found] == [True] * 3 + [False] * 3
+    assert sorted(row.number for _, proved in found for row in proved) == list(range(50))
+    assert all(row.terms == [1, 2, 4, 8] for row in rows)

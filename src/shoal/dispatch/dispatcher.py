@@ -23,6 +23,7 @@ from shoal.dispatch.rounds import Rounds
 from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
+from shoal.dispatch.strain import Strain
 from shoal.dispatch.table import Table
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.connection import Connection
@@ -47,10 +48,11 @@ class Dispatcher:
         lease_s: float,
         rules: Rules,
         make_policy: MakePolicy = Policy,
+        cpu_clock: Callable[[], float] = float,
     ) -> None:
         self.due_at = -inf
         self._keyring, self._venue, self._rules, self._make_policy = keyring, venue, rules, make_policy
-        self._table = Table()
+        self._table, self._strain = Table(), Strain(cpu_clock, rules)
         self._credit = Credit(writer, keyring, ticket_secrets)
         self._router = Router(self._credit, rules, self._on_proven, self._on_lie)
         self._lessor = Lessor(self._router, self._table, ticket_secrets[0], lease_s, rules)
@@ -60,6 +62,7 @@ class Dispatcher:
         self._gauges: dict[PoolKey, Gauge] = {}
         self._health: dict[PoolKey, CellHealth] = {}
         self._steps, self._step_at = 0, -inf
+        self._ticked_at = 0.0
         self._timer_at = -inf  # When the last tick asked for this one.
 
     @property
@@ -75,8 +78,7 @@ class Dispatcher:
 
     def on_message(self, link: Link, message: ToDispatcher | FromMarket, now: float) -> None:
         if isinstance(message, Rows):
-            self._router.submit(self._clients[link], message, now)
-            self.due_at = now
+            self.due_at = min(self.due_at, self._router.submit(self._clients[link], message, now))
             return
         match message:
             case Keep():
@@ -110,6 +112,8 @@ class Dispatcher:
 
     def tick(self, now: float) -> None:
         overdue_by, late_s = now, now - self._timer_at
+        self._strain.on_tick(late_s, now - self._ticked_at)
+        self._ticked_at = now
         if late_s > 2 * self._rules.tick_s:
             # Results may lie unread in the sockets, and their calls are not late.
             overdue_by = self._timer_at - self._rules.tick_s
@@ -142,6 +146,7 @@ class Dispatcher:
 
     def _step(self, now: float) -> None:
         self._steps += 1
+        self._strain.measure(now)
         review, turn = divmod(self._steps, STEPS_A_REVIEW)
         self._rounds.visit(1 / STEPS_A_ROUND, now)
         for at, (key, policy) in enumerate(self._router.policies.items()):
@@ -184,7 +189,7 @@ class Dispatcher:
         policies = self._router.policies
         for key in sorted(catalog.pool_keys() - policies.keys()):
             if layer := catalog.load_layer(*key, self._keyring):
-                pool = Pool(key, layer, self._table, self._rules)
+                pool = Pool(key, layer, self._table, self._strain, self._rules)
                 policies[key] = self._make_policy(pool, self._router.calls, self._rules)
                 self._gauges[key] = Gauge(policies[key], now)
 

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from itertools import takewhile
 
+from shoal.dispatch import plan
 from shoal.dispatch.calls import Call
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
@@ -72,7 +73,7 @@ class Gatherer:
         job.rows, spare = job.rows[:count], job.rows[count:]
         for row in spare:
             row.job = None
-            job.unproved_rows -= not row.is_proved
+            job.unproved_rows -= bool(row.unproved)
         self._tell_if_due(job)
         return spare
 
@@ -96,7 +97,7 @@ class Gatherer:
                 result.fate = "used"
                 job.unsummed_rows -= not row.unsummed
         for (row, picks), (_, fingerprint) in zip(call.items, parts, strict=True):
-            if row.is_proved:
+            if not row.unproved:
                 self._judge(row, [(result, picks, fingerprint)], now)
             else:
                 self._sums.setdefault(row, []).append((result, picks, fingerprint))
@@ -106,13 +107,9 @@ class Gatherer:
                 self._tell_if_due(row.job)
 
     def _take_proofs(self, items: list[Item], terms: list[int], now: float) -> bool:
-        used = False
-        for (row, pick), term in zip(items, terms, strict=True):
-            known = row.terms
-            if pick not in known:
-                known[pick], used = term, True
-                if len(known) == len(row.slices):
-                    self._on_proved(row, now)
+        used, proved = plan.add_terms(items, terms)
+        for row in proved:
+            self._on_proved(row, now)
         return used
 
     def _on_proved(self, row: Row, now: float) -> None:
@@ -172,8 +169,8 @@ class Gatherer:
 
 def _fingerprint(row: Row, picks: int) -> int:
     if picks.bit_count() == len(row.terms):
-        return sum(row.terms.values()) % P
-    return sum([term for pick, term in row.terms.items() if pick & picks]) % P
+        return sum(row.terms) % P
+    return sum([term for at, term in enumerate(row.terms) if picks >> at & 1]) % P
 
 
 def _sums_match(items: list[Item], parts: Parts, terms: list[int]) -> bool:

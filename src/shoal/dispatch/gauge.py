@@ -19,6 +19,7 @@ class Gauge:
         self.jammed_at: float | None = None
         self._policy, self._read_at = policy, now
         self._fullness = 0.0
+        self._proofs = 0  # That were queued at the last reading.
         # Fading totals, whose ratio is what a row costs.
         self._rows, self._pieces = FIRST_ROWS, FIRST_ROWS * (layer.top_k + layer.proofs_a_sum)
 
@@ -29,12 +30,14 @@ class Gauge:
         self._fullness += weight * (pool.booked_pieces / elapsed_s / pool.pieces_per_s - self._fullness)
         kept = exp(-policy.rows_sent / COST_MEMORY_ROWS)
         self._rows = kept * self._rows + policy.rows_sent
-        self._pieces = kept * self._pieces + pool.booked_pieces
+        proofs = sum(map(len, policy.proofs.queues))
+        self._pieces = kept * self._pieces + max(pool.booked_pieces + proofs - self._proofs, 0.0)
+        self._proofs = proofs
         pool.booked_pieces, policy.rows_sent = 0.0, 0
 
         row_pieces = self._pieces / self._rows
         rows = len(policy.replies.items) + len(policy.prompts.items)
-        waiting_pieces = rows * row_pieces + sum(map(len, policy.proofs.queues))
+        waiting_pieces = rows * row_pieces + proofs
         self._watch_for_jam(patience_s, now)
         return CellHealth(
             cell=pool.key[0],
@@ -43,7 +46,7 @@ class Gauge:
             unit_s=pool.unit_s,
             rows_per_s=pool.pieces_per_s / row_pieces,
             backlog_s=waiting_pieces / pool.pieces_per_s,
-            fullness=min(self._fullness, 1.0),
+            fullness=min(max(self._fullness, pool.strain.share), 1.0),
         )
 
     def _watch_for_jam(self, patience_s: float, now: float) -> None:

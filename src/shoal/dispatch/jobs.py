@@ -69,7 +69,7 @@ class Job:
             slice_at
             for row in self.rows
             for at, slice_at in enumerate(row.slices)
-            if row.unsummed >> at & 1 or 1 << at not in row.terms
+            if (row.unsummed | row.unproved) >> at & 1
         }
 
     def close(self) -> None:
@@ -80,21 +80,17 @@ class Job:
 
 
 class Row:
-    __slots__ = ("data", "job", "order", "parts", "proofs_asked", "slices", "terms", "unsummed")
+    __slots__ = ("data", "job", "order", "parts", "proofs_asked", "slices", "terms", "unproved", "unsummed")
 
     def __init__(self, job: Job | None, data: bytes, layer: Layer, order: float) -> None:
         self.job = job  # None once no engine waits for it. Its proofs then only serve to credit its sums.
         self.data, self.order = data, order
         slice_of = layer.slice_of
         self.slices = [slice_of[expert] for expert in layer.read_experts(data)]
-        self.unsummed = layer.all_picks
+        self.unsummed = self.unproved = layer.all_picks
         self.parts: dict[int, tuple[bytes, int]] = {}  # By disjoint masks: a packed sum and its fingerprint.
         self.proofs_asked = False
-        self.terms: dict[int, int] = {}  # By pick: what its proof adds to a right sum's fingerprint.
-
-    @property
-    def is_proved(self) -> bool:
-        return len(self.terms) == len(self.slices)
+        self.terms = [0] * layer.top_k  # By pick: what its proof adds to a right sum's fingerprint.
 
     def add_sum(self, picks: int, part: tuple[bytes, int]) -> bool:
         """Whether the sum is of use. It may replace parts that it contains, but a sum can't be split."""

@@ -19,6 +19,7 @@ class Layer:
         self.slices, self.floor = manifest.slices[index], manifest.floors[index]
         self.checker, self.keys = checker, keys
         self.hidden, self.top_k = shape.hidden, shape.top_k
+        self.depth = len(manifest.slices)  # Of the model.
         self.proofs_a_sum = shape.hidden / (2 * shape.intermediate)  # In size.
         self.slice_of = [at for at, info in enumerate(self.slices) for _ in range(info.experts)]
         self.input_bytes = work.input_bytes(shape.hidden)

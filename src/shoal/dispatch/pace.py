@@ -81,11 +81,6 @@ class Pace:
     def queue_s(self, now: float) -> float:
         return max(self._cpu_at - now, self._uplink_at - now, 0.0)
 
-    def batch_s(self, now: float) -> float:
-        rules = self._rules
-        units = rules.short_batch_units if now < self.short_until else rules.batch_units
-        return units * max(self.unit_s, rules.tick_s)
-
     def on_pong(self, took_s: float) -> None:
         self.quickest_s = max(min(self.quickest_s, took_s), SHORTEST_S)
         if not self.measured:
@@ -139,7 +134,6 @@ class Pace:
         self.publish()
 
     def publish(self) -> None:
-        unit_s, rules = self.trip_s + self.proof_s + self.expert_s, self._rules
         ENTRY.pack_into(
             self._table.data,
             self.seat * ENTRY.size,
@@ -149,7 +143,6 @@ class Pace:
             self.expert_s,
             self._cpu_at,
             self._uplink_at,
-            rules.batch_units * (unit_s if unit_s > rules.tick_s else rules.tick_s),
             self.short_until,
             self.handicap_s,
             0.0,

@@ -3,11 +3,11 @@
 from importlib.util import find_spec
 from typing import TYPE_CHECKING
 
-from shoal.dispatch.plan_python import Lineup, Share
+from shoal.dispatch.plan_python import ORDER, Lineup, Share
 
 if TYPE_CHECKING or find_spec("shoal.dispatch._plan_kernels") is None:
-    from shoal.dispatch.plan_python import cover, encode, fill, first_free
+    from shoal.dispatch.plan_python import add_terms, cover, encode, enqueue, fill, first_free
 else:
-    from shoal.dispatch._plan_kernels import cover, encode, fill, first_free
+    from shoal.dispatch._plan_kernels import add_terms, cover, encode, enqueue, fill, first_free
 
-__all__ = ["Lineup", "Share", "cover", "encode", "fill", "first_free"]
+__all__ = ["ORDER", "Lineup", "Share", "add_terms", "cover", "encode", "enqueue", "fill", "first_free"]

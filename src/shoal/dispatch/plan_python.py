@@ -1,12 +1,16 @@
-"""The scans over a pool's holders. `native/plan.c` gives the same, and is used if it was built."""
+"""The loops over holders and over pieces. `native/plan.c` gives the same, and is used if it was built."""
 
+import struct
+from bisect import bisect_right
 from collections.abc import Iterator
 from math import inf
 from typing import NamedTuple
 
-from shoal.dispatch.jobs import Item
+from shoal.dispatch.jobs import Item, Row
 from shoal.dispatch.table import ENTRY, Column
 from shoal.model.experts.work import COUNT, PICK
+
+ORDER = struct.Struct("d")
 
 Share = tuple[int, int]  # A holder's place in the lineup, and the picks that it gets.
 
@@ -20,7 +24,9 @@ class Lineup(NamedTuple):
     holds: bytearray  # uint8, by holder and slice.
     by_size: bytearray  # int32: the holders, those with the fewest slices first.
     slices: int
-    short_share: float  # Of a long batch's length.
+    short_units: float  # A batch's length, in its device's units.
+    long_units: float
+    least_unit_s: float
 
 
 def cover(
@@ -30,10 +36,14 @@ def cover(
     avoided_seat: int,
     stretch: float,
     longest_queue_s: float,
+    call_cost_s: float,
     now: float,
     /,
 ) -> list[Share]:
-    """The fewest holders that finish within `stretch` times the earliest possible, if there are any."""
+    """The fewest holders that finish within `stretch` times the earliest possible, if there are any.
+
+    Of two that take as many picks, one that already has a call planned may be later by `call_cost_s`.
+    """
     wanted = [at for at in range(len(slices)) if picks >> at & 1]
     earliest = dict.fromkeys(wanted, (inf, -1))
     candidates: dict[int, int] = {}
@@ -59,7 +69,7 @@ def cover(
     shares: dict[int, int] = {}
     while picks:
         offers = [
-            (-fit, entry.finish_s(fit), holder)
+            (-fit, entry.finish_s(fit) + (0 if entry.room_s else call_cost_s), holder)
             for holder, held in candidates.items()
             for entry in [_Entry(lineup, holder, now)]
             for fit in range(1, (held & picks).bit_count() + 1)
@@ -73,6 +83,8 @@ def cover(
             holder = earliest[taken.bit_length() - 1][1]
         shares[holder] = shares.get(holder, 0) | taken
         picks &= ~taken
+    for holder in shares:
+        _Entry(lineup, holder, now).write(Column.ROOM_S, -1.0)
     return _book(lineup, list(shares.items()), now)
 
 
@@ -128,15 +140,46 @@ def encode(items: list[Item], input_bytes: int, /) -> tuple[bytes, int, int]:
     return b"".join(rows), len(experts), len(set(experts))
 
 
+def enqueue(
+    queues: list[list[Item]],
+    orders: list[bytearray],
+    row: Row,
+    slices: list[int],
+    picks: int,
+    order: float,
+    /,
+) -> None:
+    """Puts each pick in its slice's queue. `orders` has a float64 for each item there, rising."""
+    for pick in _each(picks):
+        slice_at = slices[pick.bit_length() - 1]
+        with memoryview(orders[slice_at]).cast("d") as rising:
+            at = bisect_right(rising, order)
+        orders[slice_at][at * ORDER.size : at * ORDER.size] = ORDER.pack(order)
+        queues[slice_at].insert(at, (row, pick))
+
+
+def add_terms(items: list[Item], terms: list[int], /) -> tuple[bool, list[Row]]:
+    """Notes each piece's proof in its row. Returns whether any was new, and the rows that now have all."""
+    used, proved = False, []
+    for (row, pick), term in zip(items, terms, strict=True):
+        if row.unproved & pick:
+            row.terms[pick.bit_length() - 1], used = term, True
+            row.unproved &= ~pick
+            if not row.unproved:
+                proved.append(row)
+    return used, proved
+
+
 class _Entry:
     def __init__(self, lineup: Lineup, holder: int, now: float) -> None:
         self.seat = memoryview(lineup.seats).cast("i")[holder]
         self._table, self._now = lineup.table, now
         values = ENTRY.unpack_from(lineup.table, self.seat * ENTRY.size)
-        self.trip_s, self.sum_s, _, self.expert_s, self.cpu_at, self.uplink_at = values[: Column.BATCH_S]
-        long_batch_s, short_until, self.handicap_s, self.room_s = values[Column.BATCH_S :]
+        self.trip_s, self.sum_s, proof_s, self.expert_s = values[: Column.CPU_AT]
+        self.cpu_at, self.uplink_at, short_until, self.handicap_s, self.room_s = values[Column.CPU_AT :]
         self.is_short = now < short_until
-        self.batch_s = long_batch_s * lineup.short_share if self.is_short else long_batch_s
+        unit_s = max(self.trip_s + proof_s + self.expert_s, lineup.least_unit_s)
+        self.batch_s = unit_s * (lineup.short_units if self.is_short else lineup.long_units)
         self.queue_s = max(self.cpu_at, self.uplink_at) - now
         self.is_free = self.queue_s < self.batch_s / 2
 

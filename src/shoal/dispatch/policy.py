@@ -17,34 +17,31 @@ NOBODY = -1  # In place of a seat.
 class Policy:
     def __init__(self, pool: Pool, calls: Calls, rules: Rules) -> None:
         self.pool, self.calls, self.rules = pool, calls, rules
-        self.replies = SumQueue(pool, rules)  # Only those that no holder could take at once.
+        self.replies = SumQueue(pool, rules)
         self.prompts = SumQueue(pool, rules)
         self.proofs = ProofQueues(pool, calls, rules)
         self.trials = Trials(pool, calls, rules)
-        self.serve_at = inf
+        self.due_at = inf
         self.rows_sent = 0  # Since the gauge was read.
-        self._served_at = -inf
+        self._replies_at = self._batches_at = self._prompted_at = -inf
         self._planned: dict[Holder, list[Item]] = {}  # Rows that are planned together share calls.
 
-    def place(self, job: Job, now: float) -> None:
-        """`send_replies` must follow, before anything else happens to the pool."""
+    def place(self, job: Job) -> None:
+        queue = self.replies if job.is_reply else self.prompts
         for row in job.rows:
-            if not job.is_reply:
-                self.prompts.add((row, row.unsummed))
-            elif self.replies.items or not self.plan_reply(row, row.unsummed, now):
-                self.replies.add((row, row.unsummed))
-        self._serve_soon()
+            queue.add((row, row.unsummed))
+        self._set_due()
 
     def place_again(self, call: Call, now: float) -> None:
         """The call is overdue, or has failed."""
         for item in call.items:
             if call.wants == PROOFS:
-                if item[1] not in item[0].terms:
-                    self.proofs.add_again(item, now)
+                if item[0].unproved & item[1]:
+                    self.proofs.add_again(*item)
             else:
                 self.sum_again(*item, now, call.device.pace.seat)
         self.send_replies(now, hedge=True)
-        self._serve_soon()
+        self._set_due()
 
     def sum_again(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> None:
         if row.job and (picks := picks & row.unsummed):
@@ -52,23 +49,26 @@ class Policy:
                 self.prompts.add((row, picks))
             elif not self.plan_reply(row, picks, now, avoided_seat):
                 self.replies.add((row, picks))
-            self._serve_soon()
+            self._set_due()
 
     def send_replies(self, now: float, hedge: bool = False) -> None:
         self._send_planned(Purpose.REPLY, now, hedge)
 
     def serve(self, now: float) -> None:
-        """Gives free holders what waits: replies first, then proofs, then prompts."""
-        if self.replies.items:
-            self.replies.serve(self.plan_reply, now)
+        """When `due_at` has come. Replies go first, then proofs, then prompts."""
+        pool, rules = self.pool, self.rules
+        if self.replies.items and now >= self._replies_at:
+            cut_short = self.replies.serve(self.plan_reply, now)
             self.send_replies(now)
-        self.serve_proofs(now)
-        if self.prompts.items:
-            self.prompts.serve(self.plan_prompt, now)
-            self._send_planned(Purpose.BATCH, now)
-        self._served_at, self.serve_at = now, inf
-        if self.replies.items or self.prompts.items or any(self.proofs.queues):
-            self._serve_soon()
+            pause_s = (pool.strain.thrift - 1) * rules.plan_pause_rows * pool.reply_s
+            self._replies_at = now + (rules.tick_s / 2 if self.replies.items and not cut_short else pause_s)
+        if now >= self._batches_at:
+            self.serve_proofs(now)
+            cut_short = bool(self.prompts.items) and self._serve_prompts(now)
+            self._batches_at = (
+                now if cut_short else now + pool.unit_s * pool.strain.thrift / rules.serves_a_unit
+            )
+        self._set_due()
 
     def serve_proofs(self, now: float) -> None:
         self.proofs.serve(now)
@@ -80,18 +80,29 @@ class Policy:
         self.prompts.recall_stranded()
         for slice_at in self.pool.uncovered:
             self.proofs.forget_unwanted(slice_at)
-        if self.replies.items or self.prompts.items:
-            self._serve_soon()
+        self._set_due()
 
-    def _serve_soon(self) -> None:
-        self.serve_at = self._served_at + self.pool.unit_s / self.rules.serves_a_unit
+    def _set_due(self) -> None:
+        due_at = self._batches_at if self.prompts.items or any(self.proofs.queues) else inf
+        self.due_at = self._replies_at if self.replies.items and self._replies_at < due_at else due_at
+
+    def _serve_prompts(self, now: float) -> bool:
+        pool, rules = self.pool, self.rules
+        # Replies' frames queue behind theirs in this process. They still get a turn, so as not to starve.
+        lagging = pool.strain.lag_s > rules.tick_s + rules.most_lag_rows * pool.reply_s
+        if lagging and now - self._prompted_at < pool.unit_s:
+            return False
+        self._prompted_at = now
+        cut_short = self.prompts.serve(self.plan_prompt, now)
+        self._send_planned(Purpose.BATCH, now)
+        return cut_short
 
     def plan_reply(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
         pool, rules = self.pool, self.rules
         longest_queue_s = rules.longest_queue_units * pool.unit_s
-        shares = plan.cover(
-            pool.lineup, row.slices, picks, avoided_seat, rules.deadline_stretch, longest_queue_s, now
-        )
+        call_cost_s = rules.call_cost_rows * pool.reply_s * pool.strain.thrift
+        limits = rules.deadline_stretch, longest_queue_s, call_cost_s
+        shares = plan.cover(pool.lineup, row.slices, picks, avoided_seat, *limits, now)
         return self._add(row, shares)
 
     def plan_prompt(self, row: Row, picks: int, now: float) -> bool:
@@ -117,5 +128,5 @@ class Policy:
         for row, picks in items:
             if not row.proofs_asked:
                 self.rows_sent += 1
-                self.proofs.add_row(row, now)
+                self.proofs.add_row(row)
                 self.trials.offer(holder, row, picks, now)

@@ -10,7 +10,9 @@ from numpy.typing import NDArray
 from shoal.dispatch import plan
 from shoal.dispatch.device import Device
 from shoal.dispatch.layer import Layer, PoolKey
+from shoal.dispatch.pace import Pace
 from shoal.dispatch.rules import Rules
+from shoal.dispatch.strain import Strain
 from shoal.dispatch.table import Column, Table
 from shoal.dispatch.tickets import Tickets
 from shoal.wire.frames import pack_lease_ids
@@ -42,8 +44,9 @@ class Pool:
     Work is measured in pieces: a device's time, over the time that a proof keeps it busy.
     """
 
-    def __init__(self, key: PoolKey, layer: Layer, table: Table, rules: Rules) -> None:
-        self.key, self.layer = key, layer
+    def __init__(self, key: PoolKey, layer: Layer, table: Table, strain: Strain, rules: Rules) -> None:
+        self.key, self.layer, self.strain = key, layer, strain
+        self.unit_s = self.reply_s = rules.tick_s
         self.asked: list[int] = []  # The slice of each piece since `arrange`.
         self.demand: Counter[int] = Counter()  # Pieces by slice, until the market is told.
         self.recent_rows: deque[bytes] = deque(maxlen=RECENT_ROWS)  # What probes are made like.
@@ -65,6 +68,11 @@ class Pool:
 
     def __contains__(self, holder: Holder) -> bool:
         return holder in self._places
+
+    def batch_s(self, pace: Pace, now: float) -> float:
+        lineup = self.lineup
+        units = lineup.short_units if now < pace.short_until else lineup.long_units
+        return units * max(pace.unit_s, lineup.least_unit_s)
 
     def free_prover(self, slice_at: int, waited_s: float, now: float) -> Holder | None:
         """The longer a slice's proofs wait, the larger the devices that take them."""
@@ -89,6 +97,10 @@ class Pool:
         matrix, columns = np.frombuffer(holds, np.bool_).reshape(-1, slices), columns[:, nearest]
         sizes = matrix.sum(1)
         by_size = np.lexsort((now < columns[Column.SHORT_UNTIL], sizes))
+        self._measure(matrix, columns, sizes, by_size)
+        gap_units = rules.batch_gaps * self.layer.depth * self.reply_s / self.unit_s
+        long_units = min(max(rules.batch_units * self.strain.thrift, gap_units), rules.most_batch_units)
+        self.linger_s = rules.linger_units * self.unit_s * long_units / rules.batch_units
         self.lineup = plan.Lineup(
             table=self._table.data,
             seats=bytearray(seats[nearest]),
@@ -96,9 +108,10 @@ class Pool:
             holds=holds,
             by_size=bytearray(by_size.astype(np.int32)),
             slices=slices,
-            short_share=rules.short_batch_units / rules.batch_units,
+            short_units=rules.short_batch_units * self.strain.thrift,
+            long_units=long_units,
+            least_unit_s=rules.tick_s,
         )
-        self._measure(matrix, columns, sizes, by_size)
         self.has_changed = False
 
     def _measure(

@@ -1,9 +1,10 @@
 """Work that waits at the dispatcher, and not at a device, so that it goes to whoever is free first."""
 
 import heapq
-from bisect import bisect_left, insort
+from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable
 
+from shoal.dispatch import plan
 from shoal.dispatch.calls import Calls, Purpose
 from shoal.dispatch.jobs import Item, Row, order_of
 from shoal.dispatch.pool import Pool
@@ -20,11 +21,16 @@ class SumQueue:
         self._stranded: list[Item] = []  # They need a slice that nobody serves, and must not block others.
 
     def add(self, item: Item) -> None:
-        insort(self.items, item, key=order_of)
+        if self.items and self.items[-1][0].order > item[0].order:
+            insort(self.items, item, key=order_of)
+        else:
+            self.items.append(item)
 
-    def serve(self, place: Callable[[Row, int, float], bool], now: float) -> None:
+    def serve(self, place: Callable[[Row, int, float], bool], now: float) -> bool:
+        """Returns whether it stopped only to let the event loop turn."""
         unserved, passed_over, taken = self._pool.unserved, [], 0
-        for item in self.items:
+        most = self._rules.most_rows_a_serve
+        for item in self.items[:most]:
             taken += 1
             row, picks = item[0], item[1] & item[0].unsummed
             if not picks or place(row, picks, now):
@@ -36,6 +42,7 @@ class SumQueue:
                 if len(passed_over) >= self._rules.most_passed_over:
                     break
         self.items[:taken] = passed_over
+        return taken == most
 
     def recall_stranded(self) -> None:
         if self._stranded:
@@ -49,48 +56,41 @@ class ProofQueues:
     def __init__(self, pool: Pool, calls: Calls, rules: Rules) -> None:
         self.queues: list[list[Item]] = [[] for _ in pool.layer.slices]
         self._pool, self._calls, self._rules = pool, calls, rules
-        self._since = [0.0] * len(self.queues)  # When each was last served, or last empty.
-        self._hedged: set[Item] = set()
+        self._orders = [bytearray() for _ in self.queues]
+        self._since: dict[int, float] = {}  # For each that has work: when it was last served, or empty.
+        self._hedged = [0] * len(self.queues)  # How many at its front have been asked for before.
+        self._last_sizes = [0] * len(self.queues)  # Looking for a holder is dear, so it waits for as many.
 
-    def add_row(self, row: Row, now: float) -> None:
+    def add_row(self, row: Row) -> None:
         row.proofs_asked = True
-        queues, order = self.queues, row.order
-        for slice_at, pick in zip(row.slices, self._pool.layer.each_pick, strict=True):
-            queue = queues[slice_at]
-            if not queue:
-                self._since[slice_at] = now
-                queue.append((row, pick))
-            elif queue[-1][0].order <= order:
-                queue.append((row, pick))
-            else:
-                insort(queue, (row, pick), key=order_of)
+        plan.enqueue(self.queues, self._orders, row, row.slices, row.unproved, row.order)
 
-    def add_again(self, item: Item, now: float) -> None:
-        """It has already waited for a batch to fill, and does not wait for another."""
-        slice_at = item[0].slices[item[1].bit_length() - 1]
-        queue = self.queues[slice_at]
-        since = self._since[slice_at] if queue else now
-        self._since[slice_at] = min(since, now - self._rules.linger_units * self._pool.unit_s)
-        insort(queue, item, key=order_of)
-        self._hedged.add(item)
+    def add_again(self, row: Row, pick: int) -> None:
+        plan.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)
+        self._hedged[row.slices[pick.bit_length() - 1]] += 1
 
     def postpone(self, row: Row, order: float) -> None:
-        moved = []
+        moved = 0
         for slice_at, pick in zip(row.slices, self._pool.layer.each_pick, strict=True):
-            queue = self.queues[slice_at]
-            at = bisect_left(queue, row.order, key=order_of)
-            while at < len(queue) and queue[at][0].order == row.order and queue[at] != (row, pick):
-                at += 1
-            if queue[at : at + 1] == [(row, pick)]:
-                moved.append((queue, queue.pop(at)))
+            queue, orders = self.queues[slice_at], self._orders[slice_at]
+            with memoryview(orders).cast("d") as rising:
+                peers = range(bisect_left(rising, row.order), bisect_right(rising, row.order))
+            if (at := next((at for at in peers if queue[at] == (row, pick)), None)) is not None:
+                del queue[at], orders[at * plan.ORDER.size : (at + 1) * plan.ORDER.size]
+                moved |= pick
         row.order = order
-        for queue, item in moved:
-            insort(queue, item, key=order_of)
+        plan.enqueue(self.queues, self._orders, row, row.slices, moved, order)
+
+    def take(self, slice_at: int, count: int) -> list[Item]:
+        queue = self.queues[slice_at]
+        items = queue[:count]
+        del queue[:count], self._orders[slice_at][: count * plan.ORDER.size]
+        return items
 
     def wait_s(self, slice_at: int, now: float) -> float:
         """How long a slice's queue is, at its share of the pool, or how long it has gone unserved."""
         queued_s = len(self.queues[slice_at]) / self._pool.slice_pieces_per_s[slice_at]
-        unserved_s = now - self._since[slice_at]
+        unserved_s = now - self._since.setdefault(slice_at, now)
         return queued_s if queued_s > unserved_s else unserved_s
 
     def serve(self, now: float) -> None:
@@ -98,29 +98,40 @@ class ProofQueues:
         heapq.heapify(longest)
         while longest:
             negated_wait_s, slice_at = heapq.heappop(longest)
-            if self._send_batch(slice_at, -negated_wait_s, now) and self.queues[slice_at]:
+            if not self._send_batch(slice_at, -negated_wait_s, now):
+                continue
+            if self.queues[slice_at]:
                 heapq.heappush(longest, (-self.wait_s(slice_at, now), slice_at))
+            else:
+                del self._since[slice_at]
 
     def forget_unwanted(self, slice_at: int) -> None:
         """Their sums' devices can still claim credit, with proofs of their own."""
-        self._hedged.difference_update(self.queues[slice_at])
-        self.queues[slice_at] = [item for item in self.queues[slice_at] if item[0].job]
+        for row, pick in self.take(slice_at, len(self.queues[slice_at])):
+            if row.job:
+                plan.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)
+        if not self.queues[slice_at]:
+            self._since.pop(slice_at, None)
 
     def _send_batch(self, slice_at: int, waited_s: float, now: float) -> bool:
-        pool, queue = self._pool, self.queues[slice_at]
+        pool, queued, hedged = self._pool, len(self.queues[slice_at]), self._hedged[slice_at]
+        # A hedge has waited once for its batch to fill, and does not wait again.
+        may_linger = not hedged and now - self._since[slice_at] < pool.linger_s
+        if may_linger and queued < self._last_sizes[slice_at]:
+            return False
         holder = pool.free_prover(slice_at, waited_s, now)
         if holder is None:
             return False
         pace = holder.device.pace
-        fitting = round(pace.batch_s(now) / max(pace.proof_s, pace.expert_s))
-        size = min(fitting or 1, pool.layer.max_pieces)
-        if len(queue) < size and now - self._since[slice_at] < self._rules.linger_units * pool.unit_s:
+        fitting = round(pool.batch_s(pace, now) / max(pace.proof_s, pace.expert_s))
+        size = self._last_sizes[slice_at] = min(fitting or 1, pool.layer.max_pieces)
+        if may_linger and queued < size:
             return False
-        taken = queue[:size]
-        del queue[:size]
-        hedges = self._hedged.intersection(taken) if self._hedged else ()
-        self._hedged.difference_update(hedges)
-        if items := [item for item in taken if item[1] not in item[0].terms]:
+        items = self.take(slice_at, size)
+        if hedged:
+            self._hedged[slice_at] = max(hedged - size, 0)
+            items = [(row, pick) for row, pick in items if row.unproved & pick]
+        if items:
             self._since[slice_at] = now
-            self._calls.send(holder, PROOFS, items, Purpose.BATCH, now, 2 * len(hedges) > len(items))
+            self._calls.send(holder, PROOFS, items, Purpose.BATCH, now, 2 * hedged > len(items))
         return True

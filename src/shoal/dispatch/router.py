@@ -32,14 +32,13 @@ class Router:
         self.patience_s = rules.most_patience_s
         self.stalled_until = -inf  # Calls from before then were held up by this process itself.
         self._credit, self._rules, self._on_proven = credit, rules, on_proven
-        self._arrived: list[Job] = []
 
-    def submit(self, client: Client, request: Rows, now: float) -> None:
-        """The job is planned at the next tick, with all that came with it."""
+    def submit(self, client: Client, request: Rows, now: float) -> float:
+        """Returns when a tick should plan the job, with all that came with it."""
         policy, rules = self.policies.get((request.cell, request.version)), self._rules
         if policy is None:
             client.send(Stuck(request.job, "", dropped=True))
-            return
+            return inf
         pool, order = policy.pool, now
         if request.prompt_tokens:
             length = min(request.prompt_tokens / rules.long_prompt_tokens, 1.0)
@@ -48,7 +47,8 @@ class Router:
         for row in job.rows:
             pool.asked += row.slices
             pool.recent_rows.append(row.data)
-        self._arrived.append(job)
+        policy.place(job)
+        return policy.due_at
 
     def keep(self, client: Client, request: Keep) -> None:
         job = client.jobs.get(request.job)
@@ -56,21 +56,19 @@ class Router:
             policy = self.policies[job.pool_key]
             last = job.arrived_at + self._rules.long_prompt_units * policy.pool.unit_s
             for row in self.gatherer.keep(job, request.rows):
-                if not row.is_proved:
+                if row.unproved:
                     policy.proofs.postpone(row, last)
 
     def tick(self, overdue_by: float, now: float) -> float:
         """Returns when the next one is due."""
-        if self._arrived:
-            self._place_arrived(now)
         for call in self.calls.take_overdue(overdue_by):
             self._on_overdue(call, now)
         due_at = inf
         for policy in self.policies.values():
-            if policy.serve_at <= now:
+            if policy.due_at <= now:
                 policy.serve(now)
-            if policy.serve_at < due_at:
-                due_at = policy.serve_at
+            if policy.due_at < due_at:
+                due_at = policy.due_at
         return min(due_at, self.calls.next_alarm_at)
 
     def on_result(self, device: Device, call_id: int, sums: bytes, proofs: bytes, now: float) -> bool:
@@ -120,17 +118,6 @@ class Router:
                 self._withdraw(call, now)
             elif call.overdue and device.takes_calls and self._is_missed(call, now):
                 device.standing.on_missed(call.wants, call.sent_at, now)
-
-    def _place_arrived(self, now: float) -> None:
-        arrived, self._arrived = self._arrived, []
-        touched: dict[Policy, None] = {}
-        for job in arrived:
-            if job.rows:
-                policy = self.policies[job.pool_key]
-                policy.place(job, now)
-                touched[policy] = None
-        for policy in touched:
-            policy.send_replies(now)
 
     def _time_probe(self, call: Call, now: float) -> None:
         device = call.device

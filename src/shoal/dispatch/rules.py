@@ -42,6 +42,19 @@ class Rules:
     rank_units: float = 4.0  # And this long, times a device's rank, before it is asked for them.
     most_passed_over: int = 32
     serves_a_unit: float = 16.0
+    most_rows_a_serve: int = 128
+    # Checks need be no quicker than tokens come. So a long batch may grow to this share of an idle gap.
+    batch_gaps: float = 0.5
+    most_batch_units: float = 8.0
+
+    # Calls cost the dispatcher far more than rows do. Past this share of its CPU it is thrifty: batches and
+    # the wait for them grow, and replies are planned less often. While its timers lag, prompts wait.
+    easy_share: float = 0.5
+    most_thrift: float = 4.0
+    # These are in an idle row's time.
+    call_cost_rows: float = 0.1  # A reply's row waits this much longer, times the thrift, to share a call.
+    plan_pause_rows: float = 0.1  # For each further unit of thrift.
+    most_lag_rows: float = 0.5
 
     # A holder counts unless it keeps missing calls, or its smallest call is slower than the patience.
     # That is so many of the median device's units, within what is of use to a person who waits.

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import random
 import resource
+import time
 from collections import Counter
 from math import inf
 
@@ -84,10 +85,14 @@ class Service:
     def on_peer_message(self, link: peers.Link, message: ToDispatcher | FromMarket) -> None:
         now = clock.now()
         self._dispatcher.on_message(link, message, now)
-        if not self._tick_is_queued and self._dispatcher.due_at <= now:
+        if self._tick_is_queued:
+            return
+        if self._dispatcher.due_at <= now:
             # After this turn of the loop, so that all the rows that came in it are planned together.
             self._tick_is_queued = True
             self._loop.call_soon(self._tick)
+        else:
+            self._set_timer(now)
 
     async def commit_forever(self) -> None:
         while True:
@@ -112,10 +117,13 @@ class Service:
         try:
             self._dispatcher.tick(now)
         finally:
-            due_at = max(self._dispatcher.due_at, now + SHORTEST_SLEEP_S)
-            if due_at < self._timer_at - SHORTEST_SLEEP_S:
-                self._timer.cancel()
-                self._timer, self._timer_at = self._loop.call_later(due_at - now, self._on_timer), due_at
+            self._set_timer(now)
+
+    def _set_timer(self, now: float) -> None:
+        due_at = max(self._dispatcher.due_at, now + SHORTEST_SLEEP_S)
+        if due_at < self._timer_at - SHORTEST_SLEEP_S:
+            self._timer.cancel()
+            self._timer, self._timer_at = self._loop.call_later(due_at - now, self._on_timer), due_at
 
 
 async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy = Policy) -> None:
@@ -132,6 +140,7 @@ async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy =
         settings.lease_s,
         rules or Rules(),
         make_policy,
+        time.process_time,
     )
     service = Service(role, dispatcher)
     role.follow_map(service.on_map)

@@ -16,10 +16,9 @@ class Column(IntEnum):
     EXPERT_S = 3
     CPU_AT = 4
     UPLINK_AT = 5
-    BATCH_S = 6
-    SHORT_UNTIL = 7
-    HANDICAP_S = 8  # 0 if it counts, finite if it is a last resort, and infinite if it takes no calls.
-    ROOM_S = 9  # Of the batch that is being planned: 0 until it has a row, and below 0 once it is full.
+    SHORT_UNTIL = 6
+    HANDICAP_S = 7  # 0 if it counts, finite if it is a last resort, and infinite if it takes no calls.
+    ROOM_S = 8  # In the call being planned: 0 until it has a row, and below 0 if it takes no more.
 
 
 ENTRY = struct.Struct(f"{len(Column)}d")

@@ -1,4 +1,4 @@
-/* Scans a pool's holders for a row. `plan_python.py` says what each function does, and gives the same. */
+/* The dispatcher's loops over holders and over pieces. `plan_python.py` says what each function does, and gives the same. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <math.h>
@@ -7,7 +7,7 @@
 enum { MAX_PICKS = 64, PICK_BYTES = 6, COUNT_BYTES = 2, MAX_EXPERTS = 1 << 16 };
 
 typedef struct {
-    double trip_s, sum_s, proof_s, expert_s, cpu_at, uplink_at, batch_s, short_until, handicap_s, room_s;
+    double trip_s, sum_s, proof_s, expert_s, cpu_at, uplink_at, short_until, handicap_s, room_s;
 } Entry;
 
 /* A `Lineup`, with the table that its seats point into. */
@@ -17,7 +17,7 @@ typedef struct {
     const double *idle_s;
     const uint8_t *holds;
     Py_ssize_t count, slices;
-    double short_share;
+    double short_units, long_units, least_unit_s;
 } Lineup;
 
 typedef struct {
@@ -33,6 +33,7 @@ typedef struct {
 
 static Share *candidates;
 static Py_ssize_t candidates_room;
+static PyObject *data_name, *unproved_name, *terms_name;
 
 static inline double later(double a, double b) { return a > b ? a : b; }
 static inline int count_of(uint64_t picks) { return __builtin_popcountll(picks); }
@@ -45,7 +46,8 @@ static inline double queue_s(const Entry *entry, double now) {
 }
 
 static inline double batch_s(const Lineup *lineup, const Entry *entry, double now) {
-    return now < entry->short_until ? entry->batch_s * lineup->short_share : entry->batch_s;
+    double unit_s = later(entry->trip_s + entry->proof_s + entry->expert_s, lineup->least_unit_s);
+    return unit_s * (now < entry->short_until ? lineup->short_units : lineup->long_units);
 }
 
 static inline int is_free(const Lineup *lineup, const Entry *entry, double now) {
@@ -70,7 +72,7 @@ static int fail(const char *message) {
 }
 
 static int read_lineup(PyObject *tuple, Lineup *lineup) {
-    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 7) return fail("not a lineup");
+    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 9) return fail("not a lineup");
     PyObject **fields = &PyTuple_GET_ITEM(tuple, 0);
     for (int field = 0; field < 5; field++)
         if (!PyByteArray_Check(fields[field])) return fail("a lineup's arrays are bytearrays");
@@ -80,7 +82,9 @@ static int read_lineup(PyObject *tuple, Lineup *lineup) {
     lineup->holds = (const uint8_t *)PyByteArray_AS_STRING(fields[3]);
     lineup->by_size = (const int32_t *)PyByteArray_AS_STRING(fields[4]);
     lineup->slices = PyLong_AsSsize_t(fields[5]);
-    lineup->short_share = PyFloat_AsDouble(fields[6]);
+    lineup->short_units = PyFloat_AsDouble(fields[6]);
+    lineup->long_units = PyFloat_AsDouble(fields[7]);
+    lineup->least_unit_s = PyFloat_AsDouble(fields[8]);
     Py_ssize_t count = lineup->count = PyByteArray_GET_SIZE(fields[1]) / sizeof(int32_t);
     if (PyErr_Occurred() || PyByteArray_GET_SIZE(fields[2]) != count * (Py_ssize_t)sizeof(double) ||
         PyByteArray_GET_SIZE(fields[3]) != count * lineup->slices ||
@@ -107,6 +111,15 @@ static int read_picks(PyObject *slices, PyObject *wanted, const Lineup *lineup, 
     return !PyErr_Occurred();
 }
 
+/* (first, picks). It takes over the reference to `first`. */
+static PyObject *pair(PyObject *first, uint64_t picks) {
+    PyObject *second = PyLong_FromUnsignedLongLong(picks);
+    PyObject *both = first && second ? PyTuple_Pack(2, first, second) : NULL;
+    Py_XDECREF(first);
+    Py_XDECREF(second);
+    return both;
+}
+
 /* Books the shares in the table, so that the next row sees them, and lists them. */
 static PyObject *book(const Lineup *lineup, const Share *shares, int count, double now) {
     PyObject *list = PyList_New(count);
@@ -114,7 +127,7 @@ static PyObject *book(const Lineup *lineup, const Share *shares, int count, doub
         Entry *entry = entry_of(lineup, shares[at].holder);
         entry->cpu_at = later(entry->cpu_at, now) + count_of(shares[at].picks) * entry->expert_s;
         entry->uplink_at = later(entry->cpu_at, entry->uplink_at) + entry->sum_s;
-        PyObject *share = Py_BuildValue("nK", shares[at].holder, (unsigned long long)shares[at].picks);
+        PyObject *share = pair(PyLong_FromSsize_t(shares[at].holder), shares[at].picks);
         if (share) PyList_SET_ITEM(list, at, share);
         else Py_CLEAR(list);
     }
@@ -131,11 +144,11 @@ static int add_share(Share *shares, int count, Py_ssize_t holder, uint64_t picks
 static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {
     Lineup lineup;
     Picks picks;
-    if (nargs != 7) return PyErr_Format(PyExc_TypeError, "cover takes 7 arguments");
+    if (nargs != 8) return PyErr_Format(PyExc_TypeError, "cover takes 8 arguments");
     if (!read_lineup(args[0], &lineup) || !read_picks(args[1], args[2], &lineup, &picks)) return NULL;
     long avoided_seat = PyLong_AsLong(args[3]);
     double stretch = PyFloat_AsDouble(args[4]), longest_queue_s = PyFloat_AsDouble(args[5]);
-    double now = PyFloat_AsDouble(args[6]);
+    double call_cost_s = PyFloat_AsDouble(args[6]), now = PyFloat_AsDouble(args[7]);
     if (PyErr_Occurred()) return NULL;
 
     double earliest_s[MAX_PICKS], deadline_s = INFINITY;
@@ -177,7 +190,7 @@ static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs
             if (!fit || fit < most) continue;
             const Entry *entry = entry_of(&lineup, candidate->holder);
             while (fit && finish_s(entry, fit, now) > deadline_s) fit--;
-            double takes_s = finish_s(entry, fit, now);
+            double takes_s = finish_s(entry, fit, now) + (entry->room_s ? 0 : call_cost_s);
             if (fit > most || (fit && fit == most && takes_s < best_s)) best = candidate, most = fit, best_s = takes_s;
         }
         uint64_t taken = left & -left;
@@ -190,6 +203,7 @@ static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs
         count = add_share(shares, count, holder, taken);
         left &= ~taken;
     }
+    for (int at = 0; at < count; at++) entry_of(&lineup, shares[at].holder)->room_s = -1;
     return book(&lineup, shares, count, now);
 }
 
@@ -251,11 +265,9 @@ static PyObject *first_free(PyObject *module, PyObject *const *args, Py_ssize_t 
 
 /* Reads one (row, picks) pair: the row's bytes, which the caller must release, and the mask. */
 static PyObject *read_item(PyObject *item, Py_ssize_t input_bytes, uint64_t *picks) {
-    static PyObject *name;
-    if (!name && !(name = PyUnicode_InternFromString("data"))) return NULL;
     if (!PyTuple_Check(item) || PyTuple_GET_SIZE(item) != 2) return PyErr_Format(PyExc_TypeError, "not an item");
     *picks = PyLong_AsUnsignedLongLong(PyTuple_GET_ITEM(item, 1));
-    PyObject *data = PyErr_Occurred() ? NULL : PyObject_GetAttr(PyTuple_GET_ITEM(item, 0), name);
+    PyObject *data = PyErr_Occurred() ? NULL : PyObject_GetAttr(PyTuple_GET_ITEM(item, 0), data_name);
     if (!data) return NULL;
     Py_ssize_t needed = input_bytes + COUNT_BYTES + PICK_BYTES * (*picks ? 64 - __builtin_clzll(*picks) : 0);
     if (PyBytes_Check(data) && PyBytes_GET_SIZE(data) >= needed) return data;
@@ -289,14 +301,83 @@ static PyObject *encode(PyObject *module, PyObject *const *args, Py_ssize_t narg
     return _PyBytes_Resize(&rows, end - start) ? NULL : Py_BuildValue("Nnn", rows, pieces, experts);
 }
 
+static PyObject *enqueue(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {
+    if (nargs != 6 || !PyList_Check(args[0]) || !PyList_Check(args[1]))
+        return PyErr_Format(PyExc_TypeError, "enqueue takes two lists and 4 more arguments");
+    Lineup sizes = {.slices = Py_MIN(PyList_GET_SIZE(args[0]), PyList_GET_SIZE(args[1]))};
+    Picks picks;
+    if (!read_picks(args[3], args[4], &sizes, &picks)) return NULL;
+    double order = PyFloat_AsDouble(args[5]);
+    if (PyErr_Occurred()) return NULL;
+    for (uint64_t rest = picks.wanted; rest; rest &= rest - 1) {
+        Py_ssize_t slice = picks.slice[__builtin_ctzll(rest)];
+        PyObject *queue = PyList_GET_ITEM(args[0], slice), *orders = PyList_GET_ITEM(args[1], slice);
+        if (!PyList_Check(queue) || !PyByteArray_Check(orders)) return fail("not a queue"), NULL;
+        Py_ssize_t length = PyByteArray_GET_SIZE(orders) / sizeof(double), low = 0, high = length;
+        if (PyByteArray_Resize(orders, (length + 1) * sizeof(double))) return NULL;
+        double *sorted = (double *)PyByteArray_AS_STRING(orders);
+        while (low < high) {
+            Py_ssize_t middle = (low + high) / 2;
+            if (order < sorted[middle]) high = middle;
+            else low = middle + 1;
+        }
+        memmove(sorted + low + 1, sorted + low, (length - low) * sizeof(double));
+        sorted[low] = order;
+        PyObject *item = pair(Py_NewRef(args[2]), rest & -rest);
+        int failed = !item || PyList_Insert(queue, low, item);
+        Py_XDECREF(item);
+        if (failed) return NULL;
+    }
+    Py_RETURN_NONE;
+}
+
+/* Returns 1 if the term is the row's last, 0 if it is new, 2 if it was known, and -1 on an error. */
+static int add_term(PyObject *item, PyObject *term) {
+    if (!PyTuple_Check(item) || PyTuple_GET_SIZE(item) != 2) return fail("not an item"), -1;
+    PyObject *row = PyTuple_GET_ITEM(item, 0), *mask = PyObject_GetAttr(row, unproved_name);
+    if (!mask) return -1;
+    uint64_t unproved = PyLong_AsUnsignedLongLong(mask), pick = PyLong_AsUnsignedLongLong(PyTuple_GET_ITEM(item, 1));
+    Py_DECREF(mask);
+    if (PyErr_Occurred()) return -1;
+    if (!(unproved & pick)) return 2;
+    PyObject *terms = PyObject_GetAttr(row, terms_name);
+    int failed = !terms || PyList_SetItem(terms, __builtin_ctzll(pick), Py_NewRef(term));
+    Py_XDECREF(terms);
+    mask = failed ? NULL : PyLong_FromUnsignedLongLong(unproved & ~pick);
+    failed = !mask || PyObject_SetAttr(row, unproved_name, mask);
+    Py_XDECREF(mask);
+    return failed ? -1 : unproved == pick;
+}
+
+static PyObject *add_terms(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {
+    if (nargs != 2 || !PyList_Check(args[0]) || !PyList_Check(args[1]) ||
+        PyList_GET_SIZE(args[0]) != PyList_GET_SIZE(args[1]))
+        return PyErr_Format(PyExc_TypeError, "add_terms takes two lists of one length");
+    PyObject *proved = PyList_New(0), *used = Py_False;
+    for (Py_ssize_t at = 0; proved && at < PyList_GET_SIZE(args[0]); at++) {
+        PyObject *item = PyList_GET_ITEM(args[0], at);
+        int outcome = add_term(item, PyList_GET_ITEM(args[1], at));
+        if (outcome != 2) used = Py_True;
+        if (outcome < 0 || (outcome == 1 && PyList_Append(proved, PyTuple_GET_ITEM(item, 0)))) Py_CLEAR(proved);
+    }
+    return proved ? Py_BuildValue("ON", used, proved) : NULL;
+}
+
 static PyMethodDef methods[] = {
     {"cover", (PyCFunction)(void (*)(void))cover, METH_FASTCALL, NULL},
     {"fill", (PyCFunction)(void (*)(void))fill, METH_FASTCALL, NULL},
     {"first_free", (PyCFunction)(void (*)(void))first_free, METH_FASTCALL, NULL},
     {"encode", (PyCFunction)(void (*)(void))encode, METH_FASTCALL, NULL},
+    {"enqueue", (PyCFunction)(void (*)(void))enqueue, METH_FASTCALL, NULL},
+    {"add_terms", (PyCFunction)(void (*)(void))add_terms, METH_FASTCALL, NULL},
     {NULL, NULL, 0, NULL},
 };
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_plan_kernels", NULL, -1, methods};
 
-PyMODINIT_FUNC PyInit__plan_kernels(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__plan_kernels(void) {
+    data_name = PyUnicode_InternFromString("data");
+    unproved_name = PyUnicode_InternFromString("unproved");
+    terms_name = PyUnicode_InternFromString("terms");
+    return data_name && unproved_name && terms_name ? PyModule_Create(&definition) : NULL;
+}

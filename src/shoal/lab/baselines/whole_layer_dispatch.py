@@ -92,7 +92,7 @@ class WholeLayerPolicy(Policy):
 
     def serve_proofs(self, now: float) -> None:
         oldest_at = now
-        for queue, lane in zip(self.proofs.queues, self._lanes, strict=True):
+        for slice_at, (queue, lane) in enumerate(zip(self.proofs.queues, self._lanes, strict=True)):
             while queue and now - queue[0][0].order >= LINGER_S:
                 holder = self._free(lane, now) or self._free(self._whole, now)
                 if holder is None:
@@ -100,8 +100,7 @@ class WholeLayerPolicy(Policy):
                     break
                 pace = holder.device.pace
                 count = int(_call_busy_s(holder, PROOF_CALL_S) / (pace.proof_s + pace.expert_s)) or 1
-                self.calls.send(holder, PROOFS, queue[:count], Purpose.BATCH, now)
-                del queue[:count]
+                self.calls.send(holder, PROOFS, self.proofs.take(slice_at, count), Purpose.BATCH, now)
         self._splitting = self._worth_splitting and now - oldest_at < LONGEST_PROOF_WAIT_S
 
     def serve(self, now: float) -> None:
