@@ -57,6 +57,8 @@ def test_a_short_prompt_passes_a_long_one_and_a_reply_passes_both():
     throttle(rig.device(), 0.001)
     rig.warm_up()
     asker = Asker(rig)
+    Asker(rig).ask(*(asker.row() for _ in range(500)), prompt_tokens=500)
+    rig.run(5)
     long = asker.ask(*(asker.row() for _ in range(300)), prompt_tokens=300)
     rig.run(0.2)
     short = asker.ask(*(asker.row() for _ in range(30)), prompt_tokens=30)

@@ -98,8 +98,7 @@ class Pool:
         sizes = matrix.sum(1)
         by_size = np.lexsort((now < columns[Column.SHORT_UNTIL], sizes))
         self._measure(matrix, columns, sizes, by_size)
-        gap_units = rules.batch_gaps * self.layer.depth * self.reply_s / self.unit_s
-        long_units = min(max(rules.batch_units * self.strain.thrift, gap_units), rules.most_batch_units)
+        long_units = self._long_batch_units()
         self.linger_s = rules.linger_units * self.unit_s * long_units / rules.batch_units
         self.lineup = plan.Lineup(
             table=self._table.data,
@@ -113,6 +112,12 @@ class Pool:
             least_unit_s=rules.tick_s,
         )
         self.has_changed = False
+
+    def _long_batch_units(self) -> float:
+        """Long batches save calls, and delay checks. Chats run only so many tokens ahead of those."""
+        rules, gap_units = self._rules, self.layer.depth * self.reply_s / self.unit_s
+        wanted = max(rules.batch_units * self.strain.thrift, rules.batch_gaps * gap_units)
+        return max(min(wanted, rules.most_batch_gaps * gap_units, rules.most_batch_units), rules.batch_units)
 
     def _measure(
         self,

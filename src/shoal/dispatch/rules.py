@@ -45,6 +45,7 @@ class Rules:
     most_rows_a_serve: int = 128
     # Checks need be no quicker than tokens come. So a long batch may grow to this share of an idle gap.
     batch_gaps: float = 0.5
+    most_batch_gaps: float = 3.0
     most_batch_units: float = 8.0
 
     # Calls cost the dispatcher far more than rows do. Past this share of its CPU it is thrifty: batches and

@@ -131,7 +131,11 @@ async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy =
     settings = role.settings
     keyring = Keyring(role.secret("check"), role.library.keys)
     writer = CreditWriter(role.open_store())
-    venue = Venue(settings.public_url("ws", role.public_port), role.secret("cluster id"))
+    venue = Venue(
+        url=settings.public_url("ws", role.public_port),
+        cluster_secret=role.secret("cluster id"),
+        fronts=lambda: [each.url for each in role.map.coordinators] if role.map else [],
+    )
     dispatcher = Dispatcher(
         writer,
         keyring,
