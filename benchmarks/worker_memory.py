@@ -2,7 +2,7 @@
 
     python -m benchmarks.worker_memory [--model FOLDER]
 
-It holds one real-size slice. Linux only: the slice's own pages are told apart by their mapping.
+It holds one real-size slice.
 """
 
 import asyncio
@@ -21,9 +21,9 @@ async def idle_memory_mb(cluster: Cluster) -> tuple[float, float]:
     """Resident: its slices, and all else."""
     await chat(cluster.url, chat_body(1))
     await asyncio.sleep(IDLE_S)
-    maps = psutil.Process(cluster.workers[0]["pgid"]).memory_maps()
-    slices_bytes = sum(each.rss for each in maps if each.path.endswith(".slice"))
-    return slices_bytes / 1e6, (sum(each.rss for each in maps) - slices_bytes) / 1e6
+    resident_bytes = psutil.Process(cluster.workers[0]["pgid"]).memory_info().rss
+    slices_bytes = sum(path.stat().st_size for path in cluster.folder.glob("workers/0/slices/*.slice"))
+    return slices_bytes / 1e6, (resident_bytes - slices_bytes) / 1e6
 
 
 def main() -> None:

@@ -1,0 +1,31 @@
+# A device's identity, and the ids that were hashes of secrets
+
+**The problem.** In protocol 1 a device's id was the hash of a secret that every hello carried. Any cluster that it
+joined could act as it at any other: rename it, give its total to another owner, or get it barred.
+
+**New devices** sign a challenge with an Ed25519 key. A nonce alone is not enough, since a hostile cluster can pass
+another's challenge on. So the signature covers the URL that was dialled. The relay for port 443 then reopened that
+hole: a hostile front could offer to relay to another cluster's dispatcher, and get a signature for its URL. The
+signature therefore names the relay too, and a dispatcher accepts only its own cluster's fronts.
+
+**Old devices** had to keep their ids. The options:
+
+| option | why not |
+| --- | --- |
+| Derive the key from the old secret | Every cluster that saw the secret can derive it too, for good |
+| The first key to name an id holds it | Ids are public |
+| Show the secret once, to bind a random key | Each new cluster learns it, and can bind it first elsewhere |
+| Show it only where the id has credit | A hostile cluster can say that it has, and elsewhere the id would change |
+| **Prove the secret in zero knowledge, and bind a random key once** | Chosen |
+
+We knew of no maintained Python library that proves a SHA-256 preimage, so
+`wire/preimage.py` is ZKBoo on NumPy. In the paper each carry depends on the one before, which would take 32 steps for
+each addition. Here the prover supplies the carries, and all claims are checked in one step. That costs size: a proof
+is 1.2 MB, made in 69 ms and verified in 28 ms, once for each device and cluster. It has had no outside review.
+
+The binding is in the store, but dispatchers never read it: a front seals a deed, which the hello carries. So a device
+redials while the store is away, and the dispatcher stays free of I/O.
+
+**What is left.** A cluster that saw the secret under protocol 1 can bind it at another before the device arrives.
+Nothing tells the two apart, as both know the same thing. And a join page's coordinator serves the code that holds
+the key.
