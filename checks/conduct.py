@@ -22,6 +22,7 @@ OWN_CLAIM_IDS = itertools.count(1 << 31)  # Far from the worker's own.
 FIRST_VALUE_AT = 2  # In a packed vector, after its width and shift.
 PAST_LEASE_S, AWAKE_S = 1.0, 8.0
 HELD_RESULTS = 4
+REPLAYS_A_FORGERY = 8  # A forgery bars it, and the first calls are probes, which earn nothing.
 FIRST_QUIT, QUIT_EVERY = 5, 200  # In results.
 LEAST_LIE, GROSS_LIE = b"\x01", b"\xff" * 8
 
@@ -39,6 +40,7 @@ class Habits:
     withheld: set[str] = field(default_factory=set)
     lied_about: set[Interval] = field(default_factory=set)
     results: int = 0
+    replays: int = 0
     next_lapse: int = field(default_factory=lambda: now_ms() + int(AWAKE_S * 1000))
 
 
@@ -155,6 +157,11 @@ class Replayer(Honest):
         for delay_s in (0, 3, 20):
             again = frames.pack_claim(claim._replace(id=next(OWN_CLAIM_IDS)))
             asyncio.get_running_loop().call_later(delay_s, self.transmit, again, "repeated")
+        self.habits.replays += 1
+        if self.habits.replays % REPLAYS_A_FORGERY == 0:
+            self._forge(claim)
+
+    def _forge(self, claim: frames.Claim) -> None:
         run, first, pieces = frames.INTERVAL.unpack_from(claim.ticket)
         forgeries = [(run, first + 10**9, pieces), (run, first, pieces + 1000), (run[::-1], first, pieces)]
         ticket = frames.INTERVAL.pack(*self.habits.rng.choice(forgeries)) + claim.ticket[-16:]
