@@ -177,3 +177,18 @@ async def test_the_fronts_port_alone_gives_slices_and_reaches_dispatchers(site):
         async with session.ws_connect(f"{site.url}/relay/{HOSTS[0]}:{site.port + 6}") as relayed:
             await relayed.send_bytes(b"no greeting")
             assert (await relayed.receive(PATIENCE_S)).type is aiohttp.WSMsgType.BINARY
+
+
+async def test_a_device_that_reaches_only_the_fronts_port_works(site):
+    site.init(HOSTS[0], more=[f'front_url="{site.url}/"'])
+    await site.start("--bootstrap")
+    site.admin("model", "publish", site.root / "toy")
+    await site.stop()
+    [config] = site.configs  # Nothing listens at the address that devices are given from now on.
+    config.write_text(
+        config.read_text().replace(f'public_host = "{HOSTS[0]}"', f'public_host = "{HOSTS[1]}"')
+    )
+    shoal("rotate", "certificates", site.folder)
+    await site.start()
+    site.run("worker", "worker", site.url, "--budget", "1GB", "--dir", site.root / "w", "--ca", site.ca)
+    await site.check_new_chat(site.admin("keys", "create", "ada"), 1)
