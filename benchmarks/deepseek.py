@@ -26,8 +26,9 @@ from shoal.cluster.ports import reserve_ports
 from tests.clusters import Reply, chat, chat_body
 
 WORKERS = 3
+KILLED_AT_CHUNK = 6
 WORKER_GB_A_LAYER = 8  # Each slice then has two holders, and any two workers can hold them all.
-BODIES = [chat_body(seed, 12, prompt) for seed, prompt in enumerate(["the deep blue sea", "why? " * 20])]
+BODIES = [chat_body(seed, 20, prompt) for seed, prompt in enumerate(["the deep blue sea", "why? " * 20])]
 
 
 @contextlib.contextmanager
@@ -123,12 +124,13 @@ async def serve(folder: Path, layers: int, cleanup: contextlib.ExitStack) -> lis
 
     def kill_a_worker_midway() -> None:
         chunks.append(1)
-        if len(chunks) == 3 * len(BODIES):
+        if len(chunks) == KILLED_AT_CHUNK:
             workers[0].signal(signal.SIGKILL)
 
-    with step("replies while a worker is killed"):
+    with step("replies while a worker is killed") as notes:
         replies += await asyncio.gather(*(chat(url, body, key, ca, kill_a_worker_midway) for body in BODIES))
-    assert not workers[0].running
+        notes.append(f"at chunk {KILLED_AT_CHUNK} of {len(chunks)}")
+    assert len(chunks) > 2 * KILLED_AT_CHUNK, "the replies ended too soon after the kill"
     return replies
 
 

@@ -1,6 +1,6 @@
 """Times the trunk's calls as an engine makes them: one row at a time, of many chats, so caches are cold.
 
-python -m benchmarks.trunk [MODEL_DIR] [--chats N] [--rows N] [--threads N]
+python -m benchmarks.trunk [MODEL_DIR] [--chats N] [--rows N] [--threads N] [--context N]
 """
 
 import random
@@ -14,7 +14,7 @@ import numpy as np
 from shoal.model.format import Model
 from shoal.model.text.sampling import FIRST_DIGEST, chain, sample
 from shoal.model.toy import make_toy
-from shoal.model.trunk.forward import Trunk
+from shoal.model.trunk.forward import PAGE_TOKENS, Trunk
 from shoal.model.trunk.native import BEST_BUILD
 
 SECONDS = 2.0
@@ -59,15 +59,30 @@ def measure(model: Model, chats: int, rows: int, threads: int) -> None:
     print(f"logits, sample and chain: {microseconds_per_item(next_token, [s[1] for s in states]):.1f} us")
 
 
+def measure_context(model: Model, context: int, threads: int) -> None:
+    """One chat's last rows. Its earlier pages are copies of the first, which costs the same."""
+    trunk, rng = Trunk(model, threads), random.Random(0)
+    cache, hidden = trunk.new_cache(PAGE_TOKENS), trunk.embed(rng.choices(range(256), k=PAGE_TOKENS))
+    trunk.advance([(cache, hidden, 0, 0, None)])
+    trunk.advance([(cache, hidden, 0, 1, bytes(hidden.nbytes))])
+    cache.pages += [trunk.copy_page(cache.pages[0]) for _ in range(context // PAGE_TOKENS)]
+    for rows in (1, PAGE_TOKENS):
+        step = cache, hidden[:rows], context - rows, 1, bytes(hidden[:rows].nbytes)
+        each = microseconds_per_item(trunk.advance, [[step]]) / rows
+        print(f"a row of {rows} at position {context}: {each:.1f} us")
+
+
 @click.command()
 @click.argument("model_dir", required=False, type=click.Path(path_type=Path))
 @click.option("--chats", default=1000)
 @click.option("--rows", default=1)
 @click.option("--threads", default=1)
-def main(model_dir: Path | None, chats: int, rows: int, threads: int) -> None:
+@click.option("--context", default=4000)
+def main(model_dir: Path | None, chats: int, rows: int, threads: int, context: int) -> None:
     with tempfile.TemporaryDirectory() as folder:
         model = Model.open(model_dir) if model_dir else make_toy(folder, layers=60, experts=256, top_k=8)
         measure(model, chats, rows, threads)
+        measure_context(model, context, threads)
 
 
 if __name__ == "__main__":

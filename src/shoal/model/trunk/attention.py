@@ -18,7 +18,7 @@ ATTENTION_BITS = 22
 LATENT_NORM_EPSILON = 1e-6
 
 _BELOW_ONE = np.float32(1 - 2.0**-ATTENTION_BITS)
-_SCORES_AT_ONCE = 2**20  # So that they stay in the CPU's cache.
+_ROWS_AT_ONCE, _QUERIES_AT_ONCE = 64, 1024  # At most, so that the scores stay in the CPU's cache.
 _FLOAT32_HEAD_DIM = 64  # Up to here, a query's product with a key stays below 2^24.
 
 
@@ -59,23 +59,21 @@ def _attend(queries: Floats, factor: np.float32, cached: Entries) -> Floats:
     kv_heads, group, rows, head_dim = queries.shape
     exact: type[np.floating[Any]] = np.float32 if head_dim <= _FLOAT32_HEAD_DIM else np.float64
     whole_queries, query_scales = quant(queries, QUERY_BITS)
-    keys = cached.keys.transpose(1, 2, 0)[:, None].astype(exact)
+    keys = cached.keys.transpose(1, 2, 0)[:, None].astype(exact, order="C")
     values = cached.values.transpose(1, 0, 2)[:, None].astype(np.float64, order="C")
     key_scales, value_scales = cached.scales.T.copy()[:, :, None, None]
     result = np.empty(queries.shape, np.float32)
-    for part, end in _runs_of_rows(rows, len(cached.keys), group):
-        for head in range(kv_heads):
-            products = whole_queries[head, :, part].astype(exact) @ keys[head, ..., :end]
-            scores = products.astype(np.float32, copy=False)
-            scores *= key_scales[head, ..., :end]
-            scores *= query_scales[head, :, part] * factor
-            weights = _causal_weights(scores)
-            whole = total(weights)
-            weights *= value_scales[head, ..., :end]
-            k = ex(weights) - ATTENTION_BITS
-            weights *= pow2(-k)
-            sums = dot(np.rint(weights, out=weights), values[head, :, :end])
-            result[head, :, part] = sums * pow2(k) / whole
+    for part, end in _runs_of_rows(rows, len(cached.keys), kv_heads * group):
+        products = whole_queries[:, :, part].astype(exact) @ keys[..., :end]
+        scores = products.astype(np.float32, copy=False)
+        scores *= key_scales[..., :end]
+        scores *= query_scales[:, :, part] * factor
+        weights = _causal_weights(scores)
+        whole = total(weights)
+        weights *= value_scales[..., :end]
+        k = ex(weights) - ATTENTION_BITS
+        weights *= pow2(-k)
+        result[:, :, part] = dot(np.rint(weights, out=weights), values[:, :, :end]) * pow2(k) / whole
     return result
 
 
@@ -121,9 +119,9 @@ def _attend_to_latents(moved: Floats, turned: Floats, shape: Architecture, cache
     return result
 
 
-def _runs_of_rows(rows: int, positions: int, queries_a_row: int) -> Iterator[tuple[slice, int]]:
+def _runs_of_rows(rows: int, positions: int, heads: int) -> Iterator[tuple[slice, int]]:
     """The rows are the last of the positions. With each run comes how many positions its last row sees."""
-    most = max(_SCORES_AT_ONCE // (positions * queries_a_row), 1)
+    most = min(_ROWS_AT_ONCE, _QUERIES_AT_ONCE // heads)
     for first in range(0, rows, most):
         last = min(first + most, rows)
         yield slice(first, last), positions - rows + last

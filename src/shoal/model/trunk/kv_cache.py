@@ -104,7 +104,10 @@ class KVCache:
         )
 
     def read(self, layer: int, end: int) -> Entries:
-        pages = np.stack([self._view(page)[layer] for page in self.pages[: -(-end // PAGE_TOKENS)]])
+        size = self._layout.page.itemsize // self._shape.depth
+        needed = self.pages[: -(-end // PAGE_TOKENS)]
+        joined = b"".join(memoryview(page)[layer * size : (layer + 1) * size] for page in needed)
+        pages = np.frombuffer(joined, self._layout.page.base).reshape(len(needed), -1)
         by_slot: list[NDArray[Any]] = [
             np.ascontiguousarray(pages["keys"].transpose(0, 2, 4, 1, 3)).view(np.int8),
             pages["values"].transpose(0, 2, 4, 1, 3),
