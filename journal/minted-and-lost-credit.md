@@ -20,7 +20,12 @@ past 256 MiB, a dispatcher gave no fate past 4,096 calls that it had given up, a
 
 Declining calls when the receipts are full is not enough alone. A receipt with its proofs is 117 kB a row at real width,
 so a GPU that returns sums at 1 Gbit/s would fill the room in under half a second, before any commit. A receipt now
-has only the work, 7 kB a row, and a claim computes the result again. Its slices stay until it is settled.
+has only the work, 7 kB a row, and a claim computes the result again.
+
+At first a download waited until no receipt needed the slice that it would replace. After a double outage 38 of 150
+first copies then stood still for over 10 s, most likely because a sum's fate awaits proofs that await those very
+downloads. Now the file goes at once, and the receipts keep the slice in memory. A tab can't do that, but one core makes few
+results, so it keeps them.
 
 **Slices in memory.** Mapping them caused four faults: Windows can't delete a mapped file, each mapping holds a
 descriptor, a truncated file kills the process, and a damaged one gives wrong results. Reading them ends all four. The

@@ -4,6 +4,7 @@ import json
 
 from playwright.async_api import expect
 
+from shoal.model.experts.expert import compute
 from shoal.model.experts.work import SUMS, encode_work
 from shoal.wire import messages
 from shoal.worker.identity import FILE_NAME, load_identity
@@ -102,7 +103,7 @@ async def test_a_tab_without_room_for_receipts_declines_and_forgets_none(phone, 
     files = make_files(rng, 1, 4096, 16)
     page, peer = await serving(phone, script, files)
     work = encode_work(random_work(rng, load(files), 250, 1, SUMS))
-    room = (64 << 20) // (len(work) + 1000)
+    room = (64 << 20) // (len(work) + sum(map(len, compute(load(files), work))) + 1000)
     for call in range(room):
         peer.call(call, [0], work)
         await peer.result()
@@ -110,3 +111,25 @@ async def test_a_tab_without_room_for_receipts_declines_and_forgets_none(phone, 
     assert await peer.hear(messages.Decline) == messages.Decline(room)
     peer.say(messages.Fates(used=list(range(room))))
     await shows(page, "#credit", str(room))
+
+
+async def test_a_slice_that_is_damaged_in_memory_is_fetched_again_after_a_refusal(phone, script, rng):
+    files = make_files(rng, 2)
+    page, peer = await serving(phone, script, files)
+    (computer,) = [thread for thread in page.workers if thread.url.endswith("compute-thread.js")]
+    await computer.evaluate(
+        """async () => {
+          const { Kernels } = await import("./kernels.js");
+          const { compute } = Kernels.prototype;
+          Kernels.prototype.compute = function (slices, ...rest) {
+            this.bytes(slices[0].address + slices[0].size - 1, 1)[0] ^= 1;
+            return compute.call(this, slices, ...rest);
+          };
+        }"""
+    )
+    peer.call(1, [0], encode_work(random_work(rng, load(files[:1]), 1, 1)))
+    await peer.result()
+    peer.say(messages.Fates(wrong=[1]))
+    await eventually(lambda: len(script.fetches) == 3)
+    await peer.holds(*files)
+    assert script.fetches[-1] == script.fetches[0]

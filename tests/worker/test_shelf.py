@@ -18,7 +18,7 @@ from aiohttp.test_utils import TestServer as Server
 
 from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice, encode_slice
-from shoal.wire.messages import Assignment, Fates, Offer
+from shoal.wire.messages import Assignment, Offer
 from shoal.worker.budget import fit_budget
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.downloads import Downloads
@@ -206,16 +206,16 @@ async def test_it_leaves_part_of_the_disk_free(origin, monkeypatch):
     assert fit_budget(10**8, origin.folder, for_gpu=False) == offer.size_bytes - 1
 
 
-async def test_a_slice_stays_until_its_receipts_are_settled(origin):
-    shelf, (first, second), receipts, awaiting = origin.shelf(), origin.offers[:2], Receipts(), Awaiting()
-    await origin.fetch(shelf, first)
-    receipts.keep(awaiting, 1, Receipt(bytes(44), bytes.fromhex(first.hash), b"", ()))
-    assign, _ = follow(origin, shelf, first.size_bytes, receipts)
-    assign(second)
-    await asyncio.sleep(0.1)
-    assert list(shelf.slices) == [first.hash]
-    receipts.settle(awaiting, Fates(used=[1]))
-    await eventually(lambda: list(shelf.slices) == [second.hash])
+async def test_receipts_hold_up_no_download_and_their_slice_goes_last(origin):
+    shelf, (used, idle, *new), receipts = origin.shelf(), origin.offers[:4], Receipts()
+    for offer in (used, idle):
+        await origin.fetch(shelf, offer)
+    receipts.keep(Awaiting(), 1, Receipt(bytes(44), bytes.fromhex(used.hash), b"", ()))
+    assign, _ = follow(origin, shelf, 2 * used.size_bytes, receipts)
+    assign(new[0])
+    await eventually(lambda: shelf.slices.keys() == {used.hash, new[0].hash})
+    assign(*new)
+    await eventually(lambda: shelf.slices.keys() == {offer.hash for offer in new})
 
 
 async def test_a_paused_download_resumes_where_it_was(origin):

@@ -14,7 +14,6 @@ log = logging.getLogger(__name__)
 
 RETRY_S = (1.0, 4.0)
 PROGRESS_EVERY_S = 2.0
-SETTLING_S = 0.5
 
 
 class Downloads:
@@ -71,9 +70,7 @@ class Downloads:
             if offer is None or not self._origins:
                 await self._stirred.wait()
                 continue
-            if not self._make_room(offer.size_bytes):
-                await self._host.sleep(SETTLING_S)
-                continue
+            self._make_room(offer.size_bytes)
             self.loading, self.loaded_bytes = offer, 0
             self._on_change()
             try:
@@ -86,19 +83,19 @@ class Downloads:
         if self._fetching:
             self._fetching.cancel()
 
-    def _make_room(self, size_bytes: int) -> bool:
-        """A slice stays while a claim may need it, so there may be no room yet."""
-        shelf = self._host.shelf
-        kept = self._wanted.keys() | self._receipts.needed_slices()
-        spares = [slice_hash for slice_hash in shelf.slices if slice_hash not in kept]
-        lacking_bytes = sum(map(shelf.size_bytes, shelf.slices)) + size_bytes - self._budget_bytes
-        if lacking_bytes > sum(map(shelf.size_bytes, spares)):
-            return False
-        for spare in spares:
-            if lacking_bytes > 0:
-                lacking_bytes -= shelf.size_bytes(spare)
-                shelf.remove(spare)
-        return True
+    def _make_room(self, size_bytes: int) -> None:
+        """A slice that receipts still use goes last, and stays in memory until they are settled.
+
+        Waiting for that could deadlock: a sum's fate awaits proofs, and those may await this download.
+        """
+        shelf, needed = self._host.shelf, self._receipts.needed_slices()
+        spares = [slice_hash for slice_hash in shelf.slices if slice_hash not in self._wanted]
+        used_bytes = sum(map(shelf.size_bytes, shelf.slices))
+        for spare in sorted(spares, key=needed.__contains__):
+            if used_bytes + size_bytes <= self._budget_bytes:
+                break
+            used_bytes -= shelf.size_bytes(spare)
+            shelf.remove(spare)
 
     async def _download(self, offer: Offer) -> None:
         """Returns when the slice is on the shelf, or the download is interrupted."""

@@ -37,7 +37,6 @@ answer(self, {
     await downloads.run();
   },
   follow: (assignment) => downloads.follow(assignment),
-  needed: (hashes) => downloads.keep(hashes),
   suspect: () => downloads.suspectDamage(),
   delay: (delayMs) => throttle.noteDelay(delayMs),
   compute: ({ hashes, work }) => tell(self, "result", shelf.compute(hashes, work)),

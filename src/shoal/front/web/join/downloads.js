@@ -5,7 +5,6 @@ import { choice, uniform } from "./random.js";
 import { Unreachable } from "./transfer.js";
 
 const RETRY_MS = [1000, 4000];
-const SETTLING_MS = 500;
 
 export class Downloads {
   offer = null; // The one being fetched, also between attempts.
@@ -14,7 +13,6 @@ export class Downloads {
   #budgetBytes;
   #onChange;
   #wanted = new Map();
-  #needed = new Set();
   #origins = [];
   #fronts = [];
   #suspicious = false;
@@ -39,11 +37,6 @@ export class Downloads {
     }
     if (!this.#wanted.has(this.offer?.hash)) this.#attempt?.abort();
     this.#wake();
-  }
-
-  /** These stay, since a claim may need them. */
-  keep(hashes) {
-    this.#needed = new Set(hashes);
   }
 
   /** A result was refused. If a slice is the cause, it is fetched again. */
@@ -74,7 +67,7 @@ export class Downloads {
   async #download(offer) {
     const { signal } = (this.#attempt = new AbortController());
     try {
-      if (!(await this.#makeRoom(offer.size_bytes))) return await sleep(SETTLING_MS);
+      await this.#makeRoom(offer.size_bytes);
       this.#onChange();
       await this.#fetchByAnyWay(offer, signal);
       this.trouble = "";
@@ -97,16 +90,14 @@ export class Downloads {
     }
   }
 
-  /** Returns whether there is room now. */
   async #makeRoom(sizeBytes) {
     const { slices } = this.#shelf;
     let usedBytes = [...slices.values()].reduce((sum, { size }) => sum + size, 0);
     for (const [hash, { size }] of [...slices]) {
       if (usedBytes + sizeBytes <= this.#budgetBytes) break;
-      if (this.#wanted.has(hash) || this.#needed.has(hash)) continue;
+      if (this.#wanted.has(hash)) continue;
       usedBytes -= size;
       await this.#shelf.remove(hash);
     }
-    return usedBytes + sizeBytes <= this.#budgetBytes;
   }
 }

@@ -2,7 +2,6 @@
 
 import { fromJson } from "./bytes.js";
 import { CALL, packClaim, packResult, unpackCall } from "./frames.js";
-import { take } from "./receipts.js";
 
 const DIAL_TIMEOUT_MS = 10_000;
 const FIRST_HEARTBEAT_MS = 5000;
@@ -82,13 +81,8 @@ export class Line {
     return tookMs - this.#quickestMs;
   }
 
-  async claimNext() {
-    const { receipts } = this.#volunteer;
-    if (!this.open || !receipts.unclaimed.length) return;
-    const [id, receipt] = receipts.beginClaim(this.awaiting);
-    const result = await this.#volunteer.compute(receipt.hashes, receipt.work);
-    if (result) this.#send(packClaim(id, { ...receipt, ...result }));
-    else receipts.forget(take(this.awaiting.claims, [id]));
+  claimNext() {
+    if (this.open) this.#send(packClaim(...this.#volunteer.receipts.claimNext(this.awaiting)));
   }
 
   close() {
@@ -113,17 +107,17 @@ export class Line {
   }
 
   async #onCall({ id, ticket, leaseIds, work }) {
+    if (this.#inHand >= MAX_CALLS_IN_HAND) return this.say("decline", { call: id });
     const { receipts } = this.#volunteer;
     const hashes = leaseIds.map((lease) => this.leases.get(lease));
-    const taken = this.#inHand < MAX_CALLS_IN_HAND && receipts.keep(this.awaiting, id, { ticket, hashes, work });
-    if (!taken) return this.say("decline", { call: id });
-    this.calls++;
     this.#inHand++;
     const result = await this.#volunteer.compute(hashes, work);
     this.#inHand--;
-    if (result) return this.#send(packResult(id, { work, ...result }));
-    receipts.forget(take(this.awaiting.calls, [id]));
-    this.say("decline", { call: id });
+    const receipt = { ticket, hashes, work, ...result };
+    if (!result || !receipts.keep(this.awaiting, id, receipt)) return this.say("decline", { call: id });
+    this.calls++;
+    if (this.open) this.#send(packResult(id, receipt));
+    else receipts.orphan(this.awaiting);
   }
 
   async #onControl(message) {

@@ -80,7 +80,6 @@ answer(self, {
       fail,
       busy: () => queued.length > 0,
       follow: (assignment, fronts) => tell(computer, "follow", { ...assignment, fronts }),
-      onNeeded: (hashes) => tell(computer, "needed", hashes),
       onRefusal: () => tell(computer, "suspect"),
     });
     tell(computer, "start", introduction.budget_bytes);

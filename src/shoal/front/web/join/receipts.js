@@ -1,14 +1,15 @@
-// Calls whose credit is not yet acknowledged, kept so that they can be claimed: shoal/worker/receipts.py.
+// Calls whose credit is not yet acknowledged, kept so that they can be claimed.
+// A tab keeps their results too: it makes few, and its slices can't outlast their place in its memory.
 
 import { piecesOf } from "./frames.js";
 
 const MAX_KEPT_BYTES = 64 << 20;
 const BOOKKEEPING_BYTES = 1000;
 
-const weightBytes = ({ work }) => BOOKKEEPING_BYTES + work.length;
+const weightBytes = ({ work, sums, proofs }) => BOOKKEEPING_BYTES + work.length + sums.length + proofs.length;
 
 /** Removes the receipts with these ids, and returns them. */
-export function take(receipts, ...lists) {
+function take(receipts, ...lists) {
   return lists.flatMap((ids = []) => ids).flatMap((id) => {
     const receipt = receipts.get(id);
     return receipts.delete(id) ? [receipt] : [];
@@ -24,12 +25,10 @@ export class Receipts {
   count = 0;
   #freeBytes = MAX_KEPT_BYTES;
   #lastClaim = 0;
-  #counts = new Map(); // By slice.
-  #listener;
+  #onRefusal;
 
-  /** `listener` has `onRefusal()`, and `onNeeded(hashes)` for the slices that claims may need. */
-  constructor(listener) {
-    this.#listener = listener;
+  constructor(onRefusal) {
+    this.#onRefusal = onRefusal;
   }
 
   /** Returns false if there is no room for it. None is dropped to make room. */
@@ -42,22 +41,22 @@ export class Receipts {
 
   /** Another cluster would take these tickets for forgeries, and bar the device. */
   follow(cluster) {
-    if (cluster !== this.cluster) this.forget(this.unclaimed.splice(0));
+    if (cluster !== this.cluster) this.#forget(this.unclaimed.splice(0));
     this.cluster = cluster;
   }
 
-  beginClaim({ claims }) {
+  claimNext({ claims }) {
     claims.set(++this.#lastClaim, this.unclaimed[0]);
     return [this.#lastClaim, this.unclaimed.shift()];
   }
 
   settle({ calls, claims }, fates) {
-    this.creditedPieces += this.forget(take(calls, fates.used, fates.late, fates.stale));
-    this.creditedPieces += this.forget(take(claims, fates.claims_credited));
-    this.refusedPieces += this.forget([...take(calls, fates.wrong), ...take(claims, fates.claims_refused)]);
-    this.forget([...take(calls, fates.probes), ...take(claims, fates.claims_probes)]);
+    this.creditedPieces += this.#forget(take(calls, fates.used, fates.late, fates.stale));
+    this.creditedPieces += this.#forget(take(claims, fates.claims_credited));
+    this.refusedPieces += this.#forget([...take(calls, fates.wrong), ...take(claims, fates.claims_refused)]);
+    this.#forget([...take(calls, fates.probes), ...take(claims, fates.claims_probes)]);
     this.unclaimed = this.unclaimed.concat(take(calls, fates.unchecked), take(claims, fates.claims_deferred));
-    if (fates.wrong?.length || fates.claims_refused?.length) this.#listener.onRefusal();
+    if (fates.wrong?.length || fates.claims_refused?.length) this.#onRefusal();
   }
 
   /** The connection ended, so its fates will never come. */
@@ -68,7 +67,7 @@ export class Receipts {
   }
 
   /** Returns their pieces. */
-  forget(receipts) {
+  #forget(receipts) {
     for (const receipt of receipts) this.#tally(receipt, -1);
     return receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
   }
@@ -76,11 +75,5 @@ export class Receipts {
   #tally(receipt, sign) {
     this.count += sign;
     this.#freeBytes -= sign * weightBytes(receipt);
-    const slicesBefore = this.#counts.size;
-    for (const hash of receipt.hashes) {
-      this.#counts.set(hash, (this.#counts.get(hash) ?? 0) + sign);
-      if (!this.#counts.get(hash)) this.#counts.delete(hash);
-    }
-    if (this.#counts.size !== slicesBefore) this.#listener.onNeeded([...this.#counts.keys()]);
   }
 }

@@ -35,8 +35,8 @@ export class Volunteer {
   #host;
 
   /**
-   * `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment, fronts)`, `busy()` and `fail(error)`,
-   * and listens to the receipts.
+   * `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment, fronts)`, `busy()`, `onRefusal()`
+   * and `fail(error)`.
    */
   constructor(credentials, introduction, host) {
     this.#credentials = credentials;
@@ -44,7 +44,7 @@ export class Volunteer {
     this.#introduction = introduction;
     this.#host = host;
     this.compute = host.compute;
-    this.receipts = new Receipts(host);
+    this.receipts = new Receipts(host.onRefusal);
   }
 
   get welcomedLines() {
@@ -172,7 +172,7 @@ export class Volunteer {
       if (!line) break;
       const calls = this.welcomedLines.reduce((sum, each) => sum + each.calls, 0);
       const count = Math.min(calls === callsSeen ? CLAIMS_WHEN_IDLE : 1, receipts.unclaimed.length);
-      await Promise.all(Array.from({ length: count }, () => line.claimNext()));
+      for (let sent = 0; sent < count; sent++) line.claimNext();
       await line.heartbeat();
       await sleep(CLAIM_PAUSE_MS);
       [callsSeen, turns] = [calls, turns - count];
