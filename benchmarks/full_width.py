@@ -1,10 +1,11 @@
 """What a busy dispatcher and a busy engine spend on a row of 7168 x 2048 experts, with TLS on.
 
-    taskset -c 19-23 python -m benchmarks.full_width
+    taskset -c 19-24 python -m benchmarks.full_width dispatcher|engine
 
-The dispatcher has the second core, the other roles and the load share the first, and the devices have the
-rest. The same few rows are asked again and again, so the devices can answer from memory; the dispatcher
-checks each answer afresh. It needs Linux, `ss` and 6 GB of disk.
+The role has the second core, the other roles and the load share the first, and the devices have the rest.
+The same few rows are asked again and again, so the devices can answer from memory; the dispatcher checks each
+answer afresh. The engine's model has many layers, tiny experts and toy attention. It needs Linux, `ss` and
+6 GB of disk.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import asyncio
 import contextlib
 import json
 import multiprocessing
+import os
 import re
 import subprocess
 import tempfile
@@ -20,6 +22,7 @@ from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import aiohttp
+import psutil
 import uvloop
 
 from benchmarks.dispatcher_rig import (
@@ -43,11 +46,16 @@ from shoal.model.trunk.forward import Trunk
 from shoal.wire.row_messages import Priority
 from shoal.wire.tls import client_context
 
-SHAPE = {"layers": 2, "experts": 32, "top_k": 8, "experts_per_slice": 2, "hidden": 7168, "intermediate": 2048}
+WIDE = {"layers": 1, "experts": 32, "top_k": 8, "experts_per_slice": 2, "hidden": 7168, "intermediate": 2048}
+DEEP = WIDE | {"layers": 58, "experts": 8, "experts_per_slice": 8, "intermediate": 16}
 WHOLE, SINGLE = Profile(slices=16, rtt_s=0.012, up_mbit=100), Profile(slices=1, rtt_s=0.03, up_mbit=50)
-FLEET = [WHOLE] * 32 + [SINGLE] * 128
+FLEETS = {
+    "dispatcher": [WHOLE] * 32 + [SINGLE] * 128,
+    "engine": [Profile(slices=58, rtt_s=0.012, up_mbit=1000)] * 8,
+}
+REPLIES_IN_FLIGHT, PROMPTS_IN_FLIGHT, CHATS = (24, 128), 24, 100
 DISTINCT_ROWS, PROMPT_ROWS = 32, 16
-CHAT = {"messages": [{"role": "user", "content": "sea"}], "seed": 1, "max_tokens": 64}
+CHAT = {"messages": [{"role": "user", "content": "sea"}], "seed": 1, "max_tokens": 16}
 WARM_UP_S = 8.0
 PROBING_S = 10.0  # New devices are probed often at first.
 
@@ -129,47 +137,59 @@ async def chatting(coordinator: LocalCoordinator, digest: str, chats: int) -> As
         going = False
 
 
-async def measure_all(coordinator: LocalCoordinator, model: Model, seconds: float, runs: int) -> None:
-    replies, prompts, reference = make_jobs(model, 1), make_jobs(model, PROMPT_ROWS), Reference(model)
-    request = resolve(parse_request(json.dumps(CHAT).encode(), "chat"), reference.text, model)
-    digest = (await asyncio.to_thread(reference.generate, request)).digest.hex()
-    meter, load = Meter(coordinator, seconds), Load(coordinator, model)
-    await asyncio.sleep(PROBING_S)
-    await meter.measure_idle()
+async def measure_dispatcher(meter: Meter, coordinator: LocalCoordinator, model: Model, runs: int) -> None:
+    replies, prompts, load = make_jobs(model, 1), make_jobs(model, PROMPT_ROWS), Load(coordinator, model)
     for _ in range(runs):
-        load.answered = load.ahead_of_proofs = 0
-        async with load.running(replies, Priority.REPLY, 24):
-            await meter.measure("replies", lambda: load.answered, ["dispatch"])
-        print(f"  {load.ahead_of_proofs / load.answered:.0%} had split proofs")
-        async with load.running(prompts, Priority.PROMPT, 6):
+        for count in REPLIES_IN_FLIGHT:
+            async with load.running(replies, Priority.REPLY, count):
+                await meter.measure(f"{count} replies", lambda: load.answered, ["dispatch"])
+        async with load.running(prompts, Priority.PROMPT, PROMPTS_IN_FLIGHT):
             await meter.measure("prompts", lambda: PROMPT_ROWS * load.answered, ["dispatch"])
-        async with chatting(coordinator, digest, 24) as counts:
-            await meter.measure(
-                "chats", lambda: SHAPE["layers"] * counts["tokens"], ["dispatch", "engine", "front"]
-            )
     load.close()
 
 
-async def run(folder: Path, seconds: float, runs: int) -> None:
-    model = make_toy(folder / "model", **SHAPE)
-    core, (dispatcher_core, *others) = split_cores()
+async def measure_engine(meter: Meter, coordinator: LocalCoordinator, model: Model, runs: int) -> None:
+    reference = Reference(model)
+    request = resolve(parse_request(json.dumps(CHAT).encode(), "chat"), reference.text, model)
+    digest = (await asyncio.to_thread(reference.generate, request)).digest.hex()
+    async with chatting(coordinator, digest, CHATS) as counts:
+        for _ in range(runs):
+            await meter.measure("chats", lambda: DEEP["layers"] * counts["tokens"], ["engine", "front"])
+
+
+async def run(role: str, folder: Path, seconds: float, runs: int) -> None:
+    is_engine, fleet = role == "engine", FLEETS[role]
+    model = make_toy(folder / "model", **DEEP if is_engine else WIDE)
+    core, (own_core, *others) = split_cores()
     async with coordinator_of(model, folder, core) as coordinator:
-        processes_of(coordinator)["dispatch"].cpu_affinity([dispatcher_core])
+        processes = processes_of(coordinator)
+        move(processes["engine" if is_engine else "dispatch"], own_core)
+        if is_engine:
+            move(processes["dispatch"], others.pop())
         place = folder / "model", coordinator.url, coordinator.settings.ca_file
         spawn = multiprocessing.get_context("spawn")
         with contextlib.ExitStack() as stack:
             for at, other in enumerate(others):
-                devices = spawn.Process(target=run_devices, args=(*place, FLEET[at :: len(others)], other))
+                devices = spawn.Process(target=run_devices, args=(*place, fleet[at :: len(others)], other))
                 devices.start()
                 stack.callback(devices.kill)
-            await wait_until_settled(coordinator, len(FLEET))
-            await measure_all(coordinator, model, seconds, runs)
+            await wait_until_settled(coordinator, len(fleet))
+            await asyncio.sleep(PROBING_S)
+            meter = Meter(coordinator, seconds)
+            await meter.measure_idle()
+            await (measure_engine if is_engine else measure_dispatcher)(meter, coordinator, model, runs)
+
+
+def move(process: psutil.Process, core: int) -> None:
+    for thread in process.threads():
+        os.sched_setaffinity(thread.id, {core})
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("role", choices=FLEETS)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=10)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        uvloop.run(run(Path(scratch), options.seconds, options.runs))
+        uvloop.run(run(options.role, Path(scratch), options.seconds, options.runs))
