@@ -20,9 +20,11 @@ async def main(role: Role) -> None:
     turn_of: dict[tuple[Link, int], int] = {}
     words: list[int] = []
 
+    async def load(version: str) -> None:
+        words[:] = Text(role.library.model(version)).encode(" the")
+
     def receive(link: Link, message: ToEngine) -> None:
         if isinstance(message, Start):
-            words[:] = words or Text(role.library.model(message.version)).encode(" the")
             turn = turn_of[link, message.stream] = random.randrange(TURNS)
             turns[turn][link, message.stream] = Token(message.stream, words[0], message.digest)
             link.send(Started(message.stream, 0))
@@ -31,6 +33,7 @@ async def main(role: Role) -> None:
         elif isinstance(message, Watch):
             link.send(Load(0, ROOM, []))
 
+    role.load_versions(load)
     await serve(role.settings.listen, role.peer_port, role.security, ToEngine, receive)
     loop = asyncio.get_running_loop()
     began_s = loop.time()
