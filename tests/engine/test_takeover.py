@@ -107,7 +107,7 @@ def test_a_mirror_without_room_is_not_sent_the_chat_for_ever():
 
 
 def test_copies_neither_overfill_a_link_nor_hold_up_the_engine():
-    pair = Pair(Fleet(copy_bytes=24_000, copy_bytes_a_tick=100_000))
+    pair = Pair(Fleet(copy_bytes=24_000, catch_up_bytes=100_000))
     replies = [pair.start(Reply([number] * 200, max_tokens=200)) for number in range(8)]
     pair.fleet.run_until(lambda: all(reply.tokens for reply in replies))
     pair.deliver()

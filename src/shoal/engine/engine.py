@@ -134,7 +134,7 @@ class Engine:
         """Every TICK_S."""
         for peer in self._routes.tick():
             self._jobs.on_quiet(peer)
-        self._chats.mirrors.send_copies()
+        self._chats.send_copies()
         self._ticks += 1
         if self._ticks % TICKS_A_REVIEW == 0:
             self._review(now)

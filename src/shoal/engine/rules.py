@@ -48,6 +48,6 @@ class Rules:
     mirrored: bool = True
     tokens_worth_a_copy: int = 8  # A takeover computes those that are missing in one pass.
     copy_bytes: int = 1 << 20
-    copy_bytes_a_tick: int = 8 << 20
+    catch_up_bytes: int = 2 << 20  # Each tick, beyond what was computed in it.
     most_unsent_bytes: int = 16 << 20
     most_copies_again: int = 4  # A mirror that is short of memory would lose the chat for ever.

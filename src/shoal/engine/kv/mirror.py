@@ -92,9 +92,9 @@ class Mirrors:
             if copying.failures > self._rules.most_copies_again:
                 del self._copyings[holds.key]
 
-    def send_copies(self) -> None:
+    def send_copies(self, computed_bytes: int) -> None:
         """Ten times a second. Chats take turns, so that a long one does not hold the others back."""
-        left_bytes = self._rules.copy_bytes_a_tick
+        left_bytes = computed_bytes + self._rules.catch_up_bytes
         behind = list(self._copyings.values())
         while behind and left_bytes > 0:
             turn, behind = behind, []

@@ -41,6 +41,7 @@ class Chats:
         self._rules, self._wake = rules, wake
         self._listening: dict[Listener, Chat] = {}
         self._refusals = 0
+        self._copied_work_tokens = 0
 
     def start(self, link: Link, request: Start, now: float) -> None:
         listener = Listener(link, request.stream)
@@ -80,6 +81,12 @@ class Chats:
     def set_mirror(self, link: Link, change: Mirror, now: float) -> None:
         if chat := self._listening.get(Listener(link, change.stream)):
             self.mirrors.follow(chat.sequence, change.mirror)
+
+    def send_copies(self) -> None:
+        computed = self.scheduler.work_tokens - self._copied_work_tokens
+        self._copied_work_tokens += computed
+        token_bytes = max((version.trunk.kv_bytes_per_token for version in self.versions.values()), default=0)
+        self.mirrors.send_copies(computed * token_bytes)
 
     def take_copy(self, link: Link, copy: FirstCopy | NextCopy, now: float) -> None:
         answer: Holds | None
