@@ -17,6 +17,7 @@ import numpy as np
 from shoal.engine.drafter import Guess
 from shoal.engine.engine import TICK_S, Engine
 from shoal.engine.rules import Rules
+from shoal.model.experts.packing import pack
 from shoal.wire.chat_messages import Start, Token
 from shoal.wire.cluster_map import Cell, layer_of
 from shoal.wire.row_messages import CellHealth, Health, Mixed, Priority, Rows, Verdict
@@ -26,6 +27,8 @@ LAYERS, CHATS, REPLIES, REPLY_TOKENS = 60, 12, 8, (50, 160)
 ROW_S, ROW_SPREAD_S, HEDGED_SHARE, HEDGE_S, PROOF_S = 0.014, 0.002, 0.01, 0.03, (0.1, 0.35)
 STRIDE_S = LAYERS * (ROW_S + ROW_SPREAD_S)
 RIGHT, WRONG = 0, 1
+HIDDEN = 32
+ZEROS = pack(np.zeros(HIDDEN, np.int64))
 
 
 class Trunk:
@@ -44,7 +47,7 @@ class Trunk:
         return [bytes(len(hidden)) for _, hidden, *_ in steps]
 
     def logits(self, lasts):
-        return np.zeros((sum(len(mixed) for _, mixed in lasts), 2), np.float32)
+        return np.zeros((sum(len(mixed) // (4 * HIDDEN) for _, mixed in lasts), 2), np.float32)
 
 
 class World:
@@ -56,7 +59,7 @@ class World:
             **{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)}
         )
         self.engine = Engine(1 << 30, rules, self)
-        shape = SimpleNamespace(layers=LAYERS, hidden=64, vocab=2, context=1 << 20)
+        shape = SimpleNamespace(layers=LAYERS, hidden=HIDDEN, vocab=2, context=1 << 20)
         words = SimpleNamespace(end_tokens=lambda options: [])
         self.engine.add_version(
             SimpleNamespace(id="", shape=shape, trunk=Trunk(), vocabulary=words, head_weight=1)
@@ -114,7 +117,7 @@ class World:
         took_s = ROW_S + max(extras_s)
         if self.options.wait and is_reply and layer_of(rows.cell) == 0:
             took_s += self.options.draft_strides * STRIDE_S  # As if the pass had waited for its drafts.
-        self.after(took_s, self._tell, Mixed(rows.job, False, rows.rows))
+        self.after(took_s, self._tell, Mixed(rows.job, False, ZEROS * len(rows.rows)))
         self.after(took_s + rng.uniform(*PROOF_S), self._tell, Verdict(rows.job, True))
 
     def _chat(self):
