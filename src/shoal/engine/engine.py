@@ -23,7 +23,6 @@ from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Stuck
 
 TICK_S = 0.1
 TICKS_A_REVIEW = 2
-JOBS_WORTH_A_REST = 3
 MOST_ROOM = 1 << 20
 BUSY_REMEMBERED_S = 1.0
 
@@ -39,7 +38,6 @@ class Engine:
         wake: Callable[[], None] = lambda: None,
     ) -> None:
         """`wake` is called when there is something to plan that no call has caused."""
-        self.rest_s = 0.0  # The time from one step to the next, within which no message need be read.
         self._rules = rules
         self._routes = Routes()
         self._chats = chats = Chats(kv_bytes, rules, self._routes, drafter, wake)
@@ -51,7 +49,6 @@ class Engine:
         self._reviewed_at: float | None = None
         self._computed_s = [0.0, 0.0]  # Since the last review: on prompts, and on replies.
         self._busy = 0.0
-        self._asked = 0  # Jobs, by the last review.
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
             Start: chats.start,
             Stop: chats.stop,
@@ -166,17 +163,10 @@ class Engine:
         if elapsed_s:
             busy = min(sum(self._computed_s) / elapsed_s, 1.0)
             self._busy += min(elapsed_s / BUSY_REMEMBERED_S, 1) * (busy - self._busy)
-            self._review_rest(elapsed_s)
         self._computed_s = [0.0, 0.0]
         self._jobs.offer_stuck()
         self._chats.review(self._gauge, self._busy, elapsed_s, now)
         self._report()
-
-    def _review_rest(self, elapsed_s: float) -> None:
-        """Waking up costs more than a row does. A rest is worth it if it should gather several."""
-        jobs, self._asked = self._jobs.asked - self._asked, self._jobs.asked
-        rest_s = self._rules.rest_share * self._gauge.idle_gap_s / max(self._gauge.layers, 1)
-        self.rest_s = rest_s if jobs * rest_s / elapsed_s >= JOBS_WORTH_A_REST else 0.0
 
     def _report(self) -> None:
         if self._watchers:

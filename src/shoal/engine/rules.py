@@ -10,7 +10,6 @@ class Rules:
     prompt_budget_s: float = 0.01  # Of one batch of prompts.
     inline_replies_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
     inline_prompts_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
-    rest_share: float = 1 / 16  # Of a layer's idle time: how long a busy engine lets answers gather.
     most_unchecked_tokens: int = 64
 
     # The door.

@@ -5,7 +5,7 @@ import logging
 import math
 from collections.abc import Callable
 from functools import partial
-from time import monotonic, sleep
+from time import monotonic
 
 from shoal.cluster.role import Role
 from shoal.engine.drafter import Drafter
@@ -112,7 +112,7 @@ class Service:
             self._loop.call_soon(self._step)
 
     def _step(self) -> None:
-        engine, began_at = self._engine, monotonic()
+        engine = self._engine
         try:
             if self._replies.is_free and (batch := engine.plan_replies()):
                 self._replies.run(batch.work, batch.expected_s, partial(self._commit, batch))
@@ -126,8 +126,6 @@ class Service:
         self._step_due = False
         if (engine.has_replies and self._replies.is_free) or (engine.has_prompts and self._prompts.is_free):
             self._step_soon()
-        elif engine.rest_s:
-            self._loop.call_soon(_rest_until, began_at + engine.rest_s)  # After the links are flushed.
 
     def _commit(self, batch: Batch, results: Results, took_s: float) -> None:
         self._engine.commit(batch, results, took_s, monotonic())
@@ -144,12 +142,6 @@ class Service:
         if self._alarm_at == due_at:
             self._alarm_at = math.inf
             self._step_soon()
-
-
-def _rest_until(time: float) -> None:
-    """It blocks the event loop on purpose: a timer would leave it to be woken by every frame."""
-    if (left_s := time - monotonic()) > 0:
-        sleep(left_s)
 
 
 def _keep_dialled(

@@ -43,10 +43,10 @@ class Jobs:
         self._routes, self._outcomes = routes, outcomes
         self._jobs: dict[int, Job] = {}
         self._stuck: set[int] = set()
-        self.asked = 0
+        self._issued = 0
 
     def ask(self, pass_: Pass, layer: int, rows: bytes, count: int, now: float) -> None:
-        self.asked = job_id = self.asked + 1
+        self._issued = job_id = self._issued + 1
         job = self._jobs[job_id] = Job(job_id, pass_, layer, rows, count, now)
         pass_.jobs.add(job_id)
         self._route(job)
