@@ -20,6 +20,7 @@ class Rules:
     longest_wait_s: float = 600.0
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.25  # unless it is quicker than anyone reads.
+    giving_way_at: float = 0.6  # Of a wrecked gap. Beyond it, the long prompts' window shrinks.
     always_room_for: int = 8
 
     # Waiting for others.

@@ -68,8 +68,7 @@ class Door:
         gauge, rules = self._gauge, self._rules
         fleets = gauge.tokens_per_s * gauge.layers * rules.window_units * gauge.unit_s
         least = rules.pass_tokens * gauge.layers
-        share = self._shares / self.engines * self.headroom.window_share
-        return max(max(fleets, least) * share, rules.pass_tokens * LEAST_WINDOW_PASSES)
+        return max(max(fleets, least) * self._shares / self.engines, rules.pass_tokens * LEAST_WINDOW_PASSES)
 
     def refusal_s(self, chat: Chat) -> float | None:
         """If the chat must be refused, when to try again."""
@@ -128,7 +127,8 @@ class Door:
         for short, long in self._lanes.values():
             for lane in short, long:
                 lane.reading = [chat for chat in lane.reading if chat.sequence.settled < chat.read_until]
-            self._fill(long, max(window - short.flying_tokens, window * self._rules.long_share), long, now)
+            left = max(window - short.flying_tokens, window * self._rules.long_share)
+            self._fill(long, max(left * self.headroom.window_share, self._rules.pass_tokens), long, now)
             self._fill(short, window, long, now)
 
     def review(self, gauge: Gauge, stride_s: float, elapsed_s: float, now: float) -> None:

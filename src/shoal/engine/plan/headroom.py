@@ -6,7 +6,7 @@ from shoal.engine.remote.gauge import Gauge
 from shoal.engine.rules import Rules
 
 AVERAGED_STRIDES = 8
-GIVING_WAY = 4  # So prompts have a sixteenth of their window when the gap is wrecked.
+GIVING_WAY_POWER = 4
 REMEMBERED_S = 30.0
 LONGEST_RETRY_S = 60.0
 
@@ -14,7 +14,7 @@ LONGEST_RETRY_S = 60.0
 class Headroom:
     def __init__(self, rules: Rules) -> None:
         self.most_chats = math.inf
-        self.window_share = 1.0  # How much of their window prompts may use. They give way before chats do.
+        self.window_share = 1.0  # How much of their window long prompts may use.
         self._rules = rules
         self._mean_chats = 0.0
         self._quickest_s = math.inf  # The shortest stride. It is forgotten only while there are few chats.
@@ -34,7 +34,7 @@ class Headroom:
             self._quickest_s += (stride_s - self._quickest_s) * min(elapsed_s / REMEMBERED_S, 1)
         idle_gap_s = max(gauge.idle_gap_s, self._quickest_s)
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
-        self.window_share = min(wrecked_s / 2 / stride_s, 1.0) ** GIVING_WAY
+        self.window_share = min(rules.giving_way_at * wrecked_s / stride_s, 1.0) ** GIVING_WAY_POWER
         if stride_s < wrecked_s / 2:
             self.most_chats = math.inf
         else:
