@@ -13,7 +13,7 @@ STRIDE_S = 0.2
 
 def release_at(cadence, sampled_at, last_released_at):
     tape = SimpleNamespace(sampled_at=[sampled_at], released=0, prompt_tokens=0)
-    chat = SimpleNamespace(tape=tape, released_at=last_released_at, stride_s=0.0, burst=1, mean_burst=1.0)
+    chat = SimpleNamespace(tape=tape, released_at=last_released_at, last_gap_s=0.0, mean_burst=1.0)
     return cadence.release_at(chat, False)
 
 

@@ -61,10 +61,13 @@ class Cadence:
         self._rules = rules
         self._long_stride_s = 0.0
 
-    def add_burst(self, chat: Chat, tokens: int) -> None:
+    def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> None:
+        self.strides.add(stride_s, now)
+        chat.last_gap_s = stride_s / burst
+        burst = min(burst, self._rules.most_drafts + 1)
         weight = 1 / self._rules.averaged_bursts
-        chat.mean_burst += weight * (tokens - chat.mean_burst)
-        self.mean_burst += (tokens - self.mean_burst) * weight / 8
+        chat.mean_burst += weight * (burst - chat.mean_burst)
+        self.mean_burst += weight / 8 * (burst - self.mean_burst)
 
     def review(self, now: float) -> None:
         rules = self._rules
@@ -87,10 +90,8 @@ class Cadence:
         if not rules.paced:
             return -math.inf
         last_at = chat.released_at
-        burst = max(chat.mean_burst, chat.burst)
-        soonest = (
-            -math.inf if last_at == math.inf else last_at + min(chat.stride_s, self.stride_s) / burst / 2
-        )
+        usual_gap_s = min(self.stride_s / chat.mean_burst, chat.last_gap_s)
+        soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / 2
         if is_complete:
             return soonest
         burstiness = min(chat.mean_burst - 1, 1)

@@ -65,8 +65,8 @@ class Chat:
         self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
         self.record = Record()
 
-        self.stride_s = 0.0  # How long its last reply pass took.
-        self.burst = 0  # The tokens that have come of the newest real token and its drafts.
+        self.stride_start = 0.0, 0  # When its newest real token left, and how many were sampled by then.
+        self.last_gap_s = 0.0  # Its last stride, divided by that stride's burst.
         self.mean_burst = 1.0
         self.checked_at: float | None = None
         # The reader of a reply that has moved here has waited long enough.
@@ -101,7 +101,6 @@ class Chat:
 
 class Pass:
     __slots__ = (
-        "began_at",
         "chat",
         "end",
         "failed",
@@ -111,7 +110,6 @@ class Pass:
         "is_reply",
         "jobs",
         "layer",
-        "leads",
         "live",
         "mixed",
         "previous",
@@ -120,13 +118,12 @@ class Pass:
         "weight",
     )
 
-    def __init__(self, chat: Chat, start: int, end: int, now: float) -> None:
+    def __init__(self, chat: Chat, start: int, end: int) -> None:
         tape = chat.tape
-        self.chat, self.start, self.end, self.began_at = chat, start, end, now
+        self.chat, self.start, self.end = chat, start, end
         self.hidden: Hidden = chat.version.trunk.embed(tape.tokens[start:end])
         self.is_reply = start >= chat.read_until
         self.scored = max(end - max(start, tape.sampled - 1), 0)  # How many of its last rows need logits.
-        self.leads = start < tape.sampled <= end  # It has the newest real token.
         # Its work at one layer, in rows without attention. Reading the weights costs about two.
         self.weight = 2 + (end - start) * (1 + start / chat.version.shape.hidden)
         self.layer = 0  # Its next. The head counts as the layer after the last.

@@ -159,7 +159,7 @@ class Door:
         while room > 0 and (index < len(lane.reading) or self._let_first_in(lane, long, now)):
             for chat in lane.reading[index:]:
                 index += 1
-                while chat.fed < chat.read_until and room > 0 and (fed := self._scheduler.read(chat, now)):
+                while chat.fed < chat.read_until and room > 0 and (fed := self._scheduler.read(chat)):
                     lane.count_fed(fed)
                     room -= fed
                 # The trunk may be behind. Short prompts are soon through it, but a long one is waited for.

@@ -58,11 +58,11 @@ class Scheduler:
         self._drafting.open(chat)
         self._reply(chat, now)
 
-    def read(self, chat: Chat, now: float) -> int:
+    def read(self, chat: Chat) -> int:
         """Starts the prompt's next pass, unless two still wait for the trunk. Returns its tokens."""
         if len(chat.passes) > 1 and chat.passes[-2].layer == 0:
             return 0
-        pass_ = self._start_pass(chat, min(chat.fed + self._rules.pass_tokens, chat.read_until), now)
+        pass_ = self._start_pass(chat, min(chat.fed + self._rules.pass_tokens, chat.read_until))
         return pass_.end - pass_.start
 
     def stop(self, chat: Chat) -> None:
@@ -110,11 +110,12 @@ class Scheduler:
             if not chat.passes:
                 self._events.on_outgrown(chat, now)
             return
+        chat.stride_start = now, tape.sampled
         if dictated := chat.sampler.dictated(tape.sampled):
             self._draft(chat, dictated[: min(self._rules.pass_tokens, chat.most_tokens - tape.sampled) - 1])
         elif chat.guesser:
             self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
-        self._start_pass(chat, tape.drafted, now)
+        self._start_pass(chat, tape.drafted)
 
     def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
         tape = chat.tape
@@ -124,7 +125,7 @@ class Scheduler:
         if chain and self._draft(chat, [guess.token for guess in chain]):
             chat.chances = {at: guess.chance for at, guess in enumerate(chain, position)}
             if chat.fed == position:  # They are late, and follow the newest token through the layers.
-                self._start_pass(chat, tape.drafted, chat.passes[-1].began_at)
+                self._start_pass(chat, tape.drafted)
                 self._events.on_late_drafts()
 
     def _draft(self, chat: Chat, tokens: list[int]) -> bool:
@@ -133,9 +134,9 @@ class Scheduler:
             chat.tape.tokens += tokens
         return fits
 
-    def _start_pass(self, chat: Chat, end: int, now: float) -> Pass:
+    def _start_pass(self, chat: Chat, end: int) -> Pass:
         self._pages.grow(chat.sequence, end)
-        pass_ = Pass(chat, chat.fed, end, now)
+        pass_ = Pass(chat, chat.fed, end)
         if chat.passes and (previous := chat.passes[-1]).finished_at is None:
             pass_.previous, previous.following = previous, pass_
         if pass_.previous is None or pass_.previous.layer > 0:
@@ -167,7 +168,6 @@ class Scheduler:
             if chance := chat.chances.pop(tape.sampled, None):
                 self._drafting.judge(chat, chance, was_drafted)
             tape.append(pick, now)
-        self._time(pass_, len(picks), now)
         rejected = pass_.scored - len(picks)
         if not picks:
             pass_.failed = True
@@ -177,22 +177,17 @@ class Scheduler:
             self._cut_back(chat, pass_.end, tape.sampled)
             if rejected:
                 self.jobs.reject(pass_, rejected)
+            if pass_.is_reply:
+                self._end_stride(chat, now)
         elif pass_.following:
             self._let_follow(pass_.following, pass_.layer)
         self._reply(chat, now)
         self._finish(pass_, now)
 
-    def _time(self, pass_: Pass, tokens: int, now: float) -> None:
-        chat = pass_.chat
-        if not pass_.is_reply:
-            return
-        if pass_.leads:
-            chat.stride_s = now - pass_.began_at
-            self._cadence.strides.add(chat.stride_s, now)
-            if chat.burst:
-                self._cadence.add_burst(chat, min(chat.burst, self._rules.most_drafts + 1))
-            chat.burst = 0
-        chat.burst += tokens
+    def _end_stride(self, chat: Chat, now: float) -> None:
+        """The newest real token and its drafts have yielded all that they will."""
+        began_at, sampled = chat.stride_start
+        self._cadence.add_stride(chat, now - began_at, chat.tape.sampled - sampled, now)
 
     def _let_follow(self, following: Pass, layer: int) -> None:
         """The pass before it has left this layer."""
