@@ -2,6 +2,7 @@
 
 import pytest
 
+from shoal.dispatch import credit
 from shoal.wire import frames, messages
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from tests.promises.lies import flip_bit
@@ -124,3 +125,35 @@ def test_another_clusters_receipts_are_not_claimed():
     assert (receipts.count, receipts.needed_slices()) == (1, {"0" * 64})
     receipts.follow("rebuilt")
     assert (receipts.count, receipts.needed_slices()) == (0, set())
+
+
+def test_results_that_outlast_the_dispatchers_memory_of_their_calls_are_credited(monkeypatch):
+    monkeypatch.setattr(credit, "MAX_CALLS_GIVEN_UP", 1)
+    rig = Rig()
+    slow, _ = rig.device(), rig.device(delay_s=0.02)
+    rig.warm_up()
+    slow.withholds, first_wire = lambda wants: True, slow.wire
+    rig.finish(rig.chat())
+    rig.run(70)
+    assert not first_wire.open
+    rig.settle()
+    assert rig.balances()[slow.name] > 0
+
+
+@pytest.mark.parametrize(("trick", "every_s"), [(flap_holdings, 0.04), (hang_up_before_the_fates, 1.5)])
+def test_with_chats_a_trick_earns_no_more_than_they_asked(trick, every_s):
+    def earned(trick, devices):
+        rig = Rig()
+        device, *_ = [rig.device() for _ in range(devices)]
+        rig.warm_up()
+        for turn in range(int(12 / every_s)):
+            if turn % int(3 / every_s) == 0:
+                rig.chat(seed=turn)
+            rig.run(every_s)
+            trick(device)
+        rig.finish(*rig.replies)
+        rig.run(2)
+        rig.settle()
+        return rig.balances()[device.name]
+
+    assert earned(trick, devices=2) <= earned(lambda device: None, devices=1)

@@ -1,6 +1,7 @@
 """Emulated devices against a scripted dispatcher."""
 
 import asyncio
+import itertools
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -22,6 +23,7 @@ from shoal.lab.fleet.world import World
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire.credentials import device_id
 from shoal.wire.messages import Fates, Leases
+from shoal.worker.receipts import MAX_KEPT_BYTES
 from tests.lab.fleet.scenarios import group, make_scenario
 from tests.lab.fleet.stage import Stage, until
 
@@ -213,3 +215,29 @@ async def test_shards_run_a_scenario_and_leave_records_that_add_up(stage: Stage,
     assert (report["credits_lost"], report["credits_doubled"], report["unsettled_devices"]) == (0, 0, 0)
     assert report["uncovered_slice_s"] == 1.5
     assert report["series"]["devices_online"] == [4, 4]
+
+
+async def test_receipts_weigh_what_they_would_at_full_size(stage: Stage, tmp_path: Path) -> None:
+    async with running(stage, tmp_path) as cast:
+        (device,), peer = cast.devices, await stage.peer(0)
+        await peer.lease(stage.first_slice)
+        peer.call()
+        await until(lambda: peer.results)
+        (line,) = device.worker.lines.values()
+        (receipt,), ids = line.awaiting.calls.values(), itertools.count(100)
+        while device.worker.receipts.keep(line.awaiting, next(ids), receipt):
+            pass
+        assert device.worker.unsettled < MAX_KEPT_BYTES / make_scenario().model.full_hidden
+
+
+async def test_a_greeting_does_not_wait_behind_an_old_connections_results(
+    stage: Stage, tmp_path: Path
+) -> None:
+    async with running(stage, tmp_path, up_mbit=0.001) as cast:
+        (device,), first = cast.devices, await stage.peer(0)
+        await first.lease(stage.first_slice)
+        for _ in range(10):
+            first.call()
+        await until(lambda: device.worker.unsettled == 10)
+        first.connection.close()
+        assert (await stage.peer(1)).hello.key == first.hello.key
