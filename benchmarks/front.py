@@ -24,8 +24,8 @@ from shoal.cluster.secrets import new_secret
 from shoal.model.toy import make_toy
 
 STREAMS = 5000
-RAMP_S = 5.0
-MEASURE_S = 15.0
+RAMP_S = 12.0
+MEASURE_S = 10.0
 
 
 async def follow(client: Client, index: int, gaps_s: list[float]) -> None:

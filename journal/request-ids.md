@@ -69,3 +69,20 @@ and any other value would tell a client that the reply had ended. So the chunks 
   for a third.
 - Keep-alives can do harm. A front that is cut off from the other coordinators is alive, so it would hold its
   clients until their deadlines. It now ends a stalled chat with 503, and the client goes elsewhere.
+
+## Without the record
+
+A lone coordinator that came back with an old disk had lost its bindings, drew new seeds, and gave a second answer to 10 of 10
+retries. Seeds now derive from the cluster's secret, the account and the id. The binding still matters, since it holds the
+version and refuses other content.
+
+## Sealing
+
+Replies quote prompts, and lay in the store and its backups as plain text. A key from the cluster's secret alone would open
+them all for whoever has a coordinator's disk. So the key is a second keyed hash of the request's content, apart from the one
+that is stored: only a retry can make it. The digest is sealed too, since it would confirm a guess at a prompt.
+
+AES-SIV needs no nonce, so an unchanged checkpoint stays unchanged and costs no write. Sealing 1,700 checkpoints took a write
+from 11 to 19 ms of CPU. With 5,000 streams, all that the front gained together took a token from 52-57 to 55-64 µs, and the
+p99 that it adds to a gap from 11-17 to 20-32 ms (three runs each, side by side, on an overloaded machine). The first
+measurement showed ten times that, and was wrong: a slow shared disk had pushed the ramp's admissions into the timed window.

@@ -41,13 +41,13 @@ class Outlet:
         if not self._transport.is_closing():
             self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._chunked else data)
 
-    def tick(self, note: str) -> None:
+    def tick(self, note: Callable[[], str]) -> None:
         """Call once a second."""
         self._quiet_ticks += 1
         if self._transport.get_write_buffer_size() > MAX_UNREAD_BYTES:
             self._transport.abort()
         elif self._quiet_ticks > KEEP_ALIVE_TICKS:  # The first tick may come just after a write.
-            self.keep_alive(note)
+            self.keep_alive(note())
             self._quiet_ticks = 1
 
     def keep_alive(self, note: str) -> None:

@@ -99,7 +99,7 @@ class Exchange:
 
     def tick(self) -> None:
         if self.outlet:
-            self.outlet.tick(self._note())
+            self.outlet.tick(self._note)
 
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
