@@ -103,7 +103,7 @@ def test_c_and_python_plan_alike(seed):
             [
                 ("cover", row, picks, rng.randint(-1, 3), 1.3, 0.04, rng.choice([0, 0.005]), NOW),
                 ("fill", row, picks, NOW),
-                ("first_free", row[0], rng.randint(0, 30), rng.choice([0.0, 2.0]), NOW),
+                ("first_free", row[0], rng.randint(0, 30), rng.choice([0.0, 2.0]), 0.05, NOW),
             ]
         )
         found = getattr(_plan_kernels, name)(ours, *arguments)

@@ -84,7 +84,7 @@ class Calls:
 
         slack = pace.slack
         if purpose is Purpose.REPLY:
-            pace.short_until = now + rules.short_batch_trips * pace.trip_s
+            pace.short_until = pace.replies_until = now + rules.short_batch_trips * pace.trip_s
         else:
             slack *= rules.batch_slack
         computed = experts + (pieces - experts) * rules.repeated_expert_cost

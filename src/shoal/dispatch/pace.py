@@ -55,6 +55,7 @@ class Pace:
         "newest_answered",
         "proof_s",
         "quickest_s",
+        "replies_until",
         "seat",
         "short_until",
         "slack",
@@ -69,7 +70,8 @@ class Pace:
         self.measured = False
         self.slack = rules.first_slack
         self.handicap_s = 0.0
-        self.short_until = 0.0  # Until then it gets short batches, since it serves replies.
+        self.replies_until = 0.0  # Until then it is taken to serve replies.
+        self.short_until = 0.0  # Until then it gets short batches, since it serves replies or should.
         self.newest_answered = self._booked = 0
         self._cpu_at = self._uplink_at = 0.0
         self._bookings: dict[int, Booking] = {}

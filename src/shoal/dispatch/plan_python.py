@@ -91,24 +91,31 @@ def cover(
 def fill(lineup: Lineup, slices: list[int], picks: int, now: float, /) -> list[Share]:
     """Adds all the picks to free holders' batches, or none.
 
-    It prefers the holder with the most of them, then a batch that has begun, then a holder without replies.
+    It prefers the holder with the most of them, then a batch that has begun, then the nearest holder
+    without replies, then the farthest with them.
     """
     entries = {holder: _Entry(lineup, holder, now) for holder in range(len(lineup.seats) // 4)}
     candidates = {
         holder: _held(lineup, holder, slices)
         for holder, entry in entries.items()
-        if not entry.handicap_s and (entry.room_s > 0 if entry.room_s else entry.is_free)
+        if not entry.handicap_s and (entry.room_s > 0 if entry.room_s else entry.queue_s < entry.batch_s / 2)
     }
     shares = []
     while picks:
         merits = [
-            ((held & picks).bit_count(), entries[holder].room_s > 0, not entries[holder].is_short, -holder)
+            (
+                (held & picks).bit_count(),
+                entry.room_s > 0,
+                not entry.is_short,
+                holder if entry.is_short else -holder,
+            )
             for holder, held in candidates.items()
+            for entry in [entries[holder]]
             if held & picks
         ]
         if not merits:
             return []
-        holder = -max(merits)[-1]
+        holder = abs(max(merits)[-1])
         shares.append((holder, candidates[holder] & picks))
         picks &= ~candidates[holder]
     for holder, taken in shares:
@@ -119,12 +126,15 @@ def fill(lineup: Lineup, slices: list[int], picks: int, now: float, /) -> list[S
     return _book(lineup, shares, now)
 
 
-def first_free(lineup: Lineup, slice_at: int, among: int, most_handicap_s: float, now: float, /) -> int:
+def first_free(
+    lineup: Lineup, slice_at: int, among: int, most_handicap_s: float, long_batch_s: float, now: float, /
+) -> int:
     """The smallest free holder of the slice, of the `among` smallest of all; or -1."""
     for holder in memoryview(lineup.by_size).cast("i")[:among]:
         if _held(lineup, holder, [slice_at]):
             entry = _Entry(lineup, holder, now)
-            if entry.handicap_s <= most_handicap_s and entry.is_free:
+            batch_s = entry.batch_s if entry.is_short else long_batch_s
+            if entry.handicap_s <= most_handicap_s and entry.queue_s < batch_s / 2:
                 return holder
     return -1
 
@@ -181,7 +191,6 @@ class _Entry:
         unit_s = max(self.trip_s + proof_s + self.expert_s, lineup.least_unit_s)
         self.batch_s = unit_s * (lineup.short_units if self.is_short else lineup.long_units)
         self.queue_s = max(self.cpu_at, self.uplink_at) - now
-        self.is_free = self.queue_s < self.batch_s / 2
 
     def computed_at(self, pieces: int) -> float:
         return float(max(self.cpu_at, self._now) + pieces * self.expert_s)

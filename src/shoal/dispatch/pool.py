@@ -69,18 +69,18 @@ class Pool:
     def __contains__(self, holder: Holder) -> bool:
         return holder in self._places
 
-    def batch_s(self, pace: Pace, now: float) -> float:
-        lineup = self.lineup
-        units = lineup.short_units if now < pace.short_until else lineup.long_units
-        return units * max(pace.unit_s, lineup.least_unit_s)
+    def proofs_a_batch(self, pace: Pace, now: float) -> int:
+        batch_s = self._proof_batch_s
+        if now < pace.short_until:
+            batch_s = self.lineup.short_units * max(pace.unit_s, self._rules.tick_s)
+        return min(round(batch_s / max(pace.proof_s, pace.expert_s)) or 1, self.layer.max_pieces)
 
     def free_prover(self, slice_at: int, waited_s: float, now: float) -> Holder | None:
         """The longer a slice's proofs wait, the larger the devices that take them."""
         most_rank = self._lowest_rank[slice_at] + waited_s / (self._rules.rank_units * self.unit_s)
         most_handicap_s = self._rules.most_patience_s if slice_at in self.uncovered else 0.0
-        place = plan.first_free(
-            self.lineup, slice_at, bisect_right(self._ranks, most_rank), most_handicap_s, now
-        )
+        among = bisect_right(self._ranks, most_rank)
+        place = plan.first_free(self.lineup, slice_at, among, most_handicap_s, self._proof_batch_s, now)
         return self.holders[place] if place >= 0 else None
 
     def arrange(self, now: float) -> None:
@@ -96,10 +96,11 @@ class Pool:
         holds = bytearray().join([holder.holds for holder in self.holders])
         matrix, columns = np.frombuffer(holds, np.bool_).reshape(-1, slices), columns[:, nearest]
         sizes = matrix.sum(1)
-        by_size = np.lexsort((now < columns[Column.SHORT_UNTIL], sizes))
+        serves_replies = self._keep_nearest_for_replies(sizes, now)
+        by_size = np.lexsort((serves_replies, sizes))
         self._measure(matrix, columns, sizes, by_size)
-        long_units = self._long_batch_units()
-        self.linger_s = rules.linger_units * self.unit_s * long_units / rules.batch_units
+        self._proof_batch_s = self._proof_batch_units() * self.unit_s
+        self.linger_s = rules.linger_batches * self._proof_batch_s
         self.lineup = plan.Lineup(
             table=self._table.data,
             seats=bytearray(seats[nearest]),
@@ -108,12 +109,24 @@ class Pool:
             by_size=bytearray(by_size.astype(np.int32)),
             slices=slices,
             short_units=rules.short_batch_units * self.strain.thrift,
-            long_units=long_units,
+            long_units=rules.batch_units * self.strain.thrift,
             least_unit_s=rules.tick_s,
         )
         self.has_changed = False
 
-    def _long_batch_units(self) -> float:
+    def _keep_nearest_for_replies(self, sizes: NDArray[np.int64], now: float) -> NDArray[np.bool_]:
+        """Otherwise a near holder that once took a long batch would always be busy with the next."""
+        serving = np.array([now < holder.device.pace.replies_until for holder in self.holders], np.bool_)
+        for size in np.unique(sizes[serving]).tolist() if self._rules.kept_s else ():
+            peers = np.flatnonzero(sizes == size)
+            nearest = peers[: round(self._rules.kept_share * serving[peers].sum())]
+            for place in nearest.tolist():
+                pace = self.holders[place].device.pace
+                pace.short_until = max(pace.short_until, now + self._rules.kept_s)
+                pace.publish()
+        return serving
+
+    def _proof_batch_units(self) -> float:
         """Long batches save calls, and delay checks. Chats run only so many tokens ahead of those."""
         rules, gap_units = self._rules, self.layer.depth * self.reply_s / self.unit_s
         wanted = max(rules.batch_units * self.strain.thrift, rules.batch_gaps * gap_units)

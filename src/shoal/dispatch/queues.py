@@ -122,9 +122,7 @@ class ProofQueues:
         holder = pool.free_prover(slice_at, waited_s, now)
         if holder is None:
             return False
-        pace = holder.device.pace
-        fitting = round(pool.batch_s(pace, now) / max(pace.proof_s, pace.expert_s))
-        size = self._last_sizes[slice_at] = min(fitting or 1, pool.layer.max_pieces)
+        size = self._last_sizes[slice_at] = pool.proofs_a_batch(holder.device.pace, now)
         if may_linger and queued < size:
             return False
         items = self.take(slice_at, size)

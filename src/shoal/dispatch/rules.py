@@ -38,7 +38,9 @@ class Rules:
     batch_units: float = 2.0
     short_batch_units: float = 1 / 3
     short_batch_trips: float = 8.0
-    linger_units: float = 0.5  # Proofs wait this long for a batch to fill.
+    kept_s: float = 0.25
+    kept_share: float = 1.0
+    linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.
     rank_units: float = 4.0  # And this long, times a device's rank, before it is asked for them.
     most_passed_over: int = 32
     serves_a_unit: float = 16.0

@@ -50,10 +50,6 @@ static inline double batch_s(const Lineup *lineup, const Entry *entry, double no
     return unit_s * (now < entry->short_until ? lineup->short_units : lineup->long_units);
 }
 
-static inline int is_free(const Lineup *lineup, const Entry *entry, double now) {
-    return queue_s(entry, now) < batch_s(lineup, entry, now) / 2;
-}
-
 static inline double finish_s(const Entry *entry, int pieces, double now) {
     double computed_at = later(entry->cpu_at, now) + pieces * entry->expert_s;
     return later(computed_at, entry->uplink_at) - now + entry->sum_s + entry->trip_s + entry->handicap_s;
@@ -219,7 +215,8 @@ static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs)
     uint64_t reachable = 0;
     for (Py_ssize_t holder = 0; holder < lineup.count; holder++) {
         const Entry *entry = entry_of(&lineup, holder);
-        if (entry->handicap_s || entry->room_s < 0 || (!entry->room_s && !is_free(&lineup, entry, now))) continue;
+        if (entry->handicap_s || entry->room_s < 0) continue;
+        if (!entry->room_s && queue_s(entry, now) >= batch_s(&lineup, entry, now) / 2) continue;
         uint64_t held = held_picks(&lineup, holder, &picks);
         candidates[found] = (Share){holder, held};
         found += held != 0;
@@ -233,10 +230,11 @@ static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs)
         int best = 0;
         for (Share *candidate = candidates; candidate < candidates + found; candidate++) {
             int merit = 4 * count_of(candidate->picks & left);
-            if (!merit || merit + 3 <= best) continue;
+            if (!merit || merit + 3 < best) continue;
             const Entry *entry = entry_of(&lineup, candidate->holder);
             merit += 2 * (entry->room_s > 0) + (now >= entry->short_until);
-            if (merit > best) best = merit, shares[count] = (Share){candidate->holder, candidate->picks & left};
+            if (merit > best || (merit == best && now < entry->short_until))
+                best = merit, shares[count] = (Share){candidate->holder, candidate->picks & left};
         }
         Entry *entry = entry_of(&lineup, shares[count].holder);
         double takes_s = later(entry->sum_s, count_of(shares[count].picks) * entry->expert_s);
@@ -248,17 +246,20 @@ static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs)
 
 static PyObject *first_free(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {
     Lineup lineup;
-    if (nargs != 5) return PyErr_Format(PyExc_TypeError, "first_free takes 5 arguments");
+    if (nargs != 6) return PyErr_Format(PyExc_TypeError, "first_free takes 6 arguments");
     if (!read_lineup(args[0], &lineup)) return NULL;
     Py_ssize_t slice = PyLong_AsSsize_t(args[1]), among = PyLong_AsSsize_t(args[2]);
-    double most_handicap_s = PyFloat_AsDouble(args[3]), now = PyFloat_AsDouble(args[4]);
+    double most_handicap_s = PyFloat_AsDouble(args[3]), long_batch_s = PyFloat_AsDouble(args[4]);
+    double now = PyFloat_AsDouble(args[5]);
     if (PyErr_Occurred()) return NULL;
     if (slice < 0 || slice >= lineup.slices) return PyErr_Format(PyExc_ValueError, "no such slice");
     for (Py_ssize_t at = 0; at < among && at < lineup.count; at++) {
         Py_ssize_t holder = lineup.by_size[at];
         if (!lineup.holds[holder * lineup.slices + slice]) continue;
         const Entry *entry = entry_of(&lineup, holder);
-        if (entry->handicap_s <= most_handicap_s && is_free(&lineup, entry, now)) return PyLong_FromSsize_t(holder);
+        double its_batch_s = now < entry->short_until ? batch_s(&lineup, entry, now) : long_batch_s;
+        if (entry->handicap_s <= most_handicap_s && queue_s(entry, now) < its_batch_s / 2)
+            return PyLong_FromSsize_t(holder);
     }
     return PyLong_FromLong(-1);
 }
