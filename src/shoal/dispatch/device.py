@@ -58,6 +58,11 @@ class Device:
         return self.pongs >= self._rules.first_pings
 
     @property
+    def is_next_door(self) -> bool:
+        """On this machine or its network, sending proofs costs far less than computing them again."""
+        return self.pace.quickest_s < self._rules.next_door_s
+
+    @property
     def takes_calls(self) -> bool:
         return self.stopped_at is None
 

@@ -80,7 +80,18 @@ class Job:
 
 
 class Row:
-    __slots__ = ("data", "job", "order", "parts", "proofs_asked", "slices", "terms", "unproved", "unsummed")
+    __slots__ = (
+        "data",
+        "job",
+        "order",
+        "parts",
+        "sent",
+        "slices",
+        "terms",
+        "unasked",
+        "unproved",
+        "unsummed",
+    )
 
     def __init__(self, job: Job | None, data: bytes, layer: Layer, order: float) -> None:
         self.job = job  # None once no engine waits for it. Its proofs then only serve to credit its sums.
@@ -89,7 +100,8 @@ class Row:
         self.slices = [slice_of[expert] for expert in layer.read_experts(data)]
         self.unsummed = self.unproved = layer.all_picks
         self.parts: dict[int, tuple[bytes, int]] = {}  # By disjoint masks: a packed sum and its fingerprint.
-        self.proofs_asked = False
+        self.sent = False
+        self.unasked = layer.all_picks  # Their proofs have never been queued.
         self.terms = [0] * layer.top_k  # By pick: what its proof adds to a right sum's fingerprint.
 
     def add_sum(self, picks: int, part: tuple[bytes, int]) -> bool:

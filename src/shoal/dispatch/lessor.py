@@ -13,7 +13,7 @@ from shoal.dispatch.probes import probe_items
 from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.table import Table
-from shoal.model.experts.work import PROOFS
+from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.market_messages import Grant
@@ -101,7 +101,8 @@ class Lessor:
 
     def probe(self, holder: Holder, slices: list[int], now: float) -> None:
         items = probe_items(holder, slices, min(self._rules.probe_pieces, holder.pool.layer.max_pieces))
-        self._router.calls.send(holder, PROOFS, items, Purpose.PROBE, now)
+        wants = BOTH if holder.device.is_next_door else PROOFS
+        self._router.calls.send(holder, wants, items, Purpose.PROBE, now)
 
     def _seat(self, device: Device, pool: Pool, slices: list[int]) -> None:
         """Makes the device the pool's holder of just these slices."""

@@ -9,7 +9,7 @@ from shoal.dispatch.pool import Holder, Pool
 from shoal.dispatch.queues import ProofQueues, SumQueue
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.trials import Trials
-from shoal.model.experts.work import PROOFS, SUMS
+from shoal.model.experts.work import BOTH, PROOFS, SUMS
 
 NOBODY = -1  # In place of a seat.
 
@@ -20,7 +20,7 @@ class Policy:
         self.replies = SumQueue(pool, rules)
         self.prompts = SumQueue(pool, rules)
         self.proofs = ProofQueues(pool, calls, rules)
-        self.trials = Trials(pool, calls, rules)
+        self.trials = Trials(pool, rules)
         self.due_at = inf
         self.rows_sent = 0  # Since the gauge was read.
         self._replies_at = self._batches_at = self._prompted_at = -inf
@@ -123,10 +123,25 @@ class Policy:
             self.send_sums(holder, items, purpose, now, hedge)
 
     def send_sums(self, holder: Holder, items: list[Item], purpose: Purpose, now: float, hedge: bool) -> None:
-        """Sums and proofs never share a call. A row's proofs queue when its first sum leaves."""
-        self.calls.send(holder, SUMS, items, purpose, now, hedge)
+        """A sum's proofs queue for any holder when it leaves, unless it is to bring them itself."""
+        wants = BOTH if self.brings_proofs(holder) else SUMS
+        self.calls.send(holder, wants, items, purpose, now, hedge)
         for row, picks in items:
-            if not row.proofs_asked:
+            if wants == SUMS:
+                self.proofs.add(row, picks)
+            if not row.sent:
+                row.sent = True
                 self.rows_sent += 1
-                self.proofs.add_row(row)
-                self.trials.offer(holder, row, picks, now)
+                if trial := self.trials.choose(holder, row, picks):
+                    self._send_trial(*trial, now)
+
+    def brings_proofs(self, holder: Holder) -> bool:
+        return holder.device.is_next_door
+
+    def _send_trial(self, holder: Holder, item: Item, now: float) -> None:
+        standing, (row, picks) = holder.device.standing, item
+        if standing.doubted and standing.most_missed == PROOFS:
+            pieces = [(row, pick) for pick in self.pool.layer.each_pick if pick & picks]
+            self.calls.send(holder, PROOFS, pieces, Purpose.TRIAL, now)
+        else:
+            self.send_sums(holder, [item], Purpose.TRIAL, now, hedge=False)

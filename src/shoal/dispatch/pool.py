@@ -72,7 +72,7 @@ class Pool:
     def proofs_a_batch(self, pace: Pace, now: float) -> int:
         batch_s = self._proof_batch_s
         if now < pace.short_until:
-            batch_s = self.lineup.short_units * max(pace.unit_s, self._rules.tick_s)
+            batch_s = self.lineup.short_units * max(pace.unit_s, self._rules.least_unit_s)
         return min(round(batch_s / max(pace.proof_s, pace.expert_s)) or 1, self.layer.max_pieces)
 
     def free_prover(self, slice_at: int, waited_s: float, now: float) -> Holder | None:
@@ -110,7 +110,7 @@ class Pool:
             slices=slices,
             short_units=rules.short_batch_units * self.strain.thrift,
             long_units=rules.batch_units * self.strain.thrift,
-            least_unit_s=rules.tick_s,
+            least_unit_s=rules.least_unit_s,
         )
         self.has_changed = False
 
@@ -150,7 +150,7 @@ class Pool:
         )
         self.pieces_per_s = float(pieces_per_s.sum()) or 1.0
         units_s = columns[Column.TRIP_S] + columns[Column.PROOF_S] + columns[Column.EXPERT_S]
-        self.unit_s = max(float(units_s @ pieces_per_s) / self.pieces_per_s, self._rules.tick_s)
+        self.unit_s = max(float(units_s @ pieces_per_s) / self.pieces_per_s, self._rules.least_unit_s)
         shares = self._demand_shares()
         self.slice_pieces_per_s: list[float] = (shares * self.pieces_per_s).tolist()
 

@@ -61,9 +61,10 @@ class ProofQueues:
         self._hedged = [0] * len(self.queues)  # How many at its front have been asked for before.
         self._last_sizes = [0] * len(self.queues)  # Looking for a holder is dear, so it waits for as many.
 
-    def add_row(self, row: Row) -> None:
-        row.proofs_asked = True
-        plan.enqueue(self.queues, self._orders, row, row.slices, row.unproved, row.order)
+    def add(self, row: Row, picks: int) -> None:
+        if picks := picks & row.unasked:
+            row.unasked ^= picks
+            plan.enqueue(self.queues, self._orders, row, row.slices, picks, row.order)
 
     def add_again(self, row: Row, pick: int) -> None:
         plan.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)

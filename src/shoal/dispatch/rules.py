@@ -55,7 +55,7 @@ class Rules:
     easy_share: float = 0.5
     most_thrift: float = 4.0
     # These are in an idle row's time.
-    call_cost_rows: float = 0.1  # A reply's row waits this much longer, times the thrift, to share a call.
+    call_cost_rows: float = 0.25  # A reply's row waits this much longer, times the thrift, to share a call.
     plan_pause_rows: float = 0.1  # For each further unit of thrift.
     most_lag_rows: float = 0.5
 
@@ -68,4 +68,6 @@ class Rules:
     miss_decay: float = 0.75  # For each call that is answered in time.
     rows_a_trial: int = 32
 
+    next_door_s: float = 0.001  # No round trip over the internet is this short.
+    least_unit_s: float = 0.002
     tick_s: float = 0.002  # What an event loop's timers can resolve. No unit is shorter.

@@ -53,7 +53,7 @@ class WholeLayerPolicy(Policy):
 
     def plan_reply(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
         self._replies += 1
-        hedge, alone = avoided_seat != NOBODY, self._splitting or row.proofs_asked
+        hedge, alone = avoided_seat != NOBODY, self._splitting or not row.unasked
         whole_s, whole = self._earliest(self._whole, picks.bit_count(), not alone, avoided_seat, now)
         spread: dict[Holder, int] = {}
         spread_s = 0.0
