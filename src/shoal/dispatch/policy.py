@@ -25,6 +25,7 @@ class Policy:
         self.rows_sent = 0  # Since the gauge was read.
         self._replies_at = self._batches_at = self._prompted_at = -inf
         self._planned: dict[Holder, list[Item]] = {}  # Rows that are planned together share calls.
+        self._next_door: list[Holder] = []  # Of those.
 
     def place(self, job: Job) -> None:
         queue = self.replies if job.is_reply else self.prompts
@@ -99,26 +100,47 @@ class Policy:
 
     def plan_reply(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
         pool, rules = self.pool, self.rules
+        if self._next_door and self._join_next_door(row, picks):
+            return True
         longest_queue_s = rules.longest_queue_units * pool.unit_s
         call_cost_s = rules.call_cost_rows * pool.reply_s * pool.strain.thrift
         limits = rules.deadline_stretch, longest_queue_s, call_cost_s
-        shares = plan.cover(pool.lineup, row.slices, picks, avoided_seat, *limits, now)
-        return self._add(row, shares)
+        return self._add(row, plan.cover(pool.lineup, row.slices, picks, avoided_seat, *limits, now))
 
     def plan_prompt(self, row: Row, picks: int, now: float) -> bool:
         pool = self.pool
+        if self._next_door and self._join_next_door(row, picks):
+            return True
         if pool.uncovered and row.picks_in(pool.uncovered) & picks:
             return self.plan_reply(row, picks, now)  # Which takes a last resort.
         return self._add(row, plan.fill(pool.lineup, row.slices, picks, now))
 
     def _add(self, row: Row, shares: list[plan.Share]) -> bool:
-        holders, planned = self.pool.holders, self._planned
         for place, picks in shares:
-            planned.setdefault(holders[place], []).append((row, picks))
+            holder = self.pool.holders[place]
+            if holder in self._planned:
+                self._planned[holder].append((row, picks))
+            else:
+                self._planned[holder] = [(row, picks)]
+                if holder.device.is_next_door:
+                    self._next_door.append(holder)
         return bool(shares)
 
+    def _join_next_door(self, row: Row, picks: int) -> bool:
+        """Such a holder's time goes on reading weights, which it does once for all the rows of a call."""
+        layer, shares = self.pool.layer, []
+        for holder in self._next_door:
+            has_room = (len(self._planned[holder]) + 1) * layer.top_k <= layer.max_pieces
+            if has_room and (held := row.picks_in(holder.slices) & picks):
+                shares.append((holder, held))
+                picks ^= held
+        if not picks:
+            for holder, held in shares:
+                self._planned[holder].append((row, held))
+        return not picks
+
     def _send_planned(self, purpose: Purpose, now: float, hedge: bool = False) -> None:
-        planned, self._planned = self._planned, {}
+        planned, self._planned, self._next_door = self._planned, {}, []
         for holder, items in planned.items():
             self.send_sums(holder, items, purpose, now, hedge)
 

@@ -69,5 +69,5 @@ class Rules:
     rows_a_trial: int = 32
 
     next_door_s: float = 0.001  # No round trip over the internet is this short.
-    least_unit_s: float = 0.002
-    tick_s: float = 0.002  # What an event loop's timers can resolve. No unit is shorter.
+    least_unit_s: float = 0.005  # A call costs both ends too much for batches to be any shorter.
+    tick_s: float = 0.002  # What an event loop's timers can resolve.
