@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.model.experts.work import HEADER, PROOFS, SUMS
+from shoal.model.experts.work import BOTH, HEADER, PROOFS, SUMS
 from shoal.wire.row_messages import Keep
 from tests.dispatch.asking import Asker
 from tests.promises.lies import add_to_sums
@@ -154,3 +154,33 @@ def test_a_jam_is_logged_when_it_begins_and_when_it_ends(caplog):
     began, ended = caplog.messages
     assert "cell 0 is jammed" in began and "0 of 1 holders take calls" in began
     assert "over" in ended
+
+
+def test_holders_next_door_get_rows_together_and_bring_their_proofs():
+    rig = Rig()
+    workers = [rig.device(delay_s=0.0001) for _ in range(4)]
+    rig.warm_up()
+    for worker in workers:
+        worker.works.clear()
+    asker = Asker(rig)
+    jobs = [asker.ask(asker.row()) for _ in range(20)]
+    rig.run(0.001)
+    assert list(asker.checked_at) == jobs
+    (work,) = (work for worker in workers for work in worker.works)
+    assert HEADER.unpack_from(work)[::3] == (20, BOTH)
+
+
+def test_a_strained_dispatcher_makes_fewer_calls_for_the_same_rows():
+    calls = []
+    for cpu_share in 0.2, 0.9:
+        rig = Rig()
+        rig.station.cpu_share = cpu_share
+        for _ in range(6):
+            throttle(rig.device(delay_s=0.01), 0.0002)
+        rig.warm_up()
+        asker = Asker(rig)
+        asker.chat(40)
+        rows = 3 * asker.rate(3)
+        calls.append(sum(len(device.works) for device in rig.devices) / rows)
+        assert asker.health.fullness > 0.95 * cpu_share
+    assert calls[1] < 0.7 * calls[0]

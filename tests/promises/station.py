@@ -19,7 +19,7 @@ from tests.promises.toys import toy, weights
 from tests.promises.wires import LEASE_S, NEAR_S, TICK_S, Actor
 
 SECRET = bytes(range(32))
-RULES = Rules(tick_s=TICK_S)
+RULES = Rules(tick_s=TICK_S, least_slack_s=TICK_S)
 
 
 @cache
@@ -31,13 +31,22 @@ def _keys(slice_hash):
 class Station(Actor):
     """A dispatcher's process, with its link to the engine."""
 
+    cpu_share = 0.0
+
     def __init__(self, rig, name):
         super().__init__(rig)
         self.name, self.wires, self.answers, self.store = name, [], 0, rig.store.client()
         self.withholds, self.withheld = lambda message: False, []
         writer = CreditWriter(self.store, lambda: rig.now)
         self.dispatcher = Dispatcher(
-            writer, Keyring(SECRET, _keys), [SECRET], Venue(name, SECRET), LEASE_S, RULES, rig.policy
+            writer,
+            Keyring(SECRET, _keys),
+            [SECRET],
+            Venue(name, SECRET),
+            LEASE_S,
+            RULES,
+            rig.policy,
+            lambda: self.cpu_share * rig.now,
         )
         self.follow(rig.models)
         self.reports = []
