@@ -52,7 +52,7 @@ def test_predictions_settle_and_few_calls_are_overdue(seed, at_once):
     bench.calls(2000, at_once)
     assert 0.8 < bench.error() < 1.25
     assert 0.7 * PROOF_S < bench.pace.proof_s < 1.3 * PROOF_S
-    assert 0.02 < sum(bench.overdue[-1000:]) / 1000 < 0.08
+    assert 0.4 < sum(bench.overdue[-1000:]) / 1000 / RULES.overdue_share < 1.6
 
 
 def test_a_pace_that_was_learned_in_a_jam_is_soon_put_right():

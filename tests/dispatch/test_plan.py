@@ -34,6 +34,7 @@ def lineup(holders, slices=4):
         short_units=0.5,
         long_units=2.0,
         least_unit_s=0.001,
+        proof_batch_s=0.06,
     )
 
 
@@ -103,7 +104,7 @@ def test_c_and_python_plan_alike(seed):
             [
                 ("cover", row, picks, rng.randint(-1, 3), 1.3, 0.04, rng.choice([0, 0.005]), NOW),
                 ("fill", row, picks, NOW),
-                ("first_free", row[0], rng.randint(0, 30), rng.choice([0.0, 2.0]), 0.05, NOW),
+                ("first_free", row[0], rng.randint(0, 30), rng.choice([0.0, 2.0]), NOW),
             ]
         )
         found = getattr(_plan_kernels, name)(ours, *arguments)

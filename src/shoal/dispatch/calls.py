@@ -82,17 +82,14 @@ class Calls:
             frames.pack_call(call.id, frames.HEDGE * hedge, ticket, holder.packed_ids, work)
         )
 
-        slack = pace.slack
         if purpose is Purpose.REPLY:
             pace.short_until = pace.replies_until = now + rules.short_batch_trips * pace.trip_s
-        else:
-            slack *= rules.batch_slack
         computed = experts + (pieces - experts) * rules.repeated_expert_cost
         pace.book(call, computed, len(items) if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
         if not call.is_probe:
             busy_s = call.send_s if call.send_s > call.compute_s else call.compute_s
             pool.booked_pieces += busy_s / (pace.proof_s if pace.proof_s > pace.expert_s else pace.expert_s)
-            slack_s = slack * call.expected_s
+            slack_s = pace.slack * call.expected_s
             overdue_at = (
                 now + call.expected_s + (slack_s if slack_s > rules.least_slack_s else rules.least_slack_s)
             )

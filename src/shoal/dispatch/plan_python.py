@@ -27,6 +27,7 @@ class Lineup(NamedTuple):
     short_units: float  # A batch's length, in its device's units.
     long_units: float
     least_unit_s: float
+    proof_batch_s: float  # No batch is longer, so a holder that is free for prompts is free for proofs.
 
 
 def cover(
@@ -126,14 +127,12 @@ def fill(lineup: Lineup, slices: list[int], picks: int, now: float, /) -> list[S
     return _book(lineup, shares, now)
 
 
-def first_free(
-    lineup: Lineup, slice_at: int, among: int, most_handicap_s: float, long_batch_s: float, now: float, /
-) -> int:
+def first_free(lineup: Lineup, slice_at: int, among: int, most_handicap_s: float, now: float, /) -> int:
     """The smallest free holder of the slice, of the `among` smallest of all; or -1."""
     for holder in memoryview(lineup.by_size).cast("i")[:among]:
         if _held(lineup, holder, [slice_at]):
             entry = _Entry(lineup, holder, now)
-            batch_s = entry.batch_s if entry.is_short else long_batch_s
+            batch_s = entry.batch_s if entry.is_short else lineup.proof_batch_s
             if entry.handicap_s <= most_handicap_s and entry.queue_s < batch_s / 2:
                 return holder
     return -1
@@ -189,7 +188,8 @@ class _Entry:
         self.cpu_at, self.uplink_at, short_until, self.handicap_s, self.room_s = values[Column.CPU_AT :]
         self.is_short = now < short_until
         unit_s = max(self.trip_s + proof_s + self.expert_s, lineup.least_unit_s)
-        self.batch_s = unit_s * (lineup.short_units if self.is_short else lineup.long_units)
+        units = lineup.short_units if self.is_short else lineup.long_units
+        self.batch_s = min(unit_s * units, lineup.proof_batch_s)
         self.queue_s = max(self.cpu_at, self.uplink_at) - now
 
     def computed_at(self, pieces: int) -> float:

@@ -17,6 +17,7 @@ from shoal.dispatch.table import Column, Table
 from shoal.dispatch.tickets import Tickets
 from shoal.wire.frames import pack_lease_ids
 
+KEPT_S = 0.25  # A little longer than from one arrangement to the next.
 RECENT_ROWS = 8
 DEMAND_MEMORY_PIECES = 20_000
 EVEN_DEMAND = 0.1  # No slice's share of the demand is taken as less than this much of an even one.
@@ -70,9 +71,9 @@ class Pool:
         return holder in self._places
 
     def proofs_a_batch(self, pace: Pace, now: float) -> int:
-        batch_s = self._proof_batch_s
+        batch_s = self.lineup.proof_batch_s
         if now < pace.short_until:
-            batch_s = self.lineup.short_units * max(pace.unit_s, self._rules.least_unit_s)
+            batch_s = min(self.lineup.short_units * max(pace.unit_s, self._rules.least_unit_s), batch_s)
         return min(round(batch_s / max(pace.proof_s, pace.expert_s)) or 1, self.layer.max_pieces)
 
     def free_prover(self, slice_at: int, waited_s: float, now: float) -> Holder | None:
@@ -80,7 +81,7 @@ class Pool:
         most_rank = self._lowest_rank[slice_at] + waited_s / (self._rules.rank_units * self.unit_s)
         most_handicap_s = self._rules.most_patience_s if slice_at in self.uncovered else 0.0
         among = bisect_right(self._ranks, most_rank)
-        place = plan.first_free(self.lineup, slice_at, among, most_handicap_s, self._proof_batch_s, now)
+        place = plan.first_free(self.lineup, slice_at, among, most_handicap_s, now)
         return self.holders[place] if place >= 0 else None
 
     def arrange(self, now: float) -> None:
@@ -99,8 +100,8 @@ class Pool:
         serves_replies = self._keep_nearest_for_replies(sizes, now)
         by_size = np.lexsort((serves_replies, sizes))
         self._measure(matrix, columns, sizes, by_size)
-        self._proof_batch_s = self._proof_batch_units() * self.unit_s
-        self.linger_s = rules.linger_batches * self._proof_batch_s
+        proof_batch_s = self._proof_batch_units() * self.unit_s
+        self.linger_s = rules.linger_batches * proof_batch_s
         self.lineup = plan.Lineup(
             table=self._table.data,
             seats=bytearray(seats[nearest]),
@@ -111,26 +112,29 @@ class Pool:
             short_units=rules.short_batch_units * self.strain.thrift,
             long_units=rules.batch_units * self.strain.thrift,
             least_unit_s=rules.least_unit_s,
+            proof_batch_s=proof_batch_s,
         )
         self.has_changed = False
 
     def _keep_nearest_for_replies(self, sizes: NDArray[np.int64], now: float) -> NDArray[np.bool_]:
         """Otherwise a near holder that once took a long batch would always be busy with the next."""
         serving = np.array([now < holder.device.pace.replies_until for holder in self.holders], np.bool_)
-        for size in np.unique(sizes[serving]).tolist() if self._rules.kept_s else ():
+        for size in np.unique(sizes[serving]).tolist():
             peers = np.flatnonzero(sizes == size)
-            nearest = peers[: round(self._rules.kept_share * serving[peers].sum())]
+            nearest = peers[: round(self._rules.kept_for_replies * serving[peers].sum())]
             for place in nearest.tolist():
                 pace = self.holders[place].device.pace
-                pace.short_until = max(pace.short_until, now + self._rules.kept_s)
+                pace.short_until = max(pace.short_until, now + KEPT_S)
                 pace.publish()
         return serving
 
     def _proof_batch_units(self) -> float:
         """Long batches save calls, and delay checks. Chats run only so many tokens ahead of those."""
         rules, gap_units = self._rules, self.layer.depth * self.reply_s / self.unit_s
-        wanted = max(rules.batch_units * self.strain.thrift, rules.batch_gaps * gap_units)
-        return max(min(wanted, rules.most_batch_gaps * gap_units, rules.most_batch_units), rules.batch_units)
+        wanted = max(rules.proof_batch_units * self.strain.thrift, rules.batch_gaps * gap_units)
+        return max(
+            min(wanted, rules.most_batch_gaps * gap_units, rules.most_batch_units), rules.proof_batch_units
+        )
 
     def _measure(
         self,

@@ -18,13 +18,12 @@ class Rules:
 
     # A call is overdue when it has taken 1 + slack times its prediction. Each device's slack settles
     # where this share of its calls are overdue.
-    overdue_share: float = 0.05
+    overdue_share: float = 0.03
     slack_gain: float = 0.3
     first_slack: float = 0.5
     least_slack: float = 0.02
     most_slack: float = 3.0
     least_slack_s: float = 0.002  # Timers and event loops are no steadier than this.
-    batch_slack: float = 1.0  # Times the slack, for calls that no reply's next layer waits for.
 
     # Work waits in order of arrival, and a long prompt's as if it had come this much later.
     long_prompt_tokens: int = 256
@@ -34,21 +33,24 @@ class Rules:
     deadline_stretch: float = 1.3
     longest_queue_units: float = 4.0  # Past this, even replies wait at the dispatcher.
 
-    # A batch's length, in its device's units. It is short for so many round trips after a reply's row.
+    # A batch of prompt rows is so many of its device's units long.
     batch_units: float = 2.0
+    most_passed_over: int = 32
+    most_rows_a_serve: int = 128
+    serves_a_unit: float = 16.0
+    # Any batch is short for a holder that has had a reply's row lately, and for the nearest of its size.
     short_batch_units: float = 1 / 3
     short_batch_trips: float = 8.0
-    kept_s: float = 0.25
-    kept_share: float = 1.0
-    linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.
-    rank_units: float = 4.0  # And this long, times a device's rank, before it is asked for them.
-    most_passed_over: int = 32
-    serves_a_unit: float = 16.0
-    most_rows_a_serve: int = 128
-    # Checks need be no quicker than tokens come. So a long batch may grow to this share of an idle gap.
+    kept_for_replies: float = 1.5  # Times those that have had one.
+
+    # A batch of proofs is so many of the pool's units long. Checks need be no quicker than tokens come, so
+    # it grows to a share of an idle gap; under strain too, within some gaps.
+    proof_batch_units: float = 3.0
     batch_gaps: float = 0.5
     most_batch_gaps: float = 3.0
     most_batch_units: float = 8.0
+    linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.
+    rank_units: float = 4.0  # And this long, times a device's rank, before it is asked for them.
 
     # Calls cost the dispatcher far more than rows do. Past this share of its CPU it is thrifty: batches and
     # the wait for them grow, and replies are planned less often. While its timers lag, prompts wait.

@@ -17,7 +17,7 @@ typedef struct {
     const double *idle_s;
     const uint8_t *holds;
     Py_ssize_t count, slices;
-    double short_units, long_units, least_unit_s;
+    double short_units, long_units, least_unit_s, proof_batch_s;
 } Lineup;
 
 typedef struct {
@@ -47,7 +47,7 @@ static inline double queue_s(const Entry *entry, double now) {
 
 static inline double batch_s(const Lineup *lineup, const Entry *entry, double now) {
     double unit_s = later(entry->trip_s + entry->proof_s + entry->expert_s, lineup->least_unit_s);
-    return unit_s * (now < entry->short_until ? lineup->short_units : lineup->long_units);
+    return fmin(unit_s * (now < entry->short_until ? lineup->short_units : lineup->long_units), lineup->proof_batch_s);
 }
 
 static inline double finish_s(const Entry *entry, int pieces, double now) {
@@ -68,7 +68,7 @@ static int fail(const char *message) {
 }
 
 static int read_lineup(PyObject *tuple, Lineup *lineup) {
-    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 9) return fail("not a lineup");
+    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 10) return fail("not a lineup");
     PyObject **fields = &PyTuple_GET_ITEM(tuple, 0);
     for (int field = 0; field < 5; field++)
         if (!PyByteArray_Check(fields[field])) return fail("a lineup's arrays are bytearrays");
@@ -81,6 +81,7 @@ static int read_lineup(PyObject *tuple, Lineup *lineup) {
     lineup->short_units = PyFloat_AsDouble(fields[6]);
     lineup->long_units = PyFloat_AsDouble(fields[7]);
     lineup->least_unit_s = PyFloat_AsDouble(fields[8]);
+    lineup->proof_batch_s = PyFloat_AsDouble(fields[9]);
     Py_ssize_t count = lineup->count = PyByteArray_GET_SIZE(fields[1]) / sizeof(int32_t);
     if (PyErr_Occurred() || PyByteArray_GET_SIZE(fields[2]) != count * (Py_ssize_t)sizeof(double) ||
         PyByteArray_GET_SIZE(fields[3]) != count * lineup->slices ||
@@ -246,18 +247,17 @@ static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs)
 
 static PyObject *first_free(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {
     Lineup lineup;
-    if (nargs != 6) return PyErr_Format(PyExc_TypeError, "first_free takes 6 arguments");
+    if (nargs != 5) return PyErr_Format(PyExc_TypeError, "first_free takes 5 arguments");
     if (!read_lineup(args[0], &lineup)) return NULL;
     Py_ssize_t slice = PyLong_AsSsize_t(args[1]), among = PyLong_AsSsize_t(args[2]);
-    double most_handicap_s = PyFloat_AsDouble(args[3]), long_batch_s = PyFloat_AsDouble(args[4]);
-    double now = PyFloat_AsDouble(args[5]);
+    double most_handicap_s = PyFloat_AsDouble(args[3]), now = PyFloat_AsDouble(args[4]);
     if (PyErr_Occurred()) return NULL;
     if (slice < 0 || slice >= lineup.slices) return PyErr_Format(PyExc_ValueError, "no such slice");
     for (Py_ssize_t at = 0; at < among && at < lineup.count; at++) {
         Py_ssize_t holder = lineup.by_size[at];
         if (!lineup.holds[holder * lineup.slices + slice]) continue;
         const Entry *entry = entry_of(&lineup, holder);
-        double its_batch_s = now < entry->short_until ? batch_s(&lineup, entry, now) : long_batch_s;
+        double its_batch_s = now < entry->short_until ? batch_s(&lineup, entry, now) : lineup.proof_batch_s;
         if (entry->handicap_s <= most_handicap_s && queue_s(entry, now) < its_batch_s / 2)
             return PyLong_FromSsize_t(holder);
     }
