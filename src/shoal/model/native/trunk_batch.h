@@ -59,7 +59,8 @@ TARGET static void lay_out(Batch *batch, Arena *arena) {
     batch->latent_scales = carve(arena, heads * 2, sizeof(float));
 
     const size_t group = trunk->heads / trunk->kv_heads;
-    const size_t queries = trunk->rank ? smaller(TILE_HEADS, group) : group * smaller(tile_rows(trunk), batch->count);
+    const size_t rows = smaller(tile_rows(trunk), batch->count);
+    const size_t queries = trunk->rank ? smaller(TILE_HEADS, group) : group * rows;
     const size_t width = larger(PAGE_TOKENS, larger(trunk->rank, trunk->head_dim));
     for (AttentionScratch *s = batch->attention; s < batch->attention + trunk->threads; s++) {
         s->scores = carve(arena, queries * batch->span, sizeof(float));
@@ -91,7 +92,8 @@ TARGET static void *open_batch(Batch *batch, const Trunk *trunk, const Row *rows
 /* Makes x the row's input to the next projection, and leaves rot(x) in `vector`. */
 TARGET static void set_input(Batch *batch, size_t row, const float *x, size_t n) {
     shoal_rot(x, batch->vector, n);
-    batch->input_scales[row] = shoal_quant_i16(batch->vector, batch->inputs + row * batch->trunk->widest, n, 16);
+    int16_t *input = batch->inputs + row * batch->trunk->widest;
+    batch->input_scales[row] = shoal_quant_i16(batch->vector, input, n, 16);
 }
 
 TARGET static void set_normed_input(Batch *batch, size_t row, const float *x, const float *weight) {
@@ -119,7 +121,9 @@ KERNEL void project(Batch *batch, const Linear *linear) {
 
 /* Projects the last outputs, and adds the result to the hidden state. */
 TARGET static void add_projection(Batch *batch, const Linear *linear) {
-    for (size_t row = 0; row < batch->count; row++) set_input(batch, row, outputs_of(batch, row), linear->inputs);
+    for (size_t row = 0; row < batch->count; row++) {
+        set_input(batch, row, outputs_of(batch, row), linear->inputs);
+    }
     project(batch, linear);
     for (size_t row = 0; row < batch->count; row++) {
         float *restrict hidden = batch->rows[row].hidden;

@@ -107,7 +107,9 @@ TARGET static void project_range(const Projection *job, size_t first, size_t cou
         for (size_t row = 0; row < job->rows; row++) {
             float *restrict out = job->outputs + row * job->output_step + done;
             const float scale = job->scales[row * job->scale_step];
-            for (size_t i = 0; i < width; i++) out[i] = (float)sums[row * WIDTH + i] * scales[i] * scale + bias[i];
+            for (size_t i = 0; i < width; i++) {
+                out[i] = (float)sums[row * WIDTH + i] * scales[i] * scale + bias[i];
+            }
         }
     }
 }

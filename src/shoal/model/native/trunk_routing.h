@@ -37,7 +37,8 @@ KERNEL void close_all_but_top_groups(const Trunk *trunk, float *choices, void *s
     }
 }
 
-TARGET static void sigmoid_picks(const Trunk *trunk, const float *bias, float *scores, void *scratch, Picks *picks) {
+TARGET static void sigmoid_picks(const Trunk *trunk, const float *bias, float *scores, void *scratch,
+                                 Picks *picks) {
     float choices[MAX_EXPERTS];
     for (size_t i = 0; i < trunk->experts; i++) {
         scores[i] = sigmoid(trunk->sigmoid, scores[i]);

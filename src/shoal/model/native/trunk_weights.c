@@ -9,11 +9,13 @@ static double number(PyObject *numbers, const char *name) {
 
 static Trunk read_shape(PyObject *numbers) {
 #define FIELD(name) .name = number(numbers, #name)
-    return (Trunk){.expert_layers = number(numbers, "layers"), FIELD(dense_layers), FIELD(experts), FIELD(top_k),
-                   FIELD(hidden), FIELD(heads), FIELD(kv_heads), FIELD(head_dim), FIELD(vocab), FIELD(context),
-                   FIELD(query_rank), FIELD(rank), FIELD(key_dim), FIELD(value_dim), FIELD(groups),
-                   FIELD(top_groups), FIELD(norm_epsilon), FIELD(attention_scale), FIELD(attention_factor),
-                   FIELD(qk_norm), FIELD(renormalize_gates)};
+    return (Trunk){
+        .expert_layers = number(numbers, "layers"), FIELD(dense_layers), FIELD(experts), FIELD(top_k),
+        FIELD(hidden), FIELD(heads), FIELD(kv_heads), FIELD(head_dim), FIELD(vocab), FIELD(context),
+        FIELD(query_rank), FIELD(rank), FIELD(key_dim), FIELD(value_dim), FIELD(groups), FIELD(top_groups),
+        FIELD(norm_epsilon), FIELD(attention_scale), FIELD(attention_factor), FIELD(qk_norm),
+        FIELD(renormalize_gates),
+    };
 #undef FIELD
 }
 
