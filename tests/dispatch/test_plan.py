@@ -120,11 +120,12 @@ def test_c_and_python_plan_alike(seed):
 
 
 @pytest.mark.parametrize("top_k", [1, 8, 64])
-def test_c_and_python_encode_alike(top_k):
+@pytest.mark.parametrize("merge", [False, True])
+def test_c_and_python_encode_alike(top_k, merge):
     rng = random.Random(top_k)
     rows = [SimpleNamespace(data=rng.randbytes(row_bytes(16, top_k))) for _ in range(5)]
     items = [(rng.choice(rows), rng.getrandbits(top_k) | 1) for _ in range(20)]
-    assert _plan_kernels.encode(items, 20) == plan_python.encode(items, 20)
+    assert _plan_kernels.encode(items, 20, merge) == plan_python.encode(items, 20, merge)
 
 
 @both

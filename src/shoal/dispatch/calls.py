@@ -65,14 +65,14 @@ class Calls:
     ) -> None:
         pool, device, rules = holder.pool, holder.device, self._rules
         layer, pace = pool.layer, device.pace
-        rows, pieces, experts = plan.encode(items, layer.input_bytes)
+        encoded, rows, pieces, experts = plan.encode(items, layer.input_bytes, wants == PROOFS)
         if pieces > layer.max_pieces:
             for half in items[: len(items) // 2], items[len(items) // 2 :]:
                 self.send(holder, wants, half, purpose, now, hedge)
             return
         call = Call(holder, wants, items, purpose)
         call.pieces = pieces
-        work = call.work = HEADER.pack(len(items), pieces, layer.floor, wants) + rows
+        work = call.work = HEADER.pack(rows, pieces, layer.floor, wants) + encoded
         call.id = device.last_call = (device.last_call + 1) & 0xFFFFFFFF
         call.run, call.first = self._number_pieces(device.id, pieces)
         ticket = holder.tickets.issue(call.run, call.first, pieces, work, call.is_probe)
@@ -85,7 +85,7 @@ class Calls:
         if purpose is Purpose.REPLY:
             pace.short_until = pace.replies_until = now + rules.short_batch_trips * pace.trip_s
         computed = experts + (pieces - experts) * rules.repeated_expert_cost
-        pace.book(call, computed, len(items) if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
+        pace.book(call, computed, rows if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
         if not call.is_probe:
             busy_s = call.send_s if call.send_s > call.compute_s else call.compute_s
             pool.booked_pieces += busy_s / (pace.proof_s if pace.proof_s > pace.expert_s else pace.expert_s)

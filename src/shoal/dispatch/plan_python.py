@@ -10,6 +10,7 @@ from shoal.dispatch.jobs import Item, Row
 from shoal.dispatch.table import ENTRY, Column
 from shoal.model.experts.work import COUNT, PICK
 
+MAX_PICKS = 64
 ORDER = struct.Struct("d")
 
 Share = tuple[int, int]  # A holder's place in the lineup, and the picks that it gets.
@@ -138,15 +139,20 @@ def first_free(lineup: Lineup, slice_at: int, among: int, most_handicap_s: float
     return -1
 
 
-def encode(items: list[Item], input_bytes: int, /) -> tuple[bytes, int, int]:
-    """A call's rows, with how many pieces and how many different experts they have."""
-    rows, experts = [], []
+def encode(items: list[Item], input_bytes: int, merge: bool, /) -> tuple[bytes, int, int, int]:
+    """A call's rows, with how many rows, pieces and different experts they have.
+
+    With `merge`, neighbouring items of one row share a copy of it. Their proofs come in the same order.
+    """
+    rows: list[tuple[Row, list[bytes]]] = []
     for row, picks in items:
-        starts = [input_bytes + COUNT.size + PICK.size * (pick.bit_length() - 1) for pick in _each(picks)]
-        rows += [row.data[:input_bytes], COUNT.pack(len(starts))]
-        rows += [row.data[start : start + PICK.size] for start in starts]
-        experts += [PICK.unpack_from(row.data, start)[0] for start in starts]
-    return b"".join(rows), len(experts), len(set(experts))
+        if not (merge and rows and rows[-1][0] is row and len(rows[-1][1]) + picks.bit_count() <= MAX_PICKS):
+            rows.append((row, []))
+        starts = (input_bytes + COUNT.size + PICK.size * (pick.bit_length() - 1) for pick in _each(picks))
+        rows[-1][1].extend(row.data[start : start + PICK.size] for start in starts)
+    encoded = (row.data[:input_bytes] + COUNT.pack(len(picks)) + b"".join(picks) for row, picks in rows)
+    experts = [PICK.unpack(pick)[0] for _, picks in rows for pick in picks]
+    return b"".join(encoded), len(rows), len(experts), len(set(experts))
 
 
 def enqueue(

@@ -1,4 +1,5 @@
-/* The dispatcher's loops over holders and over pieces. `plan_python.py` says what each function does, and gives the same. */
+/* The dispatcher's loops over holders and over pieces. `plan_python.py` says what each function does, and
+ * gives the same. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <math.h>
@@ -47,7 +48,8 @@ static inline double queue_s(const Entry *entry, double now) {
 
 static inline double batch_s(const Lineup *lineup, const Entry *entry, double now) {
     double unit_s = later(entry->trip_s + entry->proof_s + entry->expert_s, lineup->least_unit_s);
-    return fmin(unit_s * (now < entry->short_until ? lineup->short_units : lineup->long_units), lineup->proof_batch_s);
+    return fmin(unit_s * (now < entry->short_until ? lineup->short_units : lineup->long_units),
+                lineup->proof_batch_s);
 }
 
 static inline double finish_s(const Entry *entry, int pieces, double now) {
@@ -58,7 +60,8 @@ static inline double finish_s(const Entry *entry, int pieces, double now) {
 static inline uint64_t held_picks(const Lineup *lineup, Py_ssize_t holder, const Picks *picks) {
     const uint8_t *holds = lineup->holds + holder * lineup->slices;
     uint64_t held = 0;
-    for (int pick = 0; pick < picks->count; pick++) held |= (uint64_t)(holds[picks->slice[pick]] != 0) << pick;
+    for (int pick = 0; pick < picks->count; pick++)
+        held |= (uint64_t)(holds[picks->slice[pick]] != 0) << pick;
     return held & picks->wanted;
 }
 
@@ -171,7 +174,8 @@ static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs
         }
         if (improved) {
             deadline_s = 0;
-            for (int pick = 0; pick < picks.count; pick++) deadline_s = later(deadline_s, stretch * earliest_s[pick]);
+            for (int pick = 0; pick < picks.count; pick++)
+                deadline_s = later(deadline_s, stretch * earliest_s[pick]);
         }
     }
     if (isinf(deadline_s)) return PyList_New(0);
@@ -188,7 +192,8 @@ static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs
             const Entry *entry = entry_of(&lineup, candidate->holder);
             while (fit && finish_s(entry, fit, now) > deadline_s) fit--;
             double takes_s = finish_s(entry, fit, now) + (entry->room_s ? 0 : call_cost_s);
-            if (fit > most || (fit && fit == most && takes_s < best_s)) best = candidate, most = fit, best_s = takes_s;
+            if (fit > most || (fit && fit == most && takes_s < best_s))
+                best = candidate, most = fit, best_s = takes_s;
         }
         uint64_t taken = left & -left;
         Py_ssize_t holder = earliest[__builtin_ctzll(left)];
@@ -266,7 +271,8 @@ static PyObject *first_free(PyObject *module, PyObject *const *args, Py_ssize_t 
 
 /* Reads one (row, picks) pair: the row's bytes, which the caller must release, and the mask. */
 static PyObject *read_item(PyObject *item, Py_ssize_t input_bytes, uint64_t *picks) {
-    if (!PyTuple_Check(item) || PyTuple_GET_SIZE(item) != 2) return PyErr_Format(PyExc_TypeError, "not an item");
+    if (!PyTuple_Check(item) || PyTuple_GET_SIZE(item) != 2)
+        return PyErr_Format(PyExc_TypeError, "not an item");
     *picks = PyLong_AsUnsignedLongLong(PyTuple_GET_ITEM(item, 1));
     PyObject *data = PyErr_Occurred() ? NULL : PyObject_GetAttr(PyTuple_GET_ITEM(item, 0), data_name);
     if (!data) return NULL;
@@ -278,20 +284,29 @@ static PyObject *read_item(PyObject *item, Py_ssize_t input_bytes, uint64_t *pic
 
 static PyObject *encode(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {
     static uint64_t seen_in[MAX_EXPERTS], calls;
-    if (nargs != 2 || !PyList_Check(args[0])) return PyErr_Format(PyExc_TypeError, "encode takes items and a size");
-    Py_ssize_t input_bytes = PyLong_AsSsize_t(args[1]), items = PyList_GET_SIZE(args[0]), pieces = 0, experts = 0;
+    if (nargs != 3 || !PyList_Check(args[0]))
+        return PyErr_Format(PyExc_TypeError, "encode takes a list and 2 more");
+    Py_ssize_t input_bytes = PyLong_AsSsize_t(args[1]), items = PyList_GET_SIZE(args[0]);
+    Py_ssize_t rows = 0, pieces = 0, experts = 0;
     if (input_bytes < 0) return fail("a size is not negative"), NULL;
-    PyObject *rows = PyBytes_FromStringAndSize(NULL, items * (input_bytes + COUNT_BYTES + MAX_PICKS * PICK_BYTES));
-    if (!rows) return NULL;
-    uint8_t *start = (uint8_t *)PyBytes_AS_STRING(rows), *end = start;
+    PyObject *work =
+        PyBytes_FromStringAndSize(NULL, items * (input_bytes + COUNT_BYTES + MAX_PICKS * PICK_BYTES));
+    if (!work) return NULL;
+    uint8_t *start = (uint8_t *)PyBytes_AS_STRING(work), *end = start, *count = NULL;
+    PyObject *last_row = NULL;
     calls++;
     for (Py_ssize_t at = 0; at < items; at++) {
         uint64_t picks = 0;
-        PyObject *data = read_item(PyList_GET_ITEM(args[0], at), input_bytes, &picks);
-        if (!data) return Py_DECREF(rows), NULL;
+        PyObject *item = PyList_GET_ITEM(args[0], at), *data = read_item(item, input_bytes, &picks);
+        if (!data) return Py_DECREF(work), NULL;
         const uint8_t *row = (const uint8_t *)PyBytes_AS_STRING(data);
-        end = (uint8_t *)memcpy(end, row, input_bytes) + input_bytes;
-        *end++ = (uint8_t)count_of(picks), *end++ = 0;
+        if (args[2] != Py_True || PyTuple_GET_ITEM(item, 0) != last_row ||
+            *count + count_of(picks) > MAX_PICKS) {
+            count = (uint8_t *)memcpy(end, row, input_bytes) + input_bytes;
+            end = (uint8_t *)memset(count, 0, COUNT_BYTES) + COUNT_BYTES;
+            last_row = PyTuple_GET_ITEM(item, 0), rows++;
+        }
+        *count += count_of(picks);
         for (; picks; picks &= picks - 1, end += PICK_BYTES, pieces++) {
             memcpy(end, row + input_bytes + COUNT_BYTES + PICK_BYTES * __builtin_ctzll(picks), PICK_BYTES);
             uint64_t *seen = &seen_in[end[0] | end[1] << 8];
@@ -299,7 +314,7 @@ static PyObject *encode(PyObject *module, PyObject *const *args, Py_ssize_t narg
         }
         Py_DECREF(data);
     }
-    return _PyBytes_Resize(&rows, end - start) ? NULL : Py_BuildValue("Nnn", rows, pieces, experts);
+    return _PyBytes_Resize(&work, end - start) ? NULL : Py_BuildValue("Nnnn", work, rows, pieces, experts);
 }
 
 static PyObject *enqueue(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {
@@ -337,7 +352,8 @@ static int add_term(PyObject *item, PyObject *term) {
     if (!PyTuple_Check(item) || PyTuple_GET_SIZE(item) != 2) return fail("not an item"), -1;
     PyObject *row = PyTuple_GET_ITEM(item, 0), *mask = PyObject_GetAttr(row, unproved_name);
     if (!mask) return -1;
-    uint64_t unproved = PyLong_AsUnsignedLongLong(mask), pick = PyLong_AsUnsignedLongLong(PyTuple_GET_ITEM(item, 1));
+    uint64_t unproved = PyLong_AsUnsignedLongLong(mask),
+             pick = PyLong_AsUnsignedLongLong(PyTuple_GET_ITEM(item, 1));
     Py_DECREF(mask);
     if (PyErr_Occurred()) return -1;
     if (!(unproved & pick)) return 2;
@@ -359,7 +375,8 @@ static PyObject *add_terms(PyObject *module, PyObject *const *args, Py_ssize_t n
         PyObject *item = PyList_GET_ITEM(args[0], at);
         int outcome = add_term(item, PyList_GET_ITEM(args[1], at));
         if (outcome != 2) used = Py_True;
-        if (outcome < 0 || (outcome == 1 && PyList_Append(proved, PyTuple_GET_ITEM(item, 0)))) Py_CLEAR(proved);
+        if (outcome < 0 || (outcome == 1 && PyList_Append(proved, PyTuple_GET_ITEM(item, 0))))
+            Py_CLEAR(proved);
     }
     return proved ? Py_BuildValue("ON", used, proved) : NULL;
 }
