@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import json
 from collections.abc import AsyncIterator, Callable
@@ -14,6 +15,7 @@ import aiohttp
 
 from shoal.cluster import secrets
 from shoal.cluster.local import plan_coordinator
+from shoal.cluster.ports import PAGE_PORTS, reserve_ports
 from shoal.front.accounts import ANONYMOUS
 from shoal.front.records import request_key
 from shoal.front.sealing import Seal, Sealing
@@ -169,6 +171,13 @@ class FlakyStore:
         """Fronts share it, so the rig closes it."""
 
 
+@functools.cache
+def _ports(coordinator: str) -> dict[str, int]:
+    """A reservation lasts as long as the process, so one for each test would use up the machine's."""
+    first = reserve_ports(PAGE_PORTS)
+    return {"port": first, "first_port": first + 1}
+
+
 class Rig:
     """Three coordinators' engines, and fronts for the first two."""
 
@@ -255,7 +264,7 @@ class Rig:
                 await asyncio.sleep(0.01)
 
     def _role(self, name: str, overrides: dict[str, Any]) -> SimpleNamespace:
-        settings = plan_coordinator(self.folder, name, overrides)
+        settings = plan_coordinator(self.folder, name, _ports(name) | overrides)
         settings.secret_file.parent.mkdir()
         secrets.write_private(settings.secret_file, "s" * 64)
 

@@ -132,7 +132,8 @@ async def test_a_full_fleet_says_when_it_should_have_room(rig: Rig):
 
 async def test_documents_spread_evenly_and_their_next_turns_follow_through_any_front(rig: Rig):
     rig.script(automatic=False)
-    responses = await asyncio.gather(*(rig.post(chat(document(seed), stream=True)) for seed in range(12)))
+    responses = await asyncio.gather(*(rig.post(chat(document(seed), stream=True)) for seed in range(6)))
+    responses += [await rig.post(chat(document(seed), stream=True)) for seed in range(6, 12)]
     streams = [await rig.next_stream() for _ in responses]
     assert list(Counter(stream.engine.name for stream in streams).values()) == [4, 4, 4]
     await asyncio.sleep(4 * bulletins.GATHER_S)

@@ -49,6 +49,16 @@ class Admitted(NamedTuple):
     answers: list[Answer]  # unless they are all stored.
 
 
+class _Bid(NamedTuple):
+    """The outcome of proposing a binding."""
+
+    binding: Binding
+    is_new: bool
+    seal: Seal
+    prompt: Prompt
+    unread_tokens: int
+
+
 def _chat_key(asked: Asked, binding: Binding, index: int) -> bytes:
     bound = [asked.key, binding.content, binding.version, binding.seed]
     return hashlib.sha256(msgspec.json.encode([*bound, index] if index else bound)).digest()
@@ -79,12 +89,14 @@ class Admission:
     async def admit(self, asked: Asked) -> Admitted:
         """Most requests are new, so each is tried as new first, which costs one call to the store."""
         try:
-            proposal, binding, content, prompt = await self._bind(asked)
-            if binding == proposal:
-                return Admitted(binding, content.seal, self._chats(asked, binding, prompt, {}), [])
+            bid = await self._bid(asked)
         except (ApiError, RequestError) as refusal:
             return await self._admit_retry(asked, await self._earlier_binding(asked, refusal), None)
-        return await self._admit_retry(asked, binding, prompt)
+        if not bid.is_new:
+            return await self._admit_retry(asked, bid.binding, bid.prompt)
+        chats = self._chats(asked, bid.binding, bid.prompt, {})
+        chats[0].unread_tokens = bid.unread_tokens
+        return Admitted(bid.binding, bid.seal, chats, [])
 
     async def _admit_retry(self, asked: Asked, binding: Binding, prompt: Prompt | None) -> Admitted:
         content_hash, seal = self._content(asked, binding.defaults)
@@ -105,7 +117,7 @@ class Admission:
     def _content(self, asked: Asked, defaults: Defaults) -> Content:
         return self._sealing.content(asked.key, asked.request.with_defaults(defaults))
 
-    async def _bind(self, asked: Asked) -> tuple[Binding, Binding, Content, Prompt]:
+    async def _bid(self, asked: Asked) -> _Bid:
         self._quotas.check_tokens(asked.account, time.monotonic())
         version = await self._version_to_bind(asked)
         prompt = await self._prepare(asked, version)
@@ -123,11 +135,13 @@ class Admission:
         )
         # At once, so that prompts that come together, with one prefix, go to one engine.
         self._around.bulletins.place(marks, engine.name, mirror)
-        engine.reserve(wish.new_tokens(engine))
+        unread_tokens = wish.new_tokens(engine)
+        engine.reserve(unread_tokens)
         try:
-            return proposal, await self._records.bind(asked.key, proposal), content, prompt
+            binding = await self._records.bind(asked.key, proposal)
         finally:
-            engine.release(wish.new_tokens(engine))
+            engine.release(unread_tokens)
+        return _Bid(binding, binding == proposal, content.seal, prompt, unread_tokens)
 
     async def _version_to_bind(self, asked: Asked) -> str:
         """Refuses all that it can before any time goes into tokenizing."""

@@ -41,6 +41,7 @@ class Chat:
         self.waiting_for: str | None = None  # A slice without a holder.
         self.expected_wait_s: float | None = None  # While it is in line.
         self.cached_tokens: int | None = None
+        self.unread_tokens = 0  # As guessed before its placement was noted, which makes it look read.
         self.answered = asyncio.Event()  # An engine has taken it, or it has ended.
         self.on_piece: OnPiece = lambda text, scored: None
         self._start, self._marks = start, marks
@@ -206,4 +207,4 @@ class Chat:
             self._repeats = len(self.tokens)
         self._engine, self._stream, self._copies = engine, start.stream, [engine.name, start.mirror]
         self._bulletins.place(self._marks, engine.name, start.mirror)
-        engine.start(start, wish.new_tokens(engine), self)
+        engine.start(start, max(wish.new_tokens(engine), self.unread_tokens), self)
