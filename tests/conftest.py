@@ -3,6 +3,7 @@ from pathlib import Path
 
 import pytest
 
+from shoal.cluster.ports import releasing_ports
 from tests.clusters import Cluster
 
 MONGO_FROM_MAKE = Path(__file__).parent.parent / ".tools" / "mongo" / "bin"
@@ -10,6 +11,12 @@ MONGO_FROM_MAKE = Path(__file__).parent.parent / ".tools" / "mongo" / "bin"
 
 def pytest_configure():
     os.environ["PATH"] += os.pathsep + str(MONGO_FROM_MAKE)
+
+
+@pytest.fixture(autouse=True)
+def _released_ports():
+    with releasing_ports():
+        yield
 
 
 @pytest.fixture

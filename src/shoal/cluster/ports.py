@@ -1,14 +1,15 @@
 """Finding and checking free ports."""
 
+import contextlib
 import random
 import socket
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 
 from shoal.addresses import EVERY_ADDRESS
 from shoal.errors import BadInput
 
-# Below every system's ephemeral range, so that no outgoing connection takes a stopped server's port.
-SEARCHED_PORTS = range(9024, 16384)
+# Below Linux's ephemeral range, so that no outgoing connection takes a stopped server's port.
+SEARCHED_PORTS = range(9024, 32768)
 PAGE_PORTS = 16
 
 # A UDP socket on the first port of each page tells other processes that search that the page is
@@ -17,7 +18,7 @@ _reservations: list[socket.socket] = []
 
 
 def reserve_ports(count: int, host: str = "127.0.0.1", taken: Collection[int] = ()) -> int:
-    """The first of `count` free TCP ports in a row, reserved for as long as this process lives."""
+    """The first of `count` free TCP ports in a row, reserved until this process ends or releases them."""
     pages = range(SEARCHED_PORTS.start, SEARCHED_PORTS.stop - count, PAGE_PORTS)
     starts = [start for start in pages if not any(start <= port < start + count for port in taken)]
     random.shuffle(starts)
@@ -34,6 +35,17 @@ def reserve_ports(count: int, host: str = "127.0.0.1", taken: Collection[int] = 
             _reservations.extend(markers)
             return start
     raise BadInput(f"found no {count} free ports in a row on {host}")
+
+
+@contextlib.contextmanager
+def releasing_ports() -> Iterator[None]:
+    """Ends the reservations made within it. A process that starts many clusters would use up the pages."""
+    earlier = len(_reservations)
+    try:
+        yield
+    finally:
+        while len(_reservations) > earlier:
+            _reservations.pop().close()
 
 
 def check_free(host: str, ports: Iterable[int]) -> None:

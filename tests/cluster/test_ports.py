@@ -1,0 +1,15 @@
+import pytest
+
+from shoal.cluster import ports
+from shoal.errors import BadInput
+
+
+def test_a_page_is_given_once_until_it_is_released(monkeypatch):
+    with ports.releasing_ports():
+        page = ports.reserve_ports(ports.PAGE_PORTS)
+        monkeypatch.setattr(ports, "SEARCHED_PORTS", range(page, page + ports.PAGE_PORTS))
+        with ports.releasing_ports(), pytest.raises(BadInput, match="found no 4 free ports"):
+            ports.reserve_ports(4)
+        markers = ports._reservations[-1:]
+        assert markers[0].getsockname()[1] == page
+    assert markers[0].fileno() == -1
