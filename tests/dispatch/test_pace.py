@@ -73,3 +73,19 @@ def test_an_overdue_call_that_was_overtaken_teaches_nothing():
     before = bench.error()
     bench.pace.on_answer(lost, bench.now + 3, teaches=True)
     assert bench.error() == before
+
+
+def test_an_uplink_that_seemed_far_too_quick_is_put_right():
+    bench = Bench(0)
+    bench.pace.sum_s = bench.pace.proof_s = bench.pace.expert_s = PROOF_S / 100
+    bench.calls(1000)
+    assert 0.6 * PROOF_S < bench.pace.proof_s < 1.4 * PROOF_S
+
+
+def test_a_probe_is_read_again_when_the_first_pongs_turn_out_to_have_been_held_up():
+    pace = Pace(Table(), RULES)
+    pace.on_pong(0.2)
+    pace.on_probe(TRIP_S + 0.04, 4, 1.0)
+    pace.on_pong(TRIP_S)
+    pace.on_probe(TRIP_S + 0.05, 4, 1.0)
+    assert pace.proof_s + pace.expert_s == pytest.approx(0.01)

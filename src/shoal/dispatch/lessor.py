@@ -101,6 +101,8 @@ class Lessor:
 
     def probe(self, holder: Holder, slices: list[int], now: float) -> None:
         items = probe_items(holder, slices, min(self._rules.probe_pieces, holder.pool.layer.max_pieces))
+        # A probe is read against the round trip, and the first pings may have been held up by a herd.
+        holder.device.send_ping(now)
         wants = BOTH if holder.device.is_next_door else PROOFS
         self._router.calls.send(holder, wants, items, Purpose.PROBE, now)
 

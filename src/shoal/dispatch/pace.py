@@ -10,6 +10,8 @@ from shoal.dispatch.table import ENTRY, Table
 
 SHORTEST_S = 1e-6
 PROBE_COMPUTE_SHARE = 0.25  # A first guess. Calls of other shapes tell computing from sending.
+LEAST_PROBE_SHARE = 0.1  # Of a round trip. Anything shorter is lost in its jitter.
+LEAST_BLAME = 0.15  # Or an estimate that is far too small would never be blamed, and so never grow.
 FAR_EARLY = -0.5  # Chance only makes an answer later, so one this early is believed whole.
 
 
@@ -46,7 +48,10 @@ class Pace:
         "_booked",
         "_bookings",
         "_cpu_at",
+        "_probes",
         "_rules",
+        "_sent_proofs",
+        "_sent_sums",
         "_table",
         "_uplink_at",
         "expert_s",
@@ -74,6 +79,8 @@ class Pace:
         self.short_until = 0.0  # Until then it gets short batches, since it serves replies or should.
         self.newest_answered = self._booked = 0
         self._cpu_at = self._uplink_at = 0.0
+        self._probes: list[tuple[float, int]] = []
+        self._sent_sums = self._sent_proofs = False
         self._bookings: dict[int, Booking] = {}
 
     @property
@@ -89,14 +96,14 @@ class Pace:
             self.trip_s = self.quickest_s
 
     def on_probe(self, took_s: float, pieces: int, proofs_a_sum: float) -> None:
-        """The quickest probe gives the first estimates."""
-        self.quickest_s = max(min(self.quickest_s, took_s), SHORTEST_S)
-        self.trip_s = self.quickest_s
-        piece_s = max(took_s - self.trip_s, self._rules.tick_s / 4) / pieces
-        if not self.measured or piece_s < self.proof_s + self.expert_s:
-            self.expert_s = piece_s * PROBE_COMPUTE_SHARE
-            self.proof_s = piece_s - self.expert_s
-            self.sum_s = self.proof_s * proofs_a_sum
+        """The quickest probe gives the first estimates, held against the quickest pong until now."""
+        self.trip_s = self.quickest_s = max(min(self.quickest_s, took_s), SHORTEST_S)
+        self._probes = [*self._probes[-self._rules.first_probes :], (took_s, pieces)]
+        least_s = max(self.trip_s * LEAST_PROBE_SHARE, self._rules.tick_s / 4)
+        piece_s = min(max(each_s - self.trip_s, least_s) / count for each_s, count in self._probes)
+        self.expert_s = piece_s * PROBE_COMPUTE_SHARE
+        self.proof_s = piece_s - self.expert_s
+        self.sum_s = self.proof_s * proofs_a_sum
         self.measured = True
 
     def book(self, booking: Booking, experts: float, sums: int, proofs: int, now: float) -> None:
@@ -164,17 +171,25 @@ class Pace:
         trip = self.trip_s / booking.expected_s
         if trip > 1.0 - cpu:
             trip = 1.0 - cpu
-        uplink = 1.0 - cpu - trip
+        uplink = max(1.0 - cpu - trip, LEAST_BLAME)
         step /= booking.in_flight * (trip * trip + cpu * cpu + uplink * uplink)
         trip_s = self.trip_s * exp(step * trip)
         self.trip_s = trip_s if trip_s > self.quickest_s else self.quickest_s
-        self.expert_s = self.expert_s * exp(step * cpu) + SHORTEST_S * (self.expert_s < SHORTEST_S)
-        if booking.proof_share:
-            self.proof_s = max(self.proof_s * exp(step * uplink * booking.proof_share), SHORTEST_S)
-        if booking.proof_share < 1.0:
-            self.sum_s = max(self.sum_s * exp(step * uplink * (1.0 - booking.proof_share)), SHORTEST_S)
+        self.expert_s = max(self.expert_s * exp(step * cpu), SHORTEST_S)
+        self._scale_uplink(exp(step * uplink), booking.proof_share)
         if not booking.overdue and self.slack > rules.least_slack:
             self.slack *= 1.0 - rules.slack_gain * rules.overdue_share / booking.in_flight
+
+    def _scale_uplink(self, factor: float, proof_share: float) -> None:
+        """Sums and proofs pack differently, so each has its own estimate, once the device has sent both."""
+        if proof_share == 1.0:
+            self._sent_proofs = True
+        elif proof_share == 0.0:
+            self._sent_sums = True
+        if proof_share > 0.0 or not self._sent_proofs:
+            self.proof_s = max(self.proof_s * factor, SHORTEST_S)
+        if proof_share < 1.0 or not self._sent_sums:
+            self.sum_s = max(self.sum_s * factor, SHORTEST_S)
 
     def _book_again(self, answered: Booking, now: float) -> None:
         """The answer shows where the queues really stood. The later calls follow from there."""
