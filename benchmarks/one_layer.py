@@ -149,13 +149,13 @@ def figures(world, chats, scenario, devices, seconds):
     return {name: round(float(value), 3) for name, value in found.items()}
 
 
-def run(scenario, rules, make_policy, seconds):
+def run(scenario, rules, make_policy, seconds, even):
     random.seed(scenario.seed)
     with tempfile.TemporaryDirectory() as folder:
         model = Model.open(make_versions(scenario, Path(folder))[0])
         world = World(scenario, model, rules, make_policy)
         chats = Chats(world, scenario, model)
-    devices = gather_devices(world, scenario, chats.demand)
+    devices = gather_devices(world, scenario, defaultdict(lambda: 1) if even else chats.demand)
     world.run(WARM_UP_S)
     for kind in scenario.chats:
         for _ in range(kind.sessions):
@@ -176,6 +176,7 @@ def main():
     parser.add_argument("--load", type=float, default=0.5, help="for a seed: demand, as a share of the bound")
     parser.add_argument("--seconds", type=float, default=24)
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=NUMBER")
+    parser.add_argument("--even", action="store_true", help="place slices as if nothing were known of demand")
     parser.add_argument("--policy", default="shoal.dispatch.policy:Policy")
     options = parser.parse_args()
     if options.scenario.isdigit():
@@ -183,7 +184,9 @@ def main():
     else:
         scenario = load_scenario(Path(options.scenario))
     rules = Rules(**{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)})
-    print(json.dumps(run(scenario, rules, pkgutil.resolve_name(options.policy), options.seconds)))
+    print(
+        json.dumps(run(scenario, rules, pkgutil.resolve_name(options.policy), options.seconds, options.even))
+    )
 
 
 if __name__ == "__main__":

@@ -83,6 +83,16 @@ class Policy:
             self.proofs.forget_unwanted(slice_at)
         self._set_due()
 
+    def waits_s(self, now: float) -> dict[int, float]:
+        """For each slice, how long its proofs wait, or rows that find none of its holders idle."""
+        pool, proofs = self.pool, self.proofs
+        waits_s = {at: proofs.wait_s(at, now) for at, queue in enumerate(proofs.queues) if queue}
+        if rows := len(self.replies.items) + len(self.prompts.items):
+            rows_s = rows * pool.layer.top_k / pool.pieces_per_s
+            for at, scarcity in enumerate(pool.scarcity.tolist()):
+                waits_s[at] = max(waits_s.get(at, 0.0), scarcity * rows_s)
+        return waits_s
+
     def _set_due(self) -> None:
         due_at = self._batches_at if self.prompts.items or any(self.proofs.queues) else inf
         self.due_at = self._replies_at if self.replies.items and self._replies_at < due_at else due_at

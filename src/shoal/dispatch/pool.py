@@ -19,6 +19,7 @@ from shoal.wire.frames import pack_lease_ids
 
 KEPT_S = 0.25  # A little longer than from one arrangement to the next.
 RECENT_ROWS = 8
+SCARCITY_WEIGHT = 0.2
 DEMAND_MEMORY_PIECES = 20_000
 EVEN_DEMAND = 0.1  # No slice's share of the demand is taken as less than this much of an even one.
 
@@ -51,6 +52,7 @@ class Pool:
         self.asked: list[int] = []  # The slice of each piece since `arrange`.
         self.demand: Counter[int] = Counter()  # Pieces by slice, until the market is told.
         self.recent_rows: deque[bytes] = deque(maxlen=RECENT_ROWS)  # What probes are made like.
+        self.scarcity = np.zeros(len(layer.slices))  # How often, lately, no holder of each slice was idle.
         self.booked_pieces = 0.0
         self.has_changed = False
         self._table, self._rules = table, rules
@@ -98,6 +100,10 @@ class Pool:
         matrix, columns = np.frombuffer(holds, np.bool_).reshape(-1, slices), columns[:, nearest]
         sizes = matrix.sum(1)
         serves_replies = self._keep_nearest_for_replies(sizes, now)
+        idle = np.maximum(columns[Column.CPU_AT], columns[Column.UPLINK_AT]) < now
+        self.scarcity += SCARCITY_WEIGHT * (
+            ~matrix[idle & (columns[Column.HANDICAP_S] == 0)].any(0) - self.scarcity
+        )
         by_size = np.lexsort((serves_replies, sizes))
         self._measure(matrix, columns, sizes, by_size)
         proof_batch_s = self._proof_batch_units() * self.unit_s
@@ -153,10 +159,14 @@ class Pool:
             columns[Column.PROOF_S], columns[Column.EXPERT_S]
         )
         self.pieces_per_s = float(pieces_per_s.sum()) or 1.0
-        units_s = columns[Column.TRIP_S] + columns[Column.PROOF_S] + columns[Column.EXPERT_S]
+        # Learned round trips take in a batch's download, so batches and units would feed each other.
+        trips_s = np.array([holder.device.pace.quickest_s for holder in self.holders])
+        units_s = trips_s + columns[Column.PROOF_S] + columns[Column.EXPERT_S]
         self.unit_s = max(float(units_s @ pieces_per_s) / self.pieces_per_s, self._rules.least_unit_s)
         shares = self._demand_shares()
-        self.slice_pieces_per_s: list[float] = (shares * self.pieces_per_s).tolist()
+        # What a slice is owed by its demand, unless its own holders can't give that much.
+        held_per_s = (pieces_per_s / np.maximum(sizes, 1)) @ holds
+        self.slice_pieces_per_s: list[float] = np.minimum(shares * self.pieces_per_s, held_per_s + 1).tolist()
 
         # A holder's rank is the share of the pool's capacity that belongs to those with fewer slices.
         below = np.concatenate(([0.0], np.cumsum(np.bincount(sizes, pieces_per_s)))) / self.pieces_per_s
