@@ -1,0 +1,66 @@
+# One dispatch policy for any fleet
+
+Figures marked *virtual* come from `benchmarks/one_layer.py`: the real dispatcher with emulated devices in virtual time, on
+seeds 1 to 14 of the family, one run each. There, 0.02 of work and 5% of a gap are noise. The others are whole runs of the
+bench on VMs of 8 cores, one run each, and two such VMs can differ by a tenth.
+
+## The problem
+
+The first policy treated a holder of a whole layer as a case of its own, and steered by thresholds in milliseconds. With GPUs
+of 7 GB it made 382 tokens/s where those of 12 GB made 3,683. A simulation had found rules in the fleet's own units that
+carried 0.92 of the bound. They were built as they stood, and carried 1.00 (virtual; results now pack tighter than the bound
+assumes). What follows is where the real dispatcher needed something else.
+
+## The constants hardly matter
+
+| Change (virtual) | Work, load 1.5 | Gap, load 0.5 | Frames a row |
+| --- | --- | --- | --- |
+| None | 1.00 | 0.092 s | 2.97 |
+| Deadline 1.15, or 1.6, times the earliest | 0.99, 0.99 | 0.091, 0.095 | 3.02, 2.90 |
+| 2.5%, or 10%, of calls overdue | 1.00, 0.97 | 0.092, 0.094 | 2.94, 3.09 |
+| Batches of 1, or 3, units | 0.96, 1.01 | 0.092, 0.092 | 4.08, 2.55 |
+| Twice the slack for batches | 0.99 | 0.090 | 2.95 |
+
+## What was changed
+
+- **Four estimates, not three.** A sum and a proof pack differently, and the lab charges them at another width than the
+  dispatcher sees. They move together until a device has sent both.
+- **Proofs come in batches of one length for the whole pool.** In each device's own units, the farthest phones got the longest
+  batches and set every token's check. On `fifth.toml` the checks' p99 fell from 0.90 to 0.47 s (virtual). The first try
+  let a far phone be free for prompts before it was free for proofs: sums outran proofs, checks took 1.1 s and not 0.4, and work
+  *rose* to 1.09, since unchecked rows counted. Now no batch is longer than one of proofs.
+- **R is from the quickest round trips.** A learned one takes in a batch's download, and batches are measured in R. On
+  seed 9 the two fed each other until R had doubled.
+- **The nearest holders are kept for replies.** A near GPU that once took a long batch was always the first free for the next.
+  Keeping 1.5 times as many as have had a reply took the p99 gap from 0.194 to 0.170 s at load 0.5, and from 0.31 to 0.25 s at 1.5 (virtual).
+- **A slice's wait is at what its holders can give.** At its share of the demand, a hot slice with few holders seemed to have a
+  short queue, so no large device stepped in. On seed 13 with even placement, the median check fell from 2.3 to 1.0 s (virtual).
+  Sparing such a slice's holders from other proofs changed nothing. Only placement mends that fleet: it carries 0.35 of its bound
+  with even placement, and 1.03 with holders dealt by demand.
+- **Holders next door bring their proofs.** On loopback, computing is what is scarce, and a separate proof computes two thirds of
+  an expert again. With 32 chats on Granite, tokens/s fell from 76-91 to 50. Proofs with the sum, and one holder for all the rows that come
+  together, gave 93-98. The scale-free test would be whether a proof's bytes take less time than its expert, but answers tell
+  those two apart too poorly, and a wrong guess costs a GPU five times its uplink. A ping under 1 ms is never wrong.
+
+## The dispatcher's own CPU
+
+The simulation had free coordinators. On the VMs a call costs about 75 µs and a row about 100, spread over system calls and
+cache misses, with no function of ours above 6%. The scans over holders and the loops over pieces are in C. Then, on seed 2 at
+load 1.5, where the dispatcher is the limit:
+
+| | Work, tokens/s | Calls | Median gap |
+| --- | --- | --- | --- |
+| Calls as large as is best for the devices | 5,119 | 962,000 | 0.153 s |
+| Larger as the CPU fills ("thrift") | 6,105 | 726,000 | 0.122 s |
+| The same, and replies wait four times as long to share a call | 6,500 | 745,000 | 0.122 s |
+| Thrift from a quarter of the CPU, not a half | 5,705 | 542,000 | 0.133 s |
+| The event loop turns only once a millisecond | 5,346 | 637,000 | 0.149 s |
+
+With thrift, the engine was the busiest process. Unbounded, thrift made checks outlast 64 tokens on a model of three layers,
+so a batch of proofs grows to three idle gaps at most.
+
+## Holders that answer only probes
+
+Probes could be told by their scale, and a probe's answer restored a holder. Making probes look better is not enough: one always
+follows a new lease, and when a pool has had no rows there is nothing to look like. So a probe now earns only the first real call.
+Standing comes from real calls alone, apart for sums and proofs, and a doubted holder is tried on copies of real work.
