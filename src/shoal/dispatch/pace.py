@@ -131,12 +131,12 @@ class Pace:
         growth = exp(rules.slack_gain * (1 - rules.overdue_share) / booking.in_flight)
         self.slack = min(self.slack * growth, rules.most_slack)
 
-    def on_answer(self, booking: Booking, now: float, teaches: bool) -> None:
+    def on_answer(self, booking: Booking, now: float, teaches: bool, lag_s: float = 0.0) -> None:
         del self._bookings[booking.number]
         newest = booking.number > self.newest_answered
         # An overdue call that a later one overtook was lost on the way, and says nothing of the device.
         if teaches and (newest or not booking.overdue):
-            self._learn(booking, now - booking.sent_at)
+            self._learn(booking, now - booking.sent_at, lag_s)
         if newest:
             self.newest_answered = booking.number
             self._book_again(booking, now)
@@ -157,7 +157,7 @@ class Pace:
             0.0,
         )
 
-    def _learn(self, booking: Booking, took_s: float) -> None:
+    def _learn(self, booking: Booking, took_s: float, lag_s: float) -> None:
         """Each estimate takes the blame for the error by its share of the prediction."""
         rules = self._rules
         if took_s < self.quickest_s:
@@ -171,6 +171,12 @@ class Pace:
         trip = self.trip_s / booking.expected_s
         if trip > 1.0 - cpu:
             trip = 1.0 - cpu
+        # A queue that is taken for distance is never allowed to drain, and grows without end.
+        plausible_s = (
+            rules.most_trip_growth * (self.quickest_s + lag_s) + rules.download_share * booking.send_s
+        )
+        if error > 0 and booking.in_flight > 1 and self.trip_s > plausible_s:
+            cpu, trip = cpu / max(1.0 - trip, SHORTEST_S), 0.0
         uplink = max(1.0 - cpu - trip, LEAST_BLAME)
         step /= booking.in_flight * (trip * trip + cpu * cpu + uplink * uplink)
         trip_s = self.trip_s * exp(step * trip)

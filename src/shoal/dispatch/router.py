@@ -129,7 +129,7 @@ class Router:
         device, fair = call.device, call.sent_at > self.stalled_until
         standing, device.probes_left = device.standing, 0
         newest = call.number > device.pace.newest_answered
-        device.pace.on_answer(call, now, teaches=fair)
+        device.pace.on_answer(call, now, teaches=fair, lag_s=call.holder.pool.strain.lag_s)
         counted = standing.counts
         if call.overdue and self._is_missed(call, now):
             standing.on_missed(call.wants, call.sent_at, now)

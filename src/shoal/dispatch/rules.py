@@ -12,6 +12,9 @@ class Rules:
     # Learning a device's pace.
     learning_gain: float = 0.25
     repeated_expert_cost: float = 0.1  # Its weights are already in the cache.
+    # A busy device's round trip is believed up to so many times its quickest, plus this share of an upload.
+    most_trip_growth: float = 1.5
+    download_share: float = 0.5
     first_pings: int = 3
     first_probes: int = 3
     probe_pieces: int = 4
