@@ -64,3 +64,11 @@ so a batch of proofs grows to three idle gaps at most.
 Probes could be told by their scale, and a probe's answer restored a holder. Making probes look better is not enough: one always
 follows a new lease, and when a pool has had no rows there is nothing to look like. So a probe now earns only the first real call.
 Standing comes from real calls alone, apart for sums and proofs, and a doubted holder is tried on copies of real work.
+
+## A queue that was taken for distance
+
+A fault test showed four busy devices' round trips growing from 22 to 780 ms in ten seconds, and a run on real machines had a
+third of its pieces come late. An uplink that is thought too quick has a small share of each prediction, so the round trip took the
+blame for the queue. A longer round trip then made the uplink seem free sooner, so the queue never drained. Now a busy device's
+round trip is believed only up to 1.5 times its quickest, and any more is blamed on its uplink and processor. A call that was
+alone in flight can still raise it. In the same test the round trips stay under 42 ms.

@@ -52,7 +52,8 @@ def test_predictions_settle_and_few_calls_are_overdue(seed, at_once):
     bench.calls(2000, at_once)
     assert 0.8 < bench.error() < 1.25
     assert 0.7 * PROOF_S < bench.pace.proof_s < 1.3 * PROOF_S
-    assert 0.4 < sum(bench.overdue[-1000:]) / 1000 / RULES.overdue_share < 1.6
+    settled = bench.overdue[len(bench.overdue) // 2 :]
+    assert 0.4 < sum(settled) / len(settled) / RULES.overdue_share < 1.6
 
 
 def test_a_pace_that_was_learned_in_a_jam_is_soon_put_right():
@@ -89,3 +90,21 @@ def test_a_probe_is_read_again_when_the_first_pongs_turn_out_to_have_been_held_u
     pace.on_pong(TRIP_S)
     pace.on_probe(TRIP_S + 0.05, 4, 1.0)
     assert pace.proof_s + pace.expert_s == pytest.approx(0.01)
+
+
+def test_a_standing_queue_is_not_taken_for_distance():
+    """The device is kept busy by what is believed of it, and is far slower than was thought."""
+    pace, now, uplink_at, answers = Pace(Table(), RULES), 0.0, 0.0, []
+    pace.on_pong(TRIP_S)
+    pace.on_probe(TRIP_S, 4, 1.0)
+    while now < 20:
+        now += 0.001
+        while answers and answers[0][0] < now:
+            pace.on_answer(answers.pop(0)[1], now, teaches=True)
+        if pace.queue_s(now) < 0.002:
+            booking = Booking()
+            pace.book(booking, 1, 0, 4, now)
+            uplink_at = max(uplink_at, now) + 4 * 5 * PROOF_S
+            answers.append((uplink_at + TRIP_S, booking))
+    assert uplink_at - now < 0.05
+    assert pace.trip_s < 3 * TRIP_S
