@@ -12,10 +12,11 @@ from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
 from shoal.dispatch.gauge import Gauge
 from shoal.dispatch.handshake import Venue
-from shoal.dispatch.jobs import Client, Link
+from shoal.dispatch.jobs import Client
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.layer import PoolKey
 from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.outbox import Link, Outbox
 from shoal.dispatch.policy import Policy
 from shoal.dispatch.pool import Holder, Pool
 from shoal.dispatch.reports import Reports
@@ -82,12 +83,12 @@ class Dispatcher:
             return
         match message:
             case Keep():
-                self._router.keep(self._clients[link], message)
+                self._router.keep(self._clients[link], message, now)
             case Drop(job_id):
                 if job := self._clients[link].jobs.get(job_id):
                     job.close()
             case Attach():
-                self._clients[link] = Client(link)
+                self._clients[link] = Client(Outbox(link, self._rules.platoon_jobs))
                 link.send(self._strongest_pools())
             case Lead(epoch):
                 self._reports.follow(link, epoch, now)
@@ -122,7 +123,7 @@ class Dispatcher:
         if now >= self._step_at:
             self._step_at = now + STEP_S
             self._step(now)
-        self.due_at = min(self._router.tick(overdue_by, now), self._step_at)
+        self.due_at = min(self._router.tick(overdue_by, now), self._flush_outboxes(now), self._step_at)
         self._timer_at = max(self.due_at, now)
 
     async def commit(self) -> None:
@@ -144,6 +145,17 @@ class Dispatcher:
         jobs = sum(len(client.jobs) for client in self._clients.values())
         return {"devices": len(self._lessor.devices), "jobs": jobs, "jammed_cells": jammed, **by_fate}
 
+    def _flush_outboxes(self, now: float) -> float:
+        """Returns when to look again. An answer may begin to wait before then, and must not wait too long."""
+        holds_s = (policy.pool.hold_s for policy in self._router.policies.values())
+        due_at = now + min(filter(None, holds_s), default=inf)
+        for client in self._clients.values():
+            if client.outbox.due_at <= now:
+                client.outbox.flush()
+            elif client.outbox.due_at < due_at:
+                due_at = client.outbox.due_at
+        return due_at
+
     def _step(self, now: float) -> None:
         self._steps += 1
         self._strain.measure(now)
@@ -156,8 +168,6 @@ class Dispatcher:
                     pool.arrange(now)
                 policy.review(now)
                 self._health[key] = self._gauges[key].read(self._router.patience_s, now)
-        for client in self._clients.values():
-            client.send_verdicts()
         if not turn:
             self._review(now)
 
@@ -166,7 +176,7 @@ class Dispatcher:
         self._reports.send(now)
         health = self._strongest_pools()
         for client in self._clients.values():
-            client.send(health)
+            client.outbox.send(health)
         if any(policy.pool.uncovered for policy in self._router.policies.values()):
             for client in self._clients.values():
                 self._tell_stuck(client, now)
@@ -183,7 +193,7 @@ class Dispatcher:
             pool = self._router.policies[job.pool_key].pool
             if pool.uncovered and not job.stuck and (lacking := job.lacking_slices() & pool.uncovered):
                 job.stuck = True
-                client.send(Stuck(job.id, pool.layer.slices[min(lacking)].name))
+                client.outbox.send(Stuck(job.id, pool.layer.slices[min(lacking)].name))
 
     def _open_pools(self, catalog: Catalog, now: float) -> None:
         policies = self._router.policies
@@ -201,7 +211,7 @@ class Dispatcher:
         for client in self._clients.values():
             for job in [job for job in client.jobs.values() if job.pool_key in keys]:
                 job.close()
-                client.send(Stuck(job.id, "", dropped=True))
+                client.outbox.send(Stuck(job.id, "", dropped=True))
 
     def _on_proven(self, holder: Holder, now: float) -> None:
         self._lessor.on_proven(holder, now)

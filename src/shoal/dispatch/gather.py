@@ -11,7 +11,7 @@ from shoal.dispatch.device import Device
 from shoal.dispatch.jobs import Item, Job, Row
 from shoal.model.experts.proof import P, add_up
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
-from shoal.wire.row_messages import Mixed, Verdict
+from shoal.wire.row_messages import Verdict
 
 PROOFS_TIMEOUT_S = 20.0
 
@@ -68,13 +68,13 @@ class Gatherer:
             self._take_sums(call, parts, live, now)
         return live
 
-    def keep(self, job: Job, count: int) -> list[Row]:
+    def keep(self, job: Job, count: int, now: float) -> list[Row]:
         """Only so many of an answered job's rows still matter. Returns the others."""
         job.rows, spare = job.rows[:count], job.rows[count:]
         for row in spare:
             row.job = None
             job.unproved_rows -= bool(row.unproved)
-        self._tell_if_due(job)
+        self._tell_if_due(job, now)
         return spare
 
     def give_up_old_sums(self, now: float) -> None:
@@ -104,7 +104,7 @@ class Gatherer:
         # Only now, so that a sum that is already known to be wrong is never sent as checked.
         for row, _ in call.items:
             if live and row.job and not row.job.unsummed_rows:
-                self._tell_if_due(row.job)
+                self._tell_if_due(row.job, now)
 
     def _take_proofs(self, items: list[Item], terms: list[int], now: float) -> bool:
         used, proved = plan.add_terms(items, terms)
@@ -117,7 +117,7 @@ class Gatherer:
         if job := row.job:
             job.unproved_rows -= 1
             if not (job.unproved_rows or job.unsummed_rows):
-                self._tell_if_due(job)
+                self._tell_if_due(job, now)
 
     def _judge(self, row: Row, sums: list[tuple[Unjudged, int, int]], now: float) -> None:
         """Each proof was checked alone, so a sum that disagrees with them is its own device's fault."""
@@ -136,24 +136,23 @@ class Gatherer:
     def _take_back(self, job: Job, row: Row, picks: int, now: float) -> None:
         if job.answered:
             job.close()
-            job.client.send(Verdict(job.id, False))
+            job.client.outbox.send(Verdict(job.id, False))
         else:
             del row.parts[picks]
             job.unsummed_rows += not row.unsummed
             row.unsummed |= picks
             self._sum_again(job, row, picks, now)
 
-    def _tell_if_due(self, job: Job) -> None:
+    def _tell_if_due(self, job: Job, now: float) -> None:
         """The job has all its sums. Those of its proved rows have been judged, and none was wrong."""
         checked = not job.unproved_rows
         if job.answered:
             if checked:
                 job.close()
-                job.client.verdicts.append(Verdict(job.id, True))
+                job.confirm(now)
         elif checked or job.may_run_ahead:
-            job.answered = True
             totals = add_up([[packed for packed, _ in row.parts.values()] for row in job.rows], job.hidden)
-            job.client.send(Mixed(job.id, checked, totals))
+            job.answer(checked, totals, now)
             if checked:
                 job.close()
 

@@ -7,35 +7,24 @@ responsible for it: a place in a queue, or a call that has not been passed on. T
 from typing import Protocol
 
 from shoal.dispatch.layer import Layer
-from shoal.wire.peers import Message
-from shoal.wire.row_messages import Priority, Rows, Verdict
-
-
-class Link(Protocol):
-    """To an engine or a market."""
-
-    def send(self, message: Message) -> None: ...
-
-    def close(self) -> None: ...
+from shoal.dispatch.outbox import Outbox
+from shoal.dispatch.strain import Transit
+from shoal.wire.row_messages import Mixed, Priority, Rows, Verdict
 
 
 class Client:
     """An engine, for as long as its link lasts."""
 
-    def __init__(self, link: Link) -> None:
+    def __init__(self, outbox: Outbox) -> None:
+        self.outbox, self.transit = outbox, Transit()
         self.jobs: dict[int, Job] = {}  # Those that it still wants.
-        self.verdicts: list[Verdict] = []  # They wait for company, since waking an engine is dear.
-        self._link = link
 
-    def send(self, message: Message) -> None:
-        self._link.send(message)
-        if self.verdicts:
-            self.send_verdicts()
 
-    def send_verdicts(self) -> None:
-        for verdict in self.verdicts:
-            self._link.send(verdict)
-        self.verdicts.clear()
+class Timing(Protocol):
+    """How long a pool's messages may wait for company."""
+
+    hold_s: float
+    linger_s: float
 
 
 class Job:
@@ -50,19 +39,24 @@ class Job:
         "pool_key",
         "rows",
         "stuck",
+        "timing",
         "unproved_rows",
         "unsummed_rows",
     )
 
-    def __init__(self, client: Client, request: Rows, layer: Layer, order: float, now: float) -> None:
+    def __init__(
+        self, client: Client, request: Rows, layer: Layer, timing: Timing, order: float, now: float
+    ) -> None:
         self.client, self.id, self.pool_key = client, request.job, (request.cell, request.version)
         self.is_reply, self.may_run_ahead = request.priority is Priority.REPLY, request.may_run_ahead
-        self.arrived_at, self.hidden = now, layer.hidden
+        self.arrived_at, self.hidden, self.timing = now, layer.hidden, timing
         data, size = request.rows, layer.row_bytes
         self.rows = [Row(self, data[at : at + size], layer, order) for at in range(0, len(data), size)]
         self.unsummed_rows = self.unproved_rows = len(self.rows)
         self.answered = False
         self.stuck = False  # The engine has been told so.
+        if self.is_reply:
+            client.outbox.owe_reply()
 
     def lacking_slices(self) -> set[int]:
         return {
@@ -72,7 +66,19 @@ class Job:
             if (row.unsummed | row.unproved) >> at & 1
         }
 
+    def answer(self, checked: bool, totals: bytes, now: float) -> None:
+        self.answered = True
+        if self.is_reply:
+            self.client.outbox.send_reply(Mixed(self.id, checked, totals), self.timing.hold_s, now)
+        else:
+            self.client.outbox.send(Mixed(self.id, checked, totals))
+
+    def confirm(self, now: float) -> None:
+        self.client.outbox.send_by(Verdict(self.id, True), now + self.timing.linger_s)
+
     def close(self) -> None:
+        if self.is_reply and not self.answered:
+            self.client.outbox.forget_reply()
         for row in self.rows:
             row.job, row.unsummed = None, 0
         self.rows = []

@@ -108,6 +108,8 @@ class Pool:
         self._measure(matrix, columns, sizes, by_size)
         proof_batch_s = self._proof_batch_units() * self.unit_s
         self.linger_s = rules.linger_batches * proof_batch_s
+        hold_s = min(rules.hold_queues * self.strain.queued_s, rules.most_hold_rows * self.reply_s)
+        self.hold_s = hold_s if hold_s >= rules.tick_s else 0.0
         self.lineup = plan.Lineup(
             table=self._table.data,
             seats=bytearray(seats[nearest]),

@@ -3,8 +3,8 @@
 from collections import Counter
 
 from shoal.dispatch.device import Device
-from shoal.dispatch.jobs import Link
 from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.outbox import Link
 from shoal.dispatch.router import Router
 from shoal.wire.market_messages import DeviceReport, Grants, Report, Speed
 

@@ -37,25 +37,27 @@ class Router:
         """Returns when a tick should plan the job, with all that came with it."""
         policy, rules = self.policies.get((request.cell, request.version)), self._rules
         if policy is None:
-            client.send(Stuck(request.job, "", dropped=True))
+            client.outbox.send(Stuck(request.job, "", dropped=True))
             return inf
         pool, order = policy.pool, now
+        if request.sent_at:
+            pool.strain.on_transit(client.transit.queued_s(request.sent_at, now))
         if request.prompt_tokens:
             length = min(request.prompt_tokens / rules.long_prompt_tokens, 1.0)
             order += length * rules.long_prompt_units * pool.unit_s
-        job = client.jobs[request.job] = Job(client, request, pool.layer, order, now)
+        job = client.jobs[request.job] = Job(client, request, pool.layer, pool, order, now)
         for row in job.rows:
             pool.asked += row.slices
             pool.recent_rows.append(row.data)
         policy.place(job)
         return policy.due_at
 
-    def keep(self, client: Client, request: Keep) -> None:
+    def keep(self, client: Client, request: Keep, now: float) -> None:
         job = client.jobs.get(request.job)
         if job and job.answered:
             policy = self.policies[job.pool_key]
             last = job.arrived_at + self._rules.long_prompt_units * policy.pool.unit_s
-            for row in self.gatherer.keep(job, request.rows):
+            for row in self.gatherer.keep(job, request.rows, now):
                 if row.unproved:
                     policy.proofs.postpone(row, last)
 

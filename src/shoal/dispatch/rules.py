@@ -64,6 +64,11 @@ class Rules:
     plan_pause_rows: float = 0.1  # For each further unit of thrift.
     most_lag_rows: float = 0.5
 
+    # An answer waits for its engine's other replies for so many times what a frame queues on its way here.
+    hold_queues: float = 3.0
+    most_hold_rows: float = 0.6
+    platoon_jobs: int = 8
+
     # A holder counts unless it keeps missing calls, or its smallest call is slower than the patience.
     # That is so many of the median device's units, within what is of use to a person who waits.
     patience_units: float = 16.0

@@ -1,17 +1,33 @@
-"""How short of CPU the dispatcher itself is. Most of its time goes on calls, however few rows they have."""
+"""How strained the dispatcher and its network are. Their time goes on frames, however few rows those have."""
 
 from collections.abc import Callable
-from math import exp
+from math import exp, inf
 
 from shoal.dispatch.rules import Rules
 
 LAG_MEMORY_S = 0.05
 SHARE_MEMORY_S = 1.0
+QUEUE_MEMORY_FRAMES = 2000
+CLOCK_DRIFT = 2e-4  # Seconds a second, between two machines.
+
+
+class Transit:
+    """How long one engine's frames queue: their trip, less the quickest. The two clocks need not agree."""
+
+    def __init__(self) -> None:
+        self._quickest_s, self._at = inf, 0.0
+
+    def queued_s(self, sent_at: float, now: float) -> float:
+        trip_s = now - sent_at
+        self._quickest_s = min(self._quickest_s + CLOCK_DRIFT * (now - self._at), trip_s)
+        self._at = now
+        return trip_s - self._quickest_s
 
 
 class Strain:
     def __init__(self, cpu_clock: Callable[[], float], rules: Rules) -> None:
         self.lag_s = 0.0  # How late its timers run.
+        self.queued_s = 0.0  # How long an engine's frame queues before it is read.
         self.share = 0.0  # Of its time that it is busy.
         self.thrift = 1.0  # How many times larger calls should be than they would best be for the devices.
         self._cpu_clock, self._rules = cpu_clock, rules
@@ -20,6 +36,9 @@ class Strain:
     def on_tick(self, late_s: float, elapsed_s: float) -> None:
         weight = elapsed_s / (elapsed_s + LAG_MEMORY_S)
         self.lag_s += weight * (min(max(late_s, 0.0), LAG_MEMORY_S) - self.lag_s)
+
+    def on_transit(self, queued_s: float) -> None:
+        self.queued_s += (min(queued_s, LAG_MEMORY_S) - self.queued_s) / QUEUE_MEMORY_FRAMES
 
     def measure(self, now: float) -> None:
         rules, cpu_s, elapsed_s = self._rules, self._cpu_clock(), now - self._measured_at

@@ -82,7 +82,7 @@ class Link(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._inbox = bytearray()
         self._outbox: list[Message] = []
-        self._flush_due = False
+        self._flush_due = self._has_written = False
         self._silent_ticks = 0
 
     def send(self, message: Message) -> None:
@@ -96,7 +96,7 @@ class Link(asyncio.Protocol):
         self._outbox.append(message)
 
     def flush(self) -> None:
-        self._flush_due = False
+        self._flush_due, self._has_written = False, True
         body = _encode(self._outbox)
         self._outbox.clear()
         if not self._transport.is_closing():
@@ -168,7 +168,9 @@ class Link(asyncio.Protocol):
         if self._silent_ticks > self._patience_ticks or self.unsent_bytes > MAX_UNSENT_BYTES:
             self.close()
             return
-        self.flush()
+        if self._outbox or not self._has_written:
+            self.flush()
+        self._has_written = False
         self._timer = self._loop.call_later(TICK_S, self._tick)
 
 

@@ -49,7 +49,7 @@ class Jobs:
         self._issued = job_id = self._issued + 1
         job = self._jobs[job_id] = Job(job_id, pass_, layer, rows, count, now)
         pass_.jobs.add(job_id)
-        self._route(job)
+        self._route(job, now)
 
     def cancel(self, pass_: Pass) -> None:
         for job_id in list(pass_.jobs):
@@ -128,22 +128,24 @@ class Jobs:
                 if route[0] not in job.peers:
                     self._send(job, route, False)
 
-    def _route(self, job: Job) -> None:
+    def _route(self, job: Job, sent_at: float = 0.0) -> None:
         route = self._routes.best(job.layer)
         if route and route[0] not in job.peers:
-            self._send(job, route, job.unchecked is None)
+            self._send(job, route, job.unchecked is None, sent_at)
             if not route[0].is_quiet:
                 return
         self._stuck.add(job.id)
 
-    def _send(self, job: Job, route: Route, may_run_ahead: bool) -> None:
+    def _send(self, job: Job, route: Route, may_run_ahead: bool, sent_at: float = 0.0) -> None:
         peer, job.cell = route
         job.peers.append(peer)
         pass_, chat = job.pass_, job.pass_.chat
         priority = Priority.REPLY if pass_.is_reply and job.unchecked is None else Priority.PROMPT
         # The reader of a reply that is under way waits for it now, however much must be read again.
         prompt_tokens = 0 if pass_.is_reply or chat.tape.picks else chat.new_tokens
-        peer.send(Rows(job.id, chat.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens))
+        peer.send(
+            Rows(job.id, chat.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens, sent_at)
+        )
 
     def _leave(self, job: Job, peer: Peer) -> None:
         job.peers.remove(peer)
