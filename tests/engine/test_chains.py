@@ -1,9 +1,14 @@
 """No drafter can change a reply, and one that is wrong, slow or dead costs only speed."""
 
+import random
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from shoal.engine.drafter import Guess
+from shoal.engine.plan.drafting import Drafting
+from shoal.engine.rules import Rules
 from shoal.wire.row_messages import Priority
 from tests.engine.drafters import Oracle, true_tokens
 from tests.engine.fleet import Fleet, Pair
@@ -130,3 +135,13 @@ def test_bursts_reach_the_reader_as_a_steady_stream():
     paced, eager = gaps_of(), gaps_of(paced=False)
     assert np.quantile(paced, 0.99) < 0.5 * np.quantile(eager, 0.99)
     assert np.median(eager) == 0 < np.quantile(paced, 0.05)
+
+
+@pytest.mark.parametrize(("slowing", "least", "most"), [(0.0, 0.0, 0.1), (0.6, 0.4, 0.7)])
+def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
+    drafting, rng = Drafting(Rules(), None), random.Random(0)
+    for _ in range(200):
+        drafts = rng.choice([0, 0, 0, 1, 3])
+        drafting.add_stride(SimpleNamespace(drafts=drafts), 1 + slowing * drafts + rng.gauss(0, 0.2))
+    drafting.review(0.0, 1.0)
+    assert least < drafting.bar < most

@@ -103,14 +103,16 @@ def test_a_retry_keeps_its_place():
 def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwards():
     fleet = Fleet()
     fleet.rows_a_turn = 2
+    fleet.finish(ask(fleet, 1, max_tokens=50))
+    wrecked_s = max(Rules().most_idle_gaps * fleet.metric("stride_seconds"), Rules().readable_gap_s)
     replies = []
     for _ in range(150):
         replies.append(ask(fleet, 1, max_tokens=900))
         fleet.run(0.25)
     running = [reply for reply in replies if not reply.failure]
-    assert Rules().always_room_for < len(running) < 50
+    assert Rules().always_room_for < len(running) < len(replies) / 2
     assert replies[-1].retry_after_s > 0
-    assert fleet.metric("stride_seconds") < 0.6
+    assert 0.7 < fleet.metric("stride_seconds") / wrecked_s < 1.3
     for reply in running:
         reply.stop_on(fleet.engine, fleet.now)
     assert fleet.finish(ask(fleet, 1))
@@ -140,3 +142,16 @@ def test_a_jam_a_backlog_and_their_end_are_logged():
         "the jam is over",
         "the backlog is over",
     }
+
+
+def test_long_prompts_are_held_back_while_the_fleet_is_far_behind_and_short_ones_are_not():
+    def first_rows(backlog_s, tokens):
+        fleet = narrow_fleet()
+        fleet.health["backlog_s"], fleet.rows_a_turn = backlog_s, 0
+        fleet.pass_time(0.2)
+        ask(fleet, tokens)
+        fleet.run(0.3)
+        return len(fleet.asked)
+
+    assert first_rows(5.0, LONG) == 1 < first_rows(0.0, LONG)
+    assert first_rows(5.0, 90) == first_rows(0.0, 90) == 3

@@ -16,6 +16,7 @@ from shoal.engine.remote.gauge import Gauge
 from shoal.engine.remote.routes import Peer, Routes
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Results
+from shoal.engine.run.busy import Busy
 from shoal.engine.version import Version
 from shoal.wire.chat_messages import Bulletin, Load, Mirror, Start, Stop, ToEngine, Watch
 from shoal.wire.cluster_map import Cell
@@ -24,7 +25,6 @@ from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Stuck
 TICK_S = 0.1
 TICKS_A_REVIEW = 2
 MOST_ROOM = 1 << 20
-BUSY_REMEMBERED_S = 1.0
 
 Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds
 
@@ -47,8 +47,7 @@ class Engine:
         self._gauge = Gauge()
         self._ticks = 0
         self._reviewed_at: float | None = None
-        self._computed_s = [0.0, 0.0]  # Since the last review: on prompts, and on replies.
-        self._busy = 0.0
+        self._busy = Busy()
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
             Start: chats.start,
             Stop: chats.stop,
@@ -69,7 +68,7 @@ class Engine:
     def follow(self, versions: set[str], cells: list[Cell], engines: int, now: float) -> None:
         """The cluster's map has changed."""
         self._chats.retire(versions, now)
-        self._chats.door.engines = max(engines, 1)
+        self._chats.door.window.engines = max(engines, 1)
         self._routes.follow(cells)
 
     def on_dispatcher(self, name: str, link: Link) -> None:
@@ -96,20 +95,20 @@ class Engine:
         else:
             self._handlers[type(message)](link, message, now)
 
-    def plan_replies(self) -> Batch | None:
+    def plan_replies(self, now: float) -> Batch | None:
         """Only one such batch may be out at a time."""
         ready = self._scheduler.ready
-        return ready.plan_replies() if ready.replies else None
+        return ready.plan_replies(now) if ready.replies or ready.company.go_by <= now else None
 
     def plan_prompts(self, now: float) -> Batch | None:
         """Only one such batch may be out at a time. It may run beside a batch of replies."""
-        if self._scheduler.prompts_moved:
+        if self._chats.door.is_due:
             self._chats.door.admit(now)
         ready = self._scheduler.ready
         return ready.plan_prompts(self._rules.prompt_budget_s) if ready.prompts else None
 
     def commit(self, batch: Batch, results: Results, took_s: float, now: float) -> None:
-        self._computed_s[batch.is_urgent] += took_s
+        self._busy.add(batch.is_urgent, took_s)
         self._scheduler.ready.learn(batch, took_s)
         self._scheduler.commit(batch, results, now)
 
@@ -119,13 +118,13 @@ class Engine:
 
     @property
     def has_prompts(self) -> bool:
-        return bool(self._scheduler.ready.prompts) or self._scheduler.prompts_moved
+        return bool(self._scheduler.ready.prompts) or self._chats.door.is_due
 
     def release(self, now: float) -> float:
-        """Sends the tokens whose time has come. Returns when the next one's will."""
+        """Sends the tokens whose time has come. Returns when there will be more to do unasked."""
         outlet = self._chats.outlet
         outlet.release_due(now)
-        return outlet.due_at
+        return min(outlet.due_at, self._scheduler.ready.company.go_by)
 
     def tick(self, now: float) -> None:
         """Every TICK_S."""
@@ -146,24 +145,21 @@ class Engine:
             waiting=door.waiting,
             backlog_tokens=door.backlog_tokens,
             wait_s=door.longest_wait_s,
-            retry_after_s=door.room_in_s(),
+            retry_after_s=door.room_in_s,
             work_tokens=self._scheduler.work_tokens,
             capacity_tokens_per_s=self._gauge.tokens_per_s,
             layer_s=[self._jobs.layer_s[layer] for layer in range(self._gauge.layers)],
-            busy=self._busy,
+            busy=self._busy.share,
         )
 
     def metrics(self) -> dict[str, float]:
-        return self._chats.metrics() | {"busy_share": self._busy}
+        return self._chats.metrics() | {"busy_share": self._busy.share}
 
     def _review(self, now: float) -> None:
         elapsed_s = now - (now if self._reviewed_at is None else self._reviewed_at)
         self._reviewed_at = now
         self._gauge = Gauge.read(self._routes.health())
-        if elapsed_s:
-            busy = min(sum(self._computed_s) / elapsed_s, 1.0)
-            self._busy += min(elapsed_s / BUSY_REMEMBERED_S, 1) * (busy - self._busy)
-        self._computed_s = [0.0, 0.0]
+        self._busy.review(elapsed_s)
         self._jobs.offer_stuck()
         self._chats.review(self._gauge, self._busy, elapsed_s, now)
         self._report()

@@ -10,16 +10,22 @@ class Rules:
     prompt_budget_s: float = 0.01  # Of one batch of prompts.
     inline_replies_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
     inline_prompts_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
+
+    # Replies start their tokens in company if the trunk takes this share of the devices' time for a row,
+    company_trunk_share: float = 1 / 30
+    company_busy: float = 0.1  # and they take this share of the engine's time.
+    company_strides: float = 0.15  # The longest wait for it.
     most_unchecked_tokens: int = 64
 
     # The door.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
     long_share: float = 0.25  # Of the work on prompts, what short ones can never take from long ones.
     window_units: float = 8.0  # Prompts in flight, as the fleet's work in so many units at every layer.
+    most_backlog_units: float = 15.0  # While more waits at any layer, no more of long prompts is sent.
     promised_tokens: int = 1024  # How much of a reply's memory is set aside at a time.
     longest_wait_s: float = 600.0
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
-    readable_gap_s: float = 0.25  # unless it is quicker than anyone reads.
+    readable_gap_s: float = 0.5  # unless it is still easy to read along with.
     giving_way_at: float = 0.6  # Of a wrecked gap. Beyond it, the long prompts' window shrinks.
     always_room_for: int = 8
 

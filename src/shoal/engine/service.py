@@ -57,6 +57,8 @@ class Service:
         while self._crash is None:
             await asyncio.sleep(TICK_S)
             self._engine.tick(monotonic())
+            self._replies.tick(TICK_S)
+            self._prompts.tick(TICK_S)
             self._step_soon()
         raise self._crash
 
@@ -114,7 +116,7 @@ class Service:
     def _step(self) -> None:
         engine = self._engine
         try:
-            if self._replies.is_free and (batch := engine.plan_replies()):
+            if self._replies.is_free and (batch := engine.plan_replies(monotonic())):
                 self._replies.run(batch.work, batch.expected_s, partial(self._commit, batch))
             if self._prompts.is_free and (batch := engine.plan_prompts(monotonic())):
                 self._prompts.run(batch.work, batch.expected_s, partial(self._commit, batch))

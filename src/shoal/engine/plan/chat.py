@@ -20,6 +20,13 @@ class Listener(NamedTuple):
     stream: int
 
 
+class Turn(NamedTuple):
+    """Prompts are computed in this order."""
+
+    is_long: bool = False
+    serial: int = 0
+
+
 class Record:
     """How a drafter's guesses have turned out, against the chances that it gave them."""
 
@@ -33,7 +40,7 @@ class Record:
         self.expected *= left
 
     def trust(self, prior: float, weight: float) -> float:
-        """What to multiply its chances by. Bad luck of about one standard deviation is forgiven."""
+        """What to multiply its chances by. A little bad luck is forgiven."""
         return min((self.kept + math.sqrt(self.kept) / 2 + prior * weight) / (self.expected + weight), 1.0)
 
 
@@ -54,7 +61,7 @@ class Chat:
         self.listeners: dict[Listener, int] = {}  # Each with the number of reply tokens that it has.
         self.unheard_since: float | None = None
 
-        self.turn = (False, 0)  # Prompts are computed in this order: whether it is long, and a serial.
+        self.turn = Turn()
         self.new_tokens = 0  # Those that had no KV when it was let in.
         self.cached_tokens = 0
         self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.
@@ -63,6 +70,7 @@ class Chat:
 
         self.guesser: Guesser | None = None
         self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
+        self.drafts = 0  # In its present stride.
         self.record = Record()
 
         self.stride_start = 0.0, 0  # When its newest real token left, and how many were sampled by then.

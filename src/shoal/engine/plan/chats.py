@@ -17,6 +17,7 @@ from shoal.engine.plan.scheduler import Scheduler
 from shoal.engine.remote.gauge import Gauge
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
+from shoal.engine.run.busy import Busy
 from shoal.engine.version import Version
 from shoal.model.text.sampler import Pick
 from shoal.wire.chat_messages import Failed, Mirror, Queued, Start, Started, Stop
@@ -113,15 +114,16 @@ class Chats:
         self.door.retire(kept)
         self.pages.retire(kept)
 
-    def review(self, gauge: Gauge, busy: float, elapsed_s: float, now: float) -> None:
+    def review(self, gauge: Gauge, busy: Busy, elapsed_s: float, now: float) -> None:
         for chat in list(self.by_key.values()):
             if chat.unheard_since is not None and now - chat.unheard_since > self._rules.unheard_s:
                 self._end(chat, now)
         self.pages.expire(now - self._rules.idle_kept_s)
         self._cadence.review(now)
         stride_s = self._cadence.stride_s
-        fullness = 1.0 if self.door.is_holding else max(gauge.fullness, busy)
+        fullness = 1.0 if self.door.is_holding else max(gauge.fullness, busy.share)
         self._drafting.review(fullness, elapsed_s / (elapsed_s + FULLNESS_STRIDES * stride_s or 1))
+        self.scheduler.ready.review(gauge.row_s, busy.with_replies, self.door.running, stride_s)
         self.door.review(gauge, stride_s, elapsed_s, now)
 
     def metrics(self) -> dict[str, float]:
@@ -131,7 +133,7 @@ class Chats:
             "waiting_chats": self.door.waiting,
             "refusals_total": self._refusals,
             "door_wait_seconds": self.door.longest_wait_s,
-            "window_tokens": self.door.window_tokens,
+            "window_tokens": self.door.window.tokens,
             "kv_bytes": self.pages.used_bytes,
             "kv_promised_bytes": self.pages.promised_bytes,
             "tokens_total": self.outlet.released_tokens,

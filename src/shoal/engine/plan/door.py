@@ -1,49 +1,67 @@
 """Who is let in, and when. A chat waits here, holding no memory, until the fleet can read its prompt.
 
-Only a window of prompt tokens is in flight, enough to keep the fleet busy. So prompts finish in order,
-and not all late. Short ones have their own lane, and leave long ones a share.
+Only a window of prompt tokens is in flight, so prompts finish in order, and not all late.
+Short ones have their own lane, and leave long ones a share.
 """
 
 import itertools
 import math
 from collections import OrderedDict
+from typing import NamedTuple
 
 from shoal.engine.kv.pages import Pages
-from shoal.engine.plan.chat import Chat
+from shoal.engine.plan.chat import Chat, Turn
 from shoal.engine.plan.headroom import Headroom
 from shoal.engine.plan.lane import Lane, Place
 from shoal.engine.plan.scheduler import Scheduler
+from shoal.engine.plan.window import Window
 from shoal.engine.remote.gauge import Gauge
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Queued, Started
 
-LEAST_WINDOW_PASSES = 8
-SPARE_UNITS = 2.0  # With less than this waiting at any layer, the fleet has time to spare.
+
+class Lanes(NamedTuple):
+    short: Lane
+    long: Lane
+
+
+class KeptPlace(NamedTuple):
+    until: float
+    lane: Lane
+    due: float
 
 
 class Door:
     def __init__(self, rules: Rules, pages: Pages, scheduler: Scheduler) -> None:
         self.headroom = Headroom(rules)
-        self.engines = 1  # Those that share the fleet.
+        self.window = Window(rules)
         self.running = 0
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
         self._rules, self._pages, self._scheduler = rules, pages, scheduler
-        self._gauge = Gauge()
-        self._shares = 1.0  # How many engines' shares of the fleet's window this one uses.
-        # By version, so that one without holders holds up no other. The short lane, then the long.
-        self._lanes: dict[str, tuple[Lane, Lane]] = {}
-        self._sharing: list[Place] = []  # They wait for a prefix that another chat is computing.
-        self._kept: OrderedDict[bytes, tuple[float, Lane, float]] = OrderedDict()  # Until when, where, due.
-        self._turns = itertools.count(1)
+        self._lanes: dict[str, Lanes] = {}  # By version, so that one without holders holds up no other.
+        self._places: dict[Chat, Place] = {}
+        self._sharing: list[Place] = []  # They wait, outside their lanes, for a prefix that is being read.
+        self._kept: OrderedDict[bytes, KeptPlace] = OrderedDict()
+        self._serials = itertools.count(1)
+        self._should_try = False
+
+    @property
+    def is_due(self) -> bool:
+        """Whether `admit` may be able to do more."""
+        return self._should_try or bool(self._scheduler.moved)
 
     @property
     def waiting(self) -> int:
-        return len(self._sharing) + sum(len(lane.places) for lane in self._every_lane())
+        return len(self._places)
 
     @property
     def room(self) -> float:
-        starting = sum(len(short.places) for short, _ in self._lanes.values())
+        starting = sum(len(lanes.short.places) for lanes in self._lanes.values())
         return self.headroom.most_chats - self.running - starting
+
+    @property
+    def room_in_s(self) -> float:
+        return self.headroom.wait_s(self.room)
 
     @property
     def backlog_tokens(self) -> int:
@@ -53,139 +71,128 @@ class Door:
     def longest_wait_s(self) -> float:
         """For a prompt that came now."""
         return max(
-            (self._wait_s(lane, lane.tokens_ahead(math.inf)) for lane in self._every_lane()), default=0
+            (self._time_s(lane, lane.tokens_ahead(math.inf)) for lane in self._every_lane()), default=0
         )
 
     @property
     def is_holding(self) -> bool:
         """Whether prompts wait for the fleet, or give way to replies."""
-        return self.headroom.window_share < 1 or any(
-            lane.places and not lane.lacks_memory for lane in self._every_lane()
-        )
-
-    @property
-    def window_tokens(self) -> float:
-        gauge, rules = self._gauge, self._rules
-        fleets = gauge.tokens_per_s * gauge.layers * rules.window_units * gauge.unit_s
-        least = rules.pass_tokens * gauge.layers
-        return max(max(fleets, least) * self._shares / self.engines, rules.pass_tokens * LEAST_WINDOW_PASSES)
+        waits = any(lane.places and not lane.lacks_memory for lane in self._every_lane())
+        return waits or self.headroom.window_share < 1
 
     def refusal_s(self, chat: Chat) -> float | None:
         """If the chat must be refused, when to try again."""
-        request = chat.request
-        if request.patience_s == math.inf or chat.tape.picks:
+        patience_s = chat.request.patience_s
+        if patience_s == math.inf or chat.tape.picks:
             return None
         if self.room < 1:
-            return self.room_in_s()
+            return self.room_in_s
         lane = self._lane_of(chat)
-        wait_s = self._wait_s(lane, lane.tokens_ahead(self._due(lane, chat)))
-        excess_s = wait_s - min(request.patience_s, self._rules.longest_wait_s)
-        return excess_s if excess_s > 0 and wait_s > 0 else None
-
-    def room_in_s(self) -> float:
-        return self.headroom.wait_s(self.running + self.waiting) if self.room < 1 else 0.0
+        wait_s = self._time_s(lane, lane.tokens_ahead(self._due(lane, chat)))
+        excess_s = wait_s - max(min(patience_s, self._rules.longest_wait_s), 0)
+        return excess_s if excess_s > 0 else None
 
     def enter(self, chat: Chat, now: float) -> None:
         """Lets it in, or gives it a place. Either way its listeners are told."""
         lane = self._lane_of(chat)
-        place = Place(chat, lane, self._due(lane, chat))
+        is_moving = chat.tape.picks and chat.unread_tokens <= self._rules.pass_tokens
+        if is_moving and self._let_in(chat, lane, now):
+            return
+        place = self._places[chat] = Place(chat, lane, self._due(lane, chat))
         self._kept.pop(chat.request.key, None)
-        if self._pages.prefixes.is_being_read(chat.sequence):
-            self._sharing.append(place)
-        elif not (self._is_moving(chat) and self._let_in(chat, lane, now)):
-            lane.join(place)
-            self.admit(now)
+        self._join(place)
+        self.admit(now)
         if not chat.sequence.running:
             self._tell(place, self.wait_s(chat), now)
 
     def leave(self, chat: Chat, now: float) -> None:
-        for lane in self._lanes.get(chat.version.id, ()):
-            if chat in lane.reading:
-                lane.reading.remove(chat)
-            if not chat.sequence.running and (place := lane.leave(chat)):
-                self._kept[chat.request.key] = now + self._rules.place_kept_s, lane, place.due
-        if chat.sequence.running:
+        if place := self._places.pop(chat, None):
+            self._kept[chat.request.key] = KeptPlace(now + self._rules.place_kept_s, place.lane, place.due)
+            if place in self._sharing:
+                self._sharing.remove(place)
+            else:
+                place.lane.leave(place)
+        elif chat.sequence.running:
             self._scheduler.stop(chat)
             self._pages.rest(chat.sequence, now)
+            self._recount(chat)
             self.running -= 1
             self.headroom.on_end()
-        else:
-            self._sharing = [place for place in self._sharing if place.chat is not chat]
         self._try_again()
 
     def wait_s(self, chat: Chat) -> float:
-        for lane in self._lanes[chat.version.id]:
-            for place, ahead in lane.with_tokens_ahead():
-                if place.chat is chat:
-                    return self._wait_s(lane, ahead)
-        return self._sharing_wait_s(chat)
+        place = self._places[chat]
+        if place in self._sharing:
+            return self._time_s(place.lane, chat.unread_tokens)
+        return self._time_s(place.lane, place.lane.tokens_ahead(place.due) - place.tokens)
 
     def admit(self, now: float) -> None:
-        self._scheduler.prompts_moved = False
+        self._should_try = False
+        moved = self._scheduler.moved
+        while moved:
+            self._recount(moved.pop())
         self._end_sharing(now)
-        window = self.window_tokens
         for short, long in self._lanes.values():
-            for lane in short, long:
-                lane.reading = [chat for chat in lane.reading if chat.sequence.settled < chat.read_until]
-            left = max(window - short.flying_tokens, window * self._rules.long_share)
-            self._fill(long, max(left * self.headroom.window_share, self._rules.pass_tokens), long, now)
-            self._fill(short, window, long, now)
+            self._fill(long, self.window.long_tokens(short.flying_tokens, self.headroom.window_share), now)
+            self._fill(short, self.window.tokens, now)
 
     def review(self, gauge: Gauge, stride_s: float, elapsed_s: float, now: float) -> None:
-        self._gauge = gauge
         self.headroom.review(gauge, stride_s, self.running, elapsed_s)
-        self._review_shares(elapsed_s)
-        while self._kept and next(iter(self._kept.values()))[0] < now:
+        self.window.review(gauge, any(lane.places or lane.unfed for lane in self._every_lane()), elapsed_s)
+        while self._kept and next(iter(self._kept.values())).until < now:
             self._kept.popitem(last=False)
         stale_at = now - self._rules.notice_period_s
         for lane in self._every_lane():
-            lane.count_time(elapsed_s, self.window_tokens)
-            for place, ahead in list(lane.with_tokens_ahead()):
+            lane.review(elapsed_s, self.window.tokens)
+            for place, ahead in lane.with_tokens_ahead():
                 if place.told_at <= stale_at:
-                    self._tell(place, self._wait_s(lane, ahead), now)
+                    self._tell(place, self._time_s(lane, ahead), now)
                     self._look_again(place, now)
         for place in self._sharing:
             if place.told_at <= stale_at:
-                self._tell(place, self._sharing_wait_s(place.chat), now)
+                self._tell(place, self._time_s(place.lane, place.chat.unread_tokens), now)
         self._try_again()
 
     def retire(self, versions: set[str]) -> None:
         self._lanes = {version: lanes for version, lanes in self._lanes.items() if version in versions}
 
-    def _fill(self, lane: Lane, window: float, long: Lane, now: float) -> None:
+    def _fill(self, lane: Lane, window: float, now: float) -> None:
         """Feeds the prompts that are in, in order, and lets the next in when all are fed."""
-        room = window - lane.flying_tokens
-        index = 0
-        while room > 0 and (index < len(lane.reading) or self._let_first_in(lane, long, now)):
-            for chat in lane.reading[index:]:
-                index += 1
-                while chat.fed < chat.read_until and room > 0 and (fed := self._scheduler.read(chat)):
-                    lane.count_fed(fed)
-                    room -= fed
-                # The trunk may be behind. Short prompts are soon through it, but a long one is waited for.
-                unfed = max(chat.read_until - chat.fed, 0)
-                room = 0 if unfed and lane is long else room - unfed
+        waiting = 0  # Tokens of prompts that are in, but whose last passes still wait for the trunk.
+        chats = lane.unfed.copy()
+        while lane.flying_tokens + waiting < window:
+            chat = chats.pop(0) if chats else self._let_first_in(lane, now)
+            if chat is None:
+                return
+            while chat.fed < chat.read_until and lane.flying_tokens < window:
+                if not (fed := self._scheduler.read(chat)):
+                    break
+                lane.count_fed(fed)
+                lane.recount(chat)
+            waiting += max(chat.read_until - chat.fed, 0)
+            if waiting and lane.is_long:
+                return
 
-    def _let_first_in(self, lane: Lane, long: Lane, now: float) -> bool:
-        """Returns whether the lane has moved."""
-        if not lane.places or lane.lacks_memory:
-            return False
-        chat = lane.places[0].chat
-        if self.running + 1 > self.headroom.most_chats and not chat.tape.picks:
-            return False
-        if lane is not long and self._is_starving(long):
-            return False
-        self._pages.reuse(chat.sequence, now)
-        if self._pages.prefixes.is_being_read(chat.sequence):
-            self._sharing.append(lane.places.pop(0))
-            return True
-        lane.lacks_memory = not self._let_in(chat, lane, now)
-        if lane.lacks_memory:
-            return False
-        lane.pop()
-        if lane is not long and long.lacks_memory:
-            long.passed_tokens += self._tokens_to_promise(chat)
-        return True
+    def _let_first_in(self, lane: Lane, now: float) -> Chat | None:
+        while lane.places and not lane.lacks_memory:
+            place, chat = lane.places[0], lane.places[0].chat
+            long = self._lanes[chat.version.id].long
+            if self.running + 1 > self.headroom.most_chats and not chat.tape.picks:
+                break
+            if lane is not long and self._is_starving(long):
+                break
+            self._pages.reuse(chat.sequence, now)
+            if self._pages.prefixes.is_being_read(chat.sequence):
+                lane.leave(place)
+                self._sharing.append(place)
+            elif self._let_in(chat, lane, now):
+                lane.serve(self._places.pop(chat))
+                if long.lacks_memory:
+                    long.passed_tokens += self._tokens_to_promise(chat)
+                return chat
+            else:
+                lane.lacks_memory = True
+        return None
 
     def _is_starving(self, long: Lane) -> bool:
         """Whether short chats must stop taking the memory that the first long one waits for."""
@@ -199,53 +206,42 @@ class Door:
             return False
         self.running += 1
         chat.cached_tokens = min(sequence.settled, tape.prompt_tokens)
-        chat.turn = self._is_long(lane, chat), next(self._turns)
+        chat.turn = Turn(lane.is_long, next(self._serials))
         if tape.picks:
             self.recomputed_tokens += chat.unread_tokens - 1
         chat.say(lambda stream: Started(stream, chat.cached_tokens))
-        lane.reading.append(chat)
         self._scheduler.begin(chat, now)
+        lane.recount(chat)
         return True
 
-    def _end_sharing(self, now: float) -> None:
-        sharing, self._sharing = self._sharing, []
-        for place in sharing:
-            chat = place.chat
-            self._pages.reuse(chat.sequence, now)
-            if self._pages.prefixes.is_being_read(chat.sequence):
-                self._sharing.append(place)
-            else:
-                self._join_again(place)
-
-    def _look_again(self, place: Place, now: float) -> None:
-        """Keeps its prefix from being let go. If more of that is known by now, it may have become short."""
-        chat = place.chat
-        self._pages.reuse(chat.sequence, now)
-        if self._is_long(place.lane, chat) and self._lane_of(chat) is not place.lane:
-            place.lane.leave(chat)
-            self._join_again(place)
-
-    def _join_again(self, place: Place) -> None:
+    def _join(self, place: Place) -> None:
+        """The lane that suits what it still lacks, unless another chat is reading that."""
+        if self._pages.prefixes.is_being_read(place.chat.sequence):
+            self._sharing.append(place)
+            return
         lane = self._lane_of(place.chat)
         if lane is not place.lane:
             place.lane, place.due = lane, self._due(lane, place.chat)
         lane.join(place)
 
-    def _is_long(self, lane: Lane, chat: Chat) -> bool:
-        return lane is self._lanes[chat.version.id][1]
+    def _end_sharing(self, now: float) -> None:
+        sharing, self._sharing = self._sharing, []
+        for place in sharing:
+            self._pages.reuse(place.chat.sequence, now)
+            self._join(place)
 
-    def _review_shares(self, elapsed_s: float) -> None:
-        """An engine takes more than its share while its prompts wait and the fleet has time to spare."""
-        gauge = self._gauge
-        if gauge.unit_s:
-            held = any(lane.places or lane.unfed_tokens for lane in self._every_lane())
-            is_spare = gauge.backlog_s < SPARE_UNITS * gauge.unit_s
-            step = min(elapsed_s / (gauge.layers * gauge.unit_s), 1)
-            self._shares += step if held and is_spare else -step
-            self._shares = min(max(self._shares, 1), self.engines)
+    def _look_again(self, place: Place, now: float) -> None:
+        """Keeps its prefix from being let go. If more of that is known by now, it may have become short."""
+        self._pages.reuse(place.chat.sequence, now)
+        if place.chat.unread_tokens < place.tokens:
+            place.lane.leave(place)
+            self._join(place)
+
+    def _recount(self, chat: Chat) -> None:
+        self._lanes[chat.version.id][chat.turn.is_long].recount(chat)
 
     def _try_again(self) -> None:
-        self._scheduler.prompts_moved = True
+        self._should_try = True
         for lane in self._every_lane():
             lane.lacks_memory = False
 
@@ -253,30 +249,24 @@ class Door:
         return [lane for lanes in self._lanes.values() for lane in lanes]
 
     def _lane_of(self, chat: Chat) -> Lane:
-        short, long = self._lanes.setdefault(chat.version.id, (Lane(), Lane()))
-        return short if chat.unread_tokens <= self._rules.short_prompt_tokens else long
-
-    def _is_moving(self, chat: Chat) -> bool:
-        """Whether it is a reply under way that lacks next to nothing."""
-        return bool(chat.tape.picks) and chat.unread_tokens <= self._rules.pass_tokens
+        if chat.version.id not in self._lanes:
+            self._lanes[chat.version.id] = Lanes(Lane(is_long=False), Lane(is_long=True))
+        return self._lanes[chat.version.id][chat.unread_tokens > self._rules.short_prompt_tokens]
 
     def _due(self, lane: Lane, chat: Chat) -> float:
         if chat.tape.picks:
             return 0.0
-        _, kept_lane, due = self._kept.get(chat.request.key, (0.0, None, 0.0))
-        if kept_lane is lane:
-            return due
+        kept = self._kept.get(chat.request.key)
+        if kept and kept.lane is lane:
+            return kept.due
         return lane.next_due(chat.request.account, self._tokens_to_promise(chat) - chat.sequence.settled)
 
     def _tokens_to_promise(self, chat: Chat) -> int:
         return min(chat.most_tokens, chat.tape.checked + self._rules.promised_tokens)
 
-    def _wait_s(self, lane: Lane, tokens_ahead: int) -> float:
-        quickest_s = 1 / self._gauge.tokens_per_s if self._gauge.tokens_per_s else 0.0
-        return tokens_ahead * max(lane.token_s, quickest_s)
-
-    def _sharing_wait_s(self, chat: Chat) -> float:
-        return self._wait_s(self._lane_of(chat), chat.unread_tokens)
+    def _time_s(self, lane: Lane, tokens: int) -> float:
+        tokens_per_s = self.window.gauge.tokens_per_s
+        return tokens * max(lane.token_s, 1 / tokens_per_s if tokens_per_s else 0.0)
 
     def _tell(self, place: Place, wait_s: float, now: float) -> None:
         place.told_at = now

@@ -1,4 +1,7 @@
-"""Which guesses are worth their rows. The bar for a chain's chance rises as the fleet fills."""
+"""Which guesses are worth their rows. The bar for a chain's chance rises as the fleet fills.
+
+It is never below the share by which a draft slows its pass, which is large where devices are next door.
+"""
 
 import logging
 import math
@@ -13,6 +16,27 @@ log = logging.getLogger(__name__)
 # A record counts for as much as trust in the drafter when it has this many expected hits.
 CHAT_DOUBT, ENGINE_DOUBT = 4.0, 16.0
 CHAT_MEMORY, ENGINE_MEMORY = 0.98, 0.998  # What is left of a record after one of its passes.
+SLOPE_MEMORY, SLOPE_DOUBT = 0.999, 8.0
+
+
+class Slope:
+    """A fading least-squares fit of y to x. It is 0 until x has varied."""
+
+    def __init__(self) -> None:
+        self._mean_x = self._mean_y = self._xx = self._xy = 0.0
+        self._count = 0.0
+
+    def add(self, x: float, y: float) -> None:
+        self._count = SLOPE_MEMORY * self._count + 1
+        dx = x - self._mean_x
+        self._mean_x += dx / self._count
+        self._mean_y += (y - self._mean_y) / self._count
+        self._xx = SLOPE_MEMORY * self._xx + dx * (x - self._mean_x)
+        self._xy = SLOPE_MEMORY * self._xy + dx * (y - self._mean_y)
+
+    @property
+    def value(self) -> float:
+        return self._xy / (self._xx + SLOPE_DOUBT)
 
 
 class Drafting:
@@ -22,13 +46,19 @@ class Drafting:
         self._rules, self._drafter = rules, drafter
         self._record = Record()
         self._fullness = 0.0
+        self._slowing = Slope()  # The share by which each draft lengthens a stride.
 
     def review(self, fullness: float, weight: float) -> None:
         """`weight` is the share of the past to forget."""
         rules = self._rules
         self._fullness += weight * (fullness - self._fullness)
         risen = (self._fullness / rules.drafts_end_at) ** rules.bar_power
-        self.bar = math.inf if risen >= 1 else rules.least_bar + (1 - rules.least_bar) * risen
+        least = min(max(rules.least_bar, self._slowing.value), 1.0)
+        self.bar = math.inf if risen >= 1 else least + (1 - least) * risen
+
+    def add_stride(self, chat: Chat, of_usual: float) -> None:
+        self._slowing.add(chat.drafts, min(of_usual, self._rules.most_drafts + 1))
+        chat.drafts = 0
 
     def open(self, chat: Chat) -> None:
         try:
@@ -68,6 +98,7 @@ class Drafting:
                 break
             chain.append(Guess(int(token), chance))
         self.drafts += len(chain)
+        chat.drafts = len(chain)
         return chain
 
     def judge(self, chat: Chat, chance: float, kept: bool) -> None:

@@ -5,7 +5,7 @@ import math
 from shoal.engine.remote.gauge import Gauge
 from shoal.engine.rules import Rules
 
-AVERAGED_STRIDES = 8
+AVERAGED_STRIDES = 4
 GIVING_WAY_POWER = 4
 REMEMBERED_S = 30.0
 LONGEST_RETRY_S = 60.0
@@ -32,7 +32,7 @@ class Headroom:
         self._quickest_s = min(self._quickest_s, stride_s)
         if chats <= rules.always_room_for:
             self._quickest_s += (stride_s - self._quickest_s) * min(elapsed_s / REMEMBERED_S, 1)
-        idle_gap_s = max(gauge.idle_gap_s, self._quickest_s)
+        idle_gap_s = max(gauge.layers * gauge.row_s, self._quickest_s)
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
         self.window_share = min(rules.giving_way_at * wrecked_s / stride_s, 1.0) ** GIVING_WAY_POWER
         if stride_s < wrecked_s / 2:
@@ -43,9 +43,9 @@ class Headroom:
     def on_end(self) -> None:
         self._ends += 1
 
-    def wait_s(self, chats: int) -> float:
-        """Until enough of so many chats have ended to leave room for one more."""
-        excess = chats + 1 - self.most_chats
+    def wait_s(self, room: float) -> float:
+        """Until enough chats have ended to make room for one, if there is this much now."""
+        excess = 1 - room
         if excess <= 0:
             return 0.0
         return min(excess * REMEMBERED_S / (self._ends + 1), LONGEST_RETRY_S)

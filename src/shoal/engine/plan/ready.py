@@ -5,9 +5,12 @@ import itertools
 import math
 from typing import NamedTuple
 
-from shoal.engine.plan.chat import Pass
+from shoal.engine.plan.chat import Pass, Turn
+from shoal.engine.plan.company import Company
+from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Sampling, Work
 
+LONE_ROW_WEIGHT = 3
 COST_MEMORY = 0.95  # After each batch.
 
 
@@ -39,24 +42,31 @@ class Ready:
     An urgent batch and another may run at once. A position of a chat is only ever written by one kind.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, rules: Rules) -> None:
+        self.company = Company(rules)
         self.replies: list[Pass] = []
-        self.prompts: list[tuple[tuple[bool, int], int, int, Pass]] = []  # A heap.
+        self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
         self._serial = itertools.count()
         self._costs = {True: Cost(), False: Cost()}
+
+    def review(self, row_s: float, replies_busy: float, chats: int, stride_s: float) -> None:
+        """`row_s` is what idle devices take for a row."""
+        trunk_share = LONE_ROW_WEIGHT * self._costs[True].unit_s / row_s if row_s else 0.0
+        self.company.review(trunk_share, replies_busy, chats, stride_s)
 
     def add(self, pass_: Pass) -> None:
         chat = pass_.chat
         if not pass_.is_reply:
             heapq.heappush(self.prompts, (chat.turn, pass_.start, next(self._serial), pass_))
         elif chat.samples_slowly and pass_.layer == chat.version.shape.layers:
-            heapq.heappush(self.prompts, ((False, 0), 0, next(self._serial), pass_))
+            heapq.heappush(self.prompts, (Turn(), 0, next(self._serial), pass_))
         else:
             self.replies.append(pass_)
 
-    def plan_replies(self) -> Batch | None:
+    def plan_replies(self, now: float) -> Batch | None:
         """All that are ready, of one version."""
-        passes = [pass_ for pass_ in self.replies if pass_.live]
+        ready = self.replies if self.company.is_idle else self.company.gather(self.replies, now)
+        passes = [pass_ for pass_ in ready if pass_.live]
         if not passes:
             self.replies = []
             return None

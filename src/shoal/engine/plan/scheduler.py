@@ -1,4 +1,4 @@
-"""Moves each chat's passes through the layers, and commits what comes of them. No chat waits for another.
+"""Moves each chat's passes through the layers, and commits what comes of them.
 
 Nothing is settled, and so released, shared or mirrored, until every result under it is checked.
 """
@@ -41,8 +41,8 @@ class Scheduler:
         self, rules: Rules, routes: Routes, pages: Pages, cadence: Cadence, drafting: Drafting, events: Events
     ) -> None:
         self.jobs = Jobs(routes, self)
-        self.ready = Ready()
-        self.prompts_moved = False  # So the door may be able to send more.
+        self.ready = Ready(rules)
+        self.moved: set[Chat] = set()  # Their prompts have, so the door may be able to send more.
         self.rollbacks = 0
         self.work_tokens = 0
         self._rules, self._pages, self._cadence = rules, pages, cadence
@@ -68,6 +68,7 @@ class Scheduler:
     def stop(self, chat: Chat) -> None:
         self._cut_back(chat, chat.sequence.settled, chat.tape.checked)
         self._drafting.close(chat)
+        self.moved.discard(chat)
 
     def commit(self, batch: Batch, results: Results, now: float) -> None:
         for pass_, rows in zip(batch.advancing, results.rows, strict=True):
@@ -93,7 +94,7 @@ class Scheduler:
         self.rollbacks += 1
         self._cut_back(chat, pass_.start, max(pass_.start + 1, chat.tape.checked))
         chat.tape.truncate(chat.tape.sampled)
-        self.prompts_moved = True
+        self.moved.add(chat)
         self._reply(chat, now)
 
     def on_stuck(self, pass_: Pass, slice_name: str) -> None:
@@ -151,7 +152,7 @@ class Scheduler:
         if pass_.following:
             self._let_follow(pass_.following, layer)
         if layer == 0 and not pass_.is_reply:
-            self.prompts_moved = True
+            self.moved.add(pass_.chat)
         if pass_.layer < pass_.chat.version.shape.layers:
             self.jobs.ask(pass_, layer, rows, count, now)
         elif pass_.scored:
@@ -188,6 +189,8 @@ class Scheduler:
         """The newest real token and its drafts have yielded all that they will."""
         began_at, sampled = chat.stride_start
         self._cadence.add_stride(chat, now - began_at, chat.tape.sampled - sampled, now)
+        if usual_s := self._cadence.stride_s:
+            self._drafting.add_stride(chat, (now - began_at) / usual_s)
 
     def _let_follow(self, following: Pass, layer: int) -> None:
         """The pass before it has left this layer."""
@@ -213,7 +216,7 @@ class Scheduler:
             tape.checked = max(tape.checked, pass_.end + 1)
         self.work_tokens += sequence.settled - was_settled
         if was_settled < chat.read_until:
-            self.prompts_moved = True
+            self.moved.add(chat)
         if was_settled < chat.read_until or was_settled // PAGE_TOKENS < sequence.settled // PAGE_TOKENS:
             self._pages.prefixes.publish(sequence)
         self._reply(chat, now)

@@ -9,7 +9,7 @@ from shoal.wire.row_messages import CellHealth
 class Gauge(NamedTuple):
     layers: int = 0
     unit_s: float = 0.0  # A typical device's round trip with one proof.
-    idle_gap_s: float = 0.0  # What the devices would take for a token if nothing queued.
+    row_s: float = 0.0  # What the devices would take for a reply's row if nothing queued.
     tokens_per_s: float = 0.0  # What the weakest layer can compute, for all engines together.
     backlog_s: float = 0.0  # The work that waits at the layer that is furthest behind.
     fullness: float = 0.0  # The share of the devices' time that is booked.
@@ -24,7 +24,7 @@ class Gauge(NamedTuple):
         return cls(
             layers=len(layers),
             unit_s=fmean(max(cell.unit_s, cell.reply_s) for cell in cells),
-            idle_gap_s=fmean(cell.reply_s for cell in cells) * len(layers),
+            row_s=fmean(cell.reply_s for cell in cells),
             tokens_per_s=min(sum(cell.rows_per_s for cell in layer) for layer in covered),
             backlog_s=max(cell.backlog_s for cell in cells),
             fullness=fmean(cell.fullness for cell in cells),

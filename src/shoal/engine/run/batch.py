@@ -1,10 +1,13 @@
 """A step's work for one trunk. It holds all that it reads, so it can run in any thread."""
 
+import logging
 from typing import NamedTuple
 
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.sampler import Pick, Sampler
 from shoal.model.trunk.forward import Hidden, Step, Trunk
+
+log = logging.getLogger(__name__)
 
 
 class Sampling(NamedTuple):
@@ -27,7 +30,7 @@ class Work(NamedTuple):
 
 class Results(NamedTuple):
     rows: list[bytes]  # For each step, its rows for the experts.
-    picks: list[list[Pick]]  # For each sampling. None at all if its grammar failed.
+    picks: list[list[Pick]]  # For each sampling. None at all if its sampler failed.
 
 
 def compute(work: Work) -> Results:
@@ -49,6 +52,9 @@ def _sample(sampling: Sampling, logits: Hidden) -> list[Pick]:
         try:
             pick = sampler.pick(row, tokens, position, digest)
         except GrammarFailed:
+            break
+        except Exception:  # These logits may rest on a lie, and one chat's options must not stop the others.
+            log.exception("the sampler failed")
             break
         picks.append(pick)
         if tokens[position : position + 1] != [pick.token] or sampler.ends(pick.token, position):
