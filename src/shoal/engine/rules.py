@@ -20,7 +20,8 @@ class Rules:
     # The door.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
     long_share: float = 0.25  # Of the work on prompts, what short ones can never take from long ones.
-    window_units: float = 8.0  # Prompts in flight, as the fleet's work in so many units at every layer.
+    window_units: float = 5.0  # Prompts in flight, as the fleet's work in so many units at every layer,
+    check_units: float = 10.0  # and in so many more for their last check.
     most_backlog_units: float = 15.0  # While more waits at any layer, no more of long prompts is sent.
     promised_tokens: int = 1024  # How much of a reply's memory is set aside at a time.
     longest_wait_s: float = 600.0

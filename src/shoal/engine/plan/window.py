@@ -17,8 +17,9 @@ class Window:
     @property
     def tokens(self) -> float:
         gauge, rules = self.gauge, self._rules
-        a_layer = max(gauge.tokens_per_s * rules.window_units * gauge.unit_s, rules.pass_tokens)
-        return max(gauge.layers * a_layer * self._shares / self.engines, LEAST_PASSES * rules.pass_tokens)
+        flight_s = (gauge.layers * rules.window_units + rules.check_units) * gauge.unit_s
+        fleets = max(gauge.tokens_per_s * flight_s, gauge.layers * rules.pass_tokens)
+        return max(fleets * self._shares / self.engines, LEAST_PASSES * rules.pass_tokens)
 
     def long_tokens(self, short_tokens: int, share: float) -> float:
         """What is left for long prompts beside so many of short ones, if they may use this share of it."""
