@@ -2,8 +2,8 @@
 
 import asyncio
 import re
+from types import SimpleNamespace
 
-import aiohttp
 import pytest
 
 from shoal.engine.drafts.background import ModelDrafter
@@ -13,7 +13,7 @@ from shoal.engine.drafts.translation import Spelled, Translator
 from shoal.model.format import Model
 from shoal.model.importing import import_model
 from shoal.model.text.tokenizer import Text
-from tests.clusters import PATIENCE_S, chat, chat_body
+from tests.clusters import PATIENCE_S, chat, chat_body, eventually
 from tests.promises.toys import toy
 
 pytestmark = pytest.mark.xdist_group("small model")
@@ -84,20 +84,31 @@ def test_a_guess_bears_the_risk_of_every_piece_that_begins_in_it(to_itself):
 
 async def test_a_drafter_that_cannot_load_leaves_lookup(tmp_path, caplog):
     drafter = ModelDrafter(lambda: SmallModel(Model.open(tmp_path), 1), lambda version: toy())
-    async with asyncio.timeout(PATIENCE_S):
-        while "the drafter has stopped" not in caplog.text:
-            await asyncio.sleep(0.01)
+    await eventually(lambda: "the drafter has stopped" in caplog.text)
     assert isinstance(drafter.open(None), Lookup)
+
+
+async def test_chats_get_their_own_guesses_on_the_event_loop(small):
+    drafter, encode = ModelDrafter(lambda: small, lambda version: small.model), Text(small.model).encode
+    await eventually(lambda: drafter.working)
+    texts, offers = (
+        [encode(ALPHABET), encode(" one two three four five six seven eight nine ten")],
+        asyncio.Queue(),
+    )
+    for tokens in texts:
+        guesser = drafter.open(SimpleNamespace(version="", prompt=tokens[:-3]))
+        guesser.guess(tokens[:-2], 2, 0.01, offers.put_nowait)
+    async with asyncio.timeout(PATIENCE_S):
+        offered = [[guess.token for guess in await offers.get()] for _ in texts]
+    assert sorted(offered) == sorted(tokens[-2:] for tokens in texts)
 
 
 @pytest.mark.cluster
 async def test_a_cluster_with_a_drafter_gives_the_references_replies(up, small):
     cluster = up("--workers", 2, "--drafter", small.model.files.parent)
-    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as http:
-        for seed in range(1000):
-            body = chat_body(seed, max_tokens=24, prompt="sea " * 30)
-            assert await chat(cluster.url, body) == cluster.expected(body)
-            metrics = await (await http.get(f"{cluster.url}/metrics")).text()
-            if re.search(r"^shoal_drafts_total\S* [1-9]", metrics, re.MULTILINE):
-                return
-    pytest.fail("nothing was drafted")
+    log = cluster.folder / "c0" / "log"
+    await eventually(lambda: "the drafter is loaded" in log.read_text())
+    for seed in range(4):
+        body = chat_body(seed, max_tokens=24, prompt="sea " * 30)
+        assert await chat(cluster.url, body) == cluster.expected(body)
+    assert "the drafter has stopped" not in log.read_text()

@@ -49,6 +49,7 @@ class ModelDrafter:
         try:
             answers = Answers(load(), model_of)
             self.working = True
+            log.info("the drafter is loaded")
             while True:
                 while not (answers.running and self.questions.empty()):
                     answers.take(*self.questions.get())
