@@ -1,6 +1,8 @@
+import asyncio
 import json
 import os
 import signal
+import socket
 from pathlib import Path
 
 import psutil
@@ -8,7 +10,7 @@ import pytest
 
 from shoal.cluster.local import LocalCoordinator, plan_cluster
 from shoal.cluster.secrets import new_secret
-from tests.clusters import eventually, members_of
+from tests.clusters import PATIENCE_S, eventually, members_of
 
 pytestmark = pytest.mark.cluster
 KINDS = ("front", "engine", "dispatcher", "steward", "origin")
@@ -40,6 +42,20 @@ async def test_a_crashed_role_starts_again_and_the_log_says_so(coordinator):
     await eventually(lambda: len(events(coordinator, "started")) == len(KINDS) + 1)
     lines = [json.loads(line) for line in coordinator.log.read_text().splitlines()]
     assert sum("exited with status -9" in line["message"] for line in lines) == 1
+
+
+@pytest.fixture
+def systemd(monkeypatch):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
+        listener.bind("")  # A name of the kernel's choice.
+        listener.settimeout(PATIENCE_S)
+        monkeypatch.setenv("NOTIFY_SOCKET", "@" + listener.getsockname()[1:].decode())
+        yield listener
+
+
+async def test_the_supervisor_keeps_telling_systemd_that_it_lives(systemd, coordinator):
+    for _ in range(2):
+        assert (await asyncio.to_thread(systemd.recv, 100)).split() == [b"READY=1", b"WATCHDOG=1"]
 
 
 async def test_nothing_outlives_a_killed_supervisor(coordinator):

@@ -96,6 +96,19 @@ async def test_an_interrupted_restore_may_be_repeated_but_not_with_another_backu
     assert sorted(restored.records) == ["a", "b"]
 
 
+async def test_a_backup_with_a_changed_byte_is_refused_before_anything_is_written(tmp_path):
+    store, restored, file = MemoryStore(), MemoryStore(), tmp_path / "backup"
+    await store.put_if_absent("credit/total", b"1000 pieces")
+    await back_up(store, file, records.PREFIX, records.HEAD)
+    whole = file.read_bytes()
+    file.write_bytes(whole.replace(b"1000 pieces", b"9000 pieces"))
+    with pytest.raises(BadInput, match="damaged"):
+        await restore(restored, file)
+    assert not restored.records
+    file.write_bytes(whole)
+    assert await restore(restored, file) == 1
+
+
 def test_processes_may_open_a_new_file_together(tmp_path):
     keys = [f"key {index}" for index in range(12)]
     with multiprocessing.get_context("spawn").Pool(4) as pool:

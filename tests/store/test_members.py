@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import shutil
 import signal
@@ -231,6 +232,27 @@ async def test_mongod_restarts_when_the_clock_goes_back_although_a_member_is_dea
 
             await until(restarted)
             await assert_kept(members, keys + await write(store, "after"))
+        finally:
+            running.cancel()
+            await asyncio.wait([running])
+
+
+async def test_a_mongod_that_runs_but_never_answers_is_restarted(tmp_path, monkeypatch):
+    """A stopped one that is not seen to be stopped stands in for a deadlock."""
+    monkeypatch.setattr(mongod, "MAX_STOPPED_LOOKS", math.inf)
+    monkeypatch.setattr(mongod, "STOP_PATIENCE_S", 1)
+    monkeypatch.setattr("shoal.store.member.DEAF_S", 6)
+    async with founded(tmp_path) as members, members.store() as store:
+        await members.stop("a")
+        running = asyncio.create_task(run_member(members.settings("a")))
+        try:
+            await members.whole()
+            keys = await write(store, "before")
+            deaf = psutil.Process(int((tmp_path / "a" / "data" / "mongod.lock").read_text()))
+            deaf.suspend()
+            await until(lambda: asyncio.to_thread(lambda: not deaf.is_running()))
+            await members.whole()
+            await assert_kept(members, keys)
         finally:
             running.cancel()
             await asyncio.wait([running])

@@ -1,16 +1,22 @@
 """The proof that a device knows the secret behind its old id."""
 
+import math
 import random
 
 import msgspec
 import pytest
 
 from shoal.wire import preimage
-from shoal.wire.preimage import id_of_secret, prove, verify
+from shoal.wire.preimage import id_of_secret, prove
 from tests.promises.lies import flip_bit
 
 SECRET, KEY = b"0123456789abcdef" * 4, "b" * 64
 DEVICE = id_of_secret(SECRET)
+
+
+def verify(data, device, key):
+    proof = preimage.read(data, device)
+    return proof is not None and preimage.holds(proof, device, key)
 
 
 @pytest.fixture(scope="module")
@@ -44,12 +50,31 @@ def test_nor_do_hints_that_are_bent_to_reach_the_id():
 
 
 def test_a_changed_or_shortened_proof_is_refused(proof):
-    rng, openings = random.Random(0), msgspec.msgpack.decode(proof)
+    rng, (nonce, openings) = random.Random(0), msgspec.msgpack.decode(proof)
     damaged = [flip_bit(proof, rng.randrange(8 * len(proof))) for _ in range(20)]
-    damaged += [b"", proof[:-1], msgspec.msgpack.encode(openings[:-1]), msgspec.msgpack.encode([])]
+    damaged += [b"", proof[:-1]]
+    damaged += map(msgspec.msgpack.encode, [(nonce, openings[:-1]), (nonce, []), (nonce + 1, openings)])
     assert not any(verify(each, DEVICE, KEY) for each in damaged)
 
 
+def test_a_proof_without_its_work_is_refused(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(preimage, "_shows_work", lambda challenge: challenge[0] == 0xFF)
+        idle = prove(SECRET, KEY)
+        assert verify(idle, DEVICE, KEY)
+    assert not verify(idle, DEVICE, KEY)
+
+
+def test_a_cheat_needs_two_to_the_eighty_hashes():
+    assert preimage.ROUNDS * math.log2(3 / 2) + preimage.WORK_BITS >= 80
+
+
+def test_a_proof_fits_the_body_that_nginx_allows():
+    """Its size is random. This is the rare one in which seven rounds of eight show the last party."""
+    witness_words, claims = preimage._shape(DEVICE)
+    assert preimage.ROUNDS * (4 * claims + 4 * witness_words * 7 / 8 + 120) < 1 << 20
+
+
 def test_no_round_shows_all_three_shares(proof):
-    for opening in msgspec.msgpack.decode(proof, type=list[preimage.Opening]):
+    for opening in msgspec.msgpack.decode(proof, type=preimage.Proof).openings:
         assert (opening.first == 0) == (not opening.last_shares)

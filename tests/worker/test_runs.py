@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import json
+import re
 import signal
 import subprocess
 
@@ -68,6 +69,14 @@ async def test_an_old_device_keeps_its_id_labels_and_credit_and_its_secret_count
     assert second["total"] > first["total"]
 
     async with running(cluster, old_folder(tmp_path / "thief"), "--owner", "mallory") as output:
+        await eventually(lambda: "another key holds the id" in output())
+
+    advice = re.search("`shoal (store rebind .*?)`", output())[1].split()
+    subprocess.run([*SHOAL, *advice, "--config", cluster.folder / "c0" / "shoal.toml"], check=True)
+    async with running(cluster, tmp_path / "thief") as output:
+        await serve_a_chat(cluster, output, 3)
+    assert (await read(cluster, f"/v1/credits/{OLD_ID}"))["total"] > second["total"]
+    async with running(cluster, folder) as output:
         await eventually(lambda: "another key holds the id" in output())
 
 

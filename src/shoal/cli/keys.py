@@ -51,6 +51,12 @@ def _given(limits: dict[str, int | None]) -> dict[str, int]:
     return {name: value for name, value in limits.items() if value is not None}
 
 
+def _standing(account: dict[str, Any]) -> str:
+    if account.get("suspended"):
+        return "suspended"
+    return "revoked" if account["revoked"] else "valid"
+
+
 _chats = click.option("--chats", type=int, help="Chats at once on each coordinator; 0 for no limit.")
 _rate = click.option("--requests-per-minute", type=int, help="On each coordinator; 0 for no limit.")
 _tokens = click.option(
@@ -86,10 +92,7 @@ def list_accounts(send: Send, as_json: bool) -> None:
         click.echo(json.dumps(answer))
         return
     limits = "chats", "requests_per_minute", "tokens_per_minute"
-    rows = [
-        [each["name"], *map(each.get, limits), "revoked" if each["revoked"] else "valid"]
-        for each in answer["accounts"]
-    ]
+    rows = [[each["name"], *map(each.get, limits), _standing(each)] for each in answer["accounts"]]
     echo_table(["account", "chats", "requests a minute", "tokens a minute", "key"], rows)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import re
 import signal
 import time
 from collections.abc import Awaitable, Callable
@@ -15,7 +16,7 @@ import click
 from shoal.cluster.settings import Settings, load_settings
 from shoal.cluster.stores import member_settings, open_store
 from shoal.errors import BadInput
-from shoal.ledger import records
+from shoal.ledger import deeds, records
 from shoal.store import backup, election, keys, repairs
 from shoal.store.base import Store, StoreAway, update
 from shoal.store.member import MemberSettings, run_member
@@ -125,9 +126,22 @@ def reinstate(accounts: tuple[str, ...], everyone: bool, config: Settings) -> No
     Name only those whose keys were neither revoked nor rotated after the backup.
     """
     names = _with_store(config, keys.suspended_accounts) if everyone else accounts
-    _with_store(config, lambda store: keys.reinstate(store, names))
-    click.echo(f"Reinstated {len(names)} keys.")
+    if names:
+        _with_store(config, lambda store: keys.reinstate(store, names))
+        click.echo(f"Reinstated {' '.join(names)}. Their keys work within 5 s.")
     _tell_of_suspended_keys(config)
+
+
+@command.command()
+@click.argument("device")
+@click.argument("key")
+@config_option
+def rebind(device: str, key: str, config: Settings) -> None:
+    """Give the id DEVICE, from release 0.1, to the public KEY. The device that is refused prints both."""
+    if not re.fullmatch("[0-9a-f]{64}", key):
+        raise BadInput("a key is 64 hexadecimal digits")
+    _with_store(config, lambda store: deeds.rebind(store, device, key))
+    click.echo(f"That key holds {device} now. Start its device again.")
 
 
 def _tell_of_suspended_keys(config: Settings) -> None:
@@ -136,6 +150,8 @@ def _tell_of_suspended_keys(config: Settings) -> None:
         click.echo(
             "Use `shoal store reinstate` for those that you know are still good, or `shoal keys rotate`."
         )
+    else:
+        click.echo("No key is suspended.")
 
 
 @command.command()

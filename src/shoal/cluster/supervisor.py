@@ -19,6 +19,7 @@ from shoal.cluster.library import Library
 from shoal.cluster.ports import check_free
 from shoal.cluster.process.logs import start_logging
 from shoal.cluster.process.vigil import until_hung
+from shoal.cluster.process.watchdog import pulse_to_systemd
 from shoal.cluster.settings import Kind, Settings, load_settings
 from shoal.cluster.stores import open_store
 from shoal.cores import check_pinnable
@@ -152,6 +153,7 @@ async def _run(config: Path, settings: Settings) -> None:
     children = [
         Child(config, settings, kind, index) for kind in MODULES for index in range(settings.count(kind))
     ]
+    pulse = asyncio.create_task(pulse_to_systemd())
     log.info("started %d processes; the API is at %s", len(children), settings.url)
     await asked_to_stop.wait()
 
@@ -166,6 +168,7 @@ async def _run(config: Path, settings: Settings) -> None:
     draining.cancel()
     for kinds in STOP_ORDER:
         await stop(kinds, STOP_GRACE_S)
+    pulse.cancel()
     log.info("stopped")
 
 

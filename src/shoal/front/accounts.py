@@ -24,6 +24,10 @@ MAX_TRIES = 5
 
 _NAME = r"[a-z0-9][a-z0-9.-]{0,47}"
 _KEY = re.compile(rf"(?P<body>{KEY_PREFIX}(?P<name>{_NAME})_[0-9a-f]{{48}})(?P<seal>[0-9a-f]{{16}})")
+_SUSPENDED = (
+    "The API key is suspended, since the store was restored and it may have been revoked. "
+    "An operator can reinstate it with `shoal store reinstate`, or replace it."
+)
 _Limit = Annotated[int, Meta(ge=0, le=1_000_000)]
 _TokenLimit = Annotated[int, Meta(ge=0, le=10**9)]
 
@@ -45,9 +49,10 @@ class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     tokens_per_minute: _TokenLimit | None = None
 
 
-class _Stored(msgspec.Struct):
+class _Stored(msgspec.Struct, omit_defaults=True):
     account: Account
     key_hash: str | None  # None once revoked. The account stays, and so do its request ids.
+    suspended_key_hash: str | None = None  # After a restore: see `shoal.store.keys`.
 
 
 # Whoever needs no key. No account can be created under this name.
@@ -61,6 +66,11 @@ def _hash(key: str) -> str:
 
 def _read(record: Record) -> _Stored:
     return msgspec.json.decode(record.value, type=_Stored)
+
+
+def _describe(stored: _Stored) -> dict[str, object]:
+    suspension = {"suspended": True} if stored.suspended_key_hash else {}
+    return {**msgspec.structs.asdict(stored.account), "revoked": not stored.key_hash, **suspension}
 
 
 class Accounts:
@@ -102,7 +112,7 @@ class Accounts:
 
     async def describe_all(self) -> list[dict[str, object]]:
         stored = [_read(record) async for _, record in scan_all(self._store, "account/")]
-        return [{**msgspec.structs.asdict(each.account), "revoked": not each.key_hash} for each in stored]
+        return [_describe(each) for each in stored]
 
     def _new_key(self, name: str) -> str:
         body = f"{KEY_PREFIX}{name}_{secrets.token_hex(24)}"
@@ -118,6 +128,8 @@ class Accounts:
         if (record := await self._get(name)) is None:
             return None
         stored = _read(record)
+        if hmac.compare_digest(stored.suspended_key_hash or "", _hash(key)):
+            raise ApiError(401, "invalid_api_key", _SUSPENDED)
         return stored.account if hmac.compare_digest(stored.key_hash or "", _hash(key)) else None
 
     async def _update(self, name: str, key_hash: str | None, limits: Limits) -> None:

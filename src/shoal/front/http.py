@@ -52,19 +52,20 @@ def bearer_key(request: web.Request) -> str:
     return key.strip() if scheme.lower() == "bearer" else ""
 
 
-async def read_body(request: web.Request) -> bytes:
+async def read_body(request: web.Request, timeout_s: float | None = None) -> bytes:
+    timeout_s = timeout_s or BODY_TIMEOUT_S
     too_large = ApiError(413, "too_large", f"The body is larger than {MAX_BODY_BYTES} bytes.")
     if (request.content_length or 0) > MAX_BODY_BYTES:
         raise too_large
     if request.headers.get("Content-Encoding", "identity") != "identity":
         raise BadInput("a compressed body is not supported")
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             return await request.read()
     except web.HTTPRequestEntityTooLarge:
         raise too_large from None
     except TimeoutError:
-        raise ApiError(408, "slow_body", f"The body took over {BODY_TIMEOUT_S:g} s to arrive.") from None
+        raise ApiError(408, "slow_body", f"The body took over {timeout_s:g} s to arrive.") from None
     except (web.RequestPayloadError, HttpProcessingError):
         raise BadInput("the body does not match its Transfer-Encoding") from None
 

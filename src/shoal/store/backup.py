@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import hashlib
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
+
+import msgspec
 
 from shoal.errors import BadInput
 from shoal.store import election, keys
@@ -14,6 +17,7 @@ from shoal.store.sqlite import open_database
 MAX_ATTEMPTS = 5
 RESTORED_AT_ONCE = 32
 RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
+_EVERY_RECORD = "SELECT key, value FROM records"
 
 
 class NotEmpty(BadInput):
@@ -37,6 +41,8 @@ async def back_up(store: Store, path: Path, prefix: str, guard: str) -> int:
             await _copy(store, db, prefix_end(prefix), prefix_end(""))
             await _copy_guarded(store, db, prefix, guard)
             (count,) = db.execute("SELECT count(*) FROM records").fetchone()
+            db.execute("DROP TABLE IF EXISTS digest")
+            db.execute("CREATE TABLE digest AS SELECT ? AS sha256", [_digest(db)])
             db.execute("COMMIT")
             db.execute("PRAGMA journal_mode = DELETE")
         draft.rename(path)
@@ -46,7 +52,36 @@ async def back_up(store: Store, path: Path, prefix: str, guard: str) -> int:
 
 
 async def restore(store: Store, path: Path) -> int:
+    _verify(path)
     return await copy_into(store, path, _after_setback)
+
+
+def _verify(path: Path) -> None:
+    """SQLite has no checksums, so a damaged total or binding would read as well as a true one.
+
+    A snapshot of a store, or a backup of release 0.1, has no digest. It is only read through.
+    """
+    with _reading(path) as db:
+        digest = _digest(db)
+        has_digest = db.execute("SELECT 1 FROM sqlite_master WHERE name = 'digest'").fetchone()
+        if has_digest and db.execute("SELECT sha256 FROM digest").fetchall() != [(digest,)]:
+            raise BadInput(f"{path} is damaged: its records are not those that were backed up")
+
+
+def _digest(db: sqlite3.Connection) -> str:
+    digest = hashlib.sha256()
+    for row in db.execute(_EVERY_RECORD):
+        digest.update(msgspec.msgpack.encode(row))
+    return digest.hexdigest()
+
+
+@contextlib.contextmanager
+def _reading(path: Path) -> Iterator[sqlite3.Connection]:
+    try:
+        with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as db:
+            yield db
+    except (sqlite3.Error, UnicodeDecodeError) as error:
+        raise BadInput(f"{path} is not a readable backup: {error}") from None
 
 
 def _after_setback(key: str, value: bytes) -> bytes:
@@ -60,15 +95,12 @@ async def copy_into(
 ) -> int:
     """Fill an empty store, and return how many records it got. An interrupted copy may be repeated."""
     count = 0
-    try:
-        with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as db:
-            rows = db.execute("SELECT key, value FROM records")
-            await _claim_empty(store, f"{path.name} {path.stat().st_size}".encode())
-            while some := rows.fetchmany(RESTORED_AT_ONCE):
-                await asyncio.gather(*(store.put_if_absent(key, change(key, value)) for key, value in some))
-                count += len(some)
-    except sqlite3.Error as error:
-        raise BadInput(f"{path} is not a readable backup: {error}") from None
+    with _reading(path) as db:
+        rows = db.execute(_EVERY_RECORD)
+        await _claim_empty(store, f"{path.name} {path.stat().st_size}".encode())
+        while some := rows.fetchmany(RESTORED_AT_ONCE):
+            await asyncio.gather(*(store.put_if_absent(key, change(key, value)) for key, value in some))
+            count += len(some)
     await store.delete(RESTORING)
     return count
 

@@ -20,7 +20,7 @@ from shoal.store.gate import Disk, Phase, Report, Reports, Step
 from shoal.store.gate_http import Gates, serve_gate
 from shoal.store.mongo import MongoStore, brief
 from shoal.store.mongod import Mongod, blames_data, explain_exit
-from shoal.store.replica_set import RECOVERING, REMOVED, SECONDARY, OwnMember, ReplicaSet
+from shoal.store.replica_set import COMMAND_S, RECOVERING, REMOVED, SECONDARY, OwnMember, ReplicaSet, Standing
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, Address, MemberSettings, TlsFiles
 
 __all__ = ["Address", "MemberSettings", "TlsFiles", "connect", "run_member"]
@@ -36,6 +36,7 @@ MAX_REMOVED_TICKS = 25
 STRANDED_S = 3.0  # Longer than mongod takes to leave a silent member whose log it is reading.
 FORCE_S = 120.0
 REPEAT_NOTE_S = 30.0
+DEAF_S = 60.0  # Of commands that time out, although mongod runs and has answered before.
 USUAL_WAIT_S = 20.0  # Members never start at the same moment.
 
 T = TypeVar("T")
@@ -86,6 +87,7 @@ class Member:
         self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
         self._forced_at = 0.0
         self._removed_ticks = 0
+        self._patience_s = START_PATIENCE_S  # What is left of it, while mongod does not answer.
         self._stranded_since: float | None = None
         self._noted = ("", 0.0)
         self._warn_at = time.monotonic() + USUAL_WAIT_S
@@ -192,6 +194,7 @@ class Member:
     async def _start_mongod(self) -> None:
         if not self._mongod.has_room:
             raise MongodFailed(f"the disk of {self._settings.dir} is full")
+        self._patience_s = START_PATIENCE_S
         await self._mongod.start(self._settings.address.mongod_port)
 
     async def _stop(self) -> None:
@@ -219,9 +222,8 @@ class Member:
             await self._restart("the clock was set back, which stalls mongod's timers")
         self._mongod.trim_log()
         self._report.forced &= not gate.may_commit(reports)
-        self._report.voters = await self._own.voters()
+        state, durable, stranded = await self._examine()
         await self._renew_certificate()
-        state, durable, stranded = await self._own.standing()
         self._stranded_since = (self._stranded_since or time.monotonic()) if stranded else None
         if self._stranded_since and time.monotonic() - self._stranded_since > STRANDED_S:
             # Its greeting to the member whose log it wants has no timeout, and no command interrupts it.
@@ -240,6 +242,19 @@ class Member:
                 await self._regain_vote(durable)
         elif not self._open and gate.may_commit(reports):
             await self._open_to_clients(reports)
+
+    async def _examine(self) -> Standing:
+        """Timeouts are counted, not timed, so a pause of the whole coordinator blames nobody."""
+        try:
+            self._report.voters = await self._own.voters()
+            standing = await self._own.standing()
+        except PyMongoError as error:
+            self._patience_s -= COMMAND_S if error.timeout else 0
+            if self._patience_s <= 0:
+                await self._restart("mongod runs but does not answer")
+            raise
+        self._patience_s = DEAF_S
+        return standing
 
     async def _open_to_clients(self, reports: Reports) -> None:
         """A new store opens only once it is whole, and holds the embedded store that it succeeds."""

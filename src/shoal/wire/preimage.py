@@ -4,9 +4,13 @@ It is ZKBoo (Giacomelli, Madsen and Orlandi, 2016), with hints in place of gates
 The prover splits the secret among three imagined parties, and commits to what each computes. The hash of
 those commitments then opens two of them: enough to catch a cheat one time in three, and too few to learn
 anything. That hash covers the device's key, so a proof that is passed on can only bind the same key.
+
+Each try at that hash also takes a proof of work, which stands in for a quarter of the rounds. So the proof
+fits the 1 MiB that proxies allow a body by default.
 """
 
 import hashlib
+import itertools
 import secrets
 from collections.abc import Sequence
 from functools import cache
@@ -18,7 +22,8 @@ import numpy as np
 from shoal.wire.messages import ID_CHARS
 from shoal.wire.preimage_circuit import BLOCK_WORDS, Circuit, Word
 
-ROUNDS = 137  # A cheat passes them all once in 2^80 tries.
+ROUNDS = 106  # A cheat passes them all once in 2^62 tries,
+WORK_BITS = 18  # and a try takes 2^18 hashes.
 SECRET_BYTES = 4 * BLOCK_WORDS
 PARTIES = 3
 LAST = 2  # The party whose shares are not drawn from its seed, so that the three add up.
@@ -37,6 +42,11 @@ class Opening(msgspec.Struct, array_like=True):
     third_commitment: Digest
 
 
+class Proof(msgspec.Struct, array_like=True):
+    nonce: int
+    openings: list[Opening]
+
+
 def id_of_secret(secret: bytes) -> str:
     return hashlib.sha256(secret).hexdigest()[:ID_CHARS]
 
@@ -45,21 +55,27 @@ def prove(secret: bytes, public_key: str) -> bytes:
     return _prove(_witness(secret), id_of_secret(secret), public_key)
 
 
-def verify(proof: bytes, device: str, public_key: str) -> bool:
+def read(data: bytes, device: str) -> Proof | None:
+    """None unless it has a proof's shape. This is quick."""
     try:
-        openings = msgspec.msgpack.decode(proof, type=list[Opening])
+        proof = msgspec.msgpack.decode(data, type=Proof)
     except msgspec.DecodeError:
-        return False
-    witness_words, claims = _shape(device)
-    if len(openings) != ROUNDS or not all(_is_whole(each, witness_words, claims) for each in openings):
-        return False
-    shares, masks = _draw([each.seeds for each in openings], witness_words, claims)
+        return None
+    shape = _shape(device)
+    is_whole = len(proof.openings) == ROUNDS and all(_is_whole(each, *shape) for each in proof.openings)
+    return proof if is_whole else None
+
+
+def holds(proof: Proof, device: str, public_key: str) -> bool:
+    openings = proof.openings
+    shares, masks = _draw([each.seeds for each in openings], *_shape(device))
     for at, opening in enumerate(openings):
         if opening.last_shares:
             shares[:, at, LAST - opening.first] = np.frombuffer(opening.last_shares, WORD)
     first_errors = _errors(shares, masks, device)[:, :, 0]
     rounds = [_reopen(opening, first_errors[:, at]) for at, opening in enumerate(openings)]
-    return _choose(rounds, device, public_key) == [opening.first for opening in openings]
+    challenge = _challenge(_transcript(rounds, device, public_key), proof.nonce)
+    return _shows_work(challenge) and _choose(challenge) == [opening.first for opening in openings]
 
 
 def _prove(witness: Word, device: str, public_key: str) -> bytes:
@@ -76,14 +92,16 @@ def _prove(witness: Word, device: str, public_key: str) -> bytes:
         [commitments[at][party] + _pack(errors[:, at, party]) for party in range(PARTIES)]
         for at in range(ROUNDS)
     ]
+    transcript = _transcript(rounds, device, public_key)
+    nonce = next(each for each in itertools.count() if _shows_work(_challenge(transcript, each)))
     openings = []
-    for at, first in enumerate(_choose(rounds, device, public_key)):
+    for at, first in enumerate(_choose(_challenge(transcript, nonce))):
         second, third = (first + 1) % PARTIES, (first + 2) % PARTIES
         opened_seeds = seeds[at][first], seeds[at][second]
         opened_shares = b"" if third == LAST else last_shares[at]
         second_errors = _pack(errors[:, at, second])
         openings.append(Opening(first, opened_seeds, opened_shares, second_errors, commitments[at][third]))
-    return msgspec.msgpack.encode(openings)
+    return msgspec.msgpack.encode(Proof(nonce, openings))
 
 
 def _witness(secret: bytes) -> Word:
@@ -147,15 +165,25 @@ def _commit(party: int, seed: bytes, last_shares: bytes) -> bytes:
     return hashlib.sha256(b"view" + seed + (last_shares if party == LAST else b"")).digest()
 
 
-def _choose(rounds: list[list[bytes]], device: str, public_key: str) -> list[int]:
-    """The first party to open in each round."""
+def _transcript(rounds: list[list[bytes]], device: str, public_key: str) -> bytes:
     transcript = hashlib.sha256(f"shoal deed\n{device}\n{public_key}\n".encode())
     for parties in rounds:
         transcript.update(b"".join(parties))
-    return [
-        int(draw) % PARTIES
-        for draw in np.frombuffer(hashlib.shake_128(transcript.digest()).digest(8 * ROUNDS), "<u8")
-    ]
+    return transcript.digest()
+
+
+def _challenge(transcript: bytes, nonce: int) -> bytes:
+    return hashlib.sha256(b"%b%d" % (transcript, nonce)).digest()
+
+
+def _shows_work(challenge: bytes) -> bool:
+    return int.from_bytes(challenge[:4]) >> (32 - WORK_BITS) == 0
+
+
+def _choose(challenge: bytes) -> list[int]:
+    """The first party to open in each round."""
+    draws = np.frombuffer(hashlib.shake_128(challenge).digest(8 * ROUNDS), "<u8")
+    return [int(draw) % PARTIES for draw in draws]
 
 
 def _pack(words: Word) -> bytes:

@@ -95,10 +95,15 @@ class Lending:
         await _race(worker.drain(), asyncio.sleep(DRAIN_S), self._hurried.wait())
 
     async def _enrol(self, url: str) -> None:
-        if secret := self._identity.secret:
-            self._credentials.deed = await fetch_deed(
-                self._session, url, secret, self._credentials.public_key
-            )
+        """It asks each time, since the cluster may be a new one. Without the store, the last deed does."""
+        credentials, secret = self._credentials, self._identity.secret
+        if secret is None:
+            return
+        try:
+            credentials.deed = await fetch_deed(self._session, url, secret, credentials.public_key)
+        except OSError:
+            if credentials.deed is None:
+                raise
 
     async def _remember(self) -> None:
         while True:

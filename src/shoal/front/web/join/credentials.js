@@ -6,6 +6,7 @@ const PKCS8_PREFIX = "302e020100300506032b657004220420";
 const ID_CHARS = 24;
 const NOT_FOUND = 404;
 const CONFLICT = 409;
+const TOO_MANY = 429;
 
 const encode = (text) => new TextEncoder().encode(text);
 const hashToId = async (bytes) =>
@@ -22,7 +23,7 @@ export async function openCredentials({ key, secret }) {
   return {
     id,
     key: toHex(publicKey),
-    fetchDeed: async () => (secret ? fetchDeed(`/v1/deeds/${id}/${toHex(publicKey)}`, secret) : undefined),
+    fetchDeed: async () => (secret ? fetchDeed(id, toHex(publicKey), secret) : undefined),
     async sign(url, relay, nonce) {
       const statement = encode(`shoal device\n${nonce}\n${url}\n${relay}`);
       return { ed25519: toHex(new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, statement))), relay };
@@ -31,11 +32,16 @@ export async function openCredentials({ key, secret }) {
 }
 
 /** The secret goes only to this page's own coordinator, whose code holds it anyway. */
-async function fetchDeed(url, secret) {
+async function fetchDeed(id, key, secret) {
+  const url = `/v1/deeds/${id}/${key}`;
   let response = await fetch(url);
-  if (response.status === NOT_FOUND) response = await fetch(url, { method: "POST", body: secret });
+  // Only proofs have to wait for a turn.
+  if ([NOT_FOUND, TOO_MANY].includes(response.status)) response = await fetch(url, { method: "POST", body: secret });
   if (response.status === CONFLICT) {
-    throw new IdTaken("Another copy of this identity was upgraded first. Export it there, and import it here.");
+    throw new IdTaken(
+      "Another copy of this identity was upgraded first. Export it there, and import it here. " +
+        `Otherwise ask an operator for: shoal store rebind ${id} ${key}`,
+    );
   }
   if (!response.ok) throw new Error(`it answered ${response.status}`);
   return response.json();

@@ -111,7 +111,10 @@ export class Volunteer {
       const coordinator = choice([location.origin, ...this.#fronts]);
       const { dispatchers, coordinators } = await getJson(`${coordinator}/v1/directory`);
       this.#fronts = coordinators;
-      this.#deed = await this.#credentials.fetchDeed();
+      this.#deed = await this.#credentials.fetchDeed().catch((error) => {
+        if (error instanceof IdTaken || !this.#deed) throw error;
+        return this.#deed; // The store is away, and devices are admitted without it.
+      });
       if (dispatchers.length) this.#dial(choice(dispatchers));
     } catch (error) {
       if (error instanceof IdTaken) throw error;
