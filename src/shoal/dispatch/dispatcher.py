@@ -64,7 +64,7 @@ class Dispatcher:
         self._health: dict[PoolKey, CellHealth] = {}
         self._steps, self._step_at = 0, -inf
         self._ticked_at = 0.0
-        self._timer_at = -inf  # When the last tick asked for this one.
+        self._timer_at = inf  # When the last tick asked for this one.
 
     @property
     def connections(self) -> int:
