@@ -126,3 +126,26 @@ def test_probes_look_like_the_calls_around_them():
         assert not any(row.values.tobytes() in real for real in asker.rows)
     rig.run(2)
     assert {HEADER.unpack_from(work)[3] for device in rig.devices for work in device.works} == {SUMS, PROOFS}
+
+
+def test_an_idle_holder_of_a_thin_layer_is_missed_within_seconds(rig):
+    silent, _ = rig.device(), rig.device()
+    rig.warm_up()
+    rig.run(10)
+    silent.intercept = lambda wire, frame: True
+    rig.run(5)
+    assert not as_the_market_sees(rig, silent).answering
+
+
+def test_an_idle_holder_whose_link_turns_very_slow_stays_slow_until_it_recovers(rig):
+    lagging, _ = rig.device(), rig.device()
+    rig.warm_up()
+    rig.run(10)
+    lagging.intercept = lambda wire, frame: rig.after(3.5, wire.post, frame) or True
+    rig.run(8)
+    for _ in range(30):
+        rig.run(1)
+        assert as_the_market_sees(rig, lagging).slow
+    lagging.intercept = lambda wire, frame: False
+    rig.run(6)
+    assert as_the_market_sees(rig, lagging).answering

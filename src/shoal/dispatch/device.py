@@ -46,6 +46,7 @@ class Device:
         self.called_at = now
         self.stopped_at: float | None = None  # Set while it gets no calls, for being silent.
         self.absent = False  # It has been silent for long.
+        self.lags = False  # Its last pong came too late for any call to be of use.
 
         self.forgotten: set[int] = set()  # Calls that were given up on.
         # From a random start, so that a result sent to the wrong dispatcher matches no call there.

@@ -5,6 +5,7 @@ from statistics import median
 
 from shoal.dispatch.device import Device
 from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.pool import Pool
 from shoal.dispatch.reports import Reports
 from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
@@ -14,6 +15,8 @@ HELLO_TIMEOUT_S = 15.0
 # A connection outlives its leases, so that a device that wakes learns what became of its calls.
 SILENT_TERMS, LEAST_SILENCE_S = 3, 60.0
 HEARTBEATS_TO_FORGIVE = 2
+# With fewer holders a slice, one outage can take them all. Those that are quiet for so long are then pinged.
+THIN_HOLDERS, THIN_QUIET_S = 8, 1.5
 
 
 class Rounds:
@@ -60,16 +63,23 @@ class Rounds:
     def _watch_service(self, device: Device, now: float) -> None:
         router, pace = self._router, device.pace
         listening_s = now - router.stalled_until
-        if min(now - device.heard_at, listening_s) > 1.5 * self._lessor.heartbeat_s + 1:
+        quiet_s = min(now - device.heard_at, listening_s)
+        unheard = quiet_s > 1.5 * self._lessor.heartbeat_s + 1
+        if unheard:
             device.stop(now)
+        elif quiet_s > THIN_QUIET_S and not device.lags and any(map(_is_thin, self._lessor.holders[device])):
+            if device.ping and min(now - device.ping[1], quiet_s) > router.patience_s:
+                device.stop(now)
+                device.absent = True
+            device.send_ping(now)
         if device.stopped_at is not None:
             if device.ping is None:
                 device.resume()  # One that is doubted waits for this, and so gets few calls to miss.
             elif min(now - device.stopped_at, listening_s) > self._rules.most_patience_s:
-                device.absent = True
+                device.absent = unheard or not device.lags
         if pace.measured:
             self._units_s.append(pace.unit_s)
-            device.standing.slow = pace.unit_s > router.patience_s
+            device.standing.slow = device.lags or pace.unit_s > router.patience_s
         if device.takes_calls:
             self._keep_measured(device, now)
         device.publish()
@@ -91,3 +101,7 @@ class Rounds:
             device.probes_left -= 1
             holder = next(iter(holders.values()))
             self._lessor.probe(holder, sorted(holder.slices)[: holder.pool.layer.max_pieces], now)
+
+
+def _is_thin(pool: Pool) -> bool:
+    return pool.strength < THIN_HOLDERS * len(pool.layer.slices)

@@ -124,6 +124,9 @@ class Session:
         device.pace.on_pong(now - pinged_at)
         if device.timed:
             self._router.on_pong(device, pinged_at, now)
+            device.lags = self._router.stalled_until < pinged_at < now - self._router.patience_s
+            if device.lags:  # If it only stalled, the next pong clears it.
+                device.send_ping(now)
             return
         device.pongs += 1
         if device.timed:
