@@ -40,6 +40,8 @@ class Bazaar:
         self.grants: dict[str, Grant] = {}
         self.stalled: set[str] = set()
         self.mute: set[str] = set()
+        self.links: dict[str, float] = {}  # Bytes a second, for devices whose downloads take time.
+        self.partial: dict[str, tuple[str, float]] = {}
         self.downloads = 0
         self.dispatchers = ["one", "two"]
         self.demand: list[tuple[int, str, float]] = []
@@ -57,6 +59,11 @@ class Bazaar:
     def offer(self, serving: str, **versions: Layers) -> None:
         self._offering = Offering(self._cells, versions, serving)
         self.market.follow(self._offering, self.now)
+
+    def resize(self, cells_per_layer: int) -> None:
+        versions = self._offering.versions
+        self._cells = list(cells_by_id(resize([], len(versions["a"]), cells_per_layer)))
+        self.offer("a", **versions)
 
     def join(self, prefix: str, count: int, slices: int, network: str = "home") -> list[DeviceReport]:
         devices = [volunteer(f"{prefix}{number}", slices, network) for number in range(count)]
@@ -79,8 +86,9 @@ class Bazaar:
                 for grant in grants:
                     self.grants[grant.device] = grant
                     self.devices[grant.device].granted = grant.slots
+            moving = sum(bool(device.loading) for device in self.devices.values())
             for device in self.devices.values():
-                self._act(device)
+                self._act(device, self.market.origin_bytes_per_s / max(1, moving))
 
     def holders(self, version: str = "a") -> list[int]:
         """By slot of the version: the devices that have proven it."""
@@ -92,17 +100,25 @@ class Bazaar:
         )
         return [counts[slot.key] for slot in self.market.holdings.catalogue.by_version[version]]
 
-    def _act(self, device: DeviceReport) -> None:
+    def _act(self, device: DeviceReport, origin_share: float) -> None:
         wanted = [digest for _, digest in device.granted or ()]
         if device.device not in self.mute:
             device.proven = [digest for digest in wanted if digest in device.cached]
         missing = next((digest for digest in wanted if digest not in device.cached), None)
         self.downloads += missing is not None and missing != device.loading
         device.loading = missing
-        if missing and device.device not in self.stalled:
+        if missing and device.device not in self.stalled and self._load(device, origin_share):
             kept = sorted(device.cached, key=lambda digest: digest not in wanted)
             room = max(len(wanted), device.budget_bytes // SIZE)
             device.cached, device.loading = [*kept[: room - 1], missing], None
+
+    def _load(self, device: DeviceReport, origin_share: float) -> bool:
+        if device.device not in self.links:
+            return True
+        digest, loaded = self.partial.get(device.device, ("", 0.0))
+        loaded = loaded * (digest == device.loading) + STEP_S * min(self.links[device.device], origin_share)
+        self.partial[device.device], device.loaded_bytes = (device.loading, loaded), loaded
+        return loaded >= SIZE
 
 
 def cells(device: DeviceReport) -> set[int]:

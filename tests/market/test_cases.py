@@ -15,12 +15,21 @@ def simulate(*arguments):
     return CliRunner().invoke(main, ["simulate", *map(str, arguments)])
 
 
-QUICK = ["thin-outage", "thin-wiped", "thin-shift", "thin-rollout", "cold", "cold-churn", "hoarders"]
+QUICK = ["slow-holders", "cold-crawlers", "small-rollout"]
+QUICK += ["thin-outage", "thin-wiped", "thin-shift", "thin-rollout", "cold", "cold-churn", "hoarders"]
 
 
-@pytest.mark.parametrize("name", ["herd", *(f"market/{name}" for name in QUICK)])
+@pytest.mark.parametrize("name", ["herd", "double-outage", *(f"market/{name}" for name in QUICK)])
 def test_the_market_keeps_the_limits(name):
     result = simulate(SCENARIOS / f"{name}.toml")
+    assert result.exit_code == 0, result.output
+
+
+@pytest.mark.parametrize("seed", range(5, 10))
+def test_a_drawn_case_of_each_kind_keeps_its_limits(seed, tmp_path):
+    drawn = CliRunner().invoke(main, ["family", "--market", str(seed)])
+    (tmp_path / "case.toml").write_text(drawn.output)
+    result = simulate(tmp_path / "case.toml")
     assert result.exit_code == 0, result.output
 
 

@@ -58,6 +58,8 @@ def test_a_new_leader_does_not_undo_a_move_that_only_the_device_heard_of():
 def test_a_new_leader_still_evens_out_layers_that_lose_most_holders():
     bazaar = Bazaar(layers(2, 2))
     devices = bazaar.join("gpu", 20, slices=2)
+    for device in devices:
+        device.speed = Speed(0.02, 0.001, 0.001)
     bazaar.run(8)
     bazaar.elect()
     bazaar.run(1)
@@ -65,7 +67,8 @@ def test_a_new_leader_still_evens_out_layers_that_lose_most_holders():
         device.leaving = True
         bazaar.run(0.25)
         bazaar.leave(device)
-    bazaar.run(25)
+    bazaar.waits = [(0, "a/0/0", 9.0), (0, "a/0/1", 9.0)]
+    bazaar.run(40)
     assert min(bazaar.holders()) >= 5
 
 
@@ -263,7 +266,7 @@ def test_waits_while_a_dispatcher_is_away_move_nobody_but_lasting_ones_do():
     bazaar.run(40)
     bazaar.downloads = 0
     for phone in [phone for phone in phones if phone.granted[0][0] == 0]:
-        phone.speed = Speed(0.05, 0.03, 0.03)
+        phone.speed = Speed(0.05, 0.025, 0.025)
     bazaar.waits = [(1, "a/1/0", 50.0)]
     bazaar.elect()
     for _ in range(120):
@@ -290,3 +293,39 @@ def test_a_sole_holder_is_replaced_at_once_unless_it_is_its_dispatcher_that_vani
         phones[0].answering = False
     bazaar.run(0.25)
     assert idle.granted == ([] if dispatcher_lost else phones[0].granted)
+
+
+def test_a_slice_whose_holders_are_too_slow_is_placed_again():
+    bazaar = Bazaar(layers(1, 4))
+    phones = bazaar.join("phone", 12, slices=1)
+    bazaar.run(5)
+    bazaar.market.origin_bytes_per_s = 0  # Only first copies start.
+    (idle,) = bazaar.join("idle", 1, slices=1)
+    slow = [phone for phone in phones if phone.granted == [(0, "a/0/2")]]
+    for phone in slow:
+        phone.slow, phone.answering = True, False
+    bazaar.run(1)
+    assert idle.granted == [(0, "a/0/2")]
+    assert bazaar.market.status()["slow_devices"] == 3
+    for phone in slow:
+        phone.slow, phone.answering = False, True
+    bazaar.run(1)
+    assert bazaar.market.status()["slices"][2]["holders"] == 4
+
+
+def test_no_move_relies_on_holders_whose_network_is_being_missed_one_by_one():
+    bazaar = Bazaar(layers(1, 8))
+    homes = [bazaar.join(f"home{n}-", 1, slices=1, network=f"isp{n}")[0] for n in range(6)]
+    bazaar.run(2)
+    phones = bazaar.join("phone", 40, slices=1, network="carrier")
+    bazaar.run(8)
+    before = [home.granted for home in homes]
+    bazaar.mute |= {phone.device for phone in phones}
+    bazaar.stalled |= bazaar.mute
+    # The slices that only the carrier holds are the first to be missed.
+    for phone in sorted(phones, key=lambda phone: phone.granted in before):
+        phone.answering = False
+        if int(phone.device.removeprefix("phone")) % 2:
+            bazaar.run(0.25)
+    bazaar.run(5)
+    assert [home.granted for home in homes] == before

@@ -167,3 +167,46 @@ def test_a_cold_start_waits_for_better_links_only_with_devices_that_could_be_bet
     assert not phone.granted
     bazaar.run(4)
     assert phone.granted
+
+
+def test_devices_of_one_size_overlap_in_many_ways_and_hold_each_slice_equally_often():
+    bazaar = Bazaar(layers(2, 16))
+    gpus = bazaar.join("gpu", 32, slices=9)
+    bazaar.run(8)
+    assert all(len(gpu.granted) == 9 and len(cells(gpu)) == 1 for gpu in gpus)
+    assert len({frozenset(gpu.granted) for gpu in gpus}) == 32
+    assert bazaar.holders() == pytest.approx([9] * 32, abs=1)
+
+
+def test_free_room_goes_to_slices_in_proportion_to_their_demand():
+    bazaar = Bazaar(layers(1, 4))
+    bazaar.demand = [(0, f"a/0/{place}", pieces) for place, pieces in enumerate([0.4, 0.2, 0.2, 0.2])]
+    bazaar.run(5)
+    bazaar.join("phone", 100, slices=1)
+    bazaar.run(5)
+    assert bazaar.holders() == pytest.approx([40, 20, 20, 20], abs=1)
+
+
+def test_waits_that_every_slice_shares_move_nobody():
+    bazaar = Bazaar(layers(2, 4))
+    bazaar.join("laptop", 40, slices=2)
+    bazaar.run(8)
+    bazaar.downloads = 0
+    slices = [info for layer in layers(2, 4) for info in layer]
+    bazaar.demand = [(info.layer, info.hash, 20 if info.first_expert else 60) for info in slices]
+    bazaar.waits = [(info.layer, info.hash, 30.0) for info in slices]
+    bazaar.run(90)
+    assert bazaar.downloads == 0
+
+
+def test_holders_are_dealt_over_new_cells_and_merged_again_without_downloads():
+    bazaar = Bazaar(layers(2, 4))
+    bazaar.join("phone", 48, slices=1)
+    bazaar.join("gpu", 8, slices=4)
+    bazaar.run(8)
+    bazaar.downloads = 0
+    for cells_per_layer, holders in [(2, 5), (1, 10)]:
+        bazaar.resize(cells_per_layer)
+        bazaar.run(20)
+        assert bazaar.holders() == pytest.approx([holders] * 8 * cells_per_layer, abs=1)
+    assert bazaar.downloads == 0

@@ -99,3 +99,22 @@ def test_a_change_of_version_reaches_a_large_fleet_a_round_at_a_time(monkeypatch
         assert sum(digest.startswith("a") for phone in phones for _, digest in phone.granted) == still_old
     bazaar.run(5)
     assert min(bazaar.holders("b")) >= 3
+
+
+def test_a_rollout_that_waits_says_why():
+    bazaar = Bazaar(OLD)
+    bazaar.join("phone", 12, slices=1)
+    bazaar.run(5)
+    assert bazaar.market.status()["rollout_wait"] == ""
+    bazaar.offer("a", a=OLD, b=layers(2, 4, "b"))
+    bazaar.run(20)
+    assert bazaar.market.status()["rollout_wait"] == (
+        "4 of 8 new slices have no holder; no device has room for them beside the serving version"
+    )
+    bazaar.stalled |= {phone.device for phone in bazaar.join("late", 4, slices=1)}
+    bazaar.run(2)
+    assert "4 downloads of them are running" in bazaar.market.status()["rollout_wait"]
+    bazaar.stalled.clear()
+    bazaar.run(5)
+    assert bazaar.market.status()["rollout_wait"] == ""
+    assert bazaar.market.carries("b")

@@ -42,9 +42,10 @@ class Allocator:
         # While a network returns, slices look scarcer than they are about to be.
         thawed = now >= self._roster.frozen_until
         self.volunteers.requeue(now, len(self._roster.devices))
+        review_is_due = self._review_is_due(now)
         if not thawed:
             self.volunteers.forget_moves()
-        elif self._review_is_due(now):
+        elif review_is_due:
             self._review(now)
         if now >= self._made_way_at + MAKE_WAY_S and not holdings.roomy:
             self._made_way_at = now
@@ -53,7 +54,7 @@ class Allocator:
         self._unsupplied = holdings.book.unsupplied
 
     def _review_is_due(self, now: float) -> bool:
-        if self._holdings.book.unsupplied > self._unsupplied:
+        if self._roster.steady_networks(now) or self._holdings.book.unsupplied > self._unsupplied:
             return True
         return not self.busy and now >= self._reviewed_at + (CALM_REVIEW_S if self.calm else REVIEW_S)
 
@@ -67,7 +68,7 @@ class Allocator:
             self._ceiling()
         ):
             review.find_movers(holdings, volunteers, list(self._roster.devices.values()), self._samples)
-        if not volunteers and holdings.downloads.admits(0.0):
+        if not volunteers and holdings.downloads.admits(holdings.rules.urgent_price):
             for device, cell in review.emigrants(holdings):
                 self._emigrate(device, cell, now)
 
@@ -103,7 +104,7 @@ class Allocator:
         dearest = float(holdings.book.prices(None).max())
         return (
             max(dearest, holdings.rules.urgent_price)
-            if holdings.downloads.late or holdings.book.limited
+            if holdings.downloads.late or holdings.book.waits
             else dearest
         )
 
@@ -151,7 +152,7 @@ class Allocator:
     def _admits(self, price: float, thawed: bool) -> bool:
         """Of free room. While chats wait for capacity, all of it is urgent."""
         holdings = self._holdings
-        if holdings.book.limited:
+        if holdings.book.waits:
             price = max(price, holdings.rules.urgent_price)
         return holdings.downloads.admits(price if thawed or is_first_copy(price) else 0.0)
 

@@ -11,7 +11,6 @@ so holders move for load only while there is a *bottleneck*: a slot that dispatc
 """
 
 import math
-import statistics
 from collections import Counter
 
 import numpy as np
@@ -20,6 +19,7 @@ from numpy.typing import NDArray
 from shoal.market.catalogue import RETIRED, Catalogue, Slot
 from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Network, Standing
 from shoal.market.rules import Rules
+from shoal.market.waits import Waits
 
 FIRST_COPY = 1e9
 RESERVE_WEIGHT = 1e8  # Takes the place of `risk_weight`, to outbid any load.
@@ -27,6 +27,8 @@ ENOUGH_HOLDERS = 3  # With fewer, a hedge and its hedge have nowhere to go.
 MAX_UTILISATION = 1000.0
 IDLE_DEMAND = 0.01  # Keeps holders even before the first chat.
 MISJUDGED = 1.25  # A slot that seems this much fuller than a bottleneck, and does not wait, is not.
+NEARLY_FULL = 0.8
+INHERITED_LOAD = 0.7  # A new leader measures afresh, which tips moves that its predecessor just declined.
 DEMAND_MEMORY_S = 300.0
 SIZE_CLASSES = 18
 RISKLESS_HOLDERS = 32
@@ -40,10 +42,12 @@ class Book:
     def __init__(self, catalogue: Catalogue, rules: Rules) -> None:
         self._rules = rules
         self.coming = 0
+        self.inherited = False  # From another leader, who alone knew which holders are away.
         self.falling = False  # Whether any network is.
         self.rollout_holders = 1  # What each new slice needs before its version serves.
         self._reserve = 0
-        self._usual_demand = self._waited_s = 0.0
+        self.waits = Waits(rules)
+        self._usual_demand = 0.0
         self._weight = [rules.same_network**depth for depth in range(MAX_DEPTH)] + [0.0]
         self._independence = np.cumsum([0.0, *self._weight]).tolist()
         self._relief = 1 - 10.0 ** -np.array(self._weight)
@@ -54,9 +58,11 @@ class Book:
         """Slots carry their own supply, so only the prices are posted anew."""
         self.catalogue, size = catalogue, len(catalogue.slots)
         self.holders_by_size = catalogue.carried(self.holders_by_size)
+        self.waits.forget()
         self.risk: Prices = np.zeros(size)
         self.load: Prices = np.zeros(size)
         self.few: Mask = np.ones(size, dtype=bool)
+        self._paired: Mask = np.zeros(size, dtype=bool)
         self._one_network: Mask = np.zeros(size, dtype=bool)
         self.repost()
 
@@ -79,15 +85,12 @@ class Book:
 
     def measure(self, elapsed_s: float, window_s: float, waits_count: bool) -> None:
         """Fold in what dispatchers have reported in the last `elapsed_s`."""
-        slots, rules = self.catalogue.slots, self._rules
+        slots = self.catalogue.slots
         weight = min(1.0, elapsed_s / window_s)
-        median_wait = statistics.median([slot.wait for slot in slots] or [0.0])
-        long_wait = max(rules.wait_round_trips, rules.wait_over_median * median_wait)
         for slot in slots:
             slot.measured_demand += weight * (slot.asked / elapsed_s - slot.measured_demand)
-            waits = waits_count and slot.wait > long_wait
-            slot.waited_s = slot.waited_s + elapsed_s if waits else min(slot.waited_s, rules.wait_s) / 2
-            slot.asked = slot.wait = 0.0
+            slot.asked = 0.0
+        self.waits.measure(self.catalogue, elapsed_s, waits_count)
         self._usual_demand *= math.exp(-elapsed_s / DEMAND_MEMORY_S)
         self.repost()
 
@@ -95,9 +98,8 @@ class Book:
         slots, rules = self.catalogue.slots, self._rules
         mean_demand = sum(slot.measured_demand for slot in slots) / self.catalogue.version_slots
         self._usual_demand = max(self._usual_demand, mean_demand)
-        self._waited_s = max((slot.waited_s for slot in slots), default=0.0)
         # A bottleneck slows the chats, so they ask for less than they want.
-        unmet = self._usual_demand / mean_demand if self.limited and mean_demand else 1.0
+        unmet = self._usual_demand / mean_demand if self.waits.slots and mean_demand else 1.0
         mean_holders = sum(slot.present for slot in slots) / max(1, len(slots))
         self._reserve = min(ENOUGH_HOLDERS, int(rules.reserve_share * mean_holders))
         self.rollout_holders = max(1, min(ENOUGH_HOLDERS, int(mean_holders - 0.5)))
@@ -105,29 +107,29 @@ class Book:
             floor = 1.0 if slot.filling else 0.0 if slot.draining else rules.demand_floor
             slot.demand = unmet * max(slot.measured_demand, floor * max(mean_demand, IDLE_DEMAND))
             self._post(slot)
-        self.pressure = self._find_pressure(unmet)
+        self._find_pressure(unmet)
         self.demand = np.array([slot.demand for slot in slots])
         self.incoming: Mask = np.array([slot.incoming for slot in slots], dtype=bool)
-
-    @property
-    def limited(self) -> bool:
-        """Whether some slot is a bottleneck."""
-        return self._waited_s >= self._rules.wait_s
 
     @property
     def unsupplied(self) -> int:
         """Slots that requests need, with no holder and none on the way."""
         return int(np.count_nonzero(self.risk == FIRST_COPY))
 
-    def prices(self, network: Network | None, load_share: Prices | float = 1.0) -> Prices:
-        """By slot, for a device on this network. On a network of its own, it is offered the most."""
-        relief = self._relief.take(network.holders, mode="clip") if network else self._relief[0]
-        prices: Prices = relief * self.risk + self.load * load_share
-        return prices
+    def prices(self, network: Network | None) -> Prices:
+        """By slot, for free room on this network. On a network of its own, a device is offered the most."""
+        return self._risk_prices(network) + self.load
 
     def moving_prices(self, network: Network | None, for_rollout: bool) -> Prices:
         """For a holder of another slot. One that a rollout will take away would be replaced anyway."""
-        return self.prices(network, np.maximum(self.pressure, self.incoming * for_rollout))
+        load = self.load * self._pressure * (INHERITED_LOAD if self.inherited else 1.0)
+        load[load < self._least_pressure] = 0.0
+        if for_rollout:
+            load[self.incoming] = self.load[self.incoming]
+        risk = self._risk_prices(network)
+        if self.inherited:
+            risk[self._paired & ~self.incoming] = 0.0
+        return risk + load
 
     def scarce(self, network: Network) -> Mask:
         """By slot: whether it is worth a device's holding slices of two layers."""
@@ -148,35 +150,45 @@ class Book:
         slot = holding.slot
         if holding.standing is not LIVE:
             return self.risk.item(slot.index) + self.load.item(slot.index) if slot.live else math.inf
-        if len(slot.live) < 2:
-            return math.inf
-        if self.falling and all(other is device or other.network.falling for other in slot.live):
+        others = len(slot.live) - 1
+        if self.falling:
+            others = sum(holder is not device and not holder.network.falling for holder in slot.live)
+        if not others:
             return math.inf
         value = self._load_price(slot.demand, slot.live_capacity - holding.capacity)
-        if len(slot.live) < RISKLESS_HOLDERS or slot.networks < ENOUGH_HOLDERS * 2:
-            if len(slot.live) == slot.present:
+        if others < RISKLESS_HOLDERS or slot.networks < ENOUGH_HOLDERS * 2:
+            if len(slot.live) == slot.present and not self.falling:
                 depth = device.network.holders.item(slot.index) - 1
                 independence = slot.independence - self._weight[min(depth, MAX_DEPTH)]
             else:
-                others = Counter([holder.network for holder in slot.live if holder is not device])
-                depth = others[device.network]
-                independence = sum([self._independence[min(n, MAX_DEPTH)] for n in others.values()])
+                networks = Counter([holder.network for holder in slot.live if holder is not device])
+                depth = networks[device.network]
+                counts = [count for network, count in networks.items() if not network.falling]
+                independence = sum([self._independence[min(count, MAX_DEPTH)] for count in counts])
             relief = self._relief.item(min(depth, MAX_DEPTH))
-            value += self._risk_price(slot, len(slot.live) - 1, independence) * relief
+            value += self._risk_price(slot, others, independence) * relief
         return value
 
-    def _find_pressure(self, unmet: float) -> Prices:
-        """By slot, the share of its price for load that holders of other slots are offered.
+    def _risk_prices(self, network: Network | None) -> Prices:
+        relief = self._relief.take(network.holders, mode="clip") if network else self._relief[0]
+        prices: Prices = relief * self.risk
+        return prices
 
-        A bottleneck is truly full, which corrects the estimates. It also slows every chat, and so hides
-        the slots that would be next.
+    def _find_pressure(self, unmet: float) -> None:
+        """Sets the share of each slot's price for load that holders of other slots are offered.
+
+        A bottleneck is truly full, which corrects the estimates. It also slows every chat, and so hides the
+        slots that would be next: those that are nearly as full, and fuller than the fleet as a whole.
         """
-        slots = self.catalogue.slots
-        if not self.limited:
-            return np.zeros(len(slots))
-        seeming = np.array([_utilisation(slot.demand / unmet, slot.live_capacity) for slot in slots])
-        full = seeming[[slot.waited_s >= self._rules.wait_s for slot in slots]].max()
-        return np.where(seeming <= MISJUDGED * full, 1 / max(1.0, full) ** 2, 0.0)
+        slots, rules = self.catalogue.slots, self._rules
+        self._pressure, self._least_pressure = np.zeros(len(slots)), 0.0
+        if self.waits.slots:
+            seeming = np.array([_utilisation(slot.demand / unmet, slot.live_capacity) for slot in slots])
+            full = max(seeming[slot.index] for slot in self.waits.slots)
+            self._pressure[seeming <= MISJUDGED * full] = 1 / max(1.0, full) ** 2
+            mean = _utilisation(sum(slot.demand for slot in slots), sum(slot.capacity for slot in slots))
+            nearly_full = min(NEARLY_FULL, math.sqrt(rules.move_gain) * mean / max(1.0, full))
+            self._least_pressure = rules.load_weight * nearly_full**2
 
     def _count(self, device: Device, slot: Slot, standing: Standing, capacity: float, sign: int) -> None:
         if standing is AWAY:
@@ -212,12 +224,13 @@ class Book:
             holders += slot.away
             independence += 1
             networks += 1
-        if slot.live and self._waited_s < self._rules.patience_s:
+        if slot.live and self.waits.longest_s < self._rules.patience_s:
             capacity += slot.away_capacity
         missing = not holders and not slot.filling
         self.risk[index] = FIRST_COPY if missing else self._risk_price(slot, holders, independence)
         self.load[index] = self._load_price(slot.demand, capacity)
         self.few[index] = holders < ENOUGH_HOLDERS
+        self._paired[index] = slot.present >= 2
         self._one_network[index] = networks == 1
 
     def _risk_price(self, slot: Slot, holders: int, independence: float) -> float:

@@ -58,7 +58,6 @@ class Slot:
     measured_demand: float = 0.0
     demand: float = 0.0  # What the price assumes.
     wait: float = 0.0  # The longest since the last repricing, in round trips.
-    waited_s: float = 0.0  # For how long its work has waited far longer than that of other slots.
 
 
 class Catalogue:

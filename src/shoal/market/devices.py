@@ -40,6 +40,7 @@ class Network:
     newcomers_loading: int = 0
     strikes: float = 0.0  # Newcomers that took a slice and never served it. Decays.
     losses: float = 0.0  # Members that have just gone silent. Decays.
+    lost_at: float = 0.0
     falling: bool = False  # So many have that the others, not yet missed, may be gone too.
 
     def distrusted(self, free_strikes: float) -> bool:
@@ -89,7 +90,7 @@ class Device:
     struck: bool = False
     stalled: bool = False
     link_bytes_per_s: float = 0.0  # 0 until a download has run at the pace of its own link.
-    slow_link: bool = False  # Clearly slower than others of its size.
+    slow_link: bool = False  # Several times slower than most of the smallest devices.
     queued: Network | None = None  # The network under which it waits for a download.
     absent_since: float | None = None
     excused_until: float = 0.0

@@ -10,11 +10,13 @@ from dataclasses import dataclass, field
 from shoal.market.book import is_first_copy
 from shoal.market.catalogue import Slot
 from shoal.market.devices import COMING, Device, Holding
-from shoal.market.links import QUICK_S, Link, Links
+from shoal.market.links import QUICK_S, Links
 from shoal.market.rules import Rules
 
-SAMPLES, SAMPLE_S = 4, 0.9
-SATURATED_SHARE, SATURATION_MEMORY_S = 0.93, 8.0
+SAMPLES, SAMPLE_S = 3, 0.9
+SATURATED_SHARE = 0.93
+ECHO_S = 1.0  # Until a pause has reached its device.
+CRAWL_FACTOR = 3.0
 MAX_RUNNING = 4000
 OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances, the origin is to blame.
 OUTAGE_MEMORY_S = 120.0
@@ -29,6 +31,7 @@ class Download:
     samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=SAMPLES))
     bytes_per_s: float | None = None  # None until measured.
     claim: float = 0.0  # The bytes a second that it would take from an origin with room.
+    held_back: bool = False  # The origin sets its pace, not its link.
     first: bool = False  # Requests are waiting for it.
 
     @property
@@ -42,23 +45,23 @@ class Downloads:
         self.running: dict[Device, Download] = {}  # The paused ones too.
         self.late: dict[Slot, float] = {}  # Awaited slots that a good link could fill sooner: seconds to go.
         self.measured_bytes_per_s = 0.0
+        self.paused = 0
         self.origin_down = False
         self._rules, self._links = rules, Links()
         self._claimed = 0.0
         self._firsts = 0
-        self._fair_share = math.inf  # What one download gets, while the origin is full.
+        self._top_rate = math.inf  # What the origin held a download to, when it was last full.
+        self._fair_share = math.inf  # What one more awaited download would get.
         self._advanced_at = 0.0
         self._saturated_at = -math.inf
-
-    @property
-    def paused(self) -> int:
-        return sum(download.holding.paused for download in self.running.values())
 
     def admits(self, price: float) -> bool:
         if self.origin_down or is_first_copy(price):
             return not self.origin_down
         share = self._rules.urgent_share if price >= self._rules.urgent_price else self._rules.spare_share
-        return len(self.running) < MAX_RUNNING and self._claimed < share * self.origin_bytes_per_s
+        if self.paused or len(self.running) >= MAX_RUNNING:
+            return False
+        return self._claimed < share * self.origin_bytes_per_s
 
     def overtakes(self, device: Device) -> list[tuple[Slot, float]]:
         """The late slots that this device would fill clearly sooner, with their seconds to go."""
@@ -93,8 +96,12 @@ class Downloads:
         """Pauses what would slow a first copy, and resumes what fits again. Returns the devices affected."""
         room = self._rules.urgent_share * self.origin_bytes_per_s
         affected = []
-        if self._firsts and self._claimed > self.origin_bytes_per_s:
-            others = [pair for pair in self.running.items() if pair[1].claim and not pair[1].first]
+        others = [pair for pair in self.running.items() if pair[1].claim and not pair[1].first]
+        if others and self._firsts and self._claimed > self.origin_bytes_per_s:
+            self._saturated_at, self._top_rate = (
+                now + ECHO_S,
+                self.origin_bytes_per_s / (len(self.running) - self.paused),
+            )
             for device, download in sorted(others, key=lambda pair: -pair[1].left_bytes):
                 if self._claimed > room:
                     self._set_paused(device, download, True, now)
@@ -118,6 +125,7 @@ class Downloads:
         late = self.late.pop(slot, None) is not None
         download.first = not slot.live and not slot.filling and (late or not slot.present)
         self._firsts += download.first
+        self.paused += download.holding.paused
         self._book(device, download)
 
     def _advance(self, download: Download, loaded_bytes: int, now: float) -> None:
@@ -134,15 +142,17 @@ class Downloads:
         del self.running[device]
         self._claimed -= download.claim
         self._firsts -= download.first
+        self.paused -= download.holding.paused
         device.network.newcomers_loading -= download.newcomer
         device.stalled = False
         if download.holding.cached:
             self._advanced_at = now
             if download.bytes_per_s is None and not roomy:  # It was too quick to be measured.
                 took_s = max(QUICK_S, now - download.advanced_at)
-                self._links.note(device, Link(download.holding.slot.info.size_bytes / took_s, False))
+                self._links.note(device, download.holding.slot.info.size_bytes / took_s, exact=False)
 
     def _set_paused(self, device: Device, download: Download, paused: bool, now: float) -> None:
+        self.paused += paused - download.holding.paused
         download.holding.paused = paused
         download.advanced_at, download.bytes_per_s = now, None
         download.samples.clear()
@@ -154,13 +164,19 @@ class Downloads:
         download.claim = claim
 
     def _link_claim(self, device: Device, download: Download) -> float:
-        link = self._links.guess(device)
-        guess = link.bytes_per_s if link.exact else download.holding.slot.info.size_bytes / QUICK_S
+        guess = self._links.guess(device) or download.holding.slot.info.size_bytes / QUICK_S
         return max(guess, download.bytes_per_s or 0.0)
 
     def _pace(self, device: Device) -> float:
         """Of a download that the device began now. 0 if nothing is known."""
-        return min(self._fair_share, self._links.guess(device).bytes_per_s)
+        return min(self._fair_share, self._links.guess(device))
+
+    def _expected_pace(self, device: Device, download: Download) -> float:
+        if download.holding.paused:  # It takes over from a running one only if clearly better.
+            return self._pace(device) / self._rules.late_factor
+        if download.bytes_per_s is None or download.held_back:
+            return self._pace(device)
+        return download.bytes_per_s
 
     def _find_stalled(self, now: float) -> list[Device]:
         stall_s = self._rules.stall_s
@@ -182,23 +198,24 @@ class Downloads:
     def _measure(self, now: float) -> None:
         rates = {device: d.bytes_per_s for device, d in self.running.items() if d.bytes_per_s}
         self.measured_bytes_per_s = sum(rates.values())
-        moving = sum(bool(download.claim) for download in self.running.values())
-        if (
-            rates
-            and self.measured_bytes_per_s * moving / len(rates) >= SATURATED_SHARE * self.origin_bytes_per_s
-        ):
-            self._saturated_at, self._fair_share = now, sorted(rates.values())[len(rates) * 3 // 4]
-        elif now > self._saturated_at + SATURATION_MEMORY_S:
-            self._fair_share = math.inf
+        mean = self.measured_bytes_per_s / max(1, len(rates))
+        load = sum(download.bytes_per_s or min(mean, download.claim) for download in self.running.values())
+        if rates and load >= SATURATED_SHARE * self.origin_bytes_per_s:
+            self._saturated_at = max(now, self._saturated_at)
+            self._top_rate = sorted(rates.values())[len(rates) * 9 // 10]
+        late_factor = self._rules.late_factor
         for device, rate in rates.items():
-            held_back = rate * self._rules.late_factor > self._fair_share
-            self._links.note(device, Link(rate, exact=not held_back))
+            download = self.running[device]
+            crowded = download.samples[0][0] <= self._saturated_at
+            download.held_back = crowded and rate * late_factor >= self._top_rate
+            self._links.note(device, rate, exact=not download.held_back)
         self._links.review()
         for device, download in self.running.items():
             self._book(device, download)
-            if device.link_bytes_per_s:
-                good = self._links.good(device).bytes_per_s
-                device.slow_link = device.link_bytes_per_s * self._rules.late_factor < good
+            device.slow_link = 0 < device.link_bytes_per_s * CRAWL_FACTOR < self._links.modest_bytes_per_s
+        firsts = [download.claim for download in self.running.values() if download.first]
+        others = [download.claim for download in self.running.values()]
+        self._fair_share = _fair_share(self.origin_bytes_per_s, firsts or others)
 
     def _find_late(self, rollout_holders: int) -> None:
         """Of a slot's downloads, only as many are awaited as it lacks holders: those that will end first."""
@@ -209,7 +226,7 @@ class Downloads:
             if download.holding.standing is COMING and len(slot.live) < (
                 rollout_holders if slot.filling else 1
             ):
-                pace = download.bytes_per_s or self._pace(device)
+                pace = self._expected_pace(device, download)
                 racing[slot].append((download.left_bytes / pace if pace else 0.0, download))
         best_pace = min(self._fair_share, self._links.best_bytes_per_s) / self._rules.late_factor
         self.late = {}
@@ -224,3 +241,13 @@ class Downloads:
                 if slot.info.size_bytes < best_pace * left_s:
                     self.late[slot] = left_s
         self._firsts = sum(download.first for download in self.running.values())
+
+
+def _fair_share(supply: float, claims: list[float]) -> float:
+    """What a download without a limit of its own would get beside these."""
+    sharers = len(claims) + 1
+    for claim in sorted(claims):
+        if claim * sharers > supply:
+            break
+        supply, sharers = supply - claim, sharers - 1
+    return supply / sharers

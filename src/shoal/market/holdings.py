@@ -22,6 +22,7 @@ class Holdings:
         self.downloads = Downloads(rules)
         self.changed: dict[Device, None] = {}  # Devices whose grant must be sent.
         self.edits = 0  # Rises with every slot that is granted or taken back.
+        self._inherited_at: float | None = None
         self.struck: list[Device] = []  # Newcomers that have just failed to deliver.
         self.spanning: dict[Device, None] = {}  # Devices that were given a slice away from home.
         self._typical_pieces_per_s = UNMEASURED_PIECES_PER_S
@@ -40,6 +41,14 @@ class Holdings:
     def roomy(self) -> bool:
         """Whether the origin is so fast that a device may be given all its slices at once."""
         return self.catalogue.model_bytes <= QUICK_S * self.downloads.origin_bytes_per_s
+
+    def inherit(self, now: float) -> None:
+        """A device was found at work under an earlier leader's grant."""
+        if self._inherited_at is None:
+            self._inherited_at, self.book.inherited = now, True
+
+    def tick(self, now: float) -> None:
+        self.book.inherited = self._inherited_at is not None and now < self._inherited_at + self.rules.grace_s
 
     def settle(self, device: Device, cell: int | None) -> None:
         """Give the device a new home, or none."""
@@ -122,6 +131,8 @@ class Holdings:
             return NONE
         if holding.cached:
             self.wake(device, holding.prove_by)
+        elif device.slow_link and holding.slot.live:  # A first copy is overtaken instead.
+            return NONE
         if not device.trusted and device.network.distrusted(self.rules.free_strikes):
             return NONE
         return COMING

@@ -1,47 +1,67 @@
 """What downloads have shown of the devices' links, so that an untried device's can be guessed."""
 
-from collections import defaultdict
 from typing import NamedTuple
 
 from shoal.market.devices import Device
 
 QUICK_S = 2.0  # No download is taken to be quicker than this.
-REMEMBERED = 64  # Devices of each size.
+UNSEEN_HEADROOM = 2.0  # What a link is taken to have, over the pace to which the origin held it.
+SAME_PACE = 0.9
+REMEMBERED, TELLING = 32, 3  # Devices of one kind.
+MAX_KINDS = 4096
+
+_Kind = tuple[int, str | None]  # A size class, and a network or any.
 
 
-class Link(NamedTuple):
+class _Link(NamedTuple):
     bytes_per_s: float
     exact: bool  # If not, the origin set the pace, and the link is at least this fast.
 
 
 class Links:
     def __init__(self) -> None:
-        self._seen: dict[int, dict[str, Link]] = defaultdict(dict)
-        self._good: dict[int, Link] = {}
+        self.best_bytes_per_s = self.modest_bytes_per_s = (
+            0.0  # The guesses for the best and the smallest kind.
+        )
+        self._seen: dict[_Kind, dict[str, _Link]] = {}
+        self._guesses: dict[_Kind, float] = {}
+        self._changed: set[_Kind] = set()
 
-    def note(self, device: Device, link: Link) -> None:
-        if link.exact:
-            device.link_bytes_per_s = link.bytes_per_s
+    def note(self, device: Device, bytes_per_s: float, exact: bool) -> None:
+        if exact:
+            device.link_bytes_per_s = bytes_per_s
         elif device.link_bytes_per_s:
             return
-        seen = self._seen[device.size_class]
-        seen[device.id] = link
-        if len(seen) > REMEMBERED:
-            del seen[next(iter(seen))]
+        for kind in ((device.size_class, None), (device.size_class, device.network.name)):
+            if kind in self._seen or len(self._seen) < MAX_KINDS:
+                seen = self._seen.setdefault(kind, {})
+                if device.id not in seen and len(seen) == REMEMBERED:
+                    del seen[next(iter(seen))]
+                seen[device.id] = _Link(bytes_per_s, exact)
+                self._changed.add(kind)
 
     def review(self) -> None:
-        """Slow links stay in view for longer than fast ones, so the upper quartile is the better guess."""
-        self._good = {size: sorted(seen.values())[len(seen) * 3 // 4] for size, seen in self._seen.items()}
+        for kind in self._changed:
+            if kind[1] is None or len(self._seen[kind]) >= TELLING:
+                self._guesses[kind] = _guess(sorted(self._seen[kind].values()))
+        self._changed.clear()
+        self.best_bytes_per_s = max(self._guesses.values(), default=0.0)
+        sizes = [size for size, network in self._guesses if network is None]
+        self.modest_bytes_per_s = self._guesses[min(sizes), None] if sizes else 0.0
 
-    def guess(self, device: Device) -> Link:
-        return Link(device.link_bytes_per_s, True) if device.link_bytes_per_s else self.good(device)
+    def guess(self, device: Device) -> float:
+        """Its own link, or that of its kind. 0 if no download has been measured."""
+        guesses, size = self._guesses, device.size_class
+        return (
+            device.link_bytes_per_s
+            or guesses.get((size, device.network.name))
+            or guesses.get((size, None))
+            or self.modest_bytes_per_s
+        )
 
-    def good(self, device: Device) -> Link:
-        """For a device of its size."""
-        if link := self._good.get(device.size_class):
-            return link
-        return Link(min((link.bytes_per_s for link in self._good.values()), default=0.0), False)
 
-    @property
-    def best_bytes_per_s(self) -> float:
-        return max((link.bytes_per_s for link in self._good.values()), default=0.0)
+def _guess(links: list[_Link]) -> float:
+    """The upper quartile, since a guess that is too low crowds the origin."""
+    rate = links[len(links) * 3 // 4].bytes_per_s
+    confirmed = any(link.exact and link.bytes_per_s >= SAME_PACE * rate for link in links)
+    return rate if confirmed else UNSEEN_HEADROOM * rate

@@ -69,6 +69,7 @@ class Market:
 
     def lose(self, dispatcher: str, now: float) -> None:
         self.roster.lose(dispatcher, now)
+        self.doubt_loads(now)
 
     def doubt_loads(self, now: float) -> None:
         """A dispatcher or a slice is missing, so work waits for reasons that no move would mend."""
@@ -134,6 +135,7 @@ class Market:
             self.doubt_loads(now)
         window_s = min(rules.demand_window_s, now - self._opened_at)
         holdings.book.measure(elapsed_s, window_s, waits_count=now > self._doubted_at + rules.doubt_s)
+        holdings.tick(now)
         self.roster.tick(elapsed_s)
         for device in holdings.downloads.judge(now, holdings.book.rollout_holders):
             holdings.recount(device, now)

@@ -12,6 +12,7 @@ def recall(holdings: Holdings, device: Device, now: float) -> None:
     """Give a device without a home its last grant, or else what it has."""
     catalogue = holdings.catalogue
     if slots := _inherited(catalogue, device):
+        holdings.inherit(now)
         _settle_among(holdings, device, slots)
     else:
         at_hand = [*device.cached, device.loading] if device.loading else device.cached

@@ -62,18 +62,21 @@ def bring_home(holdings: Holdings, volunteers: Volunteers, now: float) -> None:
 
 
 def emigrants(holdings: Holdings) -> Iterator[tuple[Device, int]]:
-    """Of each size, a device that a crowded cell can spare, and the cell that has clearly fewer."""
-    catalogue, spread = holdings.catalogue, holdings.spread
-    for size_class in range(2, catalogue.layer_slices.bit_length() + 1):
-        counts = sorted((spread.residents(cell, size_class), cell) for cell in catalogue.by_cell)
-        (fewest, target), (most, source) = counts[0], counts[-1]
-        if most <= holdings.rules.crowded_cell * (fewest + 1):
-            continue
-        residents = (device for slot in catalogue.by_cell[source] for device in list(slot.live))
-        for device in residents:
-            if (device.size_class, device.cell) == (size_class, source) and _spare(holdings, device):
-                yield device, target
-                break
+    """For each cell that is waited for, the fastest device that the strongest cell can spare."""
+    by_cell, waits = holdings.catalogue.by_cell, holdings.book.waits
+    for target in waits.cells:
+        capacity = {
+            cell: sum(slot.capacity + slot.away_capacity for slot in slots) for cell, slots in by_cell.items()
+        }
+        source, gain = max(capacity, key=capacity.__getitem__), holdings.rules.cell_gain
+        most = (capacity[source] - gain * capacity[target]) / (1 + gain)
+        residents = {
+            device: None for slot in by_cell[source] for device in slot.live if device.cell == source
+        }
+        fitting = [device for device in residents if 0 < device.pieces_per_s <= most]
+        fitting.sort(key=lambda device: -device.pieces_per_s)
+        if device := next((device for device in fitting if _spare(holdings, device)), None):
+            yield device, target
 
 
 def _steady(device: Device) -> bool:
@@ -82,5 +85,7 @@ def _steady(device: Device) -> bool:
 
 def _spare(holdings: Holdings, device: Device) -> bool:
     slots = [holding.slot for holding in device.holdings.values()]
-    needed = any(holdings.book.scarce_without(device, slot) or slot.waited_s > 1 for slot in slots)
+    needed = any(
+        holdings.book.scarce_without(device, slot) or holdings.book.waits.lasted_s(slot) for slot in slots
+    )
     return _steady(device) and not needed

@@ -12,8 +12,8 @@ BAR_ECHO_S = 2.0  # A bar that we spread is reported back, a little later; that 
 STRIKE_MEMORY_S = 900.0
 RETURN_WINDOW_S = 5.0
 RETURNING_SHARE = 0.03
-LOSS_WINDOW_S = 1.0
-FALLING_SHARE, FALLING_DEVICES = 0.05, 3
+LOSS_WINDOW_S = 0.75
+FALLING_SHARE, FALLING_DEVICES = 0.02, 2
 
 
 class Roster:
@@ -21,11 +21,11 @@ class Roster:
         self.devices: dict[str, Device] = {}
         self.networks: dict[str, Network] = {}
         self.unread: dict[Device, None] = {}  # Devices with news that `read` has not seen.
-        self.frozen_until = -math.inf
+        self.frozen_until = self._frozen_since = -math.inf
         self._holdings, self._rules = holdings, holdings.rules
         self._by_dispatcher: dict[str, dict[Device, None]] = {}
         self._struck_networks: dict[Network, None] = {}
-        self._losing_networks: dict[Network, None] = {}
+        self._falling_until: dict[Network, float] = {}
         self._returns = 0.0
 
     def hear(self, dispatcher: str, report: Report, now: float) -> None:
@@ -72,23 +72,26 @@ class Roster:
             self._check_holdings(device, now)
         else:
             if was_present and device.reports:
-                self._count_loss(device.network)
+                self._count_loss(device.network, now)
             self._miss(device, now)
 
     def tick(self, elapsed_s: float) -> None:
         self._returns *= math.exp(-elapsed_s / RETURN_WINDOW_S)
-        for network in list(self._losing_networks):
-            network.falling = _is_falling(network)
-            network.losses *= math.exp(-elapsed_s / LOSS_WINDOW_S)
-            if network.losses < 0.5 and not network.falling:
-                del self._losing_networks[network]
-        self._holdings.book.falling = any(network.falling for network in self._losing_networks)
         for network in list(self._struck_networks):
             network.strikes *= math.exp(-elapsed_s / STRIKE_MEMORY_S)
             if network.strikes < 0.5:
                 network.strikes = 0.0
                 del self._struck_networks[network]
                 self._forget_if_empty(network)
+
+    def steady_networks(self, now: float) -> bool:
+        """Returns whether a network has just stopped falling."""
+        steadied = [network for network, until in self._falling_until.items() if now >= until]
+        for network in steadied:
+            network.falling = False
+            del self._falling_until[network]
+        self._holdings.book.falling = bool(self._falling_until)
+        return bool(steadied)
 
     def charge_strikes(self) -> None:
         for device in self._holdings.struck:
@@ -120,10 +123,8 @@ class Roster:
         )
         if device.cached and was_away:
             self._returns += 1
-            # A thaw as long as the freeze follows it, so that flapping devices cannot stop moves for good.
-            many = self._returns >= max(2, RETURNING_SHARE * len(self.devices))
-            if many and now > self.frozen_until + rules.freeze_s:
-                self.frozen_until = now + rules.freeze_s
+            if self._returns >= max(2, RETURNING_SHARE * len(self.devices)):
+                self._freeze(now)
         device.absent_since = None
         domain = next(reversed(device.reports.values())).domain
         if domain != device.network.name:
@@ -134,12 +135,20 @@ class Roster:
             device.network.members += 1
             device.network.present += 1
 
-    def _count_loss(self, network: Network) -> None:
+    def _freeze(self, now: float) -> None:
+        """A thaw follows each freeze, so that flapping devices cannot stop moves for good."""
+        rules = self._rules
+        if now > self._frozen_since + 2 * rules.freeze_s:
+            self._frozen_since = now
+        self.frozen_until = min(now + rules.silence_s, self._frozen_since + rules.freeze_s)
+
+    def _count_loss(self, network: Network, now: float) -> None:
         """Dispatchers miss a network's devices one by one, as their heartbeats fall due."""
-        network.losses += 1
-        self._losing_networks[network] = None
-        if _is_falling(network):
+        network.losses = 1 + network.losses * math.exp((network.lost_at - now) / LOSS_WINDOW_S)
+        network.lost_at = now
+        if network.losses >= max(FALLING_DEVICES, FALLING_SHARE * network.members):
             network.falling = self._holdings.book.falling = True
+            self._falling_until[network] = now + LOSS_WINDOW_S
 
     def _check_holdings(self, device: Device, now: float) -> None:
         holdings = self._holdings
@@ -190,7 +199,3 @@ class Roster:
     def _forget_if_empty(self, network: Network) -> None:
         if not network.members and not network.strikes and self.networks.get(network.name) is network:
             del self.networks[network.name]
-
-
-def _is_falling(network: Network) -> bool:
-    return network.losses >= max(FALLING_DEVICES, FALLING_SHARE * network.members)

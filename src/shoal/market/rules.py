@@ -28,9 +28,9 @@ class Rules:
     doubt_s: float = 20.0  # Waits show nothing for this long after a dispatcher or a slice was missing.
 
     move_gain: float = 2.0
-    crowded_cell: float = 1.5  # A cell gives up a device once it has this many times another's of that size.
+    cell_gain: float = 1.2  # A device goes to a cell that waits only from one that stays this much stronger.
     grace_s: float = 600.0  # How long a holder that vanished is expected back.
-    freeze_s: float = 10.0  # No moves for this long once many holders return.
+    freeze_s: float = 10.0  # No moves while many holders return, for at most this long.
     silence_s: float = 2.0  # A holder that is silent for less has not vanished.
     orphan_s: float = 15.0  # The same, when it was its dispatcher that vanished.
 

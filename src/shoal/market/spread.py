@@ -60,9 +60,6 @@ class Spread:
             for cell in cells
         ]
 
-    def residents(self, cell: int, size_class: int) -> int:
-        return round(self._rivals[cell, size_class].item(FARTHEST))
-
     def _count(self, place: _Place, sign: int) -> None:
         self._rivals[place.cell, place.size_class] += sign * _RIVALRY[place.distance]
         for likeness in place.likenesses:

@@ -28,7 +28,10 @@ def describe(holdings: Holdings, roster: Roster) -> dict[str, Any]:
         "download_bytes_per_s": round(downloads.measured_bytes_per_s),
         "slices": [
             _describe_slot(slot, prices[slot.index], loads[slot.index])
-            | {"versions": [version for version in versions if slot in members[version]]}
+            | {
+                "versions": [version for version in versions if slot in members[version]],
+                "waited_s": round(book.waits.lasted_s(slot)),
+            }
             for slot in catalogue.slots
         ],
     }
@@ -48,7 +51,6 @@ def _describe_slot(slot: Slot, price: float, load_price: float) -> dict[str, Any
         "networks": slot.networks,
         "pieces_per_s": round(slot.measured_demand, 2),
         "utilisation": round(utilisation, 3),
-        "waited_s": round(slot.waited_s),
         "price": float(f"{price:.3g}"),
         "why": _why(slot, load_price > price / 2, utilisation),
     }

@@ -2,13 +2,14 @@
 
 import heapq
 import itertools
+import random
 from collections import Counter, deque
 from typing import NamedTuple
 
 from shoal.market.devices import NONE, Device, Network
 from shoal.market.holdings import Holdings
 
-RETRY_S = 3.0
+RETRY_S = 2.0
 UNLIMITED = 1000
 PROBATION_DOWNLOADS = 1
 FREE_DOWNLOADS = 8
@@ -22,9 +23,9 @@ class Turn(NamedTuple):
     smallness: int
     gives_up: bool
     keeps_its_version: bool
+    slowness: int  # Its uplink's, in octaves.
     staying: float  # The worth of the slice that it would give up.
-    rtt_s: float
-    order: int
+    lot: float  # At random, so that the links that were tried say something of the others.
     device: Device
     may_span: bool
 
@@ -40,7 +41,7 @@ class Volunteers:
         self._held_back: dict[Network, deque[Device]] = {}
         self._waiting: Counter[Network] = Counter()
         self._distrusted = 0  # Networks that wait, but get no share.
-        self._order = itertools.count()
+        self._lots = random.Random(0)
 
     def __len__(self) -> int:
         """Those with free room, unless their network has used its turn."""
@@ -135,7 +136,8 @@ class Volunteers:
         else:
             rival_networks = max(1, len(self._waiting) - self._distrusted)
             turn = (len(holdings.downloads.running) + holdings.book.unsupplied) / rival_networks
-            limit = min(holdings.catalogue.version_slots, FREE_DOWNLOADS + round(FAIR_TURNS * turn))
+            copies = 2 if holdings.downloads.late else 1
+            limit = min(copies * holdings.catalogue.version_slots, FREE_DOWNLOADS + round(FAIR_TURNS * turn))
         return limit + network.trusted - network.newcomers_loading
 
     def _prune(self) -> None:
@@ -165,9 +167,9 @@ class Volunteers:
             smallness=-device.size_class,
             gives_up=staying is not None,
             keeps_its_version=not any(holding.slot.outgoing for holding in device.holdings.values()),
+            slowness=-int(device.pieces_per_s).bit_length(),
             staying=staying or 0.0,
-            rtt_s=device.rtt_s,
-            order=next(self._order),
+            lot=self._lots.random(),
             device=device,
             may_span=False,
         )

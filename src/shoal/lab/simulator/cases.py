@@ -16,7 +16,7 @@ from shoal.lab.scenario import MATRICES_PER_EXPERT, Scenario
 from shoal.lab.simulator.versions import LAYER_S
 
 EVENT_S = 20
-SETTLING_S = 600
+SETTLING_S, SETTLING_SHARE = 600, 0.5  # And the origin's time to send a slice to this share of the devices.
 
 
 def draw_case(seed: int) -> Table:
@@ -75,8 +75,9 @@ def _cold_start(rng: random.Random, case: Table) -> Table:
 
 def _steady(rng: random.Random, case: Table) -> Table:
     """The fleet has had time to follow the demand, which may be more than it can carry."""
+    scenario = msgspec.convert(case, Scenario)
     return {
-        "ramp_s": SETTLING_S,
+        "ramp_s": round(SETTLING_S + recovery.download_s(scenario, SETTLING_SHARE * scenario.device_count)),
         "chats": _chats(case, load=between(rng, 0.2, 1.5)),
         "events": [{"do": "kill_coordinator", "at_s": 100, "which": rng.choice(["leader", 1]), "for_s": 30}],
         "expect": {"max": {"moved_share": 0.005}},

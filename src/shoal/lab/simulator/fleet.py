@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from shoal.dispatch.rounds import THIN_HOLDERS
 from shoal.lab.recovery import is_useless
 from shoal.lab.scenario import BYTES_PER_MBIT, Scenario
 from shoal.lab.simulator.devices import SimulatedDevice, draw_devices, hoards
@@ -14,8 +15,9 @@ from shoal.lab.simulator.origin import Origin
 from shoal.wire.market_messages import Grant, Report
 from shoal.worker.downloads import PROGRESS_EVERY_S
 
-NOTICE_S = (1.0, 1.0)  # Until its dispatchers report a silent device.
-SLOW_NOTICE_S = 3.0
+# Until both dispatchers have missed a silent device: by pings in a thin fleet, and else by its heartbeats.
+THIN_NOTICE_S, NOTICE_S = (2.0, 4.5), (6.0, 11.5)
+SLOW_NOTICE_S = 4.0
 SLOW_FACTOR, SLOW_S = (
     16,
     2.0,
@@ -38,6 +40,7 @@ class Fleet:
         self.sizes: dict[str, int] = {}
         self.holders: Counter[str] = Counter()  # The truth: who would answer rightly now.
         self.landed_at: dict[str, float] = {}  # When a download of each slice last ended.
+        self.notice_s = NOTICE_S
         self.downloads = 0
         self.swaps: list[
             tuple[str, str]
@@ -62,6 +65,8 @@ class Fleet:
             self._obey(device)
         while self._agenda and self._agenda[0][0] <= self.now:
             heapq.heappop(self._agenda)[-1]()
+        thin = self.holders.total() < THIN_HOLDERS * len(self.sizes) or not all(self.holders.values())
+        self.notice_s = THIN_NOTICE_S if thin else NOTICE_S
         if self.now >= self._progress_at:
             running = self.origin.running.nonzero()[0].tolist()
             self._progress_at = self.now + PROGRESS_EVERY_S * max(1, len(running) // CROWD) ** 2
@@ -92,7 +97,7 @@ class Fleet:
         device.online = self.origin.running[device.number] = False
         self._set_proven(device, [])
         self._news.pop(device, None)
-        self.after(self._rng.uniform(*NOTICE_S), partial(self._tell, device))
+        self.after(self._rng.uniform(*self.notice_s), partial(self._tell, device))
 
     def revive(self, device: SimulatedDevice, wiped: bool = False) -> None:
         device.faults -= 1
