@@ -90,11 +90,18 @@ class Allocator:
                 continue
             if turn.gives_up:
                 self._trade(turn, now)
-            elif turn.device.network.falling:
+            elif self._may_be_gone(turn.device, now):
                 volunteers.refuse(turn.device, now)
             else:
                 self._fill(turn, now, thawed)
         self.busy = turns + holdings.edits - edits >= TURNS_PER_ROUND
+
+    def _may_be_gone(self, device: Device, now: float) -> bool:
+        """Dispatchers miss a holder sooner than an idle device, which gets no calls."""
+        if device.proven:
+            return device.network.falling
+        fell_at = device.network.fell_at
+        return device.arrived_at < fell_at and now < fell_at + self._holdings.rules.roll_call_s
 
     def _ceiling(self) -> float:
         """No device is offered more."""
@@ -104,7 +111,7 @@ class Allocator:
         dearest = float(holdings.book.prices(None).max())
         return (
             max(dearest, holdings.rules.urgent_price)
-            if holdings.downloads.late or holdings.book.waits
+            if holdings.downloads.late or holdings.book.demand.unmet
             else dearest
         )
 
@@ -152,7 +159,7 @@ class Allocator:
     def _admits(self, price: float, thawed: bool) -> bool:
         """Of free room. While chats wait for capacity, all of it is urgent."""
         holdings = self._holdings
-        if holdings.book.waits:
+        if holdings.book.demand.unmet:
             price = max(price, holdings.rules.urgent_price)
         return holdings.downloads.admits(price if thawed or is_first_copy(price) else 0.0)
 

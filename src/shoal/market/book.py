@@ -5,9 +5,6 @@
 
 A slot with no holder, and none on the way, outranks every price. Next comes one that lacks its
 reserve: the holders that each slot keeps, in a fleet with room to spare, however busy the others are.
-
-Free room goes by these prices. A move costs a volunteer a download, and utilisation is only an estimate,
-so holders move for load only while there is a *bottleneck*: a slot that dispatchers really wait for.
 """
 
 import math
@@ -17,19 +14,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.market.catalogue import RETIRED, Catalogue, Slot
+from shoal.market.demand import Demand, utilisation
 from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Network, Standing
 from shoal.market.rules import Rules
-from shoal.market.waits import Waits
 
 FIRST_COPY = 1e9
 RESERVE_WEIGHT = 1e8  # Takes the place of `risk_weight`, to outbid any load.
 ENOUGH_HOLDERS = 3  # With fewer, a hedge and its hedge have nowhere to go.
-MAX_UTILISATION = 1000.0
-IDLE_DEMAND = 0.01  # Keeps holders even before the first chat.
-MISJUDGED = 1.25  # A slot that seems this much fuller than a bottleneck, and does not wait, is not.
-NEARLY_FULL = 0.8
 INHERITED_LOAD = 0.7  # A new leader measures afresh, which tips moves that its predecessor just declined.
-DEMAND_MEMORY_S = 300.0
 SIZE_CLASSES = 18
 RISKLESS_HOLDERS = 32
 MAX_DEPTH = 16  # Further holders on one network add no safety.
@@ -46,8 +38,7 @@ class Book:
         self.falling = False  # Whether any network is.
         self.rollout_holders = 1  # What each new slice needs before its version serves.
         self._reserve = 0
-        self.waits = Waits(rules)
-        self._usual_demand = 0.0
+        self.demand = Demand(rules)
         self._weight = [rules.same_network**depth for depth in range(MAX_DEPTH)] + [0.0]
         self._independence = np.cumsum([0.0, *self._weight]).tolist()
         self._relief = 1 - 10.0 ** -np.array(self._weight)
@@ -58,7 +49,7 @@ class Book:
         """Slots carry their own supply, so only the prices are posted anew."""
         self.catalogue, size = catalogue, len(catalogue.slots)
         self.holders_by_size = catalogue.carried(self.holders_by_size)
-        self.waits.forget()
+        self.demand.forget_waits()
         self.risk: Prices = np.zeros(size)
         self.load: Prices = np.zeros(size)
         self.few: Mask = np.ones(size, dtype=bool)
@@ -83,33 +74,16 @@ class Book:
         if arrivals or capacity != booked or slot.away or before is AWAY:
             self._post(slot)
 
-    def measure(self, elapsed_s: float, window_s: float, waits_count: bool) -> None:
-        """Fold in what dispatchers have reported in the last `elapsed_s`."""
-        slots = self.catalogue.slots
-        weight = min(1.0, elapsed_s / window_s)
-        for slot in slots:
-            slot.measured_demand += weight * (slot.asked / elapsed_s - slot.measured_demand)
-            slot.asked = 0.0
-        self.waits.measure(self.catalogue, elapsed_s, waits_count)
-        self._usual_demand *= math.exp(-elapsed_s / DEMAND_MEMORY_S)
-        self.repost()
-
     def repost(self) -> None:
-        slots, rules = self.catalogue.slots, self._rules
-        mean_demand = sum(slot.measured_demand for slot in slots) / self.catalogue.version_slots
-        self._usual_demand = max(self._usual_demand, mean_demand)
-        # A bottleneck slows the chats, so they ask for less than they want.
-        unmet = self._usual_demand / mean_demand if self.waits.slots and mean_demand else 1.0
+        slots = self.catalogue.slots
         mean_holders = sum(slot.present for slot in slots) / max(1, len(slots))
-        self._reserve = min(ENOUGH_HOLDERS, int(rules.reserve_share * mean_holders))
+        self._reserve = min(ENOUGH_HOLDERS, int(self._rules.reserve_share * mean_holders))
         self.rollout_holders = max(1, min(ENOUGH_HOLDERS, int(mean_holders - 0.5)))
-        for slot in slots:
-            floor = 1.0 if slot.filling else 0.0 if slot.draining else rules.demand_floor
-            slot.demand = unmet * max(slot.measured_demand, floor * max(mean_demand, IDLE_DEMAND))
-            self._post(slot)
-        self._find_pressure(unmet)
-        self.demand = np.array([slot.demand for slot in slots])
+        self._short = self.demand.assume(slots)
+        self.asked = np.array([slot.demand for slot in slots])
         self.incoming: Mask = np.array([slot.incoming for slot in slots], dtype=bool)
+        for slot in slots:
+            self._post(slot)
 
     @property
     def unsupplied(self) -> int:
@@ -122,8 +96,7 @@ class Book:
 
     def moving_prices(self, network: Network | None, for_rollout: bool) -> Prices:
         """For a holder of another slot. One that a rollout will take away would be replaced anyway."""
-        load = self.load * self._pressure * (INHERITED_LOAD if self.inherited else 1.0)
-        load[load < self._least_pressure] = 0.0
+        load = self.load * self._short * (INHERITED_LOAD if self.inherited else 1.0)
         if for_rollout:
             load[self.incoming] = self.load[self.incoming]
         risk = self._risk_prices(network)
@@ -174,22 +147,6 @@ class Book:
         prices: Prices = relief * self.risk
         return prices
 
-    def _find_pressure(self, unmet: float) -> None:
-        """Sets the share of each slot's price for load that holders of other slots are offered.
-
-        A bottleneck is truly full, which corrects the estimates. It also slows every chat, and so hides the
-        slots that would be next: those that are nearly as full, and fuller than the fleet as a whole.
-        """
-        slots, rules = self.catalogue.slots, self._rules
-        self._pressure, self._least_pressure = np.zeros(len(slots)), 0.0
-        if self.waits.slots:
-            seeming = np.array([_utilisation(slot.demand / unmet, slot.live_capacity) for slot in slots])
-            full = max(seeming[slot.index] for slot in self.waits.slots)
-            self._pressure[seeming <= MISJUDGED * full] = 1 / max(1.0, full) ** 2
-            mean = _utilisation(sum(slot.demand for slot in slots), sum(slot.capacity for slot in slots))
-            nearly_full = min(NEARLY_FULL, math.sqrt(rules.move_gain) * mean / max(1.0, full))
-            self._least_pressure = rules.load_weight * nearly_full**2
-
     def _count(self, device: Device, slot: Slot, standing: Standing, capacity: float, sign: int) -> None:
         if standing is AWAY:
             slot.away += sign
@@ -224,7 +181,7 @@ class Book:
             holders += slot.away
             independence += 1
             networks += 1
-        if slot.live and self.waits.longest_s < self._rules.patience_s:
+        if slot.live and self.demand.longest_wait_s < self._rules.patience_s:
             capacity += slot.away_capacity
         missing = not holders and not slot.filling
         self.risk[index] = FIRST_COPY if missing else self._risk_price(slot, holders, independence)
@@ -239,11 +196,7 @@ class Book:
         return weight * math.pow(10, -independence)
 
     def _load_price(self, demand: float, capacity: float) -> float:
-        return self._rules.load_weight * _utilisation(demand, capacity) ** 2
-
-
-def _utilisation(demand: float, capacity: float) -> float:
-    return demand / max(capacity, demand / MAX_UTILISATION) if demand else 0.0
+        return self._rules.load_weight * utilisation(demand, capacity) ** 2
 
 
 def is_first_copy(price: float) -> bool:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
 from enum import Enum
@@ -41,6 +42,7 @@ class Network:
     strikes: float = 0.0  # Newcomers that took a slice and never served it. Decays.
     losses: float = 0.0  # Members that have just gone silent. Decays.
     lost_at: float = 0.0
+    fell_at: float = -math.inf
     falling: bool = False  # So many have that the others, not yet missed, may be gone too.
 
     def distrusted(self, free_strikes: float) -> bool:
@@ -92,6 +94,7 @@ class Device:
     link_bytes_per_s: float = 0.0  # 0 until a download has run at the pace of its own link.
     slow_link: bool = False  # Several times slower than most of the smallest devices.
     queued: Network | None = None  # The network under which it waits for a download.
+    arrived_at: float = 0.0
     absent_since: float | None = None
     excused_until: float = 0.0
     orphaned_until: float = 0.0  # It is its dispatcher that vanished.

@@ -15,8 +15,8 @@ from shoal.market.rules import Rules
 
 SAMPLES, SAMPLE_S = 3, 0.9
 SATURATED_SHARE = 0.93
+LIMIT_MEMORY_S = 5.0  # As long as the samples of a rate reach back.
 ECHO_S = 1.0  # Until a pause has reached its device.
-CRAWL_FACTOR = 3.0
 MAX_RUNNING = 4000
 OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances, the origin is to blame.
 OUTAGE_MEMORY_S = 120.0
@@ -26,6 +26,7 @@ OUTAGE_MEMORY_S = 120.0
 class Download:
     holding: Holding
     newcomer: bool
+    began_at: float | None  # None if it began from a part, or was paused.
     advanced_at: float
     loaded_bytes: int
     samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=SAMPLES))
@@ -50,10 +51,9 @@ class Downloads:
         self._rules, self._links = rules, Links()
         self._claimed = 0.0
         self._firsts = 0
-        self._top_rate = math.inf  # What the origin held a download to, when it was last full.
+        self._limits: deque[tuple[float, float]] = deque()  # When the origin was full, and its top rate then.
         self._fair_share = math.inf  # What one more awaited download would get.
         self._advanced_at = 0.0
-        self._saturated_at = -math.inf
 
     def admits(self, price: float) -> bool:
         if self.origin_down or is_first_copy(price):
@@ -80,7 +80,16 @@ class Downloads:
         info = holding.slot.info
         loaded_bytes = min(device.loaded_bytes, info.size_bytes) if device.loading == info.hash else 0
         if download is None:
-            self._begin(device, Download(holding, not device.trusted, now, loaded_bytes))
+            self._begin(
+                device,
+                Download(
+                    holding,
+                    not device.trusted,
+                    None if loaded_bytes or holding.paused else now,
+                    now,
+                    loaded_bytes,
+                ),
+            )
         elif loaded_bytes > download.loaded_bytes and not holding.paused:
             self._advance(download, loaded_bytes, now)
             device.stalled = False
@@ -98,10 +107,7 @@ class Downloads:
         affected = []
         others = [pair for pair in self.running.items() if pair[1].claim and not pair[1].first]
         if others and self._firsts and self._claimed > self.origin_bytes_per_s:
-            self._saturated_at, self._top_rate = (
-                now + ECHO_S,
-                self.origin_bytes_per_s / (len(self.running) - self.paused),
-            )
+            self._limits.append((now + ECHO_S, self.origin_bytes_per_s / (len(self.running) - self.paused)))
             for device, download in sorted(others, key=lambda pair: -pair[1].left_bytes):
                 if self._claimed > room:
                     self._set_paused(device, download, True, now)
@@ -147,14 +153,16 @@ class Downloads:
         device.stalled = False
         if download.holding.cached:
             self._advanced_at = now
-            if download.bytes_per_s is None and not roomy:  # It was too quick to be measured.
-                took_s = max(QUICK_S, now - download.advanced_at)
-                self._links.note(device, download.holding.slot.info.size_bytes / took_s, exact=False)
+            if (
+                len(download.samples) < SAMPLES and download.began_at and not roomy
+            ):  # It was too quick to be measured.
+                rate = download.holding.slot.info.size_bytes / max(QUICK_S, now - download.began_at)
+                self._links.note(device, rate, exact=not self._limits)
 
     def _set_paused(self, device: Device, download: Download, paused: bool, now: float) -> None:
         self.paused += paused - download.holding.paused
         download.holding.paused = paused
-        download.advanced_at, download.bytes_per_s = now, None
+        download.began_at, download.advanced_at, download.bytes_per_s = None, now, None
         download.samples.clear()
         self._book(device, download)
 
@@ -164,12 +172,14 @@ class Downloads:
         download.claim = claim
 
     def _link_claim(self, device: Device, download: Download) -> float:
-        guess = self._links.guess(device) or download.holding.slot.info.size_bytes / QUICK_S
+        if download.bytes_per_s and not download.held_back:
+            return download.bytes_per_s
+        guess = self._links.possible(device) or download.holding.slot.info.size_bytes / QUICK_S
         return max(guess, download.bytes_per_s or 0.0)
 
     def _pace(self, device: Device) -> float:
         """Of a download that the device began now. 0 if nothing is known."""
-        return min(self._fair_share, self._links.guess(device))
+        return min(self._fair_share, self._links.likely(device))
 
     def _expected_pace(self, device: Device, download: Download) -> float:
         if download.holding.paused:  # It takes over from a running one only if clearly better.
@@ -201,18 +211,18 @@ class Downloads:
         mean = self.measured_bytes_per_s / max(1, len(rates))
         load = sum(download.bytes_per_s or min(mean, download.claim) for download in self.running.values())
         if rates and load >= SATURATED_SHARE * self.origin_bytes_per_s:
-            self._saturated_at = max(now, self._saturated_at)
-            self._top_rate = sorted(rates.values())[len(rates) * 9 // 10]
-        late_factor = self._rules.late_factor
+            self._limits.append((now, sorted(rates.values())[len(rates) * 9 // 10]))
+        while self._limits and self._limits[0][0] < now - LIMIT_MEMORY_S:
+            self._limits.popleft()
+        limit = min((top_rate for _, top_rate in self._limits), default=math.inf)
         for device, rate in rates.items():
             download = self.running[device]
-            crowded = download.samples[0][0] <= self._saturated_at
-            download.held_back = crowded and rate * late_factor >= self._top_rate
-            self._links.note(device, rate, exact=not download.held_back)
+            download.held_back = rate * self._rules.late_factor >= limit
+            self._links.note(device, rate, exact=not download.held_back and len(download.samples) == SAMPLES)
         self._links.review()
         for device, download in self.running.items():
             self._book(device, download)
-            device.slow_link = 0 < device.link_bytes_per_s * CRAWL_FACTOR < self._links.modest_bytes_per_s
+            device.slow_link = self._links.crawls(device)
         firsts = [download.claim for download in self.running.values() if download.first]
         others = [download.claim for download in self.running.values()]
         self._fair_share = _fair_share(self.origin_bytes_per_s, firsts or others)

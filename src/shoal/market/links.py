@@ -5,7 +5,9 @@ from typing import NamedTuple
 from shoal.market.devices import Device
 
 QUICK_S = 2.0  # No download is taken to be quicker than this.
-UNSEEN_HEADROOM = 2.0  # What a link is taken to have, over the pace to which the origin held it.
+# What a link is likely to have, and may have, over the pace to which the origin held it.
+LIKELY_HEADROOM, POSSIBLE_HEADROOM = 2.0, 8.0
+CRAWL_FACTOR = 3.0
 SAME_PACE = 0.9
 REMEMBERED, TELLING = 32, 3  # Devices of one kind.
 MAX_KINDS = 4096
@@ -17,14 +19,16 @@ class _Link(NamedTuple):
     bytes_per_s: float
     exact: bool  # If not, the origin set the pace, and the link is at least this fast.
 
+    def stretched(self, headroom: float) -> float:
+        return self.bytes_per_s if self.exact else headroom * self.bytes_per_s
+
 
 class Links:
     def __init__(self) -> None:
-        self.best_bytes_per_s = self.modest_bytes_per_s = (
-            0.0  # The guesses for the best and the smallest kind.
-        )
+        self.best_bytes_per_s = 0.0
+        self._modest = _Link(0.0, False)  # The guess for the smallest devices.
         self._seen: dict[_Kind, dict[str, _Link]] = {}
-        self._guesses: dict[_Kind, float] = {}
+        self._guesses: dict[_Kind, _Link] = {}
         self._changed: set[_Kind] = set()
 
     def note(self, device: Device, bytes_per_s: float, exact: bool) -> None:
@@ -45,23 +49,33 @@ class Links:
             if kind[1] is None or len(self._seen[kind]) >= TELLING:
                 self._guesses[kind] = _guess(sorted(self._seen[kind].values()))
         self._changed.clear()
-        self.best_bytes_per_s = max(self._guesses.values(), default=0.0)
-        sizes = [size for size, network in self._guesses if network is None]
-        self.modest_bytes_per_s = self._guesses[min(sizes), None] if sizes else 0.0
+        self.best_bytes_per_s = max(
+            (link.stretched(LIKELY_HEADROOM) for link in self._guesses.values()), default=0.0
+        )
+        if sizes := [size for size, network in self._guesses if network is None]:
+            self._modest = self._guesses[min(sizes), None]
 
-    def guess(self, device: Device) -> float:
+    def likely(self, device: Device) -> float:
         """Its own link, or that of its kind. 0 if no download has been measured."""
+        return device.link_bytes_per_s or self._of_kind(device).stretched(LIKELY_HEADROOM)
+
+    def possible(self, device: Device) -> float:
+        return device.link_bytes_per_s or self._of_kind(device).stretched(POSSIBLE_HEADROOM)
+
+    def crawls(self, device: Device) -> bool:
+        """Whether it is several times slower than most of the smallest devices."""
+        return 0 < device.link_bytes_per_s * CRAWL_FACTOR < self._modest.bytes_per_s
+
+    def _of_kind(self, device: Device) -> _Link:
         guesses, size = self._guesses, device.size_class
         return (
-            device.link_bytes_per_s
-            or guesses.get((size, device.network.name))
+            guesses.get((size, device.network.name))
             or guesses.get((size, None))
-            or self.modest_bytes_per_s
+            or self._modest._replace(exact=False)
         )
 
 
-def _guess(links: list[_Link]) -> float:
+def _guess(links: list[_Link]) -> _Link:
     """The upper quartile, since a guess that is too low crowds the origin."""
     rate = links[len(links) * 3 // 4].bytes_per_s
-    confirmed = any(link.exact and link.bytes_per_s >= SAME_PACE * rate for link in links)
-    return rate if confirmed else UNSEEN_HEADROOM * rate
+    return _Link(rate, any(link.exact and link.bytes_per_s >= SAME_PACE * rate for link in links))

@@ -134,7 +134,10 @@ class Market:
         if any(not slot.live and not slot.filling for slot in holdings.catalogue.slots):
             self.doubt_loads(now)
         window_s = min(rules.demand_window_s, now - self._opened_at)
-        holdings.book.measure(elapsed_s, window_s, waits_count=now > self._doubted_at + rules.doubt_s)
+        holdings.book.demand.measure(holdings.catalogue, elapsed_s, window_s)
+        if now < self._doubted_at + rules.doubt_s:
+            holdings.book.demand.forget_waits()
+        holdings.book.repost()
         holdings.tick(now)
         self.roster.tick(elapsed_s)
         for device in holdings.downloads.judge(now, holdings.book.rollout_holders):

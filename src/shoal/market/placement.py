@@ -36,7 +36,7 @@ def preferences(holdings: Holdings, device: Device, prices: Prices, rng: np.rand
     Ties fall at random, so that holdings overlap in many ways, and each row has many ways to be covered.
     """
     book = holdings.book
-    need = book.demand / (book.holders_by_size[device.size_class] + 1 + rng.random(len(prices)) / 2)
+    need = book.asked / (book.holders_by_size[device.size_class] + 1 + rng.random(len(prices)) / 2)
     return np.where(prices < 0, UNAVAILABLE, prices + need * (EVENNESS / need.max()))
 
 

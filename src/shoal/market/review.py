@@ -63,8 +63,8 @@ def bring_home(holdings: Holdings, volunteers: Volunteers, now: float) -> None:
 
 def emigrants(holdings: Holdings) -> Iterator[tuple[Device, int]]:
     """For each cell that is waited for, the fastest device that the strongest cell can spare."""
-    by_cell, waits = holdings.catalogue.by_cell, holdings.book.waits
-    for target in waits.cells:
+    by_cell = holdings.catalogue.by_cell
+    for target in holdings.book.demand.weak_cells:
         capacity = {
             cell: sum(slot.capacity + slot.away_capacity for slot in slots) for cell, slots in by_cell.items()
         }
@@ -86,6 +86,6 @@ def _steady(device: Device) -> bool:
 def _spare(holdings: Holdings, device: Device) -> bool:
     slots = [holding.slot for holding in device.holdings.values()]
     needed = any(
-        holdings.book.scarce_without(device, slot) or holdings.book.waits.lasted_s(slot) for slot in slots
+        holdings.book.scarce_without(device, slot) or holdings.book.demand.waited_s(slot) for slot in slots
     )
     return _steady(device) and not needed

@@ -22,7 +22,9 @@ def lack(holdings: Holdings, slots: list[Slot]) -> str:
     if not filling or not outgoing:
         return ""
     available = fmean(slot.capacity for slot in outgoing) + fmean(slot.capacity for slot in filling)
-    needed = min(fmean(slot.demand for slot in filling) / TAKEOVER_UTILISATION, available * TAKEOVER_SHARE)
+    needed = min(holdings.book.demand.mean / TAKEOVER_UTILISATION, available * TAKEOVER_SHARE)
+    if not needed:
+        return ""
     capacities = [_capacity(slot) for slot in filling]
     reached = min(fmean(capacities), min(capacities) / WEAKEST_SHARE) / needed
     return f"the new slices have {reached:.0%} of the capacity that the load needs" if reached < 1 else ""

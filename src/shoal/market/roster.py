@@ -25,7 +25,7 @@ class Roster:
         self._holdings, self._rules = holdings, holdings.rules
         self._by_dispatcher: dict[str, dict[Device, None]] = {}
         self._struck_networks: dict[Network, None] = {}
-        self._falling_until: dict[Network, float] = {}
+        self._falling: dict[Network, None] = {}
         self._returns = 0.0
 
     def hear(self, dispatcher: str, report: Report, now: float) -> None:
@@ -86,11 +86,11 @@ class Roster:
 
     def steady_networks(self, now: float) -> bool:
         """Returns whether a network has just stopped falling."""
-        steadied = [network for network, until in self._falling_until.items() if now >= until]
+        steadied = [network for network in self._falling if now >= network.fell_at + LOSS_WINDOW_S]
         for network in steadied:
             network.falling = False
-            del self._falling_until[network]
-        self._holdings.book.falling = bool(self._falling_until)
+            del self._falling[network]
+        self._holdings.book.falling = bool(self._falling)
         return bool(steadied)
 
     def charge_strikes(self) -> None:
@@ -125,7 +125,7 @@ class Roster:
             self._returns += 1
             if self._returns >= max(2, RETURNING_SHARE * len(self.devices)):
                 self._freeze(now)
-        device.absent_since = None
+        device.arrived_at, device.absent_since = now, None
         domain = next(reversed(device.reports.values())).domain
         if domain != device.network.name:
             self._holdings.release(device, now)  # Its cached slices are granted again, on the new network.
@@ -148,7 +148,7 @@ class Roster:
         network.lost_at = now
         if network.losses >= max(FALLING_DEVICES, FALLING_SHARE * network.members):
             network.falling = self._holdings.book.falling = True
-            self._falling_until[network] = now + LOSS_WINDOW_S
+            network.fell_at, self._falling[network] = now, None
 
     def _check_holdings(self, device: Device, now: float) -> None:
         holdings = self._holdings

@@ -20,9 +20,9 @@ class Rules:
     late_factor: float = 1.25  # A first copy is duplicated by a device that would finish this much sooner.
     stall_s: float = 10.0
 
-    # A slice is a bottleneck while its work waits this many round trips, and this many times the median.
+    # A slice is a bottleneck while its work waits so many round trips, and so many times the cell's median.
     wait_round_trips: float = 4.0
-    wait_over_median: float = 2.0
+    wait_over_usual: float = 2.0
     wait_s: float = 6.0  # For at least so long.
     patience_s: float = 60.0  # Before holders that vanished are replaced for their capacity alone.
     doubt_s: float = 20.0  # Waits show nothing for this long after a dispatcher or a slice was missing.
@@ -32,6 +32,7 @@ class Rules:
     grace_s: float = 600.0  # How long a holder that vanished is expected back.
     freeze_s: float = 10.0  # No moves while many holders return, for at most this long.
     silence_s: float = 2.0  # A holder that is silent for less has not vanished.
+    roll_call_s: float = 8.0  # From a network's fall until its idle devices have been missed too.
     orphan_s: float = 15.0  # The same, when it was its dispatcher that vanished.
 
     proof_s: float = 30.0  # How long a device that says it has a slice may take to prove it.

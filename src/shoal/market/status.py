@@ -30,7 +30,7 @@ def describe(holdings: Holdings, roster: Roster) -> dict[str, Any]:
             _describe_slot(slot, prices[slot.index], loads[slot.index])
             | {
                 "versions": [version for version in versions if slot in members[version]],
-                "waited_s": round(book.waits.lasted_s(slot)),
+                "waited_s": round(book.demand.waited_s(slot)),
             }
             for slot in catalogue.slots
         ],

@@ -95,9 +95,10 @@ class Fleet:
     def silence(self, device: SimulatedDevice) -> None:
         device.faults += 1
         device.online = self.origin.running[device.number] = False
+        notice_s = self.notice_s if device.proven else NOTICE_S
         self._set_proven(device, [])
         self._news.pop(device, None)
-        self.after(self._rng.uniform(*self.notice_s), partial(self._tell, device))
+        self.after(self._rng.uniform(*notice_s), partial(self._tell, device))
 
     def revive(self, device: SimulatedDevice, wiped: bool = False) -> None:
         device.faults -= 1
