@@ -25,7 +25,7 @@ MISJUDGED = 1.25  # A slot that seems this much fuller than a bottleneck, and do
 class Demand:
     def __init__(self, rules: Rules) -> None:
         self.mean = 0.0  # Pieces a second, for each slot.
-        self._usual = 0.0
+        self.usual = 0.0  # The highest mean of the last minutes.
         self._rules = rules
         self.forget_waits()
 
@@ -50,8 +50,8 @@ class Demand:
             slot.measured_demand += weight * (slot.asked / elapsed_s - slot.measured_demand)
             slot.asked = slot.wait = 0.0
         self.mean = sum(slot.measured_demand for slot in catalogue.slots) / catalogue.version_slots
-        self._usual *= math.exp(-elapsed_s / MEMORY_S)
-        self._usual = max(self._usual, self.mean)
+        self.usual *= math.exp(-elapsed_s / MEMORY_S)
+        self.usual = max(self.usual, self.mean)
 
     def assume(self, slots: list[Slot]) -> NDArray[np.bool_]:
         """Sets the demand that each slot's price assumes. Returns which may take holders from others."""
@@ -78,8 +78,8 @@ class Demand:
         """
         mean = utilisation(sum(slot.demand for slot in slots), sum(slot.capacity for slot in slots))
         aim = min(NEARLY_FULL * full, math.sqrt(self._rules.move_gain) * mean)
-        slowed = self.mean < SLOWED * self._usual
-        return max(aim, ROOM_ENOUGH * full * self.mean / self._usual) if slowed else aim
+        slowed = self.mean < SLOWED * self.usual
+        return max(aim, ROOM_ENOUGH * max(1.0, full) * self.mean / self.usual) if slowed else aim
 
     def _follow_waits(self, catalogue: Catalogue, elapsed_s: float) -> None:
         """A wait counts if it is long, stands out from its neighbours' and lasts. One lull is forgiven."""

@@ -16,6 +16,7 @@ from shoal.wire.market_messages import Grant, Report
 
 READS_PER_ROUND = 1000
 TICK_S = 1.0
+ROLLOUT_IDLE_S = 4.0  # Longer than the allocator rests between reviews.
 
 
 class Market:
@@ -26,7 +27,7 @@ class Market:
         self._caught_up = False
         self._outdated = 0  # So many of the unread, from the first, may still hold retired slots.
         self._opened_at: float | None = None
-        self._ticked_at = self._doubted_at = 0.0
+        self._ticked_at = self._doubted_at = self._rollout_idle_s = 0.0
 
     @property
     def origin_bytes_per_s(self) -> float:
@@ -49,6 +50,8 @@ class Market:
     def follow(self, offering: Offering, now: float) -> None:
         """Slices that stay on offer keep their holders and their demand; the others free their room."""
         holdings, old = self.holdings, self.holdings.catalogue
+        if list(offering.versions) != list(old.offering.versions):
+            self._rollout_idle_s = 0.0
         if old.lists_the_same(offering):
             old.serve(offering)
             holdings.book.repost()
@@ -104,7 +107,7 @@ class Market:
         slots = self.holdings.catalogue.by_version.get(version)
         if slots is None or self.uncovered(version) or not all(slot.live for slot in slots):
             return False
-        return self.settled or not rollouts.lack(self.holdings, slots)
+        return self._rollout_idle_s > ROLLOUT_IDLE_S or not rollouts.lack(self.holdings, slots)
 
     def status(self) -> dict[str, Any]:
         return status.describe(self.holdings, self.roster) | {
@@ -138,6 +141,10 @@ class Market:
         if now < self._doubted_at + rules.doubt_s:
             holdings.book.demand.forget_waits()
         holdings.book.repost()
+        deciding = self._caught_up and not self._outdated and now >= self.roster.frozen_until
+        self._rollout_idle_s = (
+            self._rollout_idle_s + TICK_S if deciding and rollouts.is_idle(holdings) else 0.0
+        )
         holdings.tick(now)
         self.roster.tick(elapsed_s)
         for device in holdings.downloads.judge(now, holdings.book.rollout_holders):

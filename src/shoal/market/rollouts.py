@@ -6,7 +6,7 @@ from shoal.market.catalogue import Slot
 from shoal.market.holdings import Holdings
 
 TAKEOVER_UTILISATION = 0.5
-TAKEOVER_SHARE = 0.4  # Of what the old and new slices have together: a full fleet has no more to give.
+TAKEOVER_SHARE = 0.45  # Of what the old and new slices have together: a full fleet has no more to give.
 WEAKEST_SHARE = 0.5  # Of what the new slices need on average.
 
 
@@ -22,12 +22,18 @@ def lack(holdings: Holdings, slots: list[Slot]) -> str:
     if not filling or not outgoing:
         return ""
     available = fmean(slot.capacity for slot in outgoing) + fmean(slot.capacity for slot in filling)
-    needed = min(holdings.book.demand.mean / TAKEOVER_UTILISATION, available * TAKEOVER_SHARE)
+    needed = min(holdings.book.demand.usual / TAKEOVER_UTILISATION, available * TAKEOVER_SHARE)
     if not needed:
         return ""
     capacities = [_capacity(slot) for slot in filling]
     reached = min(fmean(capacities), min(capacities) / WEAKEST_SHARE) / needed
     return f"the new slices have {reached:.0%} of the capacity that the load needs" if reached < 1 else ""
+
+
+def is_idle(holdings: Holdings) -> bool:
+    """Whether the origin has room, and yet no new slice is on its way: the fleet has given what it can."""
+    coming = any(slot.filling and slot.present > len(slot.live) for slot in holdings.catalogue.slots)
+    return not coming and holdings.downloads.admits(holdings.rules.urgent_price)
 
 
 def explain(holdings: Holdings) -> str:
@@ -38,11 +44,10 @@ def explain(holdings: Holdings) -> str:
         return ""
     if downloads.origin_down:
         return f"{lacking}; no download advances, so the origin seems to be down"
-    loading = [each for each in downloads.running.values() if each.holding.slot.filling]
-    moving = sum(not each.holding.paused for each in loading)
+    moving = sum(each.holding.slot.filling and not each.holding.paused for each in downloads.running.values())
     if not moving and any(each.first for each in downloads.running.values()):
         return f"{lacking}; the origin is first sending slices that the serving version has lost"
-    if not loading and downloads.admits(holdings.rules.urgent_price):
+    if is_idle(holdings):
         return f"{lacking}; no device has room for them beside the serving version"
     used = downloads.measured_bytes_per_s / max(1.0, downloads.origin_bytes_per_s)
     return f"{lacking}; {moving} downloads of them are running, and the origin is {used:.0%} busy"
