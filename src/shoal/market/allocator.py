@@ -88,20 +88,13 @@ class Allocator:
             turns += 1
             if not volunteers.pop(hurry):
                 continue
-            if turn.gives_up:
-                self._trade(turn, now)
-            elif self._may_be_gone(turn.device, now):
+            if turn.device.may_be_gone(now, holdings.rules):
                 volunteers.refuse(turn.device, now)
+            elif turn.gives_up:
+                self._trade(turn, now)
             else:
                 self._fill(turn, now, thawed)
         self.busy = turns + holdings.edits - edits >= TURNS_PER_ROUND
-
-    def _may_be_gone(self, device: Device, now: float) -> bool:
-        """Dispatchers miss a holder sooner than an idle device, which gets no calls."""
-        if device.proven:
-            return device.network.falling
-        fell_at = device.network.fell_at
-        return device.arrived_at < fell_at and now < fell_at + self._holdings.rules.roll_call_s
 
     def _ceiling(self) -> float:
         """No device is offered more."""

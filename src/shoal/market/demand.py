@@ -17,8 +17,7 @@ from shoal.market.rules import Rules
 IDLE_DEMAND = 0.01  # Keeps holders even before the first chat.
 MAX_UTILISATION = 1000.0
 MEMORY_S = 300.0
-SLOWED = 0.8  # Of the usual demand.
-NEARLY_FULL, ROOM_ENOUGH = 0.8, 0.6  # Of a bottleneck's utilisation.
+NEARLY_FULL = 0.8  # Of a bottleneck's utilisation.
 MISJUDGED = 1.25  # A slot that seems this much fuller than a bottleneck, and does not wait, is not.
 
 
@@ -26,6 +25,7 @@ class Demand:
     def __init__(self, rules: Rules) -> None:
         self.mean = 0.0  # Pieces a second, for each slot.
         self.usual = 0.0  # The highest mean of the last minutes.
+        self.backlog = 0.0  # The longest that rows waited for a sum since the last measuring, in round trips.
         self._rules = rules
         self.forget_waits()
 
@@ -49,6 +49,7 @@ class Demand:
         for slot in catalogue.slots:
             slot.measured_demand += weight * (slot.asked / elapsed_s - slot.measured_demand)
             slot.asked = slot.wait = 0.0
+        self.backlog = 0.0
         self.mean = sum(slot.measured_demand for slot in catalogue.slots) / catalogue.version_slots
         self.usual *= math.exp(-elapsed_s / MEMORY_S)
         self.usual = max(self.usual, self.mean)
@@ -64,31 +65,39 @@ class Demand:
         seeming = np.array([utilisation(slot.demand, slot.live_capacity) for slot in slots])
         full = max(seeming.item(slot.index) for slot in self.bottlenecks)
         urgent = math.sqrt(rules.urgent_price / rules.load_weight)
-        scale = urgent / max(self._aim(slots, full), 1 / MAX_UTILISATION)
+        scale = urgent / max(self._aim(slots, full, urgent), 1 / MAX_UTILISATION)
         for slot in slots:
             slot.demand *= scale
         short: NDArray[np.bool_] = seeming <= MISJUDGED * full
         return short
 
-    def _aim(self, slots: list[Slot], full: float) -> float:
+    def _aim(self, slots: list[Slot], full: float, urgent: float) -> float:
         """The utilisation above which a slot is urgent.
 
         A bottleneck slows every chat, which hides the slots that would be next. So all are brought near the
-        fleet's mean, unless less will do to carry what was carried before.
+        fleet's mean, unless they would have room to spare even at the usual demand.
         """
         mean = utilisation(sum(slot.demand for slot in slots), sum(slot.capacity for slot in slots))
-        aim = min(NEARLY_FULL * full, math.sqrt(self._rules.move_gain) * mean)
-        slowed = self.mean < SLOWED * self.usual
-        return max(aim, ROOM_ENOUGH * max(1.0, full) * self.mean / self.usual) if slowed else aim
+        roomy = urgent * self.mean / self.usual if self.usual else urgent
+        return min(NEARLY_FULL * full, max(roomy, math.sqrt(self._rules.move_gain) * mean))
 
     def _follow_waits(self, catalogue: Catalogue, elapsed_s: float) -> None:
         """A wait counts if it is long, stands out from its neighbours' and lasts. One lull is forgiven."""
         by_cell = {
             cell: median_low([slot.wait for slot in slots]) for cell, slots in catalogue.by_cell.items()
         }
-        shortest = min(by_cell.values(), default=0.0)
-        waiting: list[Hashable] = [cell for cell, wait in by_cell.items() if self._stands_out(wait, shortest)]
-        waiting += [slot for slot in catalogue.slots if self._stands_out(slot.wait, by_cell[slot.cell])]
+        rules = self._rules
+        weak = max(rules.wait_round_trips, rules.wait_over_usual * min(by_cell.values(), default=0.0))
+        waiting: list[Hashable] = [cell for cell, wait in by_cell.items() if wait > weak]
+        # Large devices take up a slice's slack after a short wait. That costs nothing, until rows wait for them.
+        long = (
+            rules.backlog_round_trips if self.backlog > rules.backlog_round_trips else rules.wait_round_trips
+        )
+        waiting += [
+            slot
+            for slot in catalogue.slots
+            if slot.wait > max(long, rules.wait_over_usual * by_cell[slot.cell])
+        ]
         before, wait_s = self._waited_s, self._rules.wait_s
         self._waited_s = {
             each: min(waited_s, wait_s) / 2 for each, waited_s in before.items() if waited_s > 1
@@ -98,9 +107,6 @@ class Demand:
         self.bottlenecks = [each for each in lasting if isinstance(each, Slot)]
         self.weak_cells = [each for each in lasting if isinstance(each, int)]
         self.longest_wait_s = max(self._waited_s.values(), default=0.0)
-
-    def _stands_out(self, wait: float, usual: float) -> bool:
-        return wait > max(self._rules.wait_round_trips, self._rules.wait_over_usual * usual)
 
 
 def utilisation(demand: float, capacity: float) -> float:

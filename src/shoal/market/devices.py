@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.market.catalogue import Slot
+from shoal.market.rules import Rules
 from shoal.wire.market_messages import DeviceReport
 
 SHORT_LIST = 8  # Searching so few hashes costs less than making a set of them.
@@ -109,6 +110,11 @@ class Device:
     def fit(self) -> bool:
         """Whether it is of use now."""
         return self.present and not (self.leaving or self.slow or self.barred_until)
+
+    def may_be_gone(self, now: float, rules: Rules) -> bool:
+        """With its network. Dispatchers miss a holder sooner than a device that gets no calls."""
+        fell_at = self.network.fell_at
+        return self.network.falling if self.proven else self.arrived_at < fell_at > now - rules.roll_call_s
 
     def missing(self) -> Holding | None:
         """The holding that it should be downloading."""

@@ -69,8 +69,8 @@ class Volunteers:
         self._spanners.clear()
 
     def refuse(self, device: Device, now: float) -> None:
-        """The origin has no room for what it wants, so others get their turn first."""
-        if not device.queued:
+        """Others get their turn first."""
+        if not device.queued and self._can_load(device):
             device.queued = device.network
             self._waiting[device.network] += 1
             self._refused.append((now + RETRY_S, device))
