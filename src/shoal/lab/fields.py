@@ -34,6 +34,7 @@ BENCH_FIELDS = (
     "drafts_kept_share",
     "uncovered_slice_s",
     "covered_at_s",
+    "first_covered_at_s",
     "uncovered_over_bound",
     "covered_over_bound",
     "first_copies_over_bound",

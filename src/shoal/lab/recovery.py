@@ -16,6 +16,21 @@ RETURN_S = 10.0  # A cache that is back this soon after an outage could have bee
 USELESS_DELAY_S, USELESS_SLOWDOWN = 2.0, 50
 ROLLOUT_COPIES, ROLLOUT_SLACK, ROLLOUT_DOWNLOADS = 3, 3, 2
 
+# Without a loss or a new version, these have nothing to measure.
+OPTIONAL_FIELDS = (
+    "lost_slices",
+    "first_covered_at_s",
+    "covered_bound_s",
+    "covered_over_bound",
+    "first_copies_over_bound",
+    "uncovered_bound_slice_s",
+    "uncovered_over_bound",
+    "rolled_out_at_s",
+    "rollout_bound_s",
+    "rollout_allowed_s",
+    "rollout_over_allowed",
+)
+
 Absence = events.Outage | events.DropSlice | events.Pause | events.Slow
 
 
@@ -52,8 +67,10 @@ def coverage_fields(scenario: Scenario, gaps: list[Gap]) -> dict[str, float]:
     losses_s = [event.at_s for event in _absences(scenario)]
     losses_s += [0.0] * (scenario.start == "cold")
     lost_at_s = max(losses_s, key=lambda at_s: len(_open_at(gaps, at_s)), default=0.0)
-    if not losses_s or not (lost := _open_at(gaps, lost_at_s)):
+    if not losses_s:
         return fields
+    if not (lost := _open_at(gaps, lost_at_s)):
+        return fields | {"lost_slices": 0, "covered_over_bound": 0.0, "first_copies_over_bound": 0.0}
     backlog = list(_least_backlog(scenario, lost, lost_at_s))
     bound_s = max(STEP_S, len(backlog) * STEP_S)
     first_covered_at_s = lost_at_s + SAME_MOMENT_S

@@ -41,7 +41,8 @@ class Allocator:
         holdings = self._holdings
         # While a network returns, slices look scarcer than they are about to be.
         thawed = now >= self._roster.frozen_until
-        self.volunteers.requeue(now, len(self._roster.devices))
+        if not self.busy:
+            self.volunteers.requeue(now, len(self._roster.devices))
         review_is_due = self._review_is_due(now)
         if not thawed:
             self.volunteers.forget_moves()

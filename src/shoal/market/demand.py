@@ -89,7 +89,7 @@ class Demand:
         rules = self._rules
         weak = max(rules.wait_round_trips, rules.wait_over_usual * min(by_cell.values(), default=0.0))
         waiting: list[Hashable] = [cell for cell, wait in by_cell.items() if wait > weak]
-        # Large devices take up a slice's slack after a short wait. That costs nothing, until rows wait for them.
+        # Large devices step in for a slice after a short wait. That is free, until rows wait for them.
         long = (
             rules.backlog_round_trips if self.backlog > rules.backlog_round_trips else rules.wait_round_trips
         )

@@ -14,7 +14,7 @@ from shoal.market.links import QUICK_S, Links
 from shoal.market.rules import Rules
 
 SAMPLES, SAMPLE_S = 3, 0.9
-SATURATED_SHARE = 0.93
+SATURATED_SHARE = 0.97
 LIMIT_MEMORY_S = 5.0  # As long as the samples of a rate reach back.
 ECHO_S = 1.0  # Until a pause has reached its device.
 MAX_RUNNING = 4000
@@ -52,8 +52,12 @@ class Downloads:
         self._claimed = 0.0
         self._firsts = 0
         self._limits: deque[tuple[float, float]] = deque()  # When the origin was full, and its top rate then.
-        self._fair_share = math.inf  # What one more awaited download would get.
         self._advanced_at = 0.0
+
+    @property
+    def _fair_share(self) -> float:
+        """What each awaited download can count on."""
+        return self.origin_bytes_per_s / max(1, self._firsts or len(self.running) - self.paused)
 
     def admits(self, price: float) -> bool:
         if self.origin_down or is_first_copy(price):
@@ -154,7 +158,7 @@ class Downloads:
         if download.holding.cached:
             self._advanced_at = now
             if (
-                len(download.samples) < SAMPLES and download.began_at and not roomy
+                download.bytes_per_s is None and download.began_at and not roomy
             ):  # It was too quick to be measured.
                 rate = download.holding.slot.info.size_bytes / max(QUICK_S, now - download.began_at)
                 self._links.note(device, rate, exact=not self._limits)
@@ -174,7 +178,8 @@ class Downloads:
     def _link_claim(self, device: Device, download: Download) -> float:
         if download.bytes_per_s and not download.held_back:
             return download.bytes_per_s
-        guess = self._links.possible(device) or download.holding.slot.info.size_bytes / QUICK_S
+        guess = self._links.possible(device) if self._firsts else self._links.likely(device)
+        guess = guess or download.holding.slot.info.size_bytes / QUICK_S
         return max(guess, download.bytes_per_s or 0.0)
 
     def _pace(self, device: Device) -> float:
@@ -218,14 +223,11 @@ class Downloads:
         for device, rate in rates.items():
             download = self.running[device]
             download.held_back = rate * self._rules.late_factor >= limit
-            self._links.note(device, rate, exact=not download.held_back and len(download.samples) == SAMPLES)
+            self._links.note(device, rate, exact=not download.held_back)
         self._links.review()
         for device, download in self.running.items():
             self._book(device, download)
             device.slow_link = self._links.crawls(device)
-        firsts = [download.claim for download in self.running.values() if download.first]
-        others = [download.claim for download in self.running.values()]
-        self._fair_share = _fair_share(self.origin_bytes_per_s, firsts or others)
 
     def _find_late(self, rollout_holders: int) -> None:
         """Of a slot's downloads, only as many are awaited as it lacks holders: those that will end first."""
@@ -251,13 +253,3 @@ class Downloads:
                 if slot.info.size_bytes < best_pace * left_s:
                     self.late[slot] = left_s
         self._firsts = sum(download.first for download in self.running.values())
-
-
-def _fair_share(supply: float, claims: list[float]) -> float:
-    """What a download without a limit of its own would get beside these."""
-    sharers = len(claims) + 1
-    for claim in sorted(claims):
-        if claim * sharers > supply:
-            break
-        supply, sharers = supply - claim, sharers - 1
-    return supply / sharers

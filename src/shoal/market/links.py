@@ -6,7 +6,7 @@ from shoal.market.devices import Device
 
 QUICK_S = 2.0  # No download is taken to be quicker than this.
 # What a link is likely to have, and may have, over the pace to which the origin held it.
-LIKELY_HEADROOM, POSSIBLE_HEADROOM = 2.0, 8.0
+LIKELY_HEADROOM, POSSIBLE_HEADROOM = 2.0, 4.0
 CRAWL_FACTOR = 3.0
 SAME_PACE = 0.9
 REMEMBERED, TELLING = 32, 3  # Devices of one kind.
@@ -32,9 +32,10 @@ class Links:
         self._changed: set[_Kind] = set()
 
     def note(self, device: Device, bytes_per_s: float, exact: bool) -> None:
+        known = self._of_kind(device)
         if exact:
             device.link_bytes_per_s = bytes_per_s
-        elif device.link_bytes_per_s:
+        elif device.link_bytes_per_s or (known.exact and known.bytes_per_s >= SAME_PACE * bytes_per_s):
             return
         for kind in ((device.size_class, None), (device.size_class, device.network.name)):
             if kind in self._seen or len(self._seen) < MAX_KINDS:

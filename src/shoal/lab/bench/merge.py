@@ -62,6 +62,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
         **requests,
         "bound_tokens_per_s": bound,
         "work_over_bound": requests["work_tokens_per_s"] / bound if bound else None,
+        **dict.fromkeys(recovery.OPTIONAL_FIELDS),
         **fleet,
         **recovery.rollout_fields(scenario, _served_at_s(only(Sighting, entries), [*clients[0].slices][-1])),
         **usage,
