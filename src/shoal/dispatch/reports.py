@@ -54,15 +54,11 @@ class Reports:
         changed, self._lessor.changed = self._lessor.changed, set()
         demand: Counter[tuple[int, str]] = Counter()
         waits: list[tuple[int, str, float]] = []
-        backlog = 0.0
         for (cell, _), policy in self._router.policies.items():
             pool, slices = policy.pool, policy.pool.layer.slices
             demand.update({(cell, slices[at].hash): pieces for at, pieces in pool.demand.items()})
             pool.demand.clear()
-            queued = [at for at, queue in enumerate(policy.proofs.queues) if queue]
-            waits += [(cell, slices[at].hash, policy.proofs.wait_s(at, now) / pool.unit_s) for at in queued]
-            rows = len(policy.replies.items) + len(policy.prompts.items)
-            backlog = max(backlog, rows * pool.layer.top_k / pool.pieces_per_s / pool.unit_s)
+            waits += [(cell, slices[at].hash, s / pool.unit_s) for at, s in policy.waits_s(now).items()]
         if self.market:
             present = [devices[device] for device in changed if device in devices]
             report = Report(
@@ -70,7 +66,6 @@ class Reports:
                 gone=[device for device in changed if device not in devices],
                 demand=[(cell, slice_hash, float(pieces)) for (cell, slice_hash), pieces in demand.items()],
                 waits=waits,
-                backlog=backlog,
             )
             self.market.send(report)
 

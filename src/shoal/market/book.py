@@ -176,7 +176,7 @@ class Book:
     def _post(self, slot: Slot) -> None:
         index, holders, independence = slot.index, slot.present, slot.independence
         networks, capacity = slot.networks, slot.capacity
-        if slot.away and len(slot.live) >= 2:
+        if slot.away and slot.live and holders >= 2:
             # Holders that vanished are waited for, unless the slot is at risk. They may share one fate.
             holders += slot.away
             independence += 1

@@ -25,7 +25,6 @@ class Demand:
     def __init__(self, rules: Rules) -> None:
         self.mean = 0.0  # Pieces a second, for each slot.
         self.usual = 0.0  # The highest mean of the last minutes.
-        self.backlog = 0.0  # The longest that rows waited for a sum since the last measuring, in round trips.
         self._rules = rules
         self.forget_waits()
 
@@ -49,7 +48,6 @@ class Demand:
         for slot in catalogue.slots:
             slot.measured_demand += weight * (slot.asked / elapsed_s - slot.measured_demand)
             slot.asked = slot.wait = 0.0
-        self.backlog = 0.0
         self.mean = sum(slot.measured_demand for slot in catalogue.slots) / catalogue.version_slots
         self.usual *= math.exp(-elapsed_s / MEMORY_S)
         self.usual = max(self.usual, self.mean)
@@ -86,18 +84,9 @@ class Demand:
         by_cell = {
             cell: median_low([slot.wait for slot in slots]) for cell, slots in catalogue.by_cell.items()
         }
-        rules = self._rules
-        weak = max(rules.wait_round_trips, rules.wait_over_usual * min(by_cell.values(), default=0.0))
-        waiting: list[Hashable] = [cell for cell, wait in by_cell.items() if wait > weak]
-        # Large devices step in for a slice after a short wait. That is free, until rows wait for them.
-        long = (
-            rules.backlog_round_trips if self.backlog > rules.backlog_round_trips else rules.wait_round_trips
-        )
-        waiting += [
-            slot
-            for slot in catalogue.slots
-            if slot.wait > max(long, rules.wait_over_usual * by_cell[slot.cell])
-        ]
+        shortest = min(by_cell.values(), default=0.0)
+        waiting: list[Hashable] = [cell for cell, wait in by_cell.items() if self._stands_out(wait, shortest)]
+        waiting += [slot for slot in catalogue.slots if self._stands_out(slot.wait, by_cell[slot.cell])]
         before, wait_s = self._waited_s, self._rules.wait_s
         self._waited_s = {
             each: min(waited_s, wait_s) / 2 for each, waited_s in before.items() if waited_s > 1
@@ -107,6 +96,9 @@ class Demand:
         self.bottlenecks = [each for each in lasting if isinstance(each, Slot)]
         self.weak_cells = [each for each in lasting if isinstance(each, int)]
         self.longest_wait_s = max(self._waited_s.values(), default=0.0)
+
+    def _stands_out(self, wait: float, usual: float) -> bool:
+        return wait > max(self._rules.wait_round_trips, self._rules.wait_over_usual * usual)
 
 
 def utilisation(demand: float, capacity: float) -> float:

@@ -66,8 +66,6 @@ class Market:
         for cell, digest, pieces in report.demand:
             if slot := slots.get((cell, digest)):
                 slot.asked += pieces
-        demand = self.holdings.book.demand
-        demand.backlog = max(demand.backlog, report.backlog)
         for cell, digest, wait in report.waits:
             if slot := slots.get((cell, digest)):
                 slot.wait = max(slot.wait, wait)

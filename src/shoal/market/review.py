@@ -62,18 +62,25 @@ def bring_home(holdings: Holdings, volunteers: Volunteers, now: float) -> None:
 
 
 def emigrants(holdings: Holdings) -> Iterator[tuple[Device, int]]:
-    """For each cell that is waited for, the fastest device that the strongest cell can spare."""
-    by_cell = holdings.catalogue.by_cell
+    """For each cell that is waited for, the fastest device that the strongest cell can spare.
+
+    Prompts queue at the first layer however strong it is, and load makes devices seem slower. So the
+    numbers of holders, which have no such error, must be uneven too.
+    """
+    by_cell, gain = holdings.catalogue.by_cell, holdings.rules.cell_gain
     for target in holdings.book.demand.weak_cells:
+        holders = {cell: sum(slot.present + slot.away for slot in slots) for cell, slots in by_cell.items()}
         capacity = {
             cell: sum(slot.capacity + slot.away_capacity for slot in slots) for cell, slots in by_cell.items()
         }
-        source, gain = max(capacity, key=capacity.__getitem__), holdings.rules.cell_gain
+        source = max(by_cell, key=lambda cell: (holders[cell] > gain * holders[target], capacity[cell]))
+        if holders[source] <= gain * holders[target]:
+            continue
         most = (capacity[source] - gain * capacity[target]) / (1 + gain)
-        residents = {
-            device: None for slot in by_cell[source] for device in slot.live if device.cell == source
-        }
-        fitting = [device for device in residents if 0 < device.pieces_per_s <= most]
+        residents = dict.fromkeys(device for slot in by_cell[source] for device in slot.live)
+        fitting = [
+            device for device in residents if device.cell == source and 0 < device.pieces_per_s <= most
+        ]
         fitting.sort(key=lambda device: -device.pieces_per_s)
         if device := next((device for device in fitting if _spare(holdings, device)), None):
             yield device, target

@@ -23,7 +23,6 @@ class Rules:
     # A slice is a bottleneck while its work waits so many round trips, and so many times the cell's median.
     wait_round_trips: float = 4.0
     wait_over_usual: float = 2.0
-    backlog_round_trips: float = 1.0  # The first limit is this while rows wait so long for a sum.
     wait_s: float = 6.0  # For at least so long.
     patience_s: float = 60.0  # Before holders that vanished are replaced for their capacity alone.
     doubt_s: float = 20.0  # Waits show nothing for this long after a dispatcher or a slice was missing.

@@ -54,9 +54,6 @@ class Report(Message):
     # Cell, slice, and how long its queued proofs or replies now wait for a holder, in the cell's mean
     # round trips. A slice that is not listed has no queue. Only a cell's primary lists its slices.
     waits: list[tuple[int, str, float]] = msgspec.field(default_factory=list)
-    backlog: float = (
-        0.0  # How long rows now wait for a holder to sum them, in the same unit: at the worst cell.
-    )
 
 
 class Grant(msgspec.Struct, array_like=True):
