@@ -109,13 +109,27 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
     for _ in range(150):
         replies.append(ask(fleet, 1, max_tokens=900))
         fleet.run(0.25)
-    running = [reply for reply in replies if not reply.failure]
-    assert Rules().always_room_for < len(running) < len(replies) / 2
-    assert replies[-1].retry_after_s > 0
+    accepted = [reply for reply in replies if not reply.failure]
+    assert Rules().always_room_for < fleet.metric("chats") - fleet.metric("waiting_chats") < len(replies) / 2
+    assert min(reply.retry_after_s for reply in replies if reply.failure) > 0
+    assert sum(reply.failure == "busy" for reply in replies[-50:]) > 25
     assert 0.7 < fleet.metric("stride_seconds") / wrecked_s < 1.3
-    for reply in running:
+    for reply in accepted:
         reply.stop_on(fleet.engine, fleet.now)
     assert fleet.finish(ask(fleet, 1))
+
+
+def test_chats_that_come_during_a_slow_spell_wait_and_are_not_refused():
+    fleet = Fleet()
+    for _ in range(40):
+        ask(fleet, 1, max_tokens=900)
+    fleet.run(3)
+    fleet.rows_a_turn = 1
+    fleet.run(3)
+    late = ask(fleet, 1)
+    assert late.waits_s and not late.failure
+    fleet.rows_a_turn = float("inf")
+    fleet.finish(late)
 
 
 def test_a_batch_of_prompts_keeps_to_its_budget_and_replies_do_not_wait_for_it():

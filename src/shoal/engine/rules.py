@@ -28,6 +28,7 @@ class Rules:
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.5  # unless it is still easy to read along with.
     giving_way_at: float = 0.6  # Of a wrecked gap. Beyond it, the long prompts' window shrinks.
+    hiccup_gaps: float = 8.0  # For so many wrecked gaps, new chats wait for room and are not refused.
     always_room_for: int = 8
 
     # Waiting for others.

@@ -56,8 +56,9 @@ class Door:
 
     @property
     def room(self) -> float:
-        starting = sum(len(lanes.short.places) for lanes in self._lanes.values())
-        return self.headroom.most_chats - self.running - starting
+        """How many more chats it would not refuse."""
+        headroom = self.headroom
+        return headroom.most_chats - self.running - self._starting() if headroom.is_overloaded else math.inf
 
     @property
     def room_in_s(self) -> float:
@@ -137,7 +138,7 @@ class Door:
             self._fill(short, self.window.tokens, now)
 
     def review(self, gauge: Gauge, stride_s: float, elapsed_s: float, now: float) -> None:
-        self.headroom.review(gauge, stride_s, self.running, elapsed_s)
+        self.headroom.review(gauge, stride_s, self.running, self._starting(), elapsed_s)
         self.window.review(gauge, any(lane.places or lane.unfed for lane in self._every_lane()), elapsed_s)
         while self._kept and next(iter(self._kept.values())).until < now:
             self._kept.popitem(last=False)
@@ -244,6 +245,9 @@ class Door:
         self._should_try = True
         for lane in self._every_lane():
             lane.lacks_memory = False
+
+    def _starting(self) -> int:
+        return sum(len(lanes.short.places) for lanes in self._lanes.values())
 
     def _every_lane(self) -> list[Lane]:
         return [lane for lanes in self._lanes.values() for lane in lanes]

@@ -15,13 +15,18 @@ class Headroom:
     def __init__(self, rules: Rules) -> None:
         self.most_chats = math.inf
         self.window_share = 1.0  # How much of their window long prompts may use.
+        self.is_overloaded = False  # There has been no room for too long to call it a hiccup.
         self._rules = rules
+        self._crowded_s = 0.0
         self._mean_chats = 0.0
         self._quickest_s = math.inf  # The shortest stride. It is forgotten only while there are few chats.
         self._ends = 0.0
 
-    def review(self, gauge: Gauge, stride_s: float, chats: int, elapsed_s: float) -> None:
-        """The gap is taken to grow in proportion to the chats, once it is halfway to being wrecked."""
+    def review(self, gauge: Gauge, stride_s: float, chats: int, starting: int, elapsed_s: float) -> None:
+        """The gap is taken to grow in proportion to the chats, once it is halfway to being wrecked.
+
+        `starting` are those that wait for nothing but room.
+        """
         rules = self._rules
         self._ends *= math.exp(-elapsed_s / REMEMBERED_S)
         if not stride_s:
@@ -39,6 +44,10 @@ class Headroom:
             self.most_chats = math.inf
         else:
             self.most_chats = max(self._mean_chats * wrecked_s / stride_s, rules.always_room_for)
+        hiccup_s = rules.hiccup_gaps * wrecked_s
+        self._crowded_s += elapsed_s if chats + starting + 1 > self.most_chats else -elapsed_s / 2
+        self._crowded_s = min(max(self._crowded_s, 0.0), 2 * hiccup_s)
+        self.is_overloaded = self._crowded_s > hiccup_s
 
     def on_end(self) -> None:
         self._ends += 1
