@@ -36,10 +36,10 @@ class Oracle:
     def open(self, request):
         self.open_chats += 1
         asked = request.seed, request.temperature, request.top_p, request.max_tokens
-        return _Guesser(self, true_tokens(request.version, tuple(request.prompt), *asked))
+        return KnowingGuesser(self, true_tokens(request.version, tuple(request.prompt), *asked))
 
 
-class _Guesser:
+class KnowingGuesser:
     def __init__(self, oracle, truth):
         self._oracle, self._truth = oracle, truth
 
