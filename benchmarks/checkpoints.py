@@ -8,7 +8,7 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
-from shoal.front.checkpoints import BYTES_PER_S, PERIOD_S, Checkpoints, Progress
+from shoal.front.checkpoints import BYTES_PER_S, PERIOD_S, Checkpoints, ReplyProgress
 from shoal.front.sealing import Seal
 from shoal.store.sqlite import SqliteStore
 
@@ -21,7 +21,7 @@ async def main(folder: Path) -> None:
     replies = [random.choices(range(VOCABULARY), k=TOKENS - WRITES) for _ in range(REPLIES)]
     with ExitStack() as stack:
         for tokens in replies:
-            read = partial(Progress, tokens, random.randbytes(32), "c0/engine-0", "c1/engine-0")
+            read = partial(ReplyProgress, tokens, random.randbytes(32), "c0/engine-0", "c1/engine-0")
             stack.enter_context(checkpoints.following(random.randbytes(32), Seal(random.randbytes(64)), read))
         began_s = time.process_time()
         for _ in range(WRITES):

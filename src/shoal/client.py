@@ -43,7 +43,7 @@ class SecondAnswer(Exception):
     """A retry contradicted text that had already arrived, which a cluster promises never to do."""
 
 
-class Receipt(msgspec.Struct):
+class Provenance(msgspec.Struct):
     request_id: str
     seed: int
     logits_digest: str
@@ -61,7 +61,7 @@ class Attempt:
     version: str | None = None
     pieces: list[str] = field(default_factory=list)
     finish_reason: str | None = None
-    receipt: Receipt | None = None
+    receipt: Provenance | None = None
     error: RequestFailed | None = None
     note: str | None = None  # Why no text comes just now, in the front's words.
 
@@ -90,7 +90,7 @@ class _Error(msgspec.Struct):
 class _Event(msgspec.Struct):
     choices: list[_Choice] = []
     system_fingerprint: str | None = None
-    shoal: Receipt | None = None
+    shoal: Provenance | None = None
     error: _Error | None = None
 
 

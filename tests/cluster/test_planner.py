@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from shoal.cluster.settings import Address, Settings
-from shoal.cluster.state import Member
+from shoal.cluster.state import CoordinatorRecord
 from shoal.cluster.steward.planner import FIRST_STATE, Planner
 from shoal.wire.cluster_map import Coordinator, Process
 
@@ -29,7 +29,7 @@ class World:
         for _ in range(round(seconds / ROUND_S)):
             for name in self.beating:
                 dispatcher = Process(f"{name}/d", name, name, 1)
-                member = Member(
+                member = CoordinatorRecord(
                     Coordinator(name, "url", ""),
                     Address(name),
                     "",

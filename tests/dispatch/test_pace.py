@@ -7,7 +7,7 @@ import pytest
 
 from shoal.dispatch.pace import Booking, Pace
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.table import Table
+from shoal.dispatch.table import PaceTable
 
 TRIP_S, SUM_S, PROOF_S, EXPERT_S = 0.012, 0.0017, 0.001, 0.0002
 RULES = Rules()
@@ -17,7 +17,7 @@ class Bench:
     """A pace that starts out wrong, and the device that it is of."""
 
     def __init__(self, seed):
-        self.pace, self.rng, self.now, self.overdue = Pace(Table(), RULES), random.Random(seed), 0.0, []
+        self.pace, self.rng, self.now, self.overdue = Pace(PaceTable(), RULES), random.Random(seed), 0.0, []
         self.pace.on_pong(TRIP_S)
         self.pace.on_probe(TRIP_S + 0.02, 4, 1.0)
 
@@ -84,7 +84,7 @@ def test_an_uplink_that_seemed_far_too_quick_is_put_right():
 
 
 def test_a_probe_is_read_again_when_the_first_pongs_turn_out_to_have_been_held_up():
-    pace = Pace(Table(), RULES)
+    pace = Pace(PaceTable(), RULES)
     pace.on_pong(0.2)
     pace.on_probe(TRIP_S + 0.04, 4, 1.0)
     pace.on_pong(TRIP_S)
@@ -94,7 +94,7 @@ def test_a_probe_is_read_again_when_the_first_pongs_turn_out_to_have_been_held_u
 
 def test_a_standing_queue_is_not_taken_for_distance():
     """The device is kept busy by what is believed of it, and is far slower than was thought."""
-    pace, now, uplink_at, answers = Pace(Table(), RULES), 0.0, 0.0, []
+    pace, now, uplink_at, answers = Pace(PaceTable(), RULES), 0.0, 0.0, []
     pace.on_pong(TRIP_S)
     pace.on_probe(TRIP_S, 4, 1.0)
     while now < 20:

@@ -4,12 +4,12 @@ import asyncio
 import threading
 from types import SimpleNamespace
 
-from shoal.engine.run.batch import Work
+from shoal.engine.run.batch import TrunkWork
 from shoal.engine.run.cpu import HUNG_S, CpuRunner
 
 
 def work_of(advance):
-    return Work(SimpleNamespace(advance=advance), ["a step"], [])
+    return TrunkWork(SimpleNamespace(advance=advance), ["a step"], [])
 
 
 async def test_only_a_tiny_batch_runs_on_the_event_loop():

@@ -8,7 +8,7 @@ import pytest
 
 from shoal.front import checkpoints
 from shoal.front.cache import Cache
-from shoal.front.checkpoints import Checkpoints, Progress
+from shoal.front.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.sealing import Seal
 from shoal.store.base import StoreAway
 from tests.front.scripted import PATIENCE_S, FlakyStore, Rig, chat, events, text_of, until
@@ -31,7 +31,7 @@ async def store(tmp_path):
 
 
 def progress(tokens):
-    return Progress(list(range(tokens)), b"digest", "engine", "mirror")
+    return ReplyProgress(list(range(tokens)), b"digest", "engine", "mirror")
 
 
 async def find(front, key, seal=SEAL):

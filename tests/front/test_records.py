@@ -3,7 +3,7 @@ import asyncio
 from shoal.front import records
 from shoal.front.records import Binding, Records
 from shoal.front.sealing import Seal
-from shoal.model.text.transcript import Answer
+from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.sqlite import SqliteStore
 
 
@@ -20,7 +20,7 @@ async def test_an_answer_is_kept_through_a_long_outage_of_the_store(tmp_path, mo
 
     monkeypatch.setattr(records, "patiently", after_an_outage)
     binding = Binding(b"content", "version", "toy", 1, 0.0, "engine", None)
-    answer = Answer(["hello"], "stop", b"digest", 1, 0)
+    answer = ChoiceAnswer(["hello"], "stop", b"digest", 1, 0)
     seal = Seal(bytes(64))
     kept = Records(store)
     kept.save_soon("key", binding, seal, [answer])

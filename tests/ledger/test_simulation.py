@@ -163,7 +163,7 @@ async def test_over_many_days_nothing_acknowledged_is_lost_and_nothing_doubles(s
 
 async def unsealed(folder, round):
     found = await folder._store.scan(records.BATCHES, limit=3)
-    return {key: records.decode(record, records.Batch) for key, record in found}
+    return {key: records.decode(record, records.CreditBatch) for key, record in found}
 
 
 @pytest.mark.parametrize(

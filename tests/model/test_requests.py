@@ -14,7 +14,7 @@ from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.request import MAX_BODY_BYTES, RequestError, Resolved, parse_request, resolve
 from shoal.model.text.tokenizer import Text
-from shoal.model.text.transcript import Answer
+from shoal.model.text.transcript import ChoiceAnswer
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import toy_vocabulary
 
@@ -190,7 +190,7 @@ def stream(form, answer):
     return chunks + form.closing([answer])[:-1]
 
 
-ANSWER = Answer(["h", "i"], "stop", b"\x01", 5, 4)
+ANSWER = ChoiceAnswer(["h", "i"], "stop", b"\x01", 5, 4)
 COUNTED = HELLO | {"stream_options": {"include_usage": True}}
 
 

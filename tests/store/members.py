@@ -21,9 +21,9 @@ from bson import Timestamp
 from shoal.cluster.ports import reserve_ports
 from shoal.lab.bench.switchboard import Switchboard
 from shoal.store.base import Store, StoreAway
-from shoal.store.gate import Phase, Report
+from shoal.store.gate import GateReport, Phase
 from shoal.store.gate_http import Gates
-from shoal.store.member import Address, MemberSettings, connect
+from shoal.store.member import MemberAddress, MemberSettings, connect
 from shoal.store.repairs import survey
 from shoal.store.replica_set import ReplicaSet
 
@@ -66,7 +66,7 @@ class Members:
         self.folder, self._options = folder, options
         port = reserve_ports(2 * len(names))
         self.addresses = {
-            name: Address(
+            name: MemberAddress(
                 f"127.0.2.{index + 1}" if proxied else "127.0.0.1", port + 2 * index, port + 2 * index + 1
             )
             for index, name in enumerate(names)
@@ -161,7 +161,7 @@ class Members:
 
         await until(all_wait)
 
-    async def reports(self, names: str) -> dict[str, Report]:
+    async def reports(self, names: str) -> dict[str, GateReport]:
         async with contextlib.aclosing(Gates(self.settings())) as gates:
             return await gates.reports(names)
 

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from shoal.store.gate import Disk, Phase, Report, Step, make_plan, next_step, obstacle
+from shoal.store.gate import Disk, GateReport, Phase, Step, make_plan, next_step, obstacle
 
 ALL = "abc"
 EMPTY, UNREADABLE = Disk(), Disk(unreadable=True)
@@ -15,11 +15,11 @@ def log(term, second, version=1):
 
 
 def stopped(**disks):
-    return {name: Report(f"{name}-1", disk=disk) for name, disk in disks.items()}
+    return {name: GateReport(f"{name}-1", disk=disk) for name, disk in disks.items()}
 
 
 def running(voters=ALL, plan=None, stop_id="earlier"):
-    return Report(stop_id, Phase.RUNNING, plan=plan, voters=list(voters))
+    return GateReport(stop_id, Phase.RUNNING, plan=plan, voters=list(voters))
 
 
 def steps(reports, members=ALL):
@@ -27,7 +27,7 @@ def steps(reports, members=ALL):
 
 
 def test_a_member_joins_while_the_others_can_commit():
-    assert steps({"a": Report("1"), "b": running(), "c": running()}) == [Step.JOIN, Step.WAIT, Step.WAIT]
+    assert steps({"a": GateReport("1"), "b": running(), "c": running()}) == [Step.JOIN, Step.WAIT, Step.WAIT]
 
 
 def test_two_members_wait_for_the_third():
@@ -50,8 +50,8 @@ def test_equal_logs_all_start_under_a_config_newer_than_any():
 
 
 def test_a_running_member_stops_only_when_all_can_report():
-    assert next_step("b", {"a": Report("1"), "b": running()}, ALL) is Step.WAIT
-    assert steps({"a": Report("1"), "b": running(), "c": Report("2")})[1] is Step.STOP
+    assert next_step("b", {"a": GateReport("1"), "b": running()}, ALL) is Step.WAIT
+    assert steps({"a": GateReport("1"), "b": running(), "c": GateReport("2")})[1] is Step.STOP
 
 
 def test_no_plan_is_made_while_a_member_runs():
@@ -59,7 +59,7 @@ def test_no_plan_is_made_while_a_member_runs():
 
 
 def test_a_member_without_a_vote_cannot_let_another_in():
-    reports = {"a": Report("1"), "b": running("ab"), "c": running("ab")}
+    reports = {"a": GateReport("1"), "b": running("ab"), "c": running("ab")}
     assert steps(reports) == [Step.INSPECT, Step.STOP, Step.STOP]
 
 
@@ -76,7 +76,7 @@ def test_a_plan_is_announced_then_led_then_followed():
 def test_a_plan_falls_when_a_member_restarts_under_it():
     reports = stopped(a=log(1, 1), b=log(2, 9), c=log(2, 5))
     reports["b"] = running("bc", make_plan(reports, ALL), "b-1")
-    reports["c"] = Report("c-2", disk=log(1, 0))
+    reports["c"] = GateReport("c-2", disk=log(1, 0))
     assert steps(reports) == [Step.WAIT, Step.STOP, Step.WAIT]
 
 

@@ -18,7 +18,7 @@ from shoal.errors import BadInput
 from shoal.store import mongod, repairs
 from shoal.store.base import StoreAway
 from shoal.store.gate_http import Gates
-from shoal.store.member import Address, TlsFiles, connect, run_member
+from shoal.store.member import MemberAddress, TlsFiles, connect, run_member
 from shoal.store.mongo import MongoStore
 from shoal.store.replica_set import OwnMember
 from tests.store.members import Members, founded, until
@@ -156,7 +156,7 @@ async def test_a_member_is_replaced_by_one_at_another_address(tmp_path):
         members.kill("c")
         keys = await write(store, "id")
         port, gone = reserve_ports(2), members.addresses.pop("c")
-        members.addresses["d"] = Address("127.0.0.1", port, port + 1)
+        members.addresses["d"] = MemberAddress("127.0.0.1", port, port + 1)
         assert await repairs.replace_members(members.settings()) == ([gone.mongod], [f"127.0.0.1:{port}"])
         members.start("d")
         await members.whole()

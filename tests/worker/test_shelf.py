@@ -21,7 +21,7 @@ from shoal.model.experts.expert import Slice, encode_slice
 from shoal.wire.messages import Assignment, Offer
 from shoal.worker.budget import fit_budget
 from shoal.worker.disk_shelf import DiskShelf
-from shoal.worker.downloads import Downloads
+from shoal.worker.downloads import Downloader
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from tests.clusters import eventually
 from tests.model.expert_cases import random_tensors
@@ -130,7 +130,7 @@ async def test_the_budget_holds_whatever_is_assigned_and_however_downloads_fail(
     origin.faults = rng.choices([None, None, "cut", "corrupt", "long", "busy"], k=12)
     shelf, sizes = origin.shelf(budget_bytes), []
     host = SimpleNamespace(shelf=shelf, sleep=lambda seconds: asyncio.sleep(seconds / 200))
-    downloads = Downloads(host, budget_bytes, rng, Receipts(), lambda: sizes.append(origin.on_disk_bytes()))
+    downloads = Downloader(host, budget_bytes, rng, Receipts(), lambda: sizes.append(origin.on_disk_bytes()))
     running = asyncio.create_task(downloads.run())
     for _ in range(12):
         offers = rng.sample(origin.offers, 5)
@@ -148,7 +148,7 @@ async def test_the_budget_holds_whatever_is_assigned_and_however_downloads_fail(
 
 def follow(origin, shelf, budget_bytes=1 << 30, receipts=None):
     host = SimpleNamespace(shelf=shelf, sleep=lambda seconds: asyncio.sleep(seconds / 200))
-    downloads = Downloads(host, budget_bytes, random.Random(0), receipts or Receipts(), lambda: None)
+    downloads = Downloader(host, budget_bytes, random.Random(0), receipts or Receipts(), lambda: None)
     origin.running = asyncio.create_task(downloads.run())
     return lambda *offers: downloads.follow(Assignment((), list(offers), [], [origin.url])), downloads
 

@@ -21,7 +21,7 @@ from shoal.lab.bench.hosts import load_hosts, parse_part, parse_time
 from shoal.lab.bench.many_machines import run_part
 from shoal.lab.bench.merge import merge
 from shoal.lab.bench.one_machine import run_here
-from shoal.lab.bench.parts import Options
+from shoal.lab.bench.parts import BenchOptions
 from shoal.lab.scenario import Scenario, load_scenario
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -65,7 +65,7 @@ def command(scenario_file: Path, folders: tuple[Path, ...], merging: bool, **giv
     if bool(given["part"]) != bool(given["hosts"]) or bool(given["part"]) != bool(given["start_at"]):
         raise BadInput("--part, --hosts and --start-at go together")
     settings = _settings(given["changes"], given["dispatch"], given["placement"])
-    options = Options(settings, given["cores"], given["fleet_processes"], given["client_processes"])
+    options = BenchOptions(settings, given["cores"], given["fleet_processes"], given["client_processes"])
     if given["report"]:
         _make_folder(given["report"].parent)
     if given["part"]:
@@ -77,7 +77,7 @@ def command(scenario_file: Path, folders: tuple[Path, ...], merging: bool, **giv
     sys.exit(_report(scenario, scenario_file.name, folders or [out], given["report"] or out / "report.json"))
 
 
-def _run_here(scenario: Scenario, options: Options, out: Path, scratch: Path | None) -> None:
+def _run_here(scenario: Scenario, options: BenchOptions, out: Path, scratch: Path | None) -> None:
     if (out / "fleet").exists():
         raise BadInput(f"{out} holds an earlier run: remove it, or choose another folder")
     click.echo(f"logs and records: {out}", err=True)
@@ -86,7 +86,7 @@ def _run_here(scenario: Scenario, options: Options, out: Path, scratch: Path | N
         _run(run_here(scenario, options, out, Path(folder)))
 
 
-def _run_part(scenario: Scenario, options: Options, given: dict[str, Any]) -> None:
+def _run_part(scenario: Scenario, options: BenchOptions, given: dict[str, Any]) -> None:
     part = parse_part(given["part"], scenario.coordinators)
     hosts, start_at = load_hosts(given["hosts"], scenario.coordinators), parse_time(given["start_at"])
     if not given["out"]:

@@ -28,7 +28,7 @@ COMMANDS = {
 }
 
 
-class Refusal(click.ClickException):
+class CommandError(click.ClickException):
     exit_code = 2
 
 
@@ -57,7 +57,7 @@ class Commands(click.Group):
         try:
             return super().invoke(ctx)
         except BadInput as error:
-            raise Refusal(_harmless(str(error))) from None
+            raise CommandError(_harmless(str(error))) from None
         except click.UsageError:
             raise
         except click.ClickException as error:
@@ -65,9 +65,9 @@ class Commands(click.Group):
         except OSError as error:
             if error.filename is None:
                 raise
-            raise Refusal(f"cannot use {error.filename}: {error.strerror}") from None
+            raise CommandError(f"cannot use {error.filename}: {error.strerror}") from None
         except ModuleNotFoundError as error:
-            raise Refusal(
+            raise CommandError(
                 f"this command needs '{error.name}': install shoal-moe with the extra 'coordinator'"
             ) from None
 

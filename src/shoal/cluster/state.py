@@ -15,7 +15,7 @@ MEMBERS_PREFIX = "cluster/member/"
 MISSING_DISK_METRIC = "missing_disk_bytes"  # The origin's. A full disk could not take a file that says so.
 
 
-class Member(msgspec.Struct, frozen=True):
+class CoordinatorRecord(msgspec.Struct, frozen=True):
     """A coordinator's heartbeat. The leader sees it live by the record's revision changing."""
 
     coordinator: Coordinator  # Its `url` is empty if it runs no front.
@@ -71,7 +71,7 @@ class Metrics(Message):
     values: dict[str, float]
     runnable: list[str]  # Versions.
     serving: str | None  # In its map.
-    lost: dict[str, str]  # The origin's, for `Member`.
+    lost: dict[str, str]  # The origin's, for `CoordinatorRecord`.
 
 
 class Ask(Message):

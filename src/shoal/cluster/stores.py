@@ -3,7 +3,7 @@
 from shoal.cluster.secrets import derive
 from shoal.cluster.settings import GATE, MONGOD, Settings
 from shoal.store.base import Store
-from shoal.store.settings import Address, MemberSettings, TlsFiles
+from shoal.store.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
 
 EMBEDDED_NAME = "store.sqlite"
@@ -28,7 +28,7 @@ def member_settings(settings: Settings) -> MemberSettings:
         dir=settings.dir / "store",
         listen=settings.listen,
         members={
-            name: Address(address.host, address.first_port + MONGOD, address.first_port + GATE)
+            name: MemberAddress(address.host, address.first_port + MONGOD, address.first_port + GATE)
             for name, address in settings.store_members.items()
         },
         secret=derive(settings.secret_file, "store"),

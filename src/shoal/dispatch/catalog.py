@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.layer import Layer
+from shoal.dispatch.layer import ServedLayer
 from shoal.model.format import Manifest
 from shoal.wire.cluster_map import ClusterMap, cells_by_id, layer_of
 from shoal.wire.market_messages import Grant
@@ -36,12 +36,14 @@ class Catalog:
             if layer_of(cell) < len(manifest.slices)
         }
 
-    def load_layer(self, cell: int, version: str, keyring: Keyring) -> Layer | None:
+    def load_layer(self, cell: int, version: str, keyring: Keyring) -> ServedLayer | None:
         """None while some of its keys are missing here."""
         manifest, index = self._manifests[version], layer_of(cell)
         found = [keyring.get(info.hash) for info in manifest.slices[index]]
         known = [entry for entry in found if entry]
-        return Layer(manifest, index, known[0][0], [keys for _, keys in known]) if known == found else None
+        return (
+            ServedLayer(manifest, index, known[0][0], [keys for _, keys in known]) if known == found else None
+        )
 
     def assignment(self, grant: Grant, order: tuple[int, int]) -> Assignment | None:
         """None if the grant is for another map than this one."""

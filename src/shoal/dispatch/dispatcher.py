@@ -10,9 +10,9 @@ from shoal.dispatch.calls import Calls
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
-from shoal.dispatch.gauge import Gauge
+from shoal.dispatch.gauge import PoolGauge
 from shoal.dispatch.handshake import Venue
-from shoal.dispatch.jobs import Client
+from shoal.dispatch.jobs import EngineClient
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.layer import PoolKey
 from shoal.dispatch.lessor import Lessor
@@ -25,7 +25,7 @@ from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.strain import Strain
-from shoal.dispatch.table import Table
+from shoal.dispatch.table import PaceTable
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.connection import Connection
 from shoal.wire.market_messages import FromMarket, Grants, Lead
@@ -53,14 +53,14 @@ class Dispatcher:
     ) -> None:
         self.due_at = -inf
         self._keyring, self._venue, self._rules, self._make_policy = keyring, venue, rules, make_policy
-        self._table, self._strain = Table(), Strain(cpu_clock, rules)
+        self._table, self._strain = PaceTable(), Strain(cpu_clock, rules)
         self._credit = Credit(writer, keyring, ticket_secrets)
         self._router = Router(self._credit, rules, self._on_proven, self._on_lie)
         self._lessor = Lessor(self._router, self._table, ticket_secrets[0], lease_s, rules)
         self._reports = Reports(self._lessor, self._router)
         self._rounds = Rounds(self._lessor, self._router, self._reports, rules)
-        self._clients: dict[Link, Client] = {}
-        self._gauges: dict[PoolKey, Gauge] = {}
+        self._clients: dict[Link, EngineClient] = {}
+        self._gauges: dict[PoolKey, PoolGauge] = {}
         self._health: dict[PoolKey, CellHealth] = {}
         self._steps, self._step_at = 0, -inf
         self._ticked_at = 0.0
@@ -88,7 +88,7 @@ class Dispatcher:
                 if job := self._clients[link].jobs.get(job_id):
                     job.close()
             case Attach():
-                self._clients[link] = Client(Outbox(link, self._rules.platoon_jobs))
+                self._clients[link] = EngineClient(Outbox(link, self._rules.platoon_jobs))
                 link.send(self._strongest_pools())
             case Lead(epoch):
                 self._reports.follow(link, epoch, now)
@@ -186,7 +186,7 @@ class Dispatcher:
         rising = sorted(self._health.values(), key=lambda health: health.strength)
         return Health(list({health.cell: health for health in rising if health.strength}.values()))
 
-    def _tell_stuck(self, client: Client, now: float) -> None:
+    def _tell_stuck(self, client: EngineClient, now: float) -> None:
         for job in client.jobs.values():
             if job.arrived_at > now - self._rules.least_patience_s:
                 return
@@ -201,7 +201,7 @@ class Dispatcher:
             if layer := catalog.load_layer(*key, self._keyring):
                 pool = Pool(key, layer, self._table, self._strain, self._rules)
                 policies[key] = self._make_policy(pool, self._router.calls, self._rules)
-                self._gauges[key] = Gauge(policies[key], now)
+                self._gauges[key] = PoolGauge(policies[key], now)
 
     def _retire(self, keys: set[PoolKey]) -> None:
         self._keyring.forget()

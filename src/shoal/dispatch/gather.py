@@ -8,7 +8,7 @@ from shoal.dispatch import plan
 from shoal.dispatch.calls import Call
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
-from shoal.dispatch.jobs import Item, Job, Row
+from shoal.dispatch.jobs import Item, Job, JobRow
 from shoal.model.experts.proof import P, add_up
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire.row_messages import Verdict
@@ -34,13 +34,13 @@ class Gatherer:
         self,
         credit: Credit,
         on_lie: Callable[[Device, float], None],
-        sum_again: Callable[[Job, Row, int, float], None],
+        sum_again: Callable[[Job, JobRow, int, float], None],
     ) -> None:
         self.pieces: Counter[str] = Counter()  # By fate.
         self._credit, self._on_lie, self._sum_again = credit, on_lie, sum_again
         self._unjudged: dict[Unjudged, None] = {}
         # The sums that wait for each row's proofs, used or not: the result, its picks and its fingerprint.
-        self._sums: dict[Row, list[tuple[Unjudged, int, int]]] = {}
+        self._sums: dict[JobRow, list[tuple[Unjudged, int, int]]] = {}
 
     def take(self, call: Call, sums: bytes, proofs: bytes, now: float) -> bool:
         """Returns whether the result is right as far as is known, and its leases are live."""
@@ -68,7 +68,7 @@ class Gatherer:
             self._take_sums(call, parts, live, now)
         return live
 
-    def keep(self, job: Job, count: int, now: float) -> list[Row]:
+    def keep(self, job: Job, count: int, now: float) -> list[JobRow]:
         """Only so many of an answered job's rows still matter. Returns the others."""
         job.rows, spare = job.rows[:count], job.rows[count:]
         for row in spare:
@@ -112,14 +112,14 @@ class Gatherer:
             self._on_proved(row, now)
         return used
 
-    def _on_proved(self, row: Row, now: float) -> None:
+    def _on_proved(self, row: JobRow, now: float) -> None:
         self._judge(row, self._sums.pop(row, []), now)
         if job := row.job:
             job.unproved_rows -= 1
             if not (job.unproved_rows or job.unsummed_rows):
                 self._tell_if_due(job, now)
 
-    def _judge(self, row: Row, sums: list[tuple[Unjudged, int, int]], now: float) -> None:
+    def _judge(self, row: JobRow, sums: list[tuple[Unjudged, int, int]], now: float) -> None:
         """Each proof was checked alone, so a sum that disagrees with them is its own device's fault."""
         for result, picks, fingerprint in sums:
             right = fingerprint == _fingerprint(row, picks)
@@ -133,7 +133,7 @@ class Gatherer:
             if not right and row.job and picks in row.parts and row.parts[picks][1] == fingerprint:
                 self._take_back(row.job, row, picks, now)
 
-    def _take_back(self, job: Job, row: Row, picks: int, now: float) -> None:
+    def _take_back(self, job: Job, row: JobRow, picks: int, now: float) -> None:
         if job.answered:
             job.close()
             job.client.outbox.send(Verdict(job.id, False))
@@ -166,7 +166,7 @@ class Gatherer:
         self._on_lie(call.device, now)
 
 
-def _fingerprint(row: Row, picks: int) -> int:
+def _fingerprint(row: JobRow, picks: int) -> int:
     if picks.bit_count() == len(row.terms):
         return sum(row.terms) % P
     return sum([term for at, term in enumerate(row.terms) if picks >> at & 1]) % P

@@ -13,7 +13,7 @@ COST_MEMORY_ROWS = 4000.0
 FIRST_ROWS = 50.0  # The weight of the first guess at a row's cost.
 
 
-class Gauge:
+class PoolGauge:
     def __init__(self, policy: Policy, now: float) -> None:
         layer = policy.pool.layer
         self.jammed_at: float | None = None

@@ -6,13 +6,13 @@ responsible for it: a place in a queue, or a call that has not been passed on. T
 
 from typing import Protocol
 
-from shoal.dispatch.layer import Layer
+from shoal.dispatch.layer import ServedLayer
 from shoal.dispatch.outbox import Outbox
 from shoal.dispatch.strain import Transit
 from shoal.wire.row_messages import Mixed, Priority, Rows, Verdict
 
 
-class Client:
+class EngineClient:
     """An engine, for as long as its link lasts."""
 
     def __init__(self, outbox: Outbox) -> None:
@@ -20,7 +20,7 @@ class Client:
         self.jobs: dict[int, Job] = {}  # Those that it still wants.
 
 
-class Timing(Protocol):
+class Patience(Protocol):
     """How long a pool's messages may wait for company."""
 
     hold_s: float
@@ -45,13 +45,19 @@ class Job:
     )
 
     def __init__(
-        self, client: Client, request: Rows, layer: Layer, timing: Timing, order: float, now: float
+        self,
+        client: EngineClient,
+        request: Rows,
+        layer: ServedLayer,
+        timing: Patience,
+        order: float,
+        now: float,
     ) -> None:
         self.client, self.id, self.pool_key = client, request.job, (request.cell, request.version)
         self.is_reply, self.may_run_ahead = request.priority is Priority.REPLY, request.may_run_ahead
         self.arrived_at, self.hidden, self.timing = now, layer.hidden, timing
         data, size = request.rows, layer.row_bytes
-        self.rows = [Row(self, data[at : at + size], layer, order) for at in range(0, len(data), size)]
+        self.rows = [JobRow(self, data[at : at + size], layer, order) for at in range(0, len(data), size)]
         self.unsummed_rows = self.unproved_rows = len(self.rows)
         self.answered = False
         self.stuck = False  # The engine has been told so.
@@ -85,7 +91,7 @@ class Job:
         del self.client.jobs[self.id]
 
 
-class Row:
+class JobRow:
     __slots__ = (
         "data",
         "job",
@@ -99,7 +105,7 @@ class Row:
         "unsummed",
     )
 
-    def __init__(self, job: Job | None, data: bytes, layer: Layer, order: float) -> None:
+    def __init__(self, job: Job | None, data: bytes, layer: ServedLayer, order: float) -> None:
         self.job = job  # None once no engine waits for it. Its proofs then only serve to credit its sums.
         self.data, self.order = data, order
         slice_of = layer.slice_of
@@ -126,7 +132,7 @@ class Row:
         return sum(1 << at for at, slice_at in enumerate(self.slices) if slice_at in slices)
 
 
-Item = tuple[Row, int]  # A row, and a mask of its picks. An item that asks for a proof has one pick.
+Item = tuple[JobRow, int]  # A row, and a mask of its picks. An item that asks for a proof has one pick.
 
 
 def order_of(item: Item) -> float:

@@ -13,7 +13,7 @@ WIDEST_VALUE_BYTES = 8
 PoolKey = tuple[int, str]  # A cell and a version.
 
 
-class Layer:
+class ServedLayer:
     def __init__(self, manifest: Manifest, index: int, checker: Checker, keys: list[SliceKeys]) -> None:
         shape = manifest.architecture
         self.slices, self.floor = manifest.slices[index], manifest.floors[index]

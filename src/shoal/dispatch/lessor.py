@@ -12,7 +12,7 @@ from shoal.dispatch.pool import Holder, Pool
 from shoal.dispatch.probes import probe_items
 from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.table import Table
+from shoal.dispatch.table import PaceTable
 from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire import messages
 from shoal.wire.connection import Connection
@@ -26,7 +26,7 @@ HEARTBEATS_A_TERM = 6
 
 class Lessor:
     def __init__(
-        self, router: Router, table: Table, ticket_secret: bytes, lease_s: float, rules: Rules
+        self, router: Router, table: PaceTable, ticket_secret: bytes, lease_s: float, rules: Rules
     ) -> None:
         self.devices: dict[str, Device] = {}
         self.holders: dict[Device, dict[Pool, Holder]] = {}

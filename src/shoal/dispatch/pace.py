@@ -6,7 +6,7 @@ A call queues for the device's processor, then for its uplink, and its answer co
 from math import exp, inf, log
 
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.table import ENTRY, Table
+from shoal.dispatch.table import ENTRY, PaceTable
 
 SHORTEST_S = 1e-6
 PROBE_COMPUTE_SHARE = 0.25  # A first guess. Calls of other shapes tell computing from sending.
@@ -68,7 +68,7 @@ class Pace:
         "trip_s",
     )
 
-    def __init__(self, table: Table, rules: Rules) -> None:
+    def __init__(self, table: PaceTable, rules: Rules) -> None:
         self._table, self._rules, self.seat = table, rules, table.take_seat()
         self.quickest_s = self.trip_s = inf
         self.sum_s = self.proof_s = self.expert_s = SHORTEST_S

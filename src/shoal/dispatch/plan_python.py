@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from math import inf
 from typing import NamedTuple
 
-from shoal.dispatch.jobs import Item, Row
+from shoal.dispatch.jobs import Item, JobRow
 from shoal.dispatch.table import ENTRY, Column
 from shoal.model.experts.work import COUNT, PICK
 
@@ -144,7 +144,7 @@ def encode(items: list[Item], input_bytes: int, merge: bool, /) -> tuple[bytes, 
 
     With `merge`, neighbouring items of one row share a copy of it. Their proofs come in the same order.
     """
-    rows: list[tuple[Row, list[bytes]]] = []
+    rows: list[tuple[JobRow, list[bytes]]] = []
     for row, picks in items:
         if not (merge and rows and rows[-1][0] is row and len(rows[-1][1]) + picks.bit_count() <= MAX_PICKS):
             rows.append((row, []))
@@ -158,7 +158,7 @@ def encode(items: list[Item], input_bytes: int, merge: bool, /) -> tuple[bytes, 
 def enqueue(
     queues: list[list[Item]],
     orders: list[bytearray],
-    row: Row,
+    row: JobRow,
     slices: list[int],
     picks: int,
     order: float,
@@ -173,7 +173,7 @@ def enqueue(
         queues[slice_at].insert(at, (row, pick))
 
 
-def add_terms(items: list[Item], terms: list[int], /) -> tuple[bool, list[Row]]:
+def add_terms(items: list[Item], terms: list[int], /) -> tuple[bool, list[JobRow]]:
     """Notes each piece's proof in its row. Returns whether any was new, and the rows that now have all."""
     used, proved = False, []
     for (row, pick), term in zip(items, terms, strict=True):

@@ -4,7 +4,7 @@ from math import inf
 
 from shoal.dispatch import plan
 from shoal.dispatch.calls import Call, Calls, Purpose
-from shoal.dispatch.jobs import Item, Job, Row
+from shoal.dispatch.jobs import Item, Job, JobRow
 from shoal.dispatch.pool import Holder, Pool
 from shoal.dispatch.queues import ProofQueues, SumQueue
 from shoal.dispatch.rules import Rules
@@ -44,7 +44,7 @@ class Policy:
         self.send_replies(now, hedge=True)
         self._set_due()
 
-    def sum_again(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> None:
+    def sum_again(self, row: JobRow, picks: int, now: float, avoided_seat: int = NOBODY) -> None:
         if row.job and (picks := picks & row.unsummed):
             if not row.job.is_reply:
                 self.prompts.add((row, picks))
@@ -108,7 +108,7 @@ class Policy:
         self._send_planned(Purpose.BATCH, now)
         return cut_short
 
-    def plan_reply(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
+    def plan_reply(self, row: JobRow, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
         pool, rules = self.pool, self.rules
         if self._next_door and self._join_next_door(row, picks):
             return True
@@ -117,7 +117,7 @@ class Policy:
         limits = rules.deadline_stretch, longest_queue_s, call_cost_s
         return self._add(row, plan.cover(pool.lineup, row.slices, picks, avoided_seat, *limits, now))
 
-    def plan_prompt(self, row: Row, picks: int, now: float) -> bool:
+    def plan_prompt(self, row: JobRow, picks: int, now: float) -> bool:
         pool = self.pool
         if self._next_door and self._join_next_door(row, picks):
             return True
@@ -125,7 +125,7 @@ class Policy:
             return self.plan_reply(row, picks, now)  # Which takes a last resort.
         return self._add(row, plan.fill(pool.lineup, row.slices, picks, now))
 
-    def _add(self, row: Row, shares: list[plan.Share]) -> bool:
+    def _add(self, row: JobRow, shares: list[plan.Share]) -> bool:
         for place, picks in shares:
             holder = self.pool.holders[place]
             if holder in self._planned:
@@ -136,7 +136,7 @@ class Policy:
                     self._next_door.append(holder)
         return bool(shares)
 
-    def _join_next_door(self, row: Row, picks: int) -> bool:
+    def _join_next_door(self, row: JobRow, picks: int) -> bool:
         """Such a holder's time goes on reading weights, which it does once for all the rows of a call."""
         layer, shares = self.pool.layer, []
         for holder in self._next_door:

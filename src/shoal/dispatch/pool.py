@@ -9,11 +9,11 @@ from numpy.typing import NDArray
 
 from shoal.dispatch import plan
 from shoal.dispatch.device import Device
-from shoal.dispatch.layer import Layer, PoolKey
+from shoal.dispatch.layer import PoolKey, ServedLayer
 from shoal.dispatch.pace import Pace
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.strain import Strain
-from shoal.dispatch.table import Column, Table
+from shoal.dispatch.table import Column, PaceTable
 from shoal.dispatch.tickets import Tickets
 from shoal.wire.frames import pack_lease_ids
 
@@ -46,7 +46,9 @@ class Pool:
     Work is measured in pieces: a device's time, over the time that a proof keeps it busy.
     """
 
-    def __init__(self, key: PoolKey, layer: Layer, table: Table, strain: Strain, rules: Rules) -> None:
+    def __init__(
+        self, key: PoolKey, layer: ServedLayer, table: PaceTable, strain: Strain, rules: Rules
+    ) -> None:
         self.key, self.layer, self.strain = key, layer, strain
         self.unit_s = self.reply_s = rules.tick_s
         self.asked: list[int] = []  # The slice of each piece since `arrange`.

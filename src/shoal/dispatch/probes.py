@@ -4,7 +4,7 @@ import random
 
 import numpy as np
 
-from shoal.dispatch.jobs import Item, Row
+from shoal.dispatch.jobs import Item, JobRow
 from shoal.dispatch.pool import Holder, Pool
 from shoal.model.experts import work
 
@@ -19,7 +19,7 @@ def probe_items(holder: Holder, slices: list[int], least_pieces: int) -> list[It
         scale, values, picks = _made_up_row(holder.pool)
         pick = info.first_expert + random.randrange(info.experts), random.choice(picks)[1]
         data = work.encode_row(work.Row(scale, values, [pick] * layer.top_k))
-        items.append((Row(None, data, layer, 0.0), 1))
+        items.append((JobRow(None, data, layer, 0.0), 1))
     return items
 
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from shoal.dispatch import plan
 from shoal.dispatch.calls import Calls, Purpose
-from shoal.dispatch.jobs import Item, Row, order_of
+from shoal.dispatch.jobs import Item, JobRow, order_of
 from shoal.dispatch.pool import Pool
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import PROOFS
@@ -26,7 +26,7 @@ class SumQueue:
         else:
             self.items.append(item)
 
-    def serve(self, place: Callable[[Row, int, float], bool], now: float) -> bool:
+    def serve(self, place: Callable[[JobRow, int, float], bool], now: float) -> bool:
         """Returns whether it stopped only to let the event loop turn."""
         unserved, passed_over, taken = self._pool.unserved, [], 0
         most = self._rules.most_rows_a_serve
@@ -61,16 +61,16 @@ class ProofQueues:
         self._hedged = [0] * len(self.queues)  # How many at its front have been asked for before.
         self._last_sizes = [0] * len(self.queues)  # Looking for a holder is dear, so it waits for as many.
 
-    def add(self, row: Row, picks: int) -> None:
+    def add(self, row: JobRow, picks: int) -> None:
         if picks := picks & row.unasked:
             row.unasked ^= picks
             plan.enqueue(self.queues, self._orders, row, row.slices, picks, row.order)
 
-    def add_again(self, row: Row, pick: int) -> None:
+    def add_again(self, row: JobRow, pick: int) -> None:
         plan.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)
         self._hedged[row.slices[pick.bit_length() - 1]] += 1
 
-    def postpone(self, row: Row, order: float) -> None:
+    def postpone(self, row: JobRow, order: float) -> None:
         moved = 0
         for slice_at, pick in zip(row.slices, self._pool.layer.each_pick, strict=True):
             queue, orders = self.queues[slice_at], self._orders[slice_at]

@@ -7,7 +7,7 @@ from shoal.dispatch.calls import Call, Calls, Purpose
 from shoal.dispatch.credit import Credit
 from shoal.dispatch.device import Device
 from shoal.dispatch.gather import Gatherer
-from shoal.dispatch.jobs import Client, Job, Row
+from shoal.dispatch.jobs import EngineClient, Job, JobRow
 from shoal.dispatch.layer import PoolKey
 from shoal.dispatch.policy import Policy
 from shoal.dispatch.pool import Holder
@@ -33,7 +33,7 @@ class Router:
         self.stalled_until = -inf  # Calls from before then were held up by this process itself.
         self._credit, self._rules, self._on_proven = credit, rules, on_proven
 
-    def submit(self, client: Client, request: Rows, now: float) -> float:
+    def submit(self, client: EngineClient, request: Rows, now: float) -> float:
         """Returns when a tick should plan the job, with all that came with it."""
         policy, rules = self.policies.get((request.cell, request.version)), self._rules
         if policy is None:
@@ -52,7 +52,7 @@ class Router:
         policy.place(job)
         return policy.due_at
 
-    def keep(self, client: Client, request: Keep, now: float) -> None:
+    def keep(self, client: EngineClient, request: Keep, now: float) -> None:
         job = client.jobs.get(request.job)
         if job and job.answered:
             policy = self.policies[job.pool_key]
@@ -170,7 +170,7 @@ class Router:
             if policy := self.policies.get(call.holder.pool.key):
                 policy.place_again(call, now)
 
-    def _sum_again(self, job: Job, row: Row, picks: int, now: float) -> None:
+    def _sum_again(self, job: Job, row: JobRow, picks: int, now: float) -> None:
         policy = self.policies[job.pool_key]
         policy.sum_again(row, picks, now)
         policy.send_replies(now, hedge=True)

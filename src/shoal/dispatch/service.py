@@ -53,7 +53,7 @@ class DeviceListener:
         self._session.on_close(clock.now())
 
 
-class Service:
+class DispatcherService:
     def __init__(self, role: Role, dispatcher: Dispatcher) -> None:
         self._role, self._dispatcher = role, dispatcher
         self._addresses: Counter[Address] = Counter()
@@ -146,7 +146,7 @@ async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy =
         make_policy,
         time.process_time,
     )
-    service = Service(role, dispatcher)
+    service = DispatcherService(role, dispatcher)
     role.follow_map(service.on_map)
     role.report_metrics(dispatcher.metrics)
     accepts = ToDispatcher | FromMarket

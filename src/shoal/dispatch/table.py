@@ -24,7 +24,7 @@ class Column(IntEnum):
 ENTRY = struct.Struct(f"{len(Column)}d")
 
 
-class Table:
+class PaceTable:
     def __init__(self) -> None:
         self.data = bytearray()
         self._vacant: list[int] = []

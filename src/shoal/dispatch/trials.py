@@ -1,6 +1,6 @@
 """A holder that looks bad gets no work, so it could never show that it has mended. It gets copies."""
 
-from shoal.dispatch.jobs import Item, Row
+from shoal.dispatch.jobs import Item, JobRow
 from shoal.dispatch.pool import Holder, Pool
 from shoal.dispatch.rules import Rules
 
@@ -26,7 +26,7 @@ class Trials:
     def forget_departed(self) -> None:
         self._pressing = {holder: None for holder in self._pressing if holder in self._pool}
 
-    def choose(self, summed_by: Holder, row: Row, picks: int) -> tuple[Holder, Item] | None:
+    def choose(self, summed_by: Holder, row: JobRow, picks: int) -> tuple[Holder, Item] | None:
         """Who should get a copy of these picks, or of some of them."""
         self._rows += 1
         if self._idle and self._rows >= self._rules.rows_a_trial:
@@ -34,7 +34,7 @@ class Trials:
             self._idle, self._rows = None, 0
         return self._take_pressing(summed_by, row, picks) if self._pressing else None
 
-    def _take_pressing(self, summed_by: Holder, row: Row, picks: int) -> tuple[Holder, Item] | None:
+    def _take_pressing(self, summed_by: Holder, row: JobRow, picks: int) -> tuple[Holder, Item] | None:
         for _ in range(min(len(self._pressing), TRIED_A_ROW)):
             holder = next(iter(self._pressing))
             del self._pressing[holder]

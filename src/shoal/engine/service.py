@@ -31,7 +31,7 @@ DISPATCHER_PATIENCE_S = 3.0
 TIMER_RESOLUTION_S = 0.001
 
 
-class Service:
+class EngineService:
     def __init__(self, role: Role, rules: Rules, drafter: Drafter | None) -> None:
         self._role = role
         self._engine = Engine(role.settings.kv_cache_bytes, rules, drafter, self._step_soon)
@@ -160,4 +160,4 @@ async def main(
     rules: Rules | None = None,
     drafter: Callable[[Role], Drafter | None] = lambda role: LookupDrafter(),
 ) -> None:
-    await Service(role, rules or Rules(), drafter(role)).serve()
+    await EngineService(role, rules or Rules(), drafter(role)).serve()

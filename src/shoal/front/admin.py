@@ -22,7 +22,7 @@ async def _read(request: web.Request, kind: type[T]) -> T:
         raise BadInput(f"bad account: {str(error)[:300]}") from None
 
 
-class Admin:
+class AdminRoutes:
     """The admin key is needed even on loopback, where any web page could otherwise call."""
 
     def __init__(self, accounts: Accounts, admin_key: Callable[[], str]) -> None:

@@ -11,8 +11,8 @@ from shoal.allowance import Allowance
 from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts import Account
-from shoal.front.chat import Chat, Surroundings
-from shoal.front.checkpoints import Checkpoints, Progress
+from shoal.front.chat import ChatSurroundings, RemoteChat
+from shoal.front.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.choice import choose, mirror_of
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompt, Prompts
@@ -23,7 +23,7 @@ from shoal.model.text.body import Defaults, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.request import Resolved, choices
 from shoal.model.text.sampling import FIRST_DIGEST
-from shoal.model.text.transcript import Answer, Transcript
+from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.store.base import StoreAway
 from shoal.wire.chat_messages import Start
 
@@ -45,8 +45,8 @@ class Asked(NamedTuple):
 class Admitted(NamedTuple):
     binding: Binding
     seal: Seal
-    chats: list[Chat]  # One for each choice,
-    answers: list[Answer]  # unless they are all stored.
+    chats: list[RemoteChat]  # One for each choice,
+    answers: list[ChoiceAnswer]  # unless they are all stored.
 
 
 class _Bid(NamedTuple):
@@ -74,7 +74,7 @@ class Admission:
     def __init__(
         self,
         role: Role,
-        around: Surroundings,
+        around: ChatSurroundings,
         records: Records,
         checkpoints: Checkpoints,
         prompts: Prompts,
@@ -192,8 +192,8 @@ class Admission:
         raise errors.unavailable(f"it does not have version {version} yet")
 
     def _chats(
-        self, asked: Asked, binding: Binding, prompt: Prompt, found: dict[bytes, Progress]
-    ) -> list[Chat]:
+        self, asked: Asked, binding: Binding, prompt: Prompt, found: dict[bytes, ReplyProgress]
+    ) -> list[RemoteChat]:
         chats, n = [], asked.request.extras.n
         for index, resolved in enumerate(choices(prompt.batch, n, binding.seed)):
             assert resolved.seed is not None
@@ -213,7 +213,7 @@ class Admission:
                 options=resolved.options.pack(),
             )
             copies = (binding.engine, binding.mirror) if index < n else (None, None)
-            progress = found.get(start.key) or Progress([], FIRST_DIGEST, *copies)
+            progress = found.get(start.key) or ReplyProgress([], FIRST_DIGEST, *copies)
             transcript = Transcript(prompt.vocabulary, resolved)
-            chats.append(Chat(start, progress, prompt.marks[index // n], transcript, self._around))
+            chats.append(RemoteChat(start, progress, prompt.marks[index // n], transcript, self._around))
         return chats

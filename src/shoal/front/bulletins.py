@@ -12,7 +12,7 @@ from shoal.front.choice import Wish
 from shoal.front.engines import Engines
 from shoal.front.homes import Homes, Marks, Placed
 from shoal.front.orphans import Orphan, Orphans
-from shoal.front.traffic import Window
+from shoal.front.traffic import RecentTraffic
 from shoal.wire.chat_messages import Bulletin
 
 GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine through any front.
@@ -22,7 +22,7 @@ WINDOW_KEPT_S = 3.0
 class _News(msgspec.Struct):
     front: str
     placed: list[Placed] = []
-    window: Window | None = None
+    window: RecentTraffic | None = None
     orphaned: Orphan | None = None
     adopted: Orphan | None = None
 
@@ -32,11 +32,11 @@ class Bulletins:
         self._front, self._engines = front, engines
         self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
-        self._windows: dict[str, tuple[float, Window]] = {}  # Each with its expiry.
+        self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
         engines.on_bulletin = self._hear
 
     @property
-    def others_windows(self) -> list[Window]:
+    def others_windows(self) -> list[RecentTraffic]:
         return [window for expiry_s, window in self._windows.values() if expiry_s > time.monotonic()]
 
     def wish(self, marks: Marks) -> Wish:
@@ -60,7 +60,7 @@ class Bulletins:
             self._tell(_News(self._front, adopted=orphan))
         return orphan
 
-    def tick(self, window: Window, now_s: float) -> None:
+    def tick(self, window: RecentTraffic, now_s: float) -> None:
         self._homes.expire(now_s)
         self._orphans.expire(now_s)
         self._tell(_News(self._front, window=window))

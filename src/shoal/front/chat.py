@@ -10,30 +10,35 @@ from msgspec.structs import replace
 
 from shoal.front import errors
 from shoal.front.bulletins import Bulletins
-from shoal.front.checkpoints import Progress
+from shoal.front.checkpoints import ReplyProgress
 from shoal.front.choice import choose, mirror_of
-from shoal.front.engines import Engine, Engines
+from shoal.front.engines import Engines, RemoteEngine
 from shoal.front.homes import Marks
 from shoal.front.traffic import Traffic
 from shoal.model.text.fields import RequestError, TooLong
 from shoal.model.text.grammar import GrammarFailed
-from shoal.model.text.transcript import Answer, Scored, Transcript
+from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 from shoal.wire.chat_messages import Failed, Mirror, Start, Token
 
 OnPiece = Callable[[str, Scored | None], None]
 
 
-class Surroundings(NamedTuple):
+class ChatSurroundings(NamedTuple):
     engines: Engines
     bulletins: Bulletins
     traffic: Traffic
 
 
-class Chat:
+class RemoteChat:
     """Tokens go from the engine's link to `on_piece` in one call chain, with no task in between."""
 
     def __init__(
-        self, start: Start, progress: Progress, marks: Marks, transcript: Transcript, around: Surroundings
+        self,
+        start: Start,
+        progress: ReplyProgress,
+        marks: Marks,
+        transcript: Transcript,
+        around: ChatSurroundings,
     ) -> None:
         self.key, self.version, self.transcript = start.key, start.version, transcript
         self.tokens = list(progress.tokens)
@@ -50,14 +55,14 @@ class Chat:
             transcript.push(token, b"")
         self._digest, self._resumed_tokens = progress.digest, len(progress.tokens)
         self._copies = [progress.engine, progress.mirror]  # The engines that may have this chat's state.
-        self._passed: set[Engine] = set()
+        self._passed: set[RemoteEngine] = set()
         self._busy_for_s: list[float] = []  # What each engine that was too busy has said.
         self._patience_s = math.inf
-        self._engine: Engine | None = None
+        self._engine: RemoteEngine | None = None
         self._stream = self._repeats = 0
-        self._done: asyncio.Future[Answer] | None = None
+        self._done: asyncio.Future[ChoiceAnswer] | None = None
 
-    def begin(self, patience_s: float = math.inf) -> asyncio.Future[Answer]:
+    def begin(self, patience_s: float = math.inf) -> asyncio.Future[ChoiceAnswer]:
         """It is refused if no engine could start it within `patience_s`. A second call only joins."""
         if self._done is not None:
             return self._done
@@ -74,10 +79,10 @@ class Chat:
             self._engine.stop(self._stream)
             self._engine = None
 
-    def progress(self) -> Progress | None:
+    def progress(self) -> ReplyProgress | None:
         if not self.tokens or self.transcript.finish_reason or not self._can_resume:
             return None
-        return Progress(self.tokens, self._digest, *self._copies)
+        return ReplyProgress(self.tokens, self._digest, *self._copies)
 
     @property
     def prompt_tokens(self) -> int:
@@ -177,7 +182,7 @@ class Chat:
         if self._done and not self._done.done():
             self._done.set_result(self.transcript.answer(self._digest, self.cached_tokens or 0))
 
-    def _candidates(self, *always: Engine) -> list[Engine]:
+    def _candidates(self, *always: RemoteEngine) -> list[RemoteEngine]:
         ranked = self._engines.ranked(self._marks.opening)
         return [engine for engine in ranked if engine in always or engine.fits(self.version, self._length)]
 

@@ -26,33 +26,33 @@ MAX_STOPPED = 2_000
 RECORD_KEPT_S = 86_400  # Of a front that no longer runs.
 
 
-class Progress(msgspec.Struct, frozen=True, array_like=True):
+class ReplyProgress(msgspec.Struct, frozen=True, array_like=True):
     tokens: list[int]  # Never a whole reply.
     digest: bytes
     engine: str | None  # Where the chat's state is,
     mirror: str | None  # and where its copy is.
 
 
-class Checkpoint(msgspec.Struct):
+class ReplyCheckpoint(msgspec.Struct):
     written_s: float
-    replies: dict[bytes, msgspec.Raw]  # Each a sealed `Progress`, opened only for a retry.
+    replies: dict[bytes, msgspec.Raw]  # Each a sealed `ReplyProgress`, opened only for a retry.
 
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(Checkpoint).decode
+_decode = msgspec.msgpack.Decoder(ReplyCheckpoint).decode
 
 
-def _close(progress: Progress, key: bytes, seal: Seal) -> msgspec.Raw:
+def _close(progress: ReplyProgress, key: bytes, seal: Seal) -> msgspec.Raw:
     return msgspec.Raw(_encode(seal.close(_encode(progress), key)))
 
 
-def _open(raw: msgspec.Raw, key: bytes, seal: Seal) -> Progress | None:
+def _open(raw: msgspec.Raw, key: bytes, seal: Seal) -> ReplyProgress | None:
     """Release 0.1 did not seal them."""
-    stored: bytes | Progress = msgspec.msgpack.decode(raw, type=bytes | Progress)
-    if isinstance(stored, Progress):
+    stored: bytes | ReplyProgress = msgspec.msgpack.decode(raw, type=bytes | ReplyProgress)
+    if isinstance(stored, ReplyProgress):
         return stored
     plain = seal.open(stored, key)
-    return msgspec.msgpack.decode(plain, type=Progress) if plain else None
+    return msgspec.msgpack.decode(plain, type=ReplyProgress) if plain else None
 
 
 class Checkpoints:
@@ -60,14 +60,14 @@ class Checkpoints:
 
     def __init__(self, store: Store, front: str) -> None:
         self._store, self._key = store, PREFIX + front
-        self._running: dict[Callable[[], Progress | None], tuple[bytes, Seal]] = {}
+        self._running: dict[Callable[[], ReplyProgress | None], tuple[bytes, Seal]] = {}
         self._stopped: dict[bytes, tuple[float, msgspec.Raw]] = {}  # Each with its expiry, oldest first.
         self._written: dict[bytes, msgspec.Raw] | None = None  # None until the record has been read.
         self._revision: int | None = None
-        self._reads: Cache[list[Checkpoint]] = Cache(READ_KEPT_S)
+        self._reads: Cache[list[ReplyCheckpoint]] = Cache(READ_KEPT_S)
 
     @contextlib.contextmanager
-    def following(self, key: bytes, seal: Seal, read: Callable[[], Progress | None]) -> Iterator[None]:
+    def following(self, key: bytes, seal: Seal, read: Callable[[], ReplyProgress | None]) -> Iterator[None]:
         """`read` gives None when there is nothing to go on from: before the first token, and at the end."""
         self._running[read] = key, seal
         try:
@@ -78,7 +78,7 @@ class Checkpoints:
             if progress := read():
                 self._keep(key, _close(progress, key, seal))
 
-    async def find(self, keys: list[bytes], seal: Seal) -> dict[bytes, Progress]:
+    async def find(self, keys: list[bytes], seal: Seal) -> dict[bytes, ReplyProgress]:
         """For each of one request's keys, the furthest that any front has recorded."""
         records = await self._reads.get(self._read_all)
         found = [(key, record.replies[key]) for record in records for key in keys if key in record.replies]
@@ -100,7 +100,7 @@ class Checkpoints:
         replies = self._collect()
         if replies == self._written:
             return 0
-        value = _encode(Checkpoint(time.time(), replies))
+        value = _encode(ReplyCheckpoint(time.time(), replies))
         revision, self._revision = self._revision, None  # Unknown, should the write's outcome be.
         if revision is None:
             record = await self._store.put_if_absent(self._key, value)
@@ -124,7 +124,7 @@ class Checkpoints:
         for key, raw in reversed(self._written.items()):
             self._stopped.setdefault(key, (time.monotonic() + STOPPED_KEPT_S, raw))
 
-    async def _read_all(self) -> list[Checkpoint]:
+    async def _read_all(self) -> list[ReplyCheckpoint]:
         return [_decode(record.value) async for _, record in scan_all(self._store, PREFIX)]
 
     def _keep(self, key: bytes, raw: msgspec.Raw) -> None:

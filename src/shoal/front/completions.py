@@ -10,7 +10,7 @@ from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts import Accounts
 from shoal.front.admission import Admission, Asked
-from shoal.front.chat import Chat, Surroundings
+from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints
 from shoal.front.errors import ApiError
 from shoal.front.exchange import Exchange
@@ -31,7 +31,7 @@ class Completions:
     def __init__(
         self,
         role: Role,
-        around: Surroundings,
+        around: ChatSurroundings,
         accounts: Accounts,
         admission: Admission,
         records: Records,
@@ -69,7 +69,7 @@ class Completions:
             for chat in exchange.running:
                 chat.fail(errors.unavailable("it is stopping"))
 
-    def _rescue(self, chat: Chat, cut_off: bool, now_s: float) -> None:
+    def _rescue(self, chat: RemoteChat, cut_off: bool, now_s: float) -> None:
         """Keep-alives hold a client here, so a chat that would do better elsewhere must be ended."""
         patience_s = CUT_OFF_STALL_S if chat.tokens or chat.waiting_for else CUT_OFF_PROMPT_S
         if cut_off and now_s - chat.heard_s > patience_s:

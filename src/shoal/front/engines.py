@@ -28,7 +28,7 @@ from shoal.wire.peers import Dialer, Link, Security
 log = logging.getLogger(__name__)
 
 
-class Listener(Protocol):
+class StreamListener(Protocol):
     def on_queued(self, wait_s: float) -> None: ...
     def on_started(self, cached_tokens: int) -> None: ...
     def on_token(self, token: Token) -> None: ...
@@ -37,13 +37,13 @@ class Listener(Protocol):
     def on_lost(self) -> None: ...
 
 
-class Engine(EngineLoad):
+class RemoteEngine(EngineLoad):
     def __init__(self, process: Process, security: Security, on_bulletin: Callable[[bytes], None]) -> None:
         super().__init__(process.name, process.coordinator)
         self.work_tokens = 0  # Since this front began to watch it.
         self._on_bulletin = on_bulletin
         self._numbers = itertools.count()
-        self._listeners: dict[int, Listener] = {}
+        self._listeners: dict[int, StreamListener] = {}
         self._unanswered: dict[int, int] = {}  # By stream, the tokens that are reserved for it.
         self._dialer = Dialer(
             process.host, process.port, security, FromEngine, self._on_message, self._on_open, self._on_close
@@ -55,7 +55,7 @@ class Engine(EngineLoad):
     def new_stream(self) -> int:
         return next(self._numbers)
 
-    def start(self, start: Start, new_tokens: int, listener: Listener) -> None:
+    def start(self, start: Start, new_tokens: int, listener: StreamListener) -> None:
         self.reserve(new_tokens)
         self._listeners[start.stream] = listener
         self._unanswered[start.stream] = new_tokens
@@ -72,7 +72,7 @@ class Engine(EngineLoad):
     def close(self) -> None:
         self._dialer.close()
 
-    def _forget(self, stream: int) -> Listener | None:
+    def _forget(self, stream: int) -> StreamListener | None:
         if stream in self._unanswered:
             self.release(self._unanswered.pop(stream))
         return self._listeners.pop(stream, None)
@@ -105,7 +105,7 @@ class Engine(EngineLoad):
             else:
                 self._on_taken(message, listener)
 
-    def _on_taken(self, message: Queued | Started, listener: Listener) -> None:
+    def _on_taken(self, message: Queued | Started, listener: StreamListener) -> None:
         if message.stream in self._unanswered:
             self.confirm(self._unanswered.pop(message.stream))
         if isinstance(message, Queued):
@@ -119,16 +119,16 @@ class Engines:
         self.on_bulletin: Callable[[bytes], None] = lambda data: None
         self._coordinator = coordinator
         self._security = security
-        self._engines: dict[Process, Engine] = {}
+        self._engines: dict[Process, RemoteEngine] = {}
 
     def follow(self, cluster_map: ClusterMap) -> None:
         for process in self._engines.keys() - set(cluster_map.engines):
             self._engines.pop(process).close()
         for process in cluster_map.engines:
             if process not in self._engines:
-                self._engines[process] = Engine(process, self._security, self.on_bulletin)
+                self._engines[process] = RemoteEngine(process, self._security, self.on_bulletin)
 
-    def ranked(self, opening: bytes) -> list[Engine]:
+    def ranked(self, opening: bytes) -> list[RemoteEngine]:
         return rank(self._engines.values(), opening)
 
     def context(self, model: Model) -> int:
@@ -139,7 +139,7 @@ class Engines:
         return min(fitting, model_context)
 
     @property
-    def reached(self) -> list[Engine]:
+    def reached(self) -> list[RemoteEngine]:
         return [engine for engine in self._engines.values() if engine.up]
 
     @property

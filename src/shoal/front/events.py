@@ -21,7 +21,7 @@ _HEADERS = {"Cache-Control": "no-cache", "X-Accel-Buffering": "no"}
 _encode = msgspec.json.Encoder().encode
 
 
-class Outlet:
+class OpenResponse:
     content_type: str
 
     def __init__(self, response: web.StreamResponse, transport: asyncio.Transport, chunked: bool) -> None:
@@ -64,7 +64,7 @@ class Outlet:
             self._transport.abort()
 
 
-class EventStream(Outlet):
+class EventStream(OpenResponse):
     content_type = "text/event-stream"
 
     def text_sender(self, chunk: Callable[[str], Json]) -> Callable[[str, object], None]:
@@ -87,7 +87,7 @@ class EventStream(Outlet):
         self.send([error])
 
 
-class PaddedJson(Outlet):
+class PaddedJson(OpenResponse):
     """A whole reply that takes long. JSON may begin with white space, which keeps every timeout at bay."""
 
     content_type = "application/json"

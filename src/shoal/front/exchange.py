@@ -11,17 +11,17 @@ from aiohttp import web
 
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S
 from shoal.front.admission import Admitted
-from shoal.front.chat import Chat, OnPiece
+from shoal.front.chat import OnPiece, RemoteChat
 from shoal.front.checkpoints import Checkpoints
 from shoal.front.errors import ApiError
-from shoal.front.events import EventStream, Outlet, PaddedJson
+from shoal.front.events import EventStream, OpenResponse, PaddedJson
 from shoal.front.http import json_response
 from shoal.front.sealing import Seal
 from shoal.model.text.body import Request
 from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.response import Format, format_of
-from shoal.model.text.transcript import Answer, Scored, Transcript
+from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 
 MAX_QUEUED_S = 600.0  # A request that could not start within this is refused.
 ENGINE_ANSWER_S = 2.0  # How long the headers wait to hear whether an engine takes the chat.
@@ -49,7 +49,7 @@ def _given_id(request: web.Request) -> str | None:
     return request_id
 
 
-async def _until_taken(chat: Chat, patience_s: float) -> None:
+async def _until_taken(chat: RemoteChat, patience_s: float) -> None:
     """So that a refusal has its own status, and is not a stream's last event."""
     done = chat.begin(patience_s)
     with contextlib.suppress(TimeoutError):
@@ -63,7 +63,7 @@ class _Streamer:
     def __init__(self, events: EventStream, form: Format) -> None:
         self._events, self._format = events, form
 
-    def begin(self, index: int, so_far: Transcript | Answer) -> OnPiece:
+    def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> OnPiece:
         """Sends what the choice has, and returns how to send more."""
         events, form = self._events, self._format
         events.send(form.begin(index, so_far.markup))
@@ -74,7 +74,7 @@ class _Streamer:
             send(piece, so_far.scores[at] if so_far.scores else None)
         return send
 
-    def end(self, index: int, answer: Answer) -> None:
+    def end(self, index: int, answer: ChoiceAnswer) -> None:
         self._events.send(self._format.end(index, answer))
 
     def _piece(self, index: int, text: str, scored: Scored | None) -> None:
@@ -87,9 +87,9 @@ class Exchange:
         self.deadline_s = _deadline_s(request)
         self.given_id = _given_id(request)
         self.request_id = self.given_id or uuid.uuid4().hex
-        self.running: list[Chat] = []
-        self.computed: list[Answer] = []
-        self.outlet: Outlet | None = None
+        self.running: list[RemoteChat] = []
+        self.computed: list[ChoiceAnswer] = []
+        self.outlet: OpenResponse | None = None
         self._checkpoints = checkpoints
         self._format: Format | None = None
 
@@ -160,10 +160,12 @@ class Exchange:
         events.send(form.closing(await self._compute(admitted, lanes, streamer)))
         return events.response
 
-    async def _compute(self, admitted: Admitted, lanes: int, streamer: _Streamer | None) -> list[Answer]:
+    async def _compute(
+        self, admitted: Admitted, lanes: int, streamer: _Streamer | None
+    ) -> list[ChoiceAnswer]:
         free_lanes = asyncio.Semaphore(lanes)
 
-        async def run(index: int, chat: Chat) -> Answer:
+        async def run(index: int, chat: RemoteChat) -> ChoiceAnswer:
             async with free_lanes:
                 if streamer:
                     chat.on_piece = streamer.begin(index, chat.transcript)
@@ -180,7 +182,7 @@ class Exchange:
         self.computed = [task.result() for task in tasks]
         return admitted.answers or self.computed
 
-    async def _run(self, chat: Chat, seal: Seal) -> Answer:
+    async def _run(self, chat: RemoteChat, seal: Seal) -> ChoiceAnswer:
         self.running.append(chat)
         with self._checkpoints.following(chat.key, seal, chat.progress):
             answer = await chat.begin()

@@ -7,7 +7,7 @@ from statistics import fmean, median
 import msgspec
 
 from shoal.front.choice import EngineLoad
-from shoal.front.traffic import FIRST_TOKEN_BOUNDS_S, GAP_BOUNDS_S, Window, percentile
+from shoal.front.traffic import FIRST_TOKEN_BOUNDS_S, GAP_BOUNDS_S, RecentTraffic, percentile
 
 NEARLY_FULL = 0.8
 SLOW_LAYER_FACTOR = 3.0  # Times the median layer.
@@ -35,7 +35,7 @@ class Overview(msgspec.Struct, kw_only=True):
     busiest_engine_share: float | None
 
 
-def survey(engines: Sequence[EngineLoad], windows: Sequence[Window]) -> Overview:
+def survey(engines: Sequence[EngineLoad], windows: Sequence[RecentTraffic]) -> Overview:
     """This front's window comes first."""
     loads = [engine.load for engine in engines]
     first_tokens = [window.first_token_counts for window in windows]

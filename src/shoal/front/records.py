@@ -17,7 +17,7 @@ import msgspec
 from shoal.front import errors
 from shoal.front.sealing import Seal
 from shoal.model.text.body import Defaults
-from shoal.model.text.transcript import Answer
+from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import MAX_VALUE_BYTES, Store, StoreAway, scan_all
 
 log = logging.getLogger(__name__)
@@ -47,7 +47,7 @@ class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
 
 class _Kept(msgspec.Struct, frozen=True):
     finished_s: float
-    sealed: bytes | None = None  # None in a record of release 0.1, which is itself one plain `Answer`.
+    sealed: bytes | None = None  # None in a record of release 0.1, which is itself one plain `ChoiceAnswer`.
 
 
 def request_key(account: str, request_id: str) -> str:
@@ -87,18 +87,18 @@ class Records:
         record = await patiently(lambda: self._store.get(f"request/{key}"))
         return None if record is None else msgspec.msgpack.decode(record.value, type=Binding)
 
-    async def answers(self, key: str, binding: Binding, seal: Seal) -> list[Answer]:
+    async def answers(self, key: str, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         """One for each choice, or none."""
         record = await patiently(lambda: self._store.get(_answer_key(key, binding)))
         if record is None:
             return []
         sealed = msgspec.msgpack.decode(record.value, type=_Kept).sealed
         if sealed is None:
-            return [msgspec.msgpack.decode(record.value, type=Answer)]
+            return [msgspec.msgpack.decode(record.value, type=ChoiceAnswer)]
         plain = seal.open(sealed, _PURPOSE)
-        return msgspec.msgpack.decode(plain, type=list[Answer]) if plain else []
+        return msgspec.msgpack.decode(plain, type=list[ChoiceAnswer]) if plain else []
 
-    def save_soon(self, key: str, binding: Binding, seal: Seal, answers: list[Answer]) -> None:
+    def save_soon(self, key: str, binding: Binding, seal: Seal, answers: list[ChoiceAnswer]) -> None:
         """Nobody waits for this. If it fails, a retry computes the same answers again."""
         sealed = seal.close(msgspec.msgpack.encode(answers), _PURPOSE)
         value = msgspec.msgpack.encode(_Kept(time.time(), sealed))

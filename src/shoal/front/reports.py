@@ -12,7 +12,7 @@ from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts import Accounts
 from shoal.front.cache import Cache
-from shoal.front.chat import Surroundings
+from shoal.front.chat import ChatSurroundings
 from shoal.front.completions import Completions
 from shoal.front.http import bearer_key, json_response
 from shoal.front.metrics import Sample
@@ -26,9 +26,14 @@ STATUS_FRESH_S = 0.25
 DIRECTORY_DISPATCHERS = 8
 
 
-class Reports:
+class ReadRoutes:
     def __init__(
-        self, role: Role, around: Surroundings, accounts: Accounts, prompts: Prompts, completions: Completions
+        self,
+        role: Role,
+        around: ChatSurroundings,
+        accounts: Accounts,
+        prompts: Prompts,
+        completions: Completions,
     ) -> None:
         self._role, self._accounts, self._prompts, self._completions = role, accounts, prompts, completions
         self._engines, self._bulletins, self._traffic = around

@@ -13,10 +13,10 @@ from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
 from shoal.front import http, pages
 from shoal.front.accounts import Accounts
-from shoal.front.admin import Admin
+from shoal.front.admin import AdminRoutes
 from shoal.front.admission import Admission
 from shoal.front.bulletins import Bulletins
-from shoal.front.chat import Surroundings
+from shoal.front.chat import ChatSurroundings
 from shoal.front.checkpoints import Checkpoints
 from shoal.front.completions import Completions
 from shoal.front.credits import Credits
@@ -25,7 +25,7 @@ from shoal.front.engines import Engines
 from shoal.front.prompts import Prompts
 from shoal.front.quotas import Quotas
 from shoal.front.records import Records
-from shoal.front.reports import Reports
+from shoal.front.reports import ReadRoutes
 from shoal.front.sites import Sites
 from shoal.front.traffic import Traffic
 from shoal.model.text.fields import MAX_BODY_BYTES
@@ -54,7 +54,7 @@ class Front:
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
         self._bulletins, quotas = Bulletins(role.settings.name, engines), Quotas()
-        around = Surroundings(engines, self._bulletins, traffic)
+        around = ChatSurroundings(engines, self._bulletins, traffic)
         admission = Admission(role, around, records, checkpoints, prompts, quotas)
         self._completions = Completions(role, around, accounts, admission, records, checkpoints, quotas)
 
@@ -62,10 +62,10 @@ class Front:
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.append(http.add_common_headers)
         app.add_routes(self._completions.routes())
-        app.add_routes(Reports(role, around, accounts, prompts, self._completions).routes())
+        app.add_routes(ReadRoutes(role, around, accounts, prompts, self._completions).routes())
         app.add_routes(Credits(store).routes())
         app.add_routes(Deeds(store, role.secret("cluster id")).routes())
-        app.add_routes(Admin(accounts, lambda: admin_key(role.settings)).routes())
+        app.add_routes(AdminRoutes(accounts, lambda: admin_key(role.settings)).routes())
         app.add_routes(Relay(role).routes())
         app.add_routes(pages.routes())
         self._runner = web.AppRunner(

@@ -33,7 +33,7 @@ def percentile(bounds_s: list[float], counts: Iterable[list[int]], share: float)
     return bounds_s[min(bisect_left(reached, share * reached[-1]), len(bounds_s) - 1)]
 
 
-class Window(msgspec.Struct, frozen=True):
+class RecentTraffic(msgspec.Struct, frozen=True):
     """The last half minute. Counts add up across fronts, which percentiles would not."""
 
     tokens_per_s: float
@@ -63,9 +63,9 @@ class Traffic:
         counts = self.gaps.counts.copy(), self.first_tokens.counts.copy()
         self._history.append(_Totals(self.tokens, work_tokens, *counts))
 
-    def window(self) -> Window:
+    def window(self) -> RecentTraffic:
         then, seconds = self._history[0], len(self._history)
-        return Window(
+        return RecentTraffic(
             (self.tokens - then.tokens) / seconds,
             max(self._history[-1].work_tokens - then.work_tokens, 0) / max(seconds - 1, 1),
             _since(self.gaps.counts, then.gap_counts),

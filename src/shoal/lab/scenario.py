@@ -27,7 +27,7 @@ Width = Annotated[int, msgspec.Meta(ge=16, le=65_536, multiple_of=16)]
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 
 
-class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class StrictTable(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A TOML table that refuses keys it does not know."""
 
 
@@ -62,7 +62,7 @@ class Uniform(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_field
         return rng.uniform(self.low, self.high)
 
 
-class ModelShape(Table, frozen=True, kw_only=True):
+class ModelShape(StrictTable, frozen=True, kw_only=True):
     layers: Annotated[int, msgspec.Meta(ge=1, le=1024)]
     experts: Annotated[int, msgspec.Meta(ge=1, le=65_535)]
     top_k: Count
@@ -89,7 +89,7 @@ class ModelShape(Table, frozen=True, kw_only=True):
         return self.experts_per_slice * MATRICES_PER_EXPERT * self.full_hidden * self.full_intermediate
 
 
-class DeviceGroup(Table, frozen=True, kw_only=True):
+class DeviceGroup(StrictTable, frozen=True, kw_only=True):
     name: Name
     count: Count
     network: Name
@@ -128,7 +128,7 @@ class DeviceGroup(Table, frozen=True, kw_only=True):
         return [f"{self.network}-{number}" for number in range(self.networks)]
 
 
-class ChatKind(Table, frozen=True, kw_only=True):
+class ChatKind(StrictTable, frozen=True, kw_only=True):
     name: Name
     sessions: Count
     prompt_tokens: LogNormal
@@ -148,11 +148,11 @@ class ChatKind(Table, frozen=True, kw_only=True):
             raise ValueError("`stop_s` is not after `start_s`")
 
 
-class Drafts(Table, frozen=True, kw_only=True):
+class Drafts(StrictTable, frozen=True, kw_only=True):
     acceptance: Share
 
 
-class BaseEvent(Table, frozen=True, kw_only=True, tag_field="do"):
+class BaseEvent(StrictTable, frozen=True, kw_only=True, tag_field="do"):
     at_s: NotNegative
 
     @property
@@ -240,7 +240,7 @@ Event = (
 )
 
 
-class Expect(Table, frozen=True, kw_only=True):
+class Expect(StrictTable, frozen=True, kw_only=True):
     max: dict[str, float] = {}
     min: dict[str, float] = {}
 
@@ -252,7 +252,7 @@ class Expect(Table, frozen=True, kw_only=True):
                 raise ValueError(f"the limit on `{field}` is not a number")
 
 
-class Scenario(Table, frozen=True, kw_only=True):
+class Scenario(StrictTable, frozen=True, kw_only=True):
     seed: Seed
     coordinators: Annotated[int, msgspec.Meta(ge=1, le=200)]
     ramp_s: NotNegative

@@ -15,7 +15,7 @@ import msgspec
 from shoal.ledger import records
 from shoal.ledger.counting import count_run
 from shoal.ledger.folding import for_each, read_run, settled_head, unite_batches
-from shoal.ledger.records import Batch, Count, Head, Label, Pieces, Shard, decode
+from shoal.ledger.records import Count, CreditBatch, Head, Label, Pieces, TotalsShard, decode
 from shoal.store.base import Store, StoreAway, scan_all
 from shoal.store.turns import Turns
 
@@ -56,16 +56,16 @@ class Folded:
 
     head: Head
     revision: int
-    shards: dict[str, Shard]
+    shards: dict[str, TotalsShard]
     totals: dict[str, int]
     labels: dict[str, Label]
     runs: dict[bytes, Pieces] = field(default_factory=dict)
 
 
 @dataclass
-class View:
+class BalanceView:
     folded: Folded
-    recent: Batch
+    recent: CreditBatch
 
     @cached_property
     def devices(self) -> list[str]:
@@ -113,7 +113,7 @@ class Balances:
         self._devices = Turns(self._answer_devices, lanes=1, stoppable=True)
         self._rankings = Turns(self._answer_rankings, lanes=1, stoppable=True)
         self._reads_begun = 0
-        self._view: View | None = None
+        self._view: BalanceView | None = None
         self._view_number = 0
         self._ranked_at: float | None = None
         self._top: list[Volunteer] = []
@@ -204,7 +204,7 @@ class Balances:
         return days
 
     @contextlib.asynccontextmanager
-    async def _turn(self) -> AsyncIterator[View]:
+    async def _turn(self) -> AsyncIterator[BalanceView]:
         """Callers that wait together share one read, which begins after all of them have called."""
         called_at = self._reads_begun
         async with self._reading:
@@ -220,7 +220,7 @@ class Balances:
                 rest_s = (time.thread_time() - began_s) * (1 / self._cpu_share - 1)
                 self._rested_at = time.monotonic() + min(rest_s, MAX_REST_S)
 
-    async def _read(self) -> View:
+    async def _read(self) -> BalanceView:
         """If the head is the same afterwards, no fold moved pieces between the records read."""
         for _ in range(MAX_ATTEMPTS):
             head, revision = await settled_head(self._store)
@@ -230,7 +230,7 @@ class Balances:
                 folded = await self._read_folded(head, revision)
             batches = []
             async for _, record in scan_all(self._store, records.BATCHES):
-                batches.append(decode(record, Batch))
+                batches.append(decode(record, CreditBatch))
                 await asyncio.sleep(0)
             recent = await unite_batches(self._store, batches, head)
             missing = [run for run in recent.runs if run not in folded.runs]
@@ -238,13 +238,13 @@ class Balances:
             folded.runs.update(zip(missing, counted, strict=True))
             after = await self._store.get(records.HEAD)
             if after and after.revision == revision:
-                return View(folded, recent)
+                return BalanceView(folded, recent)
         raise StoreAway("folding overtook every attempt to read the balances")
 
     async def _read_folded(self, head: Head, revision: int) -> Folded:
         folded = Folded(head, revision, {}, {}, {})
         async for key, record in scan_all(self._store, records.SHARDS, page=32):
-            shard = folded.shards[key] = decode(record, Shard)
+            shard = folded.shards[key] = decode(record, TotalsShard)
             folded.totals |= shard.totals
             folded.labels |= shard.labels
         return folded

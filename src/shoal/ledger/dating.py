@@ -4,7 +4,7 @@ The date is set once and kept for good. Without it, a claim on a forgotten run w
 """
 
 from shoal.ledger import records
-from shoal.ledger.records import Clock, decode, encode
+from shoal.ledger.records import LedgerClock, decode, encode
 from shoal.store.base import Store
 
 
@@ -18,5 +18,5 @@ async def read_stamp(store: Store, run: bytes) -> int:
 
 async def date_run(store: Store, run: bytes) -> int:
     """Returns the date that won. It is from after the run began, so claims get their whole day."""
-    now_s = decode(await store.get(records.CLOCK), Clock).now_s
+    now_s = decode(await store.get(records.CLOCK), LedgerClock).now_s
     return decode(await store.put_if_absent(records.date_key(run), encode(now_s)), int)

@@ -17,7 +17,17 @@ import msgspec
 from shoal.ledger import records
 from shoal.ledger.counting import count_run
 from shoal.ledger.dating import date_run, read_stamp
-from shoal.ledger.records import Batch, Clock, Count, Fold, Head, Pieces, Shard, decode, encode
+from shoal.ledger.records import (
+    Count,
+    CreditBatch,
+    Fold,
+    Head,
+    LedgerClock,
+    Pieces,
+    TotalsShard,
+    decode,
+    encode,
+)
 from shoal.store.base import Record, Store, StoreAway, scan_all
 
 log = logging.getLogger(__name__)
@@ -69,16 +79,16 @@ class Folder:
                 return
         raise StoreAway("another folder kept overtaking this one")
 
-    async def _begin_round(self, monotonic_s: float) -> Clock:
+    async def _begin_round(self, monotonic_s: float) -> LedgerClock:
         async def advance(record: Record | None) -> bytes:
-            clock = decode(record, Clock)
+            clock = decode(record, LedgerClock)
             if self._offset_s is None or monotonic_s + self._offset_s < clock.now_s:
                 self._offset_s = clock.now_s - monotonic_s
-            return encode(Clock(clock.round + 1, round(monotonic_s + self._offset_s)))
+            return encode(LedgerClock(clock.round + 1, round(monotonic_s + self._offset_s)))
 
-        return decode(await update(self._store, records.CLOCK, advance), Clock)
+        return decode(await update(self._store, records.CLOCK, advance), LedgerClock)
 
-    async def _seal_batches(self, round: int) -> dict[str, Batch]:
+    async def _seal_batches(self, round: int) -> dict[str, CreditBatch]:
         """Take batches of earlier rounds away from their writers, as many as one fold may hold."""
         keys, room = [], MAX_FOLD_BYTES
         async for key, record in scan_all(self._store, records.BATCHES, page=32):
@@ -91,9 +101,9 @@ class Folder:
             return record.value if record else None
 
         sealed = await for_each(keys, lambda key: update(self._store, key, same_value))
-        return {key: decode(record, Batch) for key, record in zip(keys, sealed, strict=True) if record}
+        return {key: decode(record, CreditBatch) for key, record in zip(keys, sealed, strict=True) if record}
 
-    async def _plan(self, head: Head, batches: dict[str, Batch], day: str) -> Fold:
+    async def _plan(self, head: Head, batches: dict[str, CreditBatch], day: str) -> Fold:
         united = await unite_batches(self._store, batches.values(), head)
         counts: dict[str, Count] = {}
 
@@ -127,8 +137,8 @@ async def settled_head(store: Store) -> tuple[Head, int]:
     raise StoreAway("the ledger is being folded without a break")
 
 
-async def unite_batches(store: Store, batches: Iterable[Batch], head: Head) -> Batch:
-    united = Batch()
+async def unite_batches(store: Store, batches: Iterable[CreditBatch], head: Head) -> CreditBatch:
+    united = CreditBatch()
     for batch in batches:
         united.absorb(batch)
     united.runs = {
@@ -158,7 +168,7 @@ async def for_each(items: Iterable[T], call: Callable[[T], Awaitable[R]]) -> lis
 async def _carry_out(store: Store, head: Head, fold: Fold) -> None:
     # A batch that is gone was deleted below, after its pieces had reached their runs.
     batches = await for_each(fold.batches, store.get)
-    united = await unite_batches(store, (decode(record, Batch) for record in batches), head)
+    united = await unite_batches(store, (decode(record, CreditBatch) for record in batches), head)
     await for_each(united.runs, lambda run: _extend_run(store, run, united.runs[run]))
     devices = defaultdict(list)
     for device in {**fold.counts, **fold.labels}:
@@ -178,7 +188,7 @@ async def _extend_run(store: Store, run: bytes, pieces: Pieces) -> None:
 
 async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devices: list[str]) -> None:
     async def add(record: Record | None) -> bytes | None:
-        shard = decode(record, Shard)
+        shard = decode(record, TotalsShard)
         if shard.serial >= serial:
             return None
         if shard.day != fold.day and shard.counts:

@@ -36,7 +36,7 @@ class Stored(msgspec.Struct, array_like=True, gc=False):
     """New fields go last and have defaults."""
 
 
-class Clock(Stored):
+class LedgerClock(Stored):
     """The ledger's own time, which counts the seconds that a folder has run."""
 
     round: int = 0
@@ -68,20 +68,20 @@ class Count(Stored):
         self.refused += other.refused
 
 
-class Batch(Stored):
+class CreditBatch(Stored):
     """What one writer has recorded in one round. It rewrites the record until a folder seals it."""
 
     runs: dict[bytes, Pieces] = {}
     labels: dict[str, Label] = {}
 
-    def absorb(self, other: "Batch") -> None:
+    def absorb(self, other: "CreditBatch") -> None:
         for run, pieces in other.runs.items():
             if self.runs.setdefault(run, pieces) is not pieces:
                 unite(self.runs[run], pieces)
         for device, label in other.labels.items():
             relabel(self.labels, device, label)
 
-    def forget(self, durable: "Batch") -> None:
+    def forget(self, durable: "CreditBatch") -> None:
         for run, pieces in durable.runs.items():
             mine = self.runs[run]
             for device, edges in pieces.items():
@@ -94,9 +94,9 @@ class Batch(Stored):
             device: label for device, label in self.labels.items() if durable.labels.get(device) != label
         }
 
-    def first_part(self, limit_bytes: int) -> "Batch":
+    def first_part(self, limit_bytes: int) -> "CreditBatch":
         """As much as surely fits, but for one last entry."""
-        part, room = Batch(), limit_bytes
+        part, room = CreditBatch(), limit_bytes
         for run, device, edges in self._entries():
             taken = part.runs.setdefault(run, {})[device] = edges[: 2 + room // 18 * 2]
             room -= len(run) + len(device) + 9 * len(taken) + 16
@@ -130,7 +130,7 @@ class Head(Stored):
         return hashlib.blake2s(device.encode(), key=self.salt, digest_size=1).digest()[0] % SHARD_COUNT
 
 
-class Shard(Stored):
+class TotalsShard(Stored):
     """Some devices' totals, and their counts on the last day that any of them earned."""
 
     serial: int = 0

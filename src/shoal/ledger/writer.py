@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from shoal.ledger import intervals, records
 from shoal.ledger.dating import date_run
-from shoal.ledger.records import Batch, Clock, Label, Pieces, decode, encode
+from shoal.ledger.records import CreditBatch, Label, LedgerClock, Pieces, decode, encode
 from shoal.ledger.voids import Voids
 from shoal.store.base import Record, Store, StoreAway
 
@@ -30,7 +30,7 @@ class CreditWriter:
     def __init__(self, store: Store, monotonic: Callable[[], float] = time.monotonic) -> None:
         self._store, self._monotonic = store, monotonic
         self._committing = asyncio.Lock()
-        self._batch = Batch()
+        self._batch = CreditBatch()
         self._voids = Voids(store)
         self._changed = False
         self._waiting_labels: dict[str, Label] = {}
@@ -38,7 +38,7 @@ class CreditWriter:
         self._durable: Record | None = None  # The part of `_batch` that is known to be stored.
         self._undated: set[bytes] = set()
         self._dates: dict[bytes, int] = {}  # Of the runs that were undated.
-        self._clock: Clock | None = None
+        self._clock: LedgerClock | None = None
         self._clock_read_at = 0.0
         self._begin_run()
 
@@ -122,7 +122,7 @@ class CreditWriter:
                 self._key, self._durable = key, Record(value, revision + 1)
                 return
         while True:
-            self._batch.forget(decode(self._durable, Batch))
+            self._batch.forget(decode(self._durable, CreditBatch))
             self._durable = None
             if len(value := encode(self._batch)) <= MAX_BATCH_BYTES or not self._batch.runs:
                 self._key, self._durable = await self._open_batch(value)
@@ -140,8 +140,8 @@ class CreditWriter:
                 return key, record
         raise StoreAway("folding overtook every attempt to commit credit")
 
-    async def _read_clock(self) -> Clock:
-        self._clock = decode(await self._store.get(records.CLOCK), Clock)
+    async def _read_clock(self) -> LedgerClock:
+        self._clock = decode(await self._store.get(records.CLOCK), LedgerClock)
         self._clock_read_at = self._monotonic()
         stamp_s = records.stamp_of(self._run)
         if stamp_s == records.UNDATED or stamp_s < self._clock.now_s - records.RUN_S:

@@ -145,7 +145,7 @@ class SliceInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return f"layer {self.layer}, experts {self.first_expert}-{self.first_expert + self.experts - 1}"
 
 
-class Chat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class ChatTemplate(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     template: str  # Jinja.
     variables: dict[str, str | None] = {}  # Such as `eos_token`.
     date: Annotated[str, msgspec.Meta(pattern=r"\A\d{4}-\d\d-\d\d\Z")]  # The template's "today".
@@ -162,7 +162,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     layers: list[FileInfo]  # The trunk's part of each layer, the dense ones first.
     ends: FileInfo  # The embedding, the RoPE tables, the last norm and the head.
     tokenizer: FileInfo
-    chat: Chat
+    chat: ChatTemplate
     stop_tokens: list[Index]
     default_max_tokens: Size
     sampling_defaults: dict[str, float] = {}  # For the fields that a request leaves out.

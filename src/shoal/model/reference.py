@@ -15,7 +15,7 @@ from shoal.model.text.request import RequestError, Resolved
 from shoal.model.text.sampler import Sampler
 from shoal.model.text.sampling import FIRST_DIGEST, chain, sample_numpy
 from shoal.model.text.tokenizer import FinishReason
-from shoal.model.text.transcript import Answer, Transcript
+from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.native import NativeTrunk
@@ -30,7 +30,7 @@ class Generated(NamedTuple):
     text: str
     finish_reason: FinishReason
     digest: bytes
-    answer: Answer  # As a front would store it.
+    answer: ChoiceAnswer  # As a front would store it.
 
 
 class Reference:

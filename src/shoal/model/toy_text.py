@@ -5,13 +5,13 @@ from importlib import resources
 
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
-from shoal.model.format import Chat
+from shoal.model.format import ChatTemplate
 from shoal.model.text.tokenizer import byte_alphabet
 
 _ROLES = ["<|system|>", "<|user|>", "<|assistant|>"]
 
 # Nothing closes a turn, so a turn's prompt and reply are a prefix of the next turn's prompt.
-CHAT = Chat(
+CHAT = ChatTemplate(
     template="{% for turn in messages %}<|{{ turn.role }}|>{{ turn.content }}{% endfor %}<|assistant|>",
     date="2026-01-01",
 )

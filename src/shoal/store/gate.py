@@ -33,7 +33,7 @@ class Plan(msgspec.Struct, frozen=True):
     config_version: int
 
 
-class Report(msgspec.Struct):
+class GateReport(msgspec.Struct):
     stop_id: str
     phase: Phase = Phase.STOPPED
     disk: Disk | None = None
@@ -54,7 +54,7 @@ class Step(Enum):
     STOP = auto()
 
 
-Reports = dict[str, Report]  # Of the members that answered just now, this one included.
+Reports = dict[str, GateReport]  # Of the members that answered just now, this one included.
 
 
 def next_step(me: str, reports: Reports, members: Collection[str]) -> Step:
@@ -118,7 +118,7 @@ def may_open(reports: Reports, members: Collection[str]) -> bool:
     return all(name in reports and not reports[name].moving_in for name in members)
 
 
-def _must_stop(mine: Report, reports: Reports, members: Collection[str]) -> bool:
+def _must_stop(mine: GateReport, reports: Reports, members: Collection[str]) -> bool:
     """A position is only true of a stopped member. But stopping is useless until all can report."""
     someone_waits = len(_running(reports)) < len(reports) or _forced(reports)
     hopeless = not may_commit(reports) and not _stands(mine.plan, reports)

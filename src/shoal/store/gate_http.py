@@ -13,7 +13,7 @@ from aiohttp import web
 from shoal.addresses import bind_host
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
-from shoal.store.gate import Report, Reports
+from shoal.store.gate import GateReport, Reports
 from shoal.store.settings import MemberSettings
 
 ANSWER_S = 1.0
@@ -21,7 +21,7 @@ ANSWER_S = 1.0
 
 @contextlib.asynccontextmanager
 async def serve_gate(
-    settings: MemberSettings, report: Callable[[], Report], force: Callable[[], None]
+    settings: MemberSettings, report: Callable[[], GateReport], force: Callable[[], None]
 ) -> AsyncIterator[None]:
     credentials = _credentials(settings).encode()
 
@@ -70,11 +70,11 @@ class Gates:
         if await self._ask("POST", name, "force-start") is None:
             raise BadInput(f"the store member {name} must be running: {self.failures[name]}")
 
-    async def _ask(self, method: str, name: str, route: str) -> Report | None:
+    async def _ask(self, method: str, name: str, route: str) -> GateReport | None:
         url = f"{'https' if self._settings.tls else 'http'}://{self._settings.members[name].gate}/{route}"
         try:
             async with self._session.request(method, url) as response:
-                report = msgspec.json.decode(await response.read(), type=Report)
+                report = msgspec.json.decode(await response.read(), type=GateReport)
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
             self.failures[name] = str(error) or "no answer"
             return None

@@ -16,14 +16,22 @@ from pymongo.errors import OperationFailure, PyMongoError
 from shoal import renewal
 from shoal.store import backup, gate
 from shoal.store.base import StoreAway
-from shoal.store.gate import Disk, Phase, Report, Reports, Step
+from shoal.store.gate import Disk, GateReport, Phase, Reports, Step
 from shoal.store.gate_http import Gates, serve_gate
 from shoal.store.mongo import MongoStore, brief
 from shoal.store.mongod import Mongod, blames_data, explain_exit
-from shoal.store.replica_set import COMMAND_S, RECOVERING, REMOVED, SECONDARY, OwnMember, ReplicaSet, Standing
-from shoal.store.settings import DATABASE, REPLICA_SET, USER, Address, MemberSettings, TlsFiles
+from shoal.store.replica_set import (
+    COMMAND_S,
+    RECOVERING,
+    REMOVED,
+    SECONDARY,
+    MemberStanding,
+    OwnMember,
+    ReplicaSet,
+)
+from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberAddress, MemberSettings, TlsFiles
 
-__all__ = ["Address", "MemberSettings", "TlsFiles", "connect", "run_member"]
+__all__ = ["MemberAddress", "MemberSettings", "TlsFiles", "connect", "run_member"]
 
 log = logging.getLogger(__name__)
 
@@ -80,7 +88,7 @@ class Member:
         self._mongod = Mongod(settings)
         # A first start that is interrupted leaves several empty disks, which may then go on.
         self._founding_mark = settings.dir / "founding"
-        self._report = Report(secrets.token_hex(8), founding=self._founding_mark.exists())
+        self._report = GateReport(secrets.token_hex(8), founding=self._founding_mark.exists())
         self._report.founding |= settings.bootstrap and not self._mongod.has_data
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
@@ -200,7 +208,7 @@ class Member:
     async def _stop(self) -> None:
         await self._mongod.stop()
         old = self._report
-        self._report = Report(secrets.token_hex(8), founding=old.founding, forced=old.forced)
+        self._report = GateReport(secrets.token_hex(8), founding=old.founding, forced=old.forced)
         self._probe, self._removed_ticks, self._stranded_since = None, 0, None
         self._warn_at = time.monotonic() + USUAL_WAIT_S
         # After a forced start, a client that remembers a later term would shun the new primary.
@@ -243,7 +251,7 @@ class Member:
         elif not self._open and gate.may_commit(reports):
             await self._open_to_clients(reports)
 
-    async def _examine(self) -> Standing:
+    async def _examine(self) -> MemberStanding:
         """Timeouts are counted, not timed, so a pause of the whole coordinator blames nobody."""
         try:
             self._report.voters = await self._own.voters()
@@ -290,7 +298,7 @@ class Member:
         path = self._settings.embedded
         return path if path and path.exists() else None
 
-    def _current_report(self) -> Report:
+    def _current_report(self) -> GateReport:
         self._report.moving_in = self._embedded is not None
         return self._report
 

@@ -7,7 +7,7 @@ from pymongo.errors import PyMongoError
 
 from shoal.errors import BadInput
 from shoal.store import gate
-from shoal.store.gate import Phase, Report
+from shoal.store.gate import GateReport, Phase
 from shoal.store.gate_http import Gates
 from shoal.store.mongo import brief
 from shoal.store.replica_set import ReplicaSet
@@ -58,7 +58,7 @@ async def replace_members(settings: MemberSettings) -> tuple[list[str], list[str
             raise BadInput(f"the members can change only while the store serves: {brief(error)}") from None
 
 
-def _describe(name: str, report: Report) -> str:
+def _describe(name: str, report: GateReport) -> str:
     if report.phase is Phase.RUNNING:
         return "voting" if name in report.voters else "catching up"
     if report.disk is None or report.phase is Phase.PROPOSING:

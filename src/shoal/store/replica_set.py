@@ -26,13 +26,13 @@ TIMING = {
 Client = pymongo.AsyncMongoClient[Document]
 
 
-class Standing(NamedTuple):
+class MemberStanding(NamedTuple):
     state: int
     durable: Timestamp  # Where its log ends on disk.
     stranded: bool = False  # It follows a member that is down, although another is primary.
 
 
-class Admin:
+class MongoAdmin:
     """Logs in as a member does, which works before there are users and while no data is readable."""
 
     def __init__(self, settings: MemberSettings, hosts: Iterable[str], **options: Any) -> None:
@@ -68,7 +68,7 @@ class Admin:
         return [names.get(host, host) for host in hosts]
 
 
-class OwnMember(Admin):
+class OwnMember(MongoAdmin):
     """This machine's mongod, whatever its state."""
 
     def __init__(self, settings: MemberSettings, port: int) -> None:
@@ -98,14 +98,16 @@ class OwnMember(Admin):
         config = _with_members(config, votes) | {"version": max(plan.config_version, config["version"] + 1)}
         await self._client.admin.command("replSetReconfig", config, force=True)
 
-    async def standing(self) -> Standing:
+    async def standing(self) -> MemberStanding:
         try:
             status = await self.status()
         except OperationFailure as error:
             if error.code != NOT_IN_CONFIG:
                 raise
-            return Standing(REMOVED, Timestamp(0, 0))
-        return Standing(status["myState"], status["optimes"]["durableOpTime"]["ts"], _is_stranded(status))
+            return MemberStanding(REMOVED, Timestamp(0, 0))
+        return MemberStanding(
+            status["myState"], status["optimes"]["durableOpTime"]["ts"], _is_stranded(status)
+        )
 
     async def reload_certificate(self) -> None:
         await self._client.admin.command("rotateCertificates")
@@ -114,7 +116,7 @@ class OwnMember(Admin):
         return await self._oplog.find_one({"ts": time}, ["ts"]) is not None
 
 
-class ReplicaSet(Admin):
+class ReplicaSet(MongoAdmin):
     """Whichever member is primary."""
 
     def __init__(self, settings: MemberSettings) -> None:

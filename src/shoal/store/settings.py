@@ -10,7 +10,7 @@ from shoal.addresses import local_host
 REPLICA_SET = DATABASE = USER = "shoal"
 
 
-class Address(NamedTuple):
+class MemberAddress(NamedTuple):
     """Where the others dial a member. It binds the same ports."""
 
     host: str
@@ -41,7 +41,7 @@ class MemberSettings:
     name: str  # A client that is no member may have any name.
     dir: Path
     listen: str
-    members: dict[str, Address]
+    members: dict[str, MemberAddress]
     secret: bytes = field(repr=False)
     tls: TlsFiles | None = None
     # Asks for a new, empty store, which is made only if every member is empty.
@@ -52,10 +52,10 @@ class MemberSettings:
     embedded: Path | None = None  # A lone coordinator's store, with which a new replica set begins.
 
     @property
-    def address(self) -> Address:
+    def address(self) -> MemberAddress:
         return self.members[self.name]
 
-    def local(self, port: int) -> Address:
+    def local(self, port: int) -> MemberAddress:
         """Where this machine reaches a mongod of its own."""
         return self.address._replace(host=local_host(self.listen), mongod_port=port)
 

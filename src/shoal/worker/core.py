@@ -10,7 +10,7 @@ from shoal.errors import BadInput
 from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.credentials import Credentials
-from shoal.worker.downloads import Downloads
+from shoal.worker.downloads import Downloader
 from shoal.worker.host import Host
 from shoal.worker.line import Line
 from shoal.worker.network import relay_url
@@ -44,7 +44,7 @@ class Worker:
         self.receipts = receipts or Receipts()
         self.trouble = ""
         self._host, self._rng = host, rng or random.Random()
-        self.downloads = Downloads(
+        self.downloads = Downloader(
             host, budget_bytes, self._rng, self.receipts, self._report_holdings, fronts
         )
         self.receipts.on_refusal = self.downloads.suspect_damage

@@ -18,7 +18,7 @@ from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice
 from shoal.wire.messages import Offer
 from shoal.worker.downlink import Downlink
-from shoal.worker.host import Unreachable
+from shoal.worker.host import CannotConnect
 from shoal.worker.network import proxy_for
 
 log = logging.getLogger(__name__)
@@ -97,7 +97,7 @@ class DiskShelf:
             try:
                 await self._receive(f"{origin}/{offer.hash}", part, offer.size_bytes, on_progress)
             except UNREACHABLE as error:
-                raise Unreachable(str(error)) from error
+                raise CannotConnect(str(error)) from error
             except aiohttp.ClientError as error:
                 raise ConnectionError(str(error)) from error
         part.replace(path)

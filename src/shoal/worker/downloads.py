@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 
 from shoal.errors import BadInput
 from shoal.wire.messages import Assignment, Holdings, Offer
-from shoal.worker.host import Host, Unreachable
+from shoal.worker.host import CannotConnect, Host
 from shoal.worker.receipts import Receipts
 
 log = logging.getLogger(__name__)
@@ -16,7 +16,7 @@ RETRY_S = (1.0, 4.0)
 PROGRESS_EVERY_S = 2.0
 
 
-class Downloads:
+class Downloader:
     def __init__(
         self,
         host: Host,
@@ -130,7 +130,7 @@ class Downloads:
     async def _fetch_by_any_way(self, offer: Offer, on_progress: Callable[[int], None]) -> None:
         try:
             await self._host.shelf.fetch(offer, self._rng.choice(self._origins), on_progress)
-        except Unreachable:
+        except CannotConnect:
             if not self._fronts():
                 raise
             # This network may let only a front's port out.

@@ -10,7 +10,7 @@ from shoal.wire.messages import Offer
 NO_RESULT = b"", b""
 
 
-class Unreachable(ConnectionError):
+class CannotConnect(ConnectionError):
     """No connection could be made."""
 
 

@@ -35,7 +35,7 @@ INLINE_WEIGHTS = 250_000_000
 T = TypeVar("T")
 
 
-class Credit(msgspec.Struct):
+class CreditTotal(msgspec.Struct):
     total: int
 
 
@@ -152,7 +152,7 @@ class Machine:
 
     async def read_credit(self, device: str) -> int:
         """Raises OSError."""
-        return (await self._get(f"{self._any_coordinator()}/v1/credits/{device}", Credit)).total
+        return (await self._get(f"{self._any_coordinator()}/v1/credits/{device}", CreditTotal)).total
 
     async def dial(self, url: str, listener: Listener) -> Connection:
         try:

@@ -7,10 +7,10 @@ import msgspec
 import pytest
 
 from shoal.errors import BadInput
-from shoal.lab.fleet.records import Account, Download, Second, ShardRecord, Verdicts
+from shoal.lab.fleet.records import DownloadRecord, Earnings, Second, ShardRecord, Verdicts
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.fleet.tally import Tally
-from shoal.lab.fleet.tap import Book, Tap
+from shoal.lab.fleet.tap import Dues, Tap
 from shoal.model.experts.work import BOTH, HEADER, PROOFS, SUMS
 from shoal.wire import frames
 from shoal.wire.messages import Fates, Leases, Refusal, Renewal, ToDevice, Welcome
@@ -24,7 +24,7 @@ class History:
     """One connection, on which leases 1 and 2 were granted at time 0, for 10 s."""
 
     def __init__(self) -> None:
-        self.tally, self.book = Tally(), Book("phones")
+        self.tally, self.book = Tally(), Dues("phones")
         self.tap = Tap(self.book, self.tally)
         self.tap.on_control(Welcome(2, 10), 0)
         self.tap.on_control(Leases([(1, HASH), (2, HASH)]), 0)
@@ -68,14 +68,14 @@ def test_a_split_proof_and_a_hedge_s_loser_are_not_used_pieces() -> None:
     history.answer(3, flags=frames.HEDGE)
     history.tap.on_control(Fates(used=[1, 2, 1], late=[3]), 1)
     assert history.tally.second == Second(3, 3 * PIECES, PIECES, PIECES, {"phones": 3 * PIECES})
-    assert history.book.account == Account(sent=3 * PIECES, acknowledged=3 * PIECES)
+    assert history.book.account == Earnings(sent=3 * PIECES, acknowledged=3 * PIECES)
 
 
 def test_a_right_result_that_was_refused_is_still_owed() -> None:
     history = History()
     history.answer(1)
     history.tap.on_control(Fates(wrong=[1]), 1)
-    assert history.book.account == Account(sent=PIECES, acknowledged=0)
+    assert history.book.account == Earnings(sent=PIECES, acknowledged=0)
 
 
 def test_only_a_cheat_is_excused_from_settling() -> None:
@@ -93,7 +93,7 @@ def report(
     """Of two shards with a device each, that are faultless but for `changes`."""
     records = [
         ShardRecord(
-            [Second()] * 10, {device: Account(10, 10)}, Verdicts(), [], {"x": [(-1, math.inf)]}, {}, 0
+            [Second()] * 10, {device: Earnings(10, 10)}, Verdicts(), [], {"x": [(-1, math.inf)]}, {}, 0
         )
         for device in "ab"
     ]
@@ -111,17 +111,17 @@ def report(
 @pytest.mark.parametrize(
     ("account", "balances", "lost", "doubled"),
     [
-        (Account(10, 10), {"a": 10, "b": 10}, 0, 0),
-        (Account(10, 10), {"a": 9, "b": 11}, 1, 1),
-        (Account(10, 10), {"b": 10, "stranger": 10}, 10, 10),
-        (Account(10, 6), {"a": 8, "b": 10}, 2, 0),
-        (Account(10, 6, barred=True), {"a": 8, "b": 10}, 0, 0),
-        (Account(10, 6, barred=True), {"a": 5, "b": 10}, 1, 0),
-        (Account(10, 6, barred=True), {"a": 11, "b": 10}, 0, 1),
+        (Earnings(10, 10), {"a": 10, "b": 10}, 0, 0),
+        (Earnings(10, 10), {"a": 9, "b": 11}, 1, 1),
+        (Earnings(10, 10), {"b": 10, "stranger": 10}, 10, 10),
+        (Earnings(10, 6), {"a": 8, "b": 10}, 2, 0),
+        (Earnings(10, 6, barred=True), {"a": 8, "b": 10}, 0, 0),
+        (Earnings(10, 6, barred=True), {"a": 5, "b": 10}, 1, 0),
+        (Earnings(10, 6, barred=True), {"a": 11, "b": 10}, 0, 1),
     ],
 )
 def test_the_ledger_is_held_against_each_device(
-    account: Account, balances: dict[str, int], lost: int, doubled: int
+    account: Earnings, balances: dict[str, int], lost: int, doubled: int
 ) -> None:
     fields = report(balances, None, {"accounts": {"a": account}})
     assert (fields["credits_lost"], fields["credits_doubled"]) == (lost, doubled)
@@ -151,8 +151,12 @@ def test_a_slice_is_uncovered_while_no_shard_holds_it_and_its_version_serves() -
 
 
 def test_downloads_count_once_and_peak_over_all_shards() -> None:
-    first = [Download(-1, 2, False, False), Download(1, 3, False, True), Download(11, 12, False, False)]
-    second = [Download(1.5, 4, False, False), Download(5, math.inf, True, False)]
+    first = [
+        DownloadRecord(-1, 2, False, False),
+        DownloadRecord(1, 3, False, True),
+        DownloadRecord(11, 12, False, False),
+    ]
+    second = [DownloadRecord(1.5, 4, False, False), DownloadRecord(5, math.inf, True, False)]
     fields = report(None, None, {"downloads": first}, {"downloads": second})
     assert (fields["downloads"], fields["peak_downloads"], fields["cached_downloads"]) == (2, 3, 1)
 

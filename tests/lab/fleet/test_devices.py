@@ -12,11 +12,11 @@ import aiohttp
 import pytest
 
 from shoal.lab.clock import Clock
-from shoal.lab.fleet.device import Device
+from shoal.lab.fleet.device import EmulatedDevice
 from shoal.lab.fleet.faults import Faults
 from shoal.lab.fleet.launch import Fleet
 from shoal.lab.fleet.plan import FleetPlan
-from shoal.lab.fleet.records import Account, Verdicts, read_records
+from shoal.lab.fleet.records import Earnings, Verdicts, read_records
 from shoal.lab.fleet.roster import draw_roster
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.fleet.world import World
@@ -30,7 +30,7 @@ from tests.lab.fleet.stage import Stage, until
 
 class Cast(NamedTuple):
     world: World
-    devices: list[Device]
+    devices: list[EmulatedDevice]
 
     @asynccontextmanager
     async def suffering(self, do: str, **keys: Any) -> AsyncIterator[None]:
@@ -55,7 +55,7 @@ async def running(stage: Stage, folder: Path, **traits: Any) -> AsyncIterator[Ca
         world = World(
             FleetPlan(scenario, [stage.url], stage.first_slice.size_bytes, shards=1), 0, folder, http
         )
-        devices = [Device(profile, world) for profile in draw_roster(scenario)]
+        devices = [EmulatedDevice(profile, world) for profile in draw_roster(scenario)]
         living = [tasks.create_task(device.run(0)) for device in devices]
         yield Cast(world, devices)
         for task in living:
@@ -118,7 +118,7 @@ async def test_after_an_outage_a_device_returns_as_itself_and_claims(
     assert second.hello.key == first.hello.key
     assert second.hello.holdings.cached == ([] if wiped else [stage.first_slice.hash])
     assert (len(first.results), len(second.claims)) == (1, 1)
-    assert device.book.account == Account(sent=1, acknowledged=1)
+    assert device.book.account == Earnings(sent=1, acknowledged=1)
 
 
 @pytest.mark.parametrize("wants", [SUMS, PROOFS, BOTH])
@@ -165,7 +165,7 @@ async def test_replayed_results_and_claims_are_owed_once(stage: Stage, tmp_path:
         await until(lambda: len(peer.results) == 2)
         peer.say(Fates(unchecked=[call]))
         await until(lambda: len(peer.claims) == 2 and cast.devices[0].worker.credited)
-    assert cast.devices[0].book.account == Account(sent=1, acknowledged=1)
+    assert cast.devices[0].book.account == Earnings(sent=1, acknowledged=1)
 
 
 async def test_dropping_a_slice_silences_its_holders_only(stage: Stage, tmp_path: Path) -> None:

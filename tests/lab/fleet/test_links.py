@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from shoal.lab.fleet.origin import Origin, fair_share
+from shoal.lab.fleet.origin import EmulatedOrigin, fair_share
 from shoal.lab.fleet.plan import FleetPlan
 from shoal.lab.fleet.roster import draw_roster
 from shoal.lab.fleet.timeline import Timeline
@@ -83,7 +83,7 @@ def test_slow_downloads_leave_their_share_to_fast_ones(supply: float, share: flo
 async def test_shards_share_their_machine_s_part_of_the_origin(tmp_path: Path) -> None:
     scenario = make_scenario(group(**PHONE), origin_gbit=0.096, download_speedup=5)  # 12 MB/s
     plan = FleetPlan(scenario, [], toy_slice_bytes=1, shards=2, machines=2)
-    origins = [Origin(plan, shard, tmp_path / "counts") for shard in range(2)]
+    origins = [EmulatedOrigin(plan, shard, tmp_path / "counts") for shard in range(2)]
     received: list[float] = []
     transfers = []
     for origin, stalled in (

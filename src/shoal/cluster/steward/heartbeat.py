@@ -7,7 +7,7 @@ import msgspec
 
 from shoal.cluster.role import Role
 from shoal.cluster.settings import WORKING_KINDS, Address, Kind, load_settings
-from shoal.cluster.state import MEMBERS_PREFIX, MISSING_DISK_METRIC, Member, State, overwrite
+from shoal.cluster.state import MEMBERS_PREFIX, MISSING_DISK_METRIC, CoordinatorRecord, State, overwrite
 from shoal.cluster.steward.hub import Hub
 from shoal.errors import BadInput
 from shoal.store.base import Store
@@ -16,7 +16,7 @@ from shoal.wire.cluster_map import Coordinator, Process
 from shoal.wire.peers import Dialer, Link
 
 
-class Heartbeat:
+class CoordinatorHeartbeat:
     def __init__(self, role: Role, store: Store, hub: Hub) -> None:
         self._role, self._store, self._hub = role, store, hub
         self._key = MEMBERS_PREFIX + role.settings.name
@@ -37,7 +37,7 @@ class Heartbeat:
     async def beat(self, state: State | None) -> None:
         await overwrite(self._store, self._key, msgspec.msgpack.encode(self._member(state)))
 
-    def _member(self, state: State | None) -> Member:
+    def _member(self, state: State | None) -> CoordinatorRecord:
         settings = self._role.settings
         with contextlib.suppress(BadInput):  # The file may be in the middle of an edit.
             self._origin_gbit = load_settings(self._role.config).origin_gbit
@@ -49,7 +49,7 @@ class Heartbeat:
         origin = reports.get(settings.process_name("origin", 0))
         working = [reports[name] for name in settings.process_names(WORKING_KINDS) if name in reports]
         unfit = self._hub.unfit(serving) + ([] if origin else settings.process_names(["origin"]))
-        return Member(
+        return CoordinatorRecord(
             coordinator=Coordinator(
                 settings.name,
                 (settings.front_url or settings.url).rstrip("/") if settings.count("front") else "",

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from shoal.cluster.role import Role
-from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, WANTED_KEY, Member, State, round_s
+from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, WANTED_KEY, CoordinatorRecord, State, round_s
 from shoal.cluster.steward.planner import FIRST_STATE, Planner
 from shoal.ledger.folding import fold_forever
 from shoal.market.service import MarketService
@@ -104,7 +104,10 @@ class Leader:
             return
         wanted = await self._store.get(WANTED_KEY)
         beats = {
-            key.removeprefix(MEMBERS_PREFIX): (beat.revision, msgspec.msgpack.decode(beat.value, type=Member))
+            key.removeprefix(MEMBERS_PREFIX): (
+                beat.revision,
+                msgspec.msgpack.decode(beat.value, type=CoordinatorRecord),
+            )
             for key, beat in await self._store.scan(MEMBERS_PREFIX)
         }
         if self._planner is None:

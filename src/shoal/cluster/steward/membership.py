@@ -5,23 +5,25 @@ Time passes only while the leader reads the store, so an outage of the store cou
 
 from collections.abc import Iterable, Mapping
 
-from shoal.cluster.state import Member
+from shoal.cluster.state import CoordinatorRecord
 
 LIVE_S = 4.0
 BYPASS_S = 10.0  # Longer than it takes to notice a hung process and start it again.
 
 
-class Roster:
+class Membership:
     def __init__(self, expected: Iterable[str], away_s: float) -> None:
         """The `expected` count as just heard. Any other record may be old, until it changes."""
-        self.members: dict[str, Member] = {}
+        self.members: dict[str, CoordinatorRecord] = {}
         self._away_s = away_s
         self._revisions: dict[str, int] = {}
         self._silent_s = dict.fromkeys(expected, 0.0)
         self._unfit_s = dict.fromkeys(expected, 0.0)
         self._ailing_s: dict[str, float] = {}  # Processes that are unfit on a coordinator that is well.
 
-    def observe(self, beats: Mapping[str, tuple[int, Member]], serving: str | None, elapsed_s: float) -> None:
+    def observe(
+        self, beats: Mapping[str, tuple[int, CoordinatorRecord]], serving: str | None, elapsed_s: float
+    ) -> None:
         """Take in one reading of all heartbeats, each with its record's revision."""
         for waited in (self._silent_s, self._unfit_s):
             for name in waited:
@@ -78,7 +80,7 @@ class Roster:
             version in member.lost and version not in member.ready for member in self.members.values()
         )
 
-    def _live_members(self) -> list[Member]:
+    def _live_members(self) -> list[CoordinatorRecord]:
         return [self.members[name] for name in self.live if name in self.members]
 
     def all_live_have(self, version: str) -> bool:

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from shoal.cluster import placement
 from shoal.cluster.rollout import Rollout
 from shoal.cluster.settings import Settings
-from shoal.cluster.state import Member, State
-from shoal.cluster.steward.membership import Roster
+from shoal.cluster.state import CoordinatorRecord, State
+from shoal.cluster.steward.membership import Membership
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
 
 # How long devices get to dial a cell's new dispatcher, and prove their slices there, before the next step.
@@ -29,12 +29,16 @@ class Planner:
         self._settings, self._epoch = settings, epoch
         self._layers_of, self._carries = layers_of, carries
         # The founders start together, so the first layout waits for them all.
-        self.roster = Roster(inherited.members or list(settings.store_members), settings.away_s)
+        self.roster = Membership(inherited.members or list(settings.store_members), settings.away_s)
         self._rollout = Rollout()
         self._settled_s = 0.0
 
     def step(
-        self, state: State, beats: Mapping[str, tuple[int, Member]], wanted: str | None, elapsed_s: float
+        self,
+        state: State,
+        beats: Mapping[str, tuple[int, CoordinatorRecord]],
+        wanted: str | None,
+        elapsed_s: float,
     ) -> State:
         """Returns `state` itself when nothing changes."""
         before, roster = state.map, self.roster

@@ -11,7 +11,7 @@ import msgspec
 
 from shoal.cluster.role import Role
 from shoal.cluster.state import STATE_KEY, State, round_s
-from shoal.cluster.steward.heartbeat import Heartbeat
+from shoal.cluster.steward.heartbeat import CoordinatorHeartbeat
 from shoal.cluster.steward.hub import Hub
 from shoal.cluster.steward.leader import Leader
 from shoal.cluster.tls import first_expiry
@@ -36,7 +36,7 @@ class Steward:
         self._store = role.open_store()
         self._election = Election(self._store, role.settings.name)
         self._hub = Hub(role, self._hear_rumour, self._status)
-        self._heartbeat = Heartbeat(role, self._store, self._hub)
+        self._heartbeat = CoordinatorHeartbeat(role, self._store, self._hub)
         self._leader: Leader | None = None
         self._store_answers = False
         self._saved = role.settings.dir / "state"

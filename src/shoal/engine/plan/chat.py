@@ -15,7 +15,7 @@ from shoal.wire.chat_messages import Start, Token
 from shoal.wire.peers import Message
 
 
-class Listener(NamedTuple):
+class Recipient(NamedTuple):
     link: Link
     stream: int
 
@@ -27,7 +27,7 @@ class Turn(NamedTuple):
     serial: int = 0
 
 
-class Record:
+class GuessRecord:
     """How a drafter's guesses have turned out, against the chances that it gave them."""
 
     __slots__ = ("expected", "kept")
@@ -58,7 +58,7 @@ class Chat:
             request.options,
         )
         self.samples_slowly = bool(request.options and Options.unpack(request.options).grammar)
-        self.listeners: dict[Listener, int] = {}  # Each with the number of reply tokens that it has.
+        self.listeners: dict[Recipient, int] = {}  # Each with the number of reply tokens that it has.
         self.unheard_since: float | None = None
 
         self.turn = Turn()
@@ -71,7 +71,7 @@ class Chat:
         self.guesser: Guesser | None = None
         self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
         self.drafts = 0  # In its present stride.
-        self.record = Record()
+        self.record = GuessRecord()
 
         self.stride_start = 0.0, 0  # When its newest real token left, and how many were sampled by then.
         self.last_gap_s = 0.0  # Its last stride, divided by that stride's burst.

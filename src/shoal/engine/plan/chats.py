@@ -9,7 +9,7 @@ from shoal.engine.kv.pages import Pages
 from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
 from shoal.engine.plan.cadence import Cadence, quantile
-from shoal.engine.plan.chat import Chat, Listener
+from shoal.engine.plan.chat import Chat, Recipient
 from shoal.engine.plan.door import Door
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.plan.outlet import Outlet
@@ -40,12 +40,12 @@ class Chats:
         self.door = Door(rules, self.pages, self.scheduler)
         self.outlet = Outlet(self._cadence, self._end)
         self._rules, self._wake = rules, wake
-        self._listening: dict[Listener, Chat] = {}
+        self._listening: dict[Recipient, Chat] = {}
         self._refusals = 0
         self._copied_work_tokens = 0
 
     def start(self, link: Link, request: Start, now: float) -> None:
-        listener = Listener(link, request.stream)
+        listener = Recipient(link, request.stream)
         if chat := self.by_key.get(request.key):
             self._join(chat, listener, request)
             return
@@ -75,12 +75,12 @@ class Chats:
             chat.tell()
 
     def stop(self, link: Link, stop: Stop, now: float) -> None:
-        chat = self._stop_listening(Listener(link, stop.stream), now)
+        chat = self._stop_listening(Recipient(link, stop.stream), now)
         if chat and not chat.listeners:
             self._end(chat, now)
 
     def set_mirror(self, link: Link, change: Mirror, now: float) -> None:
-        if chat := self._listening.get(Listener(link, change.stream)):
+        if chat := self._listening.get(Recipient(link, change.stream)):
             self.mirrors.follow(chat.sequence, change.mirror)
 
     def send_copies(self) -> None:
@@ -176,7 +176,7 @@ class Chats:
         self.pages.reuse(sequence, now)
         return Chat(request, sequence)
 
-    def _join(self, chat: Chat, listener: Listener, request: Start) -> None:
+    def _join(self, chat: Chat, listener: Recipient, request: Start) -> None:
         self._listen(chat, listener, request)
         if chat.sequence.running:
             listener.link.send(Started(listener.stream, chat.cached_tokens))
@@ -184,13 +184,13 @@ class Chats:
             listener.link.send(Queued(listener.stream, self.door.wait_s(chat)))
         chat.tell()
 
-    def _listen(self, chat: Chat, listener: Listener, request: Start) -> None:
+    def _listen(self, chat: Chat, listener: Recipient, request: Start) -> None:
         chat.listeners[listener] = len(request.reply)
         chat.unheard_since = None
         self._listening[listener] = chat
         self.mirrors.follow(chat.sequence, request.mirror)
 
-    def _stop_listening(self, listener: Listener, now: float) -> Chat | None:
+    def _stop_listening(self, listener: Recipient, now: float) -> Chat | None:
         chat = self._listening.pop(listener, None)
         if chat:
             del chat.listeners[listener]

@@ -8,7 +8,7 @@ import math
 from collections.abc import Sequence
 
 from shoal.engine.drafter import Drafter, Guess, Offer
-from shoal.engine.plan.chat import Chat, Record
+from shoal.engine.plan.chat import Chat, GuessRecord
 from shoal.engine.rules import Rules
 
 log = logging.getLogger(__name__)
@@ -44,7 +44,7 @@ class Drafting:
         self.bar = rules.least_bar
         self.drafts = self.kept_drafts = 0
         self._rules, self._drafter = rules, drafter
-        self._record = Record()
+        self._record = GuessRecord()
         self._fullness = 0.0
         self._slowing = Slope()  # The share by which each draft lengthens a stride.
 

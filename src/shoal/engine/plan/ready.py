@@ -8,7 +8,7 @@ from typing import NamedTuple
 from shoal.engine.plan.chat import Pass, Turn
 from shoal.engine.plan.company import Company
 from shoal.engine.rules import Rules
-from shoal.engine.run.batch import Sampling, Work
+from shoal.engine.run.batch import Sampling, TrunkWork
 
 LONE_ROW_WEIGHT = 3
 COST_MEMORY = 0.95  # After each batch.
@@ -18,7 +18,7 @@ class Batch(NamedTuple):
     is_urgent: bool
     advancing: list[Pass]
     sampling: list[Pass]
-    work: Work
+    work: TrunkWork
     weight: float
     expected_s: float
 
@@ -97,7 +97,7 @@ class Ready:
     def _batch(self, is_urgent: bool, passes: list[Pass]) -> Batch:
         version = passes[0].chat.version
         shape = version.shape
-        work = Work(version.trunk, [], [])
+        work = TrunkWork(version.trunk, [], [])
         advancing, sampling = [], []
         weight = 0.0
         for pass_ in passes:

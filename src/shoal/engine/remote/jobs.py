@@ -24,7 +24,7 @@ class Outcomes(Protocol):
     def on_stuck(self, pass_: Pass, slice_name: str) -> None: ...
 
 
-class Job:
+class SentJob:
     __slots__ = ("cell", "count", "id", "layer", "pass_", "peers", "rows", "sent_at", "source", "unchecked")
 
     def __init__(self, job: int, pass_: Pass, layer: int, rows: bytes, count: int, now: float) -> None:
@@ -41,13 +41,13 @@ class Jobs:
     def __init__(self, routes: Routes, outcomes: Outcomes) -> None:
         self.layer_s: dict[int, float] = defaultdict(float)  # What a reply's rows have lately taken.
         self._routes, self._outcomes = routes, outcomes
-        self._jobs: dict[int, Job] = {}
+        self._jobs: dict[int, SentJob] = {}
         self._stuck: set[int] = set()
         self._issued = 0
 
     def ask(self, pass_: Pass, layer: int, rows: bytes, count: int, now: float) -> None:
         self._issued = job_id = self._issued + 1
-        job = self._jobs[job_id] = Job(job_id, pass_, layer, rows, count, now)
+        job = self._jobs[job_id] = SentJob(job_id, pass_, layer, rows, count, now)
         pass_.jobs.add(job_id)
         self._route(job, now)
 
@@ -128,7 +128,7 @@ class Jobs:
                 if route[0] not in job.peers:
                     self._send(job, route, False)
 
-    def _route(self, job: Job, sent_at: float = 0.0) -> None:
+    def _route(self, job: SentJob, sent_at: float = 0.0) -> None:
         route = self._routes.best(job.layer)
         if route and route[0] not in job.peers:
             self._send(job, route, job.unchecked is None, sent_at)
@@ -136,7 +136,7 @@ class Jobs:
                 return
         self._stuck.add(job.id)
 
-    def _send(self, job: Job, route: Route, may_run_ahead: bool, sent_at: float = 0.0) -> None:
+    def _send(self, job: SentJob, route: Route, may_run_ahead: bool, sent_at: float = 0.0) -> None:
         peer, job.cell = route
         job.peers.append(peer)
         pass_, chat = job.pass_, job.pass_.chat
@@ -147,25 +147,25 @@ class Jobs:
             Rows(job.id, chat.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens, sent_at)
         )
 
-    def _leave(self, job: Job, peer: Peer) -> None:
+    def _leave(self, job: SentJob, peer: Peer) -> None:
         job.peers.remove(peer)
         if job.source is peer:
             job.source = None
 
-    def _judge(self, job: Job, peer: Peer, right: bool, now: float) -> None:
+    def _judge(self, job: SentJob, peer: Peer, right: bool, now: float) -> None:
         self._close(job, peer)
         if not right:
             self._outcomes.on_wrong(job.pass_, now)
         elif not job.pass_.jobs:
             self._outcomes.on_checked(job.pass_, now)
 
-    def _close(self, job: Job, answerer: Peer | None) -> None:
+    def _close(self, job: SentJob, answerer: Peer | None) -> None:
         del self._jobs[job.id]
         self._stuck.discard(job.id)
         job.pass_.jobs.remove(job.id)
         self._drop_elsewhere(job, answerer)
 
-    def _drop_elsewhere(self, job: Job, answerer: Peer | None) -> None:
+    def _drop_elsewhere(self, job: SentJob, answerer: Peer | None) -> None:
         for peer in job.peers:
             if peer is not answerer:
                 peer.send(Drop(job.id))

@@ -22,7 +22,7 @@ class Sampling(NamedTuple):
     digest: bytes
 
 
-class Work(NamedTuple):
+class TrunkWork(NamedTuple):
     trunk: Trunk
     steps: list[Step]
     samplings: list[Sampling]
@@ -33,7 +33,7 @@ class Results(NamedTuple):
     picks: list[list[Pick]]  # For each sampling. None at all if its sampler failed.
 
 
-def compute(work: Work) -> Results:
+def compute(work: TrunkWork) -> Results:
     rows = work.trunk.advance(work.steps) if work.steps else []
     if not work.samplings:
         return Results(rows, [])

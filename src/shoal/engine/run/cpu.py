@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from time import perf_counter
 
-from shoal.engine.run.batch import Results, Work, compute
+from shoal.engine.run.batch import Results, TrunkWork, compute
 
 HUNG_S, HUNG_FACTOR = 120.0, 100
 
@@ -21,7 +21,7 @@ class CpuRunner:
         self._thread = ThreadPoolExecutor(1, name)
         self._loop = asyncio.get_running_loop()
 
-    def run(self, work: Work, expected_s: float, on_done: OnDone) -> None:
+    def run(self, work: TrunkWork, expected_s: float, on_done: OnDone) -> None:
         """Calls back on the event loop."""
         if expected_s < self._inline_s:
             on_done(*_timed(work))
@@ -36,7 +36,7 @@ class CpuRunner:
         if not self.is_free and self._patience_s < 0:
             self._on_crash(TimeoutError("a batch has hung"))
 
-    def _run_in_thread(self, work: Work, on_done: OnDone) -> None:
+    def _run_in_thread(self, work: TrunkWork, on_done: OnDone) -> None:
         try:
             self._loop.call_soon_threadsafe(self._finish, on_done, *_timed(work))
         except Exception as error:
@@ -50,7 +50,7 @@ class CpuRunner:
             self._on_crash(error)
 
 
-def _timed(work: Work) -> tuple[Results, float]:
+def _timed(work: TrunkWork) -> tuple[Results, float]:
     began = perf_counter()
     results = compute(work)
     return results, perf_counter() - began

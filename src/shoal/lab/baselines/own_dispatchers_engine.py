@@ -8,7 +8,7 @@ from shoal.engine.rules import Rules
 from shoal.wire.cluster_map import Cell, ClusterMap
 
 
-class OwnDispatchersService(service.Service):
+class OwnDispatchersService(service.EngineService):
     def on_map(self, cluster: ClusterMap) -> None:
         own = {
             process.name for process in cluster.dispatchers if process.coordinator == self._role.settings.name

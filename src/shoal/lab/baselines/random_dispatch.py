@@ -6,7 +6,7 @@ from functools import partial
 from shoal.cluster.role import run_role
 from shoal.dispatch import service
 from shoal.dispatch.calls import Purpose
-from shoal.dispatch.jobs import Row
+from shoal.dispatch.jobs import JobRow
 from shoal.dispatch.policy import NOBODY
 from shoal.dispatch.pool import Holder
 from shoal.dispatch.rules import Rules
@@ -24,7 +24,7 @@ class RandomPolicy(WholeProofPolicy):
         slices = range(len(self.pool.layer.slices))
         self._holders_of = [[holder for holder in self.pool.holders if at in holder.slices] for at in slices]
 
-    def plan_reply(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
+    def plan_reply(self, row: JobRow, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
         calls = []
         for slice_at, pick in zip(row.slices, self.pool.layer.each_pick, strict=True):
             if pick & picks:
@@ -42,7 +42,7 @@ class RandomPolicy(WholeProofPolicy):
             self.send_sums(holder, [(row, pick)], Purpose.REPLY, now, avoided_seat != NOBODY)
         return True
 
-    def plan_prompt(self, row: Row, picks: int, now: float) -> bool:
+    def plan_prompt(self, row: JobRow, picks: int, now: float) -> bool:
         return self.plan_reply(row, picks, now)
 
 

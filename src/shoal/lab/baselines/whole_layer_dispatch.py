@@ -10,7 +10,7 @@ from functools import partial
 from shoal.cluster.role import run_role
 from shoal.dispatch import service
 from shoal.dispatch.calls import Calls, Purpose
-from shoal.dispatch.jobs import Item, Row
+from shoal.dispatch.jobs import Item, JobRow
 from shoal.dispatch.policy import NOBODY, Policy
 from shoal.dispatch.pool import Holder, Pool
 from shoal.dispatch.rules import Rules
@@ -51,7 +51,7 @@ class WholeLayerPolicy(Policy):
                     self._reserved.add(holder)
                     left_per_s -= 1 / _busy_s(holder, top_k if self._whole else 1, not self._splitting)
 
-    def plan_reply(self, row: Row, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
+    def plan_reply(self, row: JobRow, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
         self._replies += 1
         hedge, alone = avoided_seat != NOBODY, self._splitting or not row.unasked
         whole_s, whole = self._earliest(self._whole, picks.bit_count(), not alone, avoided_seat, now)
@@ -75,7 +75,7 @@ class WholeLayerPolicy(Policy):
             self.calls.send(holder, BOTH, [(row, some)], Purpose.REPLY, now, hedge)
         return True
 
-    def plan_prompt(self, row: Row, picks: int, now: float) -> bool:
+    def plan_prompt(self, row: JobRow, picks: int, now: float) -> bool:
         shares: list[tuple[Holder | None, int]] = [(self._with_room(self._whole, now), picks)]
         if shares[0][0] is None and not (self._whole and row.job and now - row.job.arrived_at < WHOLE_WAIT_S):
             shares = [
@@ -149,7 +149,7 @@ def _call_busy_s(holder: Holder, call_s: float) -> float:
     return max(call_s - holder.device.pace.trip_s, call_s / 3)
 
 
-def _by_slice(row: Row, picks: int) -> dict[int, int]:
+def _by_slice(row: JobRow, picks: int) -> dict[int, int]:
     return {at: some for at in row.slices if (some := row.picks_in(frozenset([at])) & picks)}
 
 

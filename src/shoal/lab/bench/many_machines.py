@@ -15,7 +15,7 @@ from shoal.lab.bench.hosts import Hosts, Part
 from shoal.lab.bench.journal import Journal, Restarted, Struck, Usage, only, read_journals
 from shoal.lab.bench.models import make_versions
 from shoal.lab.bench.observer import newest_status, probe_front, watch_status
-from shoal.lab.bench.parts import Clients, Options, Run, meanwhile
+from shoal.lab.bench.parts import BenchOptions, Clients, Run, meanwhile
 from shoal.lab.bench.pool import open_pool
 from shoal.lab.bench.stage import Stage
 from shoal.lab.bench.usage import Meter
@@ -37,7 +37,13 @@ KEPT_LOG_BYTES = 1 << 16  # At each end of each log.
 
 
 async def run_part(
-    scenario: Scenario, options: Options, part: Part, hosts: Hosts, start_at: float, out: Path, folder: Path
+    scenario: Scenario,
+    options: BenchOptions,
+    part: Part,
+    hosts: Hosts,
+    start_at: float,
+    out: Path,
+    folder: Path,
 ) -> None:
     """The ramp begins at the Unix time `start_at`, and the warm-up at once."""
     clock = Clock(start_at + scenario.ramp_s)
@@ -110,7 +116,7 @@ async def _linger(run: Run, clock: Clock) -> None:
         await asyncio.sleep(LINGER_POLL_S)
 
 
-async def _run_fleet(run: Run, clock: Clock, part: Part, options: Options) -> None:
+async def _run_fleet(run: Run, clock: Clock, part: Part, options: BenchOptions) -> None:
     shards = options.fleet_processes or count_shards(run.scenario, usable_cores(), part.of)
     plan = FleetPlan(run.scenario, run.urls, run.toy_slice_bytes, shards, part.number, part.of)
     async with Fleet(plan, run.out / "fleet") as fleet:
@@ -118,7 +124,7 @@ async def _run_fleet(run: Run, clock: Clock, part: Part, options: Options) -> No
         await parts.settle_fleet(run, fleet)
 
 
-async def _run_clients(run: Run, clock: Clock, part: Part, options: Options) -> None:
+async def _run_clients(run: Run, clock: Clock, part: Part, options: BenchOptions) -> None:
     """The first of these parts is also the operator, who publishes and watches the status."""
     journal = Journal(run.out)
     processes = options.client_processes or parts.count_client_processes(run.scenario, part.of)

@@ -16,7 +16,7 @@ from shoal.lab.bench.gauges import watch_engines
 from shoal.lab.bench.journal import Journal
 from shoal.lab.bench.models import make_versions
 from shoal.lab.bench.observer import Json, watch_status
-from shoal.lab.bench.parts import Clients, Options, Run, meanwhile
+from shoal.lab.bench.parts import BenchOptions, Clients, Run, meanwhile
 from shoal.lab.bench.pool import open_pool
 from shoal.lab.bench.stage import Stage
 from shoal.lab.bench.switchboard import proxied_hosts
@@ -38,7 +38,7 @@ SETTLED_FOR_S = 1.0
 LEAD_S = 2.0  # For the processes to learn when the ramp begins.
 
 
-async def run_here(scenario: Scenario, options: Options, out: Path, folder: Path) -> None:
+async def run_here(scenario: Scenario, options: BenchOptions, out: Path, folder: Path) -> None:
     """Leaves its records in `out`, and models and the coordinators' data in `folder`."""
     proxied = any(isinstance(event, IsolateCoordinator) for event in scenario.events)
     plan = _plan(scenario, options, folder, proxied)
@@ -65,7 +65,7 @@ async def run_here(scenario: Scenario, options: Options, out: Path, folder: Path
     await clients.audit(clock)
 
 
-def _plan(scenario: Scenario, options: Options, folder: Path, proxied: bool) -> list[Settings]:
+def _plan(scenario: Scenario, options: BenchOptions, folder: Path, proxied: bool) -> list[Settings]:
     sessions = sum(kind.sessions for kind in scenario.chats)
     needed = math.ceil(sessions / SESSIONS_PER_CORE + scenario.device_count / DEVICES_PER_CORE)
     cores = options.cores or min(needed, int(usable_cores() * COORDINATORS_SHARE))

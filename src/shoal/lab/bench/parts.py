@@ -17,7 +17,7 @@ from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench.models import largest_slice_bytes, publish_events, slices_by_version
 from shoal.lab.bench.observer import POLL_S, read_ledger
-from shoal.lab.bench.pool import Pool, open_pool
+from shoal.lab.bench.pool import ProcessPool, open_pool
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, save_record
 from shoal.lab.clock import Clock
 from shoal.lab.fleet.launch import Fleet
@@ -38,7 +38,7 @@ AUDIT_BATCH = 4  # Conversations to a task.
 
 
 @dataclass(frozen=True)
-class Options:
+class BenchOptions:
     """What the command line changes. None is for the bench to choose."""
 
     settings: dict[str, Any]
@@ -143,7 +143,7 @@ async def settle_fleet(run: Run, fleet: Fleet) -> None:
 class Clients:
     """One part of the chats, dealt over `processes` of the pool."""
 
-    def __init__(self, run: Run, pool: Pool, processes: int, part: int = 0, parts: int = 1) -> None:
+    def __init__(self, run: Run, pool: ProcessPool, processes: int, part: int = 0, parts: int = 1) -> None:
         self._run, self._pool, self._part, self._parts = run, pool, part, parts
         self._shards = range(part, parts * processes, parts)
         self._timings: list[Timing] = []

@@ -17,7 +17,7 @@ from shoal.cluster.supervisor import ENVIRONMENT
 T = TypeVar("T")
 
 
-class Pool:
+class ProcessPool:
     """Starts a process for each call that finds none idle, up to `processes`."""
 
     def __init__(self, executor: ProcessPoolExecutor) -> None:
@@ -28,14 +28,14 @@ class Pool:
 
 
 @contextlib.contextmanager
-def open_pool(processes: int) -> Iterator[Pool]:
+def open_pool(processes: int) -> Iterator[ProcessPool]:
     os.environ.update(ENVIRONMENT)  # One thread a process, here as on the coordinators.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     context = multiprocessing.get_context("spawn")
     lifeline, owners_end = context.Pipe(duplex=False)
     with ProcessPoolExecutor(processes, context, _follow, (lifeline,)) as executor, owners_end:
-        yield Pool(executor)
+        yield ProcessPool(executor)
 
 
 def _follow(lifeline: Connection) -> None:

@@ -10,9 +10,9 @@ import msgspec
 from shoal.errors import BadInput
 from shoal.lab.fleet.origin import http_get
 from shoal.lab.fleet.roster import Profile
-from shoal.lab.fleet.session import Session
-from shoal.lab.fleet.shelf import Place, Shelf, place_of
-from shoal.lab.fleet.tap import Book, Call
+from shoal.lab.fleet.session import EmulatedConnection
+from shoal.lab.fleet.shelf import EmulatedShelf, Place, place_of
+from shoal.lab.fleet.tap import Dues, TappedCall
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
 from shoal.model.experts.expert import Slice, compute
@@ -38,16 +38,16 @@ def corrupt(data: bytes, rng: random.Random) -> bytes:
     return bytes(corrupted)
 
 
-class Device:
-    call: Call | None = None  # The one that the worker is reading. It answers before it returns.
+class EmulatedDevice:
+    call: TappedCall | None = None  # The one that the worker is reading. It answers before it returns.
     answer_due: float
 
     def __init__(self, profile: Profile, world: World) -> None:
         self.profile, self._world = profile, world
-        self.book = Book(profile.group.name)
+        self.book = Dues(profile.group.name)
         self.timeline = Timeline(profile, world.rng)
-        self.shelf = Shelf(world, self.timeline, lambda: self.absences > 0, self._note_holdings)
-        self.sessions: list[Session] = []
+        self.shelf = EmulatedShelf(world, self.timeline, lambda: self.absences > 0, self._note_holdings)
+        self.sessions: list[EmulatedConnection] = []
         self.absences = self.replays = 0  # Counts, since faults may overlap.
         self.present = asyncio.Event()
         self.present.set()
@@ -89,7 +89,7 @@ class Device:
 
     async def dial(self, url: str, listener: Listener) -> Connection:
         await self.sleep(HANDSHAKE_ROUND_TRIPS * self.timeline.rtt_s)
-        session = Session(self, self._world, url, listener)
+        session = EmulatedConnection(self, self._world, url, listener)
         await session.open()
         return session
 
@@ -144,7 +144,7 @@ class Device:
         return self._charges.call_bytes(len(work), rows=HEADER.unpack_from(work)[0])
 
     def _cheat(
-        self, call: Call, slices: tuple[Slice, ...], work: bytes, sums: bytes, proofs: bytes
+        self, call: TappedCall, slices: tuple[Slice, ...], work: bytes, sums: bytes, proofs: bytes
     ) -> tuple[bytes, bytes]:
         """Only what is sent is corrupted."""
         rng, shelf, sends_proofs = self._world.rng, self.shelf, call.wants & PROOFS

@@ -7,8 +7,8 @@ from contextlib import ExitStack, contextmanager
 
 from shoal.lab import scenario as events
 from shoal.lab.clock import Clock
-from shoal.lab.fleet.device import Device
-from shoal.lab.fleet.origin import Origin
+from shoal.lab.fleet.device import EmulatedDevice
+from shoal.lab.fleet.origin import EmulatedOrigin
 from shoal.lab.fleet.roster import Profile
 from shoal.lab.scenario import Scenario
 
@@ -21,7 +21,7 @@ def draw_share(numbers: list[int], share: float, rng: random.Random) -> list[int
 
 class Faults:
     def __init__(
-        self, scenario: Scenario, roster: list[Profile], devices: list[Device], origin: Origin
+        self, scenario: Scenario, roster: list[Profile], devices: list[EmulatedDevice], origin: EmulatedOrigin
     ) -> None:
         self._scenario, self._roster, self._origin = scenario, roster, origin
         self._devices = {device.profile.number: device for device in devices}
@@ -35,7 +35,7 @@ class Faults:
             for number, event in enumerate(self._scenario.events):
                 tasks.create_task(self._happen(event, self._scenario.stream("device event", number), clock))
 
-    async def _churn(self, device: Device, clock: Clock, at_s: float) -> None:
+    async def _churn(self, device: EmulatedDevice, clock: Clock, at_s: float) -> None:
         group, rng = device.profile.group, self._scenario.stream("churn", device.profile.number)
         while group.uptime_s and group.downtime_s:
             at_s += rng.expovariate(1 / group.uptime_s)
@@ -83,12 +83,12 @@ class Faults:
             for device in set(devices).intersection(self._own(draw_share(victims, event.wiped, rng))):
                 device.shelf.wipe()
 
-    def _own(self, numbers: list[int]) -> list[Device]:
+    def _own(self, numbers: list[int]) -> list[EmulatedDevice]:
         return [self._devices[number] for number in numbers if number in self._devices]
 
 
 @contextmanager
-def _away(device: Device, *, losing_connections: bool) -> Iterator[None]:
+def _away(device: EmulatedDevice, *, losing_connections: bool) -> Iterator[None]:
     device.go_away(losing_connections=losing_connections)
     try:
         yield
@@ -97,7 +97,7 @@ def _away(device: Device, *, losing_connections: bool) -> Iterator[None]:
 
 
 @contextmanager
-def _slowed(device: Device, factor: float) -> Iterator[None]:
+def _slowed(device: EmulatedDevice, factor: float) -> Iterator[None]:
     device.timeline.slowness *= factor
     try:
         yield
@@ -106,7 +106,7 @@ def _slowed(device: Device, factor: float) -> Iterator[None]:
 
 
 @contextmanager
-def _replaying(device: Device) -> Iterator[None]:
+def _replaying(device: EmulatedDevice) -> Iterator[None]:
     device.replays += 1
     try:
         yield
@@ -115,7 +115,7 @@ def _replaying(device: Device) -> Iterator[None]:
 
 
 @contextmanager
-def _stopped(origin: Origin) -> Iterator[None]:
+def _stopped(origin: EmulatedOrigin) -> Iterator[None]:
     origin.stoppages += 1
     try:
         yield

@@ -67,7 +67,7 @@ class Transfer:
     asked_at: float
 
 
-class Origin:
+class EmulatedOrigin:
     """The origin's link. The shards of a machine share it through a mapped table of their transfers."""
 
     def __init__(self, plan: FleetPlan, shard: int, counts_path: Path) -> None:

@@ -24,7 +24,7 @@ class Second(msgspec.Struct):
     devices_online: int = 0
 
 
-class Account(msgspec.Struct, array_like=True):
+class Earnings(msgspec.Struct, array_like=True):
     """A device's pieces of correct work, each counted once however often it was sent."""
 
     sent: int = 0
@@ -41,7 +41,7 @@ class Verdicts(msgspec.Struct):
     corrupt_refused: int = 0
 
 
-class Download(msgspec.Struct, array_like=True):
+class DownloadRecord(msgspec.Struct, array_like=True):
     start_s: float
     end_s: float
     resumed: bool
@@ -53,9 +53,9 @@ class Download(msgspec.Struct, array_like=True):
 
 class ShardRecord(msgspec.Struct):
     seconds: list[Second]
-    accounts: dict[str, Account]  # By device id.
+    accounts: dict[str, Earnings]  # By device id.
     verdicts: Verdicts
-    downloads: list[Download]
+    downloads: list[DownloadRecord]
     held: dict[str, list[Span]]  # By slice hash: when this shard had a live holder.
     lateness: dict[int, int]  # How many timers of the timed part fired how many bins late.
     unsettled_devices: int

@@ -5,28 +5,28 @@ from __future__ import annotations
 from time import monotonic
 from typing import TYPE_CHECKING
 
-from shoal.lab.fleet.tap import Call, Tap
+from shoal.lab.fleet.tap import Tap, TappedCall
 from shoal.lab.fleet.world import World
 from shoal.wire import frames, messages, sockets
 from shoal.wire.connection import Listener
 
 if TYPE_CHECKING:
-    from shoal.lab.fleet.device import Device
+    from shoal.lab.fleet.device import EmulatedDevice
 
 
-class Session:
+class EmulatedConnection:
     """A `Listener` to the socket and a `Connection` to the worker. While the device is away, the tap
     goes on reading, and the frames wait here."""
 
-    def __init__(self, device: Device, world: World, url: str, worker: Listener) -> None:
+    def __init__(self, device: EmulatedDevice, world: World, url: str, worker: Listener) -> None:
         self.tap = Tap(device.book, world.tally)
         self.holding: frozenset[str] = frozenset()
         self._device, self._timeline, self._url, self._worker = device, device.timeline, url, worker
         self._timers, self._tally, self._charges = world.timers, world.tally, world.charges
         self._socket_open = True
         self._has_queued = False  # A call or a claim.
-        self._unread: list[tuple[bytes, Call | None]] = []
-        self._unsent: list[Call | tuple[bytes, float]] = []
+        self._unread: list[tuple[bytes, TappedCall | None]] = []
+        self._unsent: list[TappedCall | tuple[bytes, float]] = []
 
     async def open(self) -> None:
         headers = {"X-Forwarded-For": self._device.profile.address}
@@ -99,7 +99,7 @@ class Session:
         now = monotonic()
         unsent, unread, self._unsent, self._unread = self._unsent, self._unread, [], []
         for waiting in unsent:
-            if isinstance(waiting, Call):
+            if isinstance(waiting, TappedCall):
                 self._emit_result(waiting, now)
             else:
                 self._emit(waiting, now)
@@ -116,7 +116,7 @@ class Session:
         self._tally.hold(self.holding, holding, monotonic())
         self.holding = holding
 
-    def _deliver(self, frame: bytes, call: Call | None, now: float) -> None:
+    def _deliver(self, frame: bytes, call: TappedCall | None, now: float) -> None:
         if call is None:
             self._timeline.receive(now, len(frame))
         else:
@@ -125,7 +125,7 @@ class Session:
         self._worker.on_frame(frame)
         self._device.call = None
 
-    def _emit_result(self, call: Call, now: float) -> None:
+    def _emit_result(self, call: TappedCall, now: float) -> None:
         if self._device.absences:
             self._unsent.append(call)
         elif self._socket_open:

@@ -10,7 +10,7 @@ from time import monotonic
 import aiohttp
 
 from shoal.lab.clock import Clock
-from shoal.lab.fleet.device import Device
+from shoal.lab.fleet.device import EmulatedDevice
 from shoal.lab.fleet.faults import Faults
 from shoal.lab.fleet.plan import FleetFolder, FleetPlan
 from shoal.lab.fleet.records import ShardRecord, write_record
@@ -41,7 +41,7 @@ class Shard:
         self._folder = FleetFolder(folder)
         roster = draw_roster(plan.scenario)
         profiles = deal(deal(roster, plan.machine, plan.machines), number, plan.shards)
-        self._devices = [Device(profile, world) for profile in profiles]
+        self._devices = [EmulatedDevice(profile, world) for profile in profiles]
         self._faults = Faults(plan.scenario, roster, self._devices, world.origin)
 
     async def run(self) -> ShardRecord:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from time import monotonic
 
-from shoal.lab.fleet.records import Download
+from shoal.lab.fleet.records import DownloadRecord
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
 from shoal.model.experts.expert import Slice
@@ -17,7 +17,7 @@ def place_of(held: Slice) -> Place:
     return held.layer, held.first_expert
 
 
-class Shelf:
+class EmulatedShelf:
     def __init__(
         self, world: World, timeline: Timeline, is_away: Callable[[], bool], on_change: Callable[[], None]
     ) -> None:
@@ -74,7 +74,7 @@ class Shelf:
         if not resumed:
             self._partial, self._partial_bytes = offer.hash, 0.0
         cached = offer.hash in self.slices or offer.hash in self._dropped
-        download = Download(monotonic(), math.inf, resumed, cached and not resumed, offer.hash)
+        download = DownloadRecord(monotonic(), math.inf, resumed, cached and not resumed, offer.hash)
         download.replaced, self._deleted = self._deleted, None
         self._world.tally.downloads.append(download)
         try:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from shoal.errors import BadInput
 from shoal.lab import recovery
-from shoal.lab.fleet.records import LATENESS_BIN_S, Download, Second, ShardRecord, Span
+from shoal.lab.fleet.records import LATENESS_BIN_S, DownloadRecord, Second, ShardRecord, Span
 from shoal.lab.scenario import Scenario
 
 
@@ -95,7 +95,7 @@ def _work(seconds: list[Second]) -> dict[str, Any]:
     }
 
 
-def _downloads(downloads: list[Download], duration_s: float) -> dict[str, int]:
+def _downloads(downloads: list[DownloadRecord], duration_s: float) -> dict[str, int]:
     timed = [download for download in downloads if download.end_s > 0 and download.start_s < duration_s]
     started = [download for download in timed if download.start_s >= 0]
     edges = sorted(edge for download in timed for edge in ((download.start_s, 1), (download.end_s, -1)))
@@ -156,7 +156,7 @@ def _late_p99_s(records: list[ShardRecord]) -> float:
 
 
 def _series(
-    records: list[ShardRecord], downloads: list[Download], gaps: list[Span], length: int
+    records: list[ShardRecord], downloads: list[DownloadRecord], gaps: list[Span], length: int
 ) -> dict[str, list[int]]:
     by_second = list(zip(*(record.seconds for record in records), strict=True))
     counts = ("calls", "pieces_used", "pieces_hedged", "devices_online")

@@ -7,14 +7,14 @@ from collections.abc import Set
 from msgspec.structs import replace
 
 from shoal.lab.clock import Clock
-from shoal.lab.fleet.records import Account, Download, Second, ShardRecord, Span, Verdicts
+from shoal.lab.fleet.records import DownloadRecord, Earnings, Second, ShardRecord, Span, Verdicts
 
 
 class Tally:
     def __init__(self) -> None:
         self.second = Second()  # Outside the timed part, one that is thrown away.
         self.verdicts = Verdicts()
-        self.downloads: list[Download] = []
+        self.downloads: list[DownloadRecord] = []
         self._seconds: list[Second] = []
         self._holders: Counter[str] = Counter()
         self._held: defaultdict[str, list[Span]] = defaultdict(list)
@@ -39,7 +39,7 @@ class Tally:
                 self._held[slice_hash].append((start, now))
 
     def close(
-        self, clock: Clock, accounts: dict[str, Account], lateness: dict[int, int], unsettled_devices: int
+        self, clock: Clock, accounts: dict[str, Earnings], lateness: dict[int, int], unsettled_devices: int
     ) -> ShardRecord:
         downloads = [
             replace(download, start_s=clock.at_s(download.start_s), end_s=clock.at_s(download.end_s))

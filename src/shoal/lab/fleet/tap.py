@@ -7,7 +7,7 @@ import math
 
 import msgspec
 
-from shoal.lab.fleet.records import Account, Second
+from shoal.lab.fleet.records import Earnings, Second
 from shoal.lab.fleet.tally import Tally
 from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire import frames, messages
@@ -16,7 +16,7 @@ from shoal.wire import frames, messages
 RENEWAL_GRACE_S = 0.25
 
 
-class Call(msgspec.Struct, gc=False):
+class TappedCall(msgspec.Struct, gc=False):
     id: int
     ticket: bytes
     lease_ids: bytes
@@ -66,13 +66,13 @@ class LeaseRecord:
         self.hashes, self._live = hashes, frozenset(hashes)
 
 
-class Book:
+class Dues:
     """What one device is owed, over all its connections."""
 
     def __init__(self, group: str) -> None:
         self.group = group
-        self.account = Account()
-        self.claimable: dict[bytes, Call] = {}  # By ticket.
+        self.account = Earnings()
+        self.claimable: dict[bytes, TappedCall] = {}  # By ticket.
         self.welcomed = self.has_cheated = False
         self.turned_away_until = -math.inf
 
@@ -80,7 +80,7 @@ class Book:
         """Turned away for a reason. An honest device that is turned away has no such excuse."""
         return self.has_cheated and now < self.turned_away_until
 
-    def note_sent(self, call: Call) -> None:
+    def note_sent(self, call: TappedCall) -> None:
         if call.corrupt:
             self.has_cheated = True
         elif not call.sent:
@@ -93,13 +93,13 @@ class Book:
 class Tap:
     """One connection."""
 
-    def __init__(self, book: Book, tally: Tally) -> None:
+    def __init__(self, book: Dues, tally: Tally) -> None:
         self.leases = LeaseRecord()
-        self.answered: dict[int, Call] = {}  # By id, until the fate comes.
+        self.answered: dict[int, TappedCall] = {}  # By id, until the fate comes.
         self._book, self._tally = book, tally
         self._claims: dict[int, bytes] = {}
 
-    def on_call(self, frame: bytes) -> Call:
+    def on_call(self, frame: bytes) -> TappedCall:
         call_id, flags, ticket, lease_ids, work = frames.unpack_call(frame)
         rows, pieces, _, wants = HEADER.unpack_from(work)
         second = self._tally.second
@@ -107,7 +107,7 @@ class Tap:
         second.pieces_asked += pieces
         if flags & frames.HEDGE:
             second.pieces_hedged += pieces
-        return Call(call_id, ticket, lease_ids, rows, pieces, wants, second)
+        return TappedCall(call_id, ticket, lease_ids, rows, pieces, wants, second)
 
     def on_control(self, message: messages.ToDevice, now: float) -> None:
         match message:
@@ -124,7 +124,7 @@ class Tap:
             case messages.Refusal(retry_after_s=retry_after_s):
                 self._book.turned_away_until = now + (math.inf if retry_after_s is None else retry_after_s)
 
-    def on_result_sent(self, call: Call, now: float) -> None:
+    def on_result_sent(self, call: TappedCall, now: float) -> None:
         call.stale = not self.leases.covers(call.lease_ids, now)
         self._book.note_sent(call)
 
@@ -157,10 +157,10 @@ class Tap:
         for call in self._take(fates.unchecked):
             self._book.claimable[call.ticket] = call
 
-    def _take(self, ids: list[int]) -> list[Call]:
+    def _take(self, ids: list[int]) -> list[TappedCall]:
         answered = self.answered
         return [answered.pop(call_id) for call_id in ids if call_id in answered] if ids else []
 
-    def _take_claimed(self, ids: list[int]) -> list[Call]:
+    def _take_claimed(self, ids: list[int]) -> list[TappedCall]:
         calls = (self._book.claimable.pop(self._claims.pop(claim_id, b""), None) for claim_id in ids)
         return [call for call in calls if call] if ids else []

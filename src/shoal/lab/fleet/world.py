@@ -6,7 +6,7 @@ from pathlib import Path
 import aiohttp
 
 from shoal.lab.fleet.charges import Charges
-from shoal.lab.fleet.origin import Origin, SliceLibrary
+from shoal.lab.fleet.origin import EmulatedOrigin, SliceLibrary
 from shoal.lab.fleet.plan import FleetFolder, FleetPlan
 from shoal.lab.fleet.scale import Scale
 from shoal.lab.fleet.tally import Tally
@@ -20,6 +20,6 @@ class World:
         self.scale = Scale(plan.scenario, plan.toy_slice_bytes)
         self.charges = Charges(plan.scenario.model)
         self.library = SliceLibrary(http)
-        self.origin = Origin(plan, shard, FleetFolder(folder).download_counts)
+        self.origin = EmulatedOrigin(plan, shard, FleetFolder(folder).download_counts)
         self.timers = Timers()
         self.tally = Tally()

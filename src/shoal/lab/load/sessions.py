@@ -41,7 +41,7 @@ def play_shard(plan: LoadPlan) -> tuple[list[Timing], list[Conversation]]:
 
 async def _play(plan: LoadPlan) -> tuple[list[Timing], list[Conversation]]:
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, force_close=True)) as http:
-        load = Load(plan, Client(http, plan.urls))
+        load = LoadPlayer(plan, Client(http, plan.urls))
         seats = [(kind, seat) for kind in plan.scenario.chats for seat in range(kind.sessions)]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(plan.scenario.duration_s - load.clock.now_s()), load.tasks:
@@ -50,7 +50,7 @@ async def _play(plan: LoadPlan) -> tuple[list[Timing], list[Conversation]]:
     return load.timings, load.conversations
 
 
-class Load:
+class LoadPlayer:
     def __init__(self, plan: LoadPlan, client: Client) -> None:
         self.plan, self.client, self.clock = plan, client, Clock(plan.time_zero)
         self.tasks = asyncio.TaskGroup()
@@ -87,7 +87,7 @@ class Load:
             conversation.turns.append(turn)
             timing = Timing(prompt_tokens, kind.deadline_s)
             self.timings.append(timing)
-            await Request(self, kind, conversation.body(number), turn, timing).play()
+            await TurnRequest(self, kind, conversation.body(number), turn, timing).play()
             await asyncio.sleep(kind.think_s.draw(rng))
             if not timing.finished:
                 return
@@ -103,11 +103,11 @@ class _HangUp(Exception):
     """The user has lost interest."""
 
 
-class Request:
+class TurnRequest:
     """One turn, with its retries and the duplicate that `retry_rate` may add."""
 
     def __init__(
-        self, load: Load, kind: ChatKind, body: dict[str, object], turn: Turn, timing: Timing
+        self, load: LoadPlayer, kind: ChatKind, body: dict[str, object], turn: Turn, timing: Timing
     ) -> None:
         self._load, self._body, self._turn, self._timing = load, body, turn, timing
         self._rng = rng = load.plan.scenario.stream("request", turn.request_id)

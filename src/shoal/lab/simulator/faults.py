@@ -6,7 +6,7 @@ from functools import partial
 from shoal.lab import scenario as events
 from shoal.lab.simulator.devices import SimulatedDevice
 from shoal.lab.simulator.fleet import Fleet
-from shoal.lab.simulator.versions import Version
+from shoal.lab.simulator.versions import SimulatedVersion
 
 RETURN_S = 5.0  # Devices that volunteer at once are let in over this long.
 
@@ -28,7 +28,7 @@ def churn(fleet: Fleet, device: SimulatedDevice, rng: random.Random) -> None:
 
 
 def victims(
-    fleet: Fleet, event: events.DeviceEvent, serving: Version, rng: random.Random
+    fleet: Fleet, event: events.DeviceEvent, serving: SimulatedVersion, rng: random.Random
 ) -> list[SimulatedDevice]:
     devices = [device for device in fleet.devices if event.covers(device.group, device.network)]
     if isinstance(event, events.DropSlice):

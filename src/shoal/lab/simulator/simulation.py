@@ -13,7 +13,7 @@ from shoal.lab.simulator import faults, load
 from shoal.lab.simulator.devices import is_stranger
 from shoal.lab.simulator.figures import Figures
 from shoal.lab.simulator.fleet import NOTICE_S, BySlot, Fleet
-from shoal.lab.simulator.versions import Version, make_version, tokens_per_s
+from shoal.lab.simulator.versions import SimulatedVersion, make_version, tokens_per_s
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.service import ROUND_S
@@ -37,7 +37,7 @@ class Simulation:
         self._scenario, self._market_factory = scenario, market_factory
         self._rng = scenario.stream("events")
         self._rollout = Rollout()
-        self._versions: dict[str, Version] = {}
+        self._versions: dict[str, SimulatedVersion] = {}
         self._serving = self._wanted = self._draining = self._add_version(scenario.stream("model"))
         self._listed = [self._serving.name]
         self._switched_at = -DRAIN_S
@@ -155,7 +155,7 @@ class Simulation:
             carried = 1 - unserved / (rate * sum(version.picks.values()))
             figures.least_carried_share = min(figures.least_carried_share, carried)
 
-    def _uncovered(self, version: Version) -> list[str]:
+    def _uncovered(self, version: SimulatedVersion) -> list[str]:
         return [digest for digest in version.picks if not self.fleet.holders.get(digest)]
 
     def _balance(self) -> None:
@@ -251,7 +251,9 @@ class Simulation:
         cells = list(range(self._scenario.model.layers))
         self.market.follow(Offering(cells, versions, self._serving.name), self.fleet.now)
 
-    def _add_version(self, rng: random.Random, base: Version | None = None, changed: float = 1.0) -> Version:
+    def _add_version(
+        self, rng: random.Random, base: SimulatedVersion | None = None, changed: float = 1.0
+    ) -> SimulatedVersion:
         version = make_version(self._scenario.model, f"v{len(self._versions)}", rng, base, changed)
         self._versions[version.name] = version
         self.fleet.sizes |= {info.hash: info.size_bytes for info in version.slices}

@@ -11,7 +11,7 @@ from shoal.model.format import SliceInfo
 LAYER_S = 0.033  # What a token spends at each layer; it turns open chats into tokens a second.
 
 
-class Version(NamedTuple):
+class SimulatedVersion(NamedTuple):
     name: str
     layers: Layers
     picks: dict[str, float]  # By slice hash: pieces for each token.
@@ -26,8 +26,12 @@ def slice_bytes(shape: ModelShape, experts: int) -> int:
 
 
 def make_version(
-    shape: ModelShape, name: str, rng: random.Random, base: Version | None = None, changed: float = 1.0
-) -> Version:
+    shape: ModelShape,
+    name: str,
+    rng: random.Random,
+    base: SimulatedVersion | None = None,
+    changed: float = 1.0,
+) -> SimulatedVersion:
     """Slices that are not `changed` keep the hashes that they have in `base`."""
     starts = range(0, shape.experts, shape.experts_per_slice)
     places = [(layer, place) for layer in range(shape.layers) for place in range(len(starts))]
@@ -44,7 +48,7 @@ def make_version(
         shares = _expert_shares(shape, rng)
         for info in slices:
             picks[info.hash] = shape.top_k * sum(shares[info.first_expert : info.first_expert + info.experts])
-    return Version(name, layers, picks)
+    return SimulatedVersion(name, layers, picks)
 
 
 def tokens_per_s(scenario: Scenario, at_s: float) -> float:

@@ -20,7 +20,7 @@ MAX_CALL_VALUES = 2**26  # in the sums and proofs together: it bounds the memory
 Held = TypeVar("Held", bound=ExpertRange)
 
 
-class Batch(NamedTuple, Generic[Held]):
+class ExpertPieces(NamedTuple, Generic[Held]):
     """The pieces of a call that go through one expert."""
 
     holder: Held
@@ -57,7 +57,7 @@ def read_call(held: Sequence[ExpertRange], data: bytes) -> Work:
     return work
 
 
-def batches(held: Sequence[Held], work: Work) -> Iterator[Batch[Held]]:
+def batches(held: Sequence[Held], work: Work) -> Iterator[ExpertPieces[Held]]:
     picks = [(row, *pick) for row in range(len(work.rows)) for pick in work.rows[row].picks]
     by_expert: dict[int, list[int]] = {}
     for piece, (_, expert, _) in enumerate(picks):
@@ -68,10 +68,10 @@ def batches(held: Sequence[Held], work: Work) -> Iterator[Batch[Held]]:
         values = np.array([work.rows[row].values for row in rows])
         scales = np.array([[work.rows[row].scale] for row in rows], np.float32)
         gates = np.array([[picks[piece][2]] for piece in pieces], np.float32)
-        yield Batch(holder, offset, pieces, rows, values, scales, gates)
+        yield ExpertPieces(holder, offset, pieces, rows, values, scales, gates)
 
 
-def activate(batch: Batch[Held], accumulators: Vector, floor: int) -> tuple[NDArray[np.int8], Vector]:
+def activate(batch: ExpertPieces[Held], accumulators: Vector, floor: int) -> tuple[NDArray[np.int8], Vector]:
     """From the gate and up products to the input of `down`, in units of 2^(floor + shift).
 
     accumulators: [pieces, 2 * intermediate] -> [pieces, intermediate], and shifts: [pieces, 1]

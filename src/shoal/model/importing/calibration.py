@@ -11,7 +11,7 @@ from tokenizers import Tokenizer
 
 from shoal.model.arithmetic import matmul_int8, pow2
 from shoal.model.experts import expert
-from shoal.model.experts.expert_numpy import MAX_SHIFT, Batch, activate, batches
+from shoal.model.experts.expert_numpy import MAX_SHIFT, ExpertPieces, activate, batches
 from shoal.model.experts.slices import Slice
 from shoal.model.experts.work import PROOFS, Work, read_rows
 from shoal.model.format import Architecture
@@ -68,7 +68,7 @@ class Calibration:
         return _TRIAL_FLOORS[0] + int(np.median(loudest))
 
 
-def _shifts(batch: Batch[Slice]) -> NDArray[np.int64]:
+def _shifts(batch: ExpertPieces[Slice]) -> NDArray[np.int64]:
     """How far each row's exponent lies above the lowest of the trial floors."""
     accumulators = matmul_int8(batch.values, batch.holder.gate_up[batch.offset]).astype(np.int64)
     shifts = np.hstack([activate(batch, accumulators, floor)[1] for floor in _TRIAL_FLOORS])

@@ -8,7 +8,7 @@ import msgspec
 from tokenizers import AddedToken, Tokenizer, decoders
 
 from shoal.errors import BadInput
-from shoal.model.format import Chat
+from shoal.model.format import ChatTemplate
 from shoal.model.importing.source import read_json
 from shoal.model.text.template import compile_template
 from shoal.model.text.tokenizer import load_tokenizer
@@ -54,12 +54,14 @@ def read_tokenizer(folder: Path, vocab: int) -> tuple[Tokenizer, bytes]:
     return tokenizer, tokenizer.to_str().encode() if missing else (folder / "tokenizer.json").read_bytes()
 
 
-def read_chat(folder: Path, date: datetime.date) -> Chat:
+def read_chat(folder: Path, date: datetime.date) -> ChatTemplate:
     templates = _templates(folder)
     template = templates.get("default") or _NO_TEMPLATE
     if "tool_use" in templates:
         template = _either("tools is not none", templates["tool_use"], template)
-    chat = Chat(template=template, variables=_ALWAYS_DEFINED | _named_tokens(folder), date=date.isoformat())
+    chat = ChatTemplate(
+        template=template, variables=_ALWAYS_DEFINED | _named_tokens(folder), date=date.isoformat()
+    )
     compile_template(chat)
     return chat
 

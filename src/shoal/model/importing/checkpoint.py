@@ -11,7 +11,7 @@ from shoal.model.arithmetic import Floats
 from shoal.model.importing import tensor_names
 from shoal.model.importing.config import read_config
 from shoal.model.importing.shard import FLOAT_TYPES, FP8, StoredTensor, list_tensors
-from shoal.model.importing.source import Source, read_json
+from shoal.model.importing.source import FolderSource, read_json
 from shoal.model.importing.tensor_names import EMBEDDING, FUSED_STACKS, GRANITE_STACKS, HEAD, in_layer
 
 _SCALES = "_scale_inv"  # After an FP8 tensor's name: what each of its blocks is multiplied by.
@@ -24,7 +24,7 @@ class Checkpoint:
     It is read in parts: 0 is the ends, and each layer is the next. A part must be opened first.
     """
 
-    def __init__(self, source: Source) -> None:
+    def __init__(self, source: FolderSource) -> None:
         self._source = source
         self.config = read_config(read_json(source.folder / "config.json", dict[str, Any]))
         shards, index = source.weight_files(self.config.weights_file)

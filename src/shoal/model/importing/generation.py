@@ -6,7 +6,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 from tokenizers import Tokenizer
 
-from shoal.model.format import Chat, Index, Size
+from shoal.model.format import ChatTemplate, Index, Size
 from shoal.model.importing.source import read_json
 
 _DEFAULT_MAX_TOKENS = 1024
@@ -37,7 +37,7 @@ class _Settings(_Ending):
     repetition_penalty: Annotated[float, msgspec.Meta(gt=0)] | None = None
 
 
-def read_generation(folder: Path, tokenizer: Tokenizer, chat: Chat) -> Generation:
+def read_generation(folder: Path, tokenizer: Tokenizer, chat: ChatTemplate) -> Generation:
     path = folder / "generation_config.json"
     settings = read_json(path, _Settings) if path.exists() else _Settings()
     names = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty")

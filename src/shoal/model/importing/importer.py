@@ -30,8 +30,8 @@ from shoal.model.importing.checkpoint import Checkpoint
 from shoal.model.importing.convert_experts import convert_slice, output_scales
 from shoal.model.importing.convert_trunk import LayerConverter, convert_ends
 from shoal.model.importing.generation import read_generation
-from shoal.model.importing.progress import PROGRESS_FOLDER, Part, Progress
-from shoal.model.importing.source import HubSource, Source
+from shoal.model.importing.progress import PROGRESS_FOLDER, ImportedPart, Progress
+from shoal.model.importing.source import FolderSource, HubSource
 from shoal.model.trunk.weights import encode_weights, load_ends
 
 _DEFAULT_EXPERTS_PER_SLICE = 16
@@ -52,7 +52,9 @@ def import_model(
     out = Path(out)
     if (out / MANIFEST_NAME).exists():
         raise BadInput(f"{out} already holds a model: remove it, or choose another folder")
-    origin = Source(Path(source)) if Path(source).is_dir() else HubSource(str(source), out / PROGRESS_FOLDER)
+    origin = (
+        FolderSource(Path(source)) if Path(source).is_dir() else HubSource(str(source), out / PROGRESS_FOLDER)
+    )
     stamp = origin.stamp()
     checkpoint = Checkpoint(origin)
     shape = checkpoint.config.architecture
@@ -104,7 +106,9 @@ class _Conversion:
     def run(self, progress: Progress, tokenizer: Tokenizer) -> None:
         if not progress.parts:
             self._checkpoint.open(0)
-            progress.add(Part(self._writer.add(encode_weights(convert_ends(self._checkpoint, self._pool)))))
+            progress.add(
+                ImportedPart(self._writer.add(encode_weights(convert_ends(self._checkpoint, self._pool))))
+            )
         ends = load_ends(self._writer.path(progress.parts[0].trunk.hash), self._shape)
         calibration = Calibration(self._shape, ends, tokenizer, self._pool, usable_cores())
         done, depth = len(progress.parts) - 1, self._shape.depth
@@ -114,7 +118,7 @@ class _Conversion:
             self._checkpoint.open(index + 1)
             progress.add(self._convert_layer(index, calibration))
 
-    def _convert_layer(self, index: int, calibration: Calibration) -> Part:
+    def _convert_layer(self, index: int, calibration: Calibration) -> ImportedPart:
         converter = LayerConverter(self._checkpoint, index, self._pool)
         if index < self._shape.dense_layers:
             layer, slices, floor = converter.convert(None), [], None
@@ -124,7 +128,9 @@ class _Conversion:
             slices = self._write_slices(index, column_scales)
             written = tuple(Slice.load(self._writer.path(info.hash)) for info in slices)
             layer, floor = calibration.fit(converter.convert(column_scales), written)
-        return Part(self._writer.add(encode_weights(layer)), slices, floor, calibration.hidden.tobytes())
+        return ImportedPart(
+            self._writer.add(encode_weights(layer)), slices, floor, calibration.hidden.tobytes()
+        )
 
     def _write_slices(self, index: int, column_scales: Floats) -> list[SliceInfo]:
         experts = range(self._shape.experts)

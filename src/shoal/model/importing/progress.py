@@ -15,7 +15,7 @@ PROGRESS_FOLDER = "importing"
 _MODEL_FILE = re.compile(r"[0-9a-f]{64}(\.partial)?")
 
 
-class Part(msgspec.Struct, frozen=True):
+class ImportedPart(msgspec.Struct, frozen=True):
     """The ends, or a layer."""
 
     trunk: FileInfo
@@ -33,7 +33,7 @@ class Progress:
     def __init__(self, out: Path, recipe: str) -> None:
         self._out = out
         self._folder = out / PROGRESS_FOLDER / hashlib.sha256(recipe.encode()).hexdigest()[:16]
-        self.parts: list[Part] = []
+        self.parts: list[ImportedPart] = []
 
     def resume(self, writer: FolderWriter, pool: Executor) -> None:
         """Takes the parts up to the first that is not whole."""
@@ -46,7 +46,7 @@ class Progress:
             if _MODEL_FILE.fullmatch(path.name) and path.name not in kept:
                 path.unlink()
 
-    def add(self, part: Part) -> None:
+    def add(self, part: ImportedPart) -> None:
         record = msgspec.msgpack.encode(part)
         self._folder.mkdir(parents=True, exist_ok=True)
         (self._folder / str(len(self.parts))).write_bytes(hashlib.sha256(record).digest() + record)
@@ -55,12 +55,14 @@ class Progress:
     def finish(self) -> None:
         shutil.rmtree(self._out / PROGRESS_FOLDER, ignore_errors=True)
 
-    def _read(self, index: int) -> Part | None:
+    def _read(self, index: int) -> ImportedPart | None:
         path = self._folder / str(index)
         data = path.read_bytes() if path.exists() else b""
         digest, record = data[:32], data[32:]
         return (
-            msgspec.msgpack.decode(record, type=Part) if hashlib.sha256(record).digest() == digest else None
+            msgspec.msgpack.decode(record, type=ImportedPart)
+            if hashlib.sha256(record).digest() == digest
+            else None
         )
 
 

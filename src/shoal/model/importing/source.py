@@ -27,7 +27,7 @@ class Index(msgspec.Struct):
     metadata: dict[str, Any] = {}
 
 
-class Source:
+class FolderSource:
     """A checkpoint in a folder."""
 
     def __init__(self, folder: Path) -> None:
@@ -67,7 +67,7 @@ class Source:
         return sorted(map(_inside, set(index.weight_map.values()))), index
 
 
-class HubSource(Source):
+class HubSource(FolderSource):
     """A checkpoint on Hugging Face. Shards that are not in its cache go to `scratch`, a few at a time."""
 
     def __init__(self, name: str, scratch: Path) -> None:
@@ -123,7 +123,7 @@ def folder_stamp(folder: Path) -> str:
     paths.update(folder.glob("additional_chat_templates/*.jinja"))
     with contextlib.suppress(BadInput):  # The import will say what is wrong.
         chosen = read_json(folder / "config.json", dict[str, Any]).get("transformers_weights")
-        paths.update(folder / shard for shard in Source(folder).weight_files(chosen)[0])
+        paths.update(folder / shard for shard in FolderSource(folder).weight_files(chosen)[0])
     digest = hashlib.sha256()
     for path in sorted(filter(Path.is_file, paths)):
         status = path.stat()

@@ -8,19 +8,19 @@ from typing import NamedTuple
 
 from shoal.model.text.body import Request
 from shoal.model.text.fields import Json
-from shoal.model.text.markup import Markup, Part, Splitter
-from shoal.model.text.transcript import Answer, Scored
+from shoal.model.text.markup import Markup, Splitter, TextPart
+from shoal.model.text.transcript import ChoiceAnswer, Scored
 
 _TEXT_FIELDS = {"reasoning": "reasoning_content", "content": "content"}
 
 
-class Usage(NamedTuple):
+class TokenUsage(NamedTuple):
     prompt_tokens: int
     completion_tokens: int
     cached_tokens: int
 
     @classmethod
-    def of(cls, answers: list[Answer], n: int) -> "Usage":
+    def of(cls, answers: list[ChoiceAnswer], n: int) -> "TokenUsage":
         """A prompt counts once, however many choices it has."""
         return cls(
             sum(answer.prompt_tokens for answer in answers[::n]),
@@ -59,7 +59,7 @@ class Completion:
         self._calls: dict[int, int] = {}  # By choice, how many have begun.
         self._offsets: dict[int, int] = {}
 
-    def whole(self, answers: list[Answer]) -> Json:
+    def whole(self, answers: list[ChoiceAnswer]) -> Json:
         receipt = self._heading.receipt(answers[0].digest)
         if len(answers) > 1:
             receipt["logits_digests"] = [answer.digest.hex() for answer in answers]
@@ -81,13 +81,13 @@ class Completion:
         """What `piece` gives for a reply without markup or scores."""
         return self._chunk(index, {"content": text})
 
-    def end(self, index: int, answer: Answer) -> list[Json]:
+    def end(self, index: int, answer: ChoiceAnswer) -> list[Json]:
         rest = self._delta(index, self._splitters[index].finish())
         last = self._chunk(index, {}, finish_reason=self._finish_reason(index, answer))
         last["shoal"] = self._heading.receipt(answer.digest)
         return [self._chunk(index, rest), last] if rest else [last]
 
-    def closing(self, answers: list[Answer]) -> list[Json | str]:
+    def closing(self, answers: list[ChoiceAnswer]) -> list[Json | str]:
         if not self._heading.request.include_usage:
             return ["[DONE]"]
         return [self._object("chat.completion.chunk", [], usage=self._usage(answers)), "[DONE]"]
@@ -95,7 +95,7 @@ class Completion:
     def failure(self, error: Json) -> Json:
         return error
 
-    def _whole_choice(self, index: int, answer: Answer) -> Json:
+    def _whole_choice(self, index: int, answer: ChoiceAnswer) -> Json:
         self.begin(index, answer.markup)
         splitter = self._splitters[index]
         delta = self._delta(index, splitter.feed("".join(answer.pieces)) + splitter.finish())
@@ -104,7 +104,7 @@ class Completion:
             del call["index"]
         return self._choice(index, "message", message, answer.scores, self._finish_reason(index, answer))
 
-    def _delta(self, index: int, parts: Iterable[Part]) -> Json:
+    def _delta(self, index: int, parts: Iterable[TextPart]) -> Json:
         delta: Json = {}
         for kind, text in parts:
             if name := _TEXT_FIELDS.get(kind):
@@ -121,11 +121,11 @@ class Completion:
                 calls.append({"index": begun - 1, "function": {"arguments": text}})
         return delta
 
-    def _finish_reason(self, index: int, answer: Answer) -> str:
+    def _finish_reason(self, index: int, answer: ChoiceAnswer) -> str:
         return "tool_calls" if self._calls[index] and answer.finish_reason == "stop" else answer.finish_reason
 
-    def _usage(self, answers: list[Answer]) -> Json:
-        usage = Usage.of(answers, self._heading.request.extras.n)
+    def _usage(self, answers: list[ChoiceAnswer]) -> Json:
+        usage = TokenUsage.of(answers, self._heading.request.extras.n)
         return {
             "prompt_tokens": usage.prompt_tokens,
             "completion_tokens": usage.completion_tokens,

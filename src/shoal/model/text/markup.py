@@ -23,12 +23,12 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 NO_MARKUP = Markup()
 
 
-class Part(NamedTuple):
+class TextPart(NamedTuple):
     kind: Literal["reasoning", "content", "call", "arguments"]
     text: str  # Of a call, its function's name.
 
 
-_State = Callable[[], Iterator[Part]]
+_State = Callable[[], Iterator[TextPart]]
 
 
 class Splitter:
@@ -47,9 +47,9 @@ class Splitter:
         first = {"no": self._before_content, "may": self._before_thinking, "begun": self._thinking}
         self._state: _State = first[markup.thinking]
 
-    def feed(self, text: str) -> list[Part]:
+    def feed(self, text: str) -> list[TextPart]:
         self._held += text
-        parts: list[Part] = []
+        parts: list[TextPart] = []
         state = None
         while state != self._state:
             state = self._state
@@ -59,35 +59,37 @@ class Splitter:
             parts += (part for part in state() if part.text)
         return parts
 
-    def finish(self) -> list[Part]:
+    def finish(self) -> list[TextPart]:
         self._is_over = True
         return self.feed("")
 
-    def _before_thinking(self) -> Iterator[Part]:
+    def _before_thinking(self) -> Iterator[TextPart]:
         self._branch([THINK], self._thinking, self._before_content)
         yield from ()
 
-    def _thinking(self) -> Iterator[Part]:
-        yield Part("reasoning", self._text_until({END_THINK: self._before_content, **self._ways_to_calls}))
+    def _thinking(self) -> Iterator[TextPart]:
+        yield TextPart(
+            "reasoning", self._text_until({END_THINK: self._before_content, **self._ways_to_calls})
+        )
 
-    def _before_content(self) -> Iterator[Part]:
+    def _before_content(self) -> Iterator[TextPart]:
         self._branch(self._markup.openers, self._before_call, self._content)
         yield from ()
 
-    def _content(self) -> Iterator[Part]:
-        yield Part("content", self._text_until(self._ways_to_calls))
+    def _content(self) -> Iterator[TextPart]:
+        yield TextPart("content", self._text_until(self._ways_to_calls))
 
-    def _before_call(self) -> Iterator[Part]:
+    def _before_call(self) -> Iterator[TextPart]:
         if head := _CALL_HEAD.search(self._held):
             self._held, self._state = self._held[head.end() :], self._arguments
             self.calls += 1
-            yield Part("call", head[1])
+            yield TextPart("call", head[1])
 
-    def _arguments(self) -> Iterator[Part]:
+    def _arguments(self) -> Iterator[TextPart]:
         end = next((at + 1 for at, character in enumerate(self._held) if self._closes(character)), None)
         if end:
             self._state = self._before_call
-        yield Part("arguments", self._take(end or len(self._held)))
+        yield TextPart("arguments", self._take(end or len(self._held)))
 
     def _closes(self, character: str) -> bool:
         """Whether this is the last character of the arguments' object."""

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from shoal.model.text.completion import Completion, Heading, Usage
+from shoal.model.text.completion import Completion, Heading, TokenUsage
 from shoal.model.text.fields import Json
-from shoal.model.text.markup import NO_MARKUP, Markup, Part, Splitter
-from shoal.model.text.transcript import Answer, Scored
+from shoal.model.text.markup import NO_MARKUP, Markup, Splitter, TextPart
+from shoal.model.text.transcript import ChoiceAnswer, Scored
 
 _EVENTS = {"reasoning": "reasoning_text", "content": "output_text", "call": "function_call_arguments"}
 _ID_PREFIXES = {"reasoning": "rs", "content": "msg", "call": "fc"}
@@ -45,7 +45,7 @@ class Response:
         self._numbers = itertools.count()
         self._reasoning_tokens = 0
 
-    def whole(self, answers: list[Answer]) -> Json:
+    def whole(self, answers: list[ChoiceAnswer]) -> Json:
         (answer,) = answers
         self.begin(0, answer.markup)
         for text in answer.pieces:
@@ -66,20 +66,20 @@ class Response:
         self._reasoning_tokens += bool(self._items) and self._items[-1].kind == "reasoning"
         return events
 
-    def end(self, index: int, answer: Answer) -> list[Json]:
+    def end(self, index: int, answer: ChoiceAnswer) -> list[Json]:
         events = [event for part in self._splitter.finish() for event in self._add(part)]
         if not self._items:
             events += self._open("content", "")
         return events + self._close(_status(answer))
 
-    def closing(self, answers: list[Answer]) -> list[Json | str]:
+    def closing(self, answers: list[ChoiceAnswer]) -> list[Json | str]:
         return [self._event(_status(answers[0]), response=self._finished(answers[0]))]
 
     def failure(self, error: Json) -> Json:
         """The event's own fields are flat, but OpenAI's clients raise only for a nested `error`."""
         return {**error["error"], **error, "type": "error", "sequence_number": next(self._numbers)}
 
-    def _add(self, part: Part) -> list[Json]:
+    def _add(self, part: TextPart) -> list[Json]:
         if part.kind == "call":
             return self._open("call", part.text)
         goes_on = part.kind == "arguments" or (self._items and self._items[-1].kind == part.kind)
@@ -124,8 +124,8 @@ class Response:
     def _event(self, kind: str, **fields: object) -> Json:
         return {"type": f"response.{kind}", "sequence_number": next(self._numbers), **fields}
 
-    def _finished(self, answer: Answer) -> Json:
-        usage = Usage.of([answer], 1)
+    def _finished(self, answer: ChoiceAnswer) -> Json:
+        usage = TokenUsage.of([answer], 1)
         was_cut = answer.finish_reason == "length"
         return self._object(_status(answer)) | {
             "incomplete_details": {"reason": "max_output_tokens"} if was_cut else None,
@@ -166,5 +166,5 @@ def format_of(heading: Heading) -> Format:
     return Response(heading) if heading.request.kind == "response" else Completion(heading)
 
 
-def _status(answer: Answer) -> str:
+def _status(answer: ChoiceAnswer) -> str:
     return "incomplete" if answer.finish_reason == "length" else "completed"

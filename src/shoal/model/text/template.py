@@ -11,7 +11,7 @@ from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from shoal.errors import BadInput
-from shoal.model.format import Chat
+from shoal.model.format import ChatTemplate
 
 
 class _Generation(Extension):
@@ -24,7 +24,7 @@ class _Generation(Extension):
         return nodes.Scope(parser.parse_statements(("name:endgeneration",), drop_needle=True), lineno=line)
 
 
-def compile_template(chat: Chat) -> jinja2.Template:
+def compile_template(chat: ChatTemplate) -> jinja2.Template:
     environment = ImmutableSandboxedEnvironment(
         trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _Generation]
     )

@@ -15,7 +15,7 @@ class Scored(msgspec.Struct, frozen=True, array_like=True):
     likeliest: list[tuple[bytes, float]]
 
 
-class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
+class ChoiceAnswer(msgspec.Struct, frozen=True, omit_defaults=True):
     pieces: list[str]  # One for each token.
     finish_reason: FinishReason
     digest: bytes
@@ -65,7 +65,9 @@ class Transcript:
         self.scores.append(Scored(name(token), logprob, [(name(other), each) for other, each in likeliest]))
         return piece, self.scores[-1]
 
-    def answer(self, digest: bytes, cached_tokens: int) -> Answer:
+    def answer(self, digest: bytes, cached_tokens: int) -> ChoiceAnswer:
         assert self.finish_reason is not None
         usage = self._resolved.prompt_tokens, cached_tokens
-        return Answer(self.pieces, self.finish_reason, digest, *usage, self.markup, self.scores, self._echoed)
+        return ChoiceAnswer(
+            self.pieces, self.finish_reason, digest, *usage, self.markup, self.scores, self._echoed
+        )
