@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from shoal.market.devices import Standing
+from shoal.market.devices import SupplyKind
 from tests.market.bazaar import SIZE, Bazaar, layers
 
 
@@ -20,11 +20,11 @@ def check_books(bazaar):
     assert market.status()["devices"] == present.total()
     slots = market.holdings.catalogue.slots
     for slot in slots:
-        assert len(slot.live) == counted[slot, Standing.LIVE]
-        assert slot.present == counted[slot, Standing.LIVE] + counted[slot, Standing.COMING]
-        assert slot.away == counted[slot, Standing.AWAY]
+        assert len(slot.live) == counted[slot, SupplyKind.LIVE]
+        assert slot.present == counted[slot, SupplyKind.LIVE] + counted[slot, SupplyKind.COMING]
+        assert slot.away == counted[slot, SupplyKind.AWAY]
         assert slot.present == sum(network.holders[slot.index] for network in market.roster.networks.values())
-    assert market.holdings.book.coming == sum(counted[slot, Standing.COMING] for slot in slots)
+    assert market.holdings.book.coming == sum(counted[slot, SupplyKind.COMING] for slot in slots)
     assert market.holdings.book.unsupplied == sum(not slot.present and not slot.filling for slot in slots)
 
 

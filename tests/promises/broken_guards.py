@@ -22,7 +22,7 @@ def check():
 
 
 def fence():
-    leases.Leases.honours = lambda self, ids, now: True
+    leases.LeaseSet.honours = lambda self, ids, now: True
 
 
 def commit_before_acknowledging():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.dispatch.leases import Leases
+from shoal.dispatch.leases import LeaseSet
 from shoal.dispatch.policy import Policy
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.wire import messages
@@ -125,7 +125,7 @@ def test_a_deposed_markets_grants_are_ignored():
 
 
 def test_a_lease_ends_at_the_instant_of_its_term():
-    leases = Leases(30, now=0)
+    leases = LeaseSet(30, now=0)
     leases.hold(["a"], now=0)
     ids = frozenset(leases.by_hash.values())
     assert leases.honours(ids, 29.999)

@@ -6,7 +6,7 @@ from enum import Enum, auto
 from math import inf
 
 from shoal.dispatch import plan
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.jobs import Item
 from shoal.dispatch.pace import Booking
 from shoal.dispatch.pool import Holder
@@ -55,7 +55,7 @@ class Call(Booking):
 
 class Calls:
     def __init__(self, number_pieces: Callable[[str, int], tuple[bytes, int]], rules: Rules) -> None:
-        self.owed: dict[Device, dict[int, Call]] = {}  # Oldest first, for each connected device.
+        self.owed: dict[ConnectedDevice, dict[int, Call]] = {}  # Oldest first, for each connected device.
         self._number_pieces, self._rules = number_pieces, rules
         self._alarms: list[tuple[float, int, Call]] = []
         self._sent = 0

@@ -10,7 +10,7 @@ from functools import cache
 from typing import NamedTuple
 
 from shoal.dispatch.calls import Call
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.keyring import Keyring
 from shoal.dispatch.tickets import Ticket, verify_ticket
 from shoal.ledger import intervals
@@ -27,11 +27,11 @@ CLAIM_WAITS_COMMITS = 2
 MAX_CALLS_GIVEN_UP = 4096
 
 # The ids of calls or claims, by device, fate and run.
-Pending = defaultdict[tuple[Device, str, bytes], list[int]]
+Pending = defaultdict[tuple[ConnectedDevice, str, bytes], list[int]]
 
 
 class RightClaim(NamedTuple):
-    device: Device
+    device: ConnectedDevice
     id: int
     ticket: Ticket
 
@@ -70,20 +70,20 @@ class Credit:
             device.say(Refusal("too many calls were not answered", 0.0))
             device.connection.close()
 
-    def on_stray(self, device: Device, call_id: int) -> None:
+    def on_stray(self, device: ConnectedDevice, call_id: int) -> None:
         """A result has come that is not awaited."""
         if call_id in device.forgotten:
             device.forgotten.remove(call_id)
             self.tell(device, "unchecked", call_id)
 
-    def tell(self, device: Device, fate: str, *ids: int) -> None:
+    def tell(self, device: ConnectedDevice, fate: str, *ids: int) -> None:
         """With the next fates that the device gets. Those that promise credit must be durable by now."""
         untold = device.fates.setdefault(fate, [])
         untold.extend(ids)
         if len(untold) >= FATES_WORTH_A_FRAME:
             self.flush(device)
 
-    def judge(self, device: Device, claim: Claim) -> bool:
+    def judge(self, device: ConnectedDevice, claim: Claim) -> bool:
         """A claim earns credit, and never feeds a token. Returns False if it is a lie."""
         ticket = verify_ticket(self._secrets, device.id, claim)
         if ticket is None:
@@ -118,7 +118,7 @@ class Credit:
             self._acknowledge(self._committing.popleft(), may_acknowledge)
         self._overfull = False
 
-    def flush(self, device: Device) -> None:
+    def flush(self, device: ConnectedDevice) -> None:
         if fates := device.take_fates():
             device.say(fates)
 

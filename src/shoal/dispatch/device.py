@@ -3,7 +3,7 @@
 import random
 from math import inf
 
-from shoal.dispatch.leases import Leases
+from shoal.dispatch.leases import LeaseSet
 from shoal.dispatch.pace import Pace
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.standing import Standing
@@ -13,13 +13,13 @@ from shoal.wire.credentials import device_id
 from shoal.wire.market_messages import Grant
 
 
-class Device:
+class ConnectedDevice:
     def __init__(
         self,
         hello: messages.Hello,
         connection: Connection,
         domain: str,
-        leases: Leases,
+        leases: LeaseSet,
         pace: Pace,
         rules: Rules,
         now: float,

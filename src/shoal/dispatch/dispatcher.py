@@ -9,7 +9,7 @@ from math import inf
 from shoal.dispatch.calls import Calls
 from shoal.dispatch.catalog import Catalog
 from shoal.dispatch.credit import Credit
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.gauge import PoolGauge
 from shoal.dispatch.handshake import Venue
 from shoal.dispatch.jobs import EngineClient
@@ -216,5 +216,5 @@ class Dispatcher:
     def _on_proven(self, holder: Holder, now: float) -> None:
         self._lessor.on_proven(holder, now)
 
-    def _on_lie(self, device: Device, now: float) -> None:
+    def _on_lie(self, device: ConnectedDevice, now: float) -> None:
         self._lessor.on_lie(device, now)

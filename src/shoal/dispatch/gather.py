@@ -7,7 +7,7 @@ from itertools import takewhile
 from shoal.dispatch import plan
 from shoal.dispatch.calls import Call
 from shoal.dispatch.credit import Credit
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.jobs import Item, Job, JobRow
 from shoal.model.experts.proof import P, add_up
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
@@ -33,7 +33,7 @@ class Gatherer:
     def __init__(
         self,
         credit: Credit,
-        on_lie: Callable[[Device, float], None],
+        on_lie: Callable[[ConnectedDevice, float], None],
         sum_again: Callable[[Job, JobRow, int, float], None],
     ) -> None:
         self.pieces: Counter[str] = Counter()  # By fate.

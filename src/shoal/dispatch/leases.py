@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 
-class Leases:
+class LeaseSet:
     __slots__ = ("_expires_at", "_issued", "_live", "_term_s", "by_hash")
 
     def __init__(self, term_s: float, now: float) -> None:

@@ -5,8 +5,8 @@ from collections import OrderedDict
 from shoal.dispatch.bars import Bars
 from shoal.dispatch.calls import Purpose
 from shoal.dispatch.catalog import Catalog
-from shoal.dispatch.device import Device
-from shoal.dispatch.leases import Leases
+from shoal.dispatch.device import ConnectedDevice
+from shoal.dispatch.leases import LeaseSet
 from shoal.dispatch.pace import Pace
 from shoal.dispatch.pool import Holder, Pool
 from shoal.dispatch.probes import probe_items
@@ -28,8 +28,8 @@ class Lessor:
     def __init__(
         self, router: Router, table: PaceTable, ticket_secret: bytes, lease_s: float, rules: Rules
     ) -> None:
-        self.devices: dict[str, Device] = {}
-        self.holders: dict[Device, dict[Pool, Holder]] = {}
+        self.devices: dict[str, ConnectedDevice] = {}
+        self.holders: dict[ConnectedDevice, dict[Pool, Holder]] = {}
         self.bars = Bars()
         self.catalog: Catalog | None = None
         self.changed: set[str] = set()  # Devices that the market should hear of.
@@ -38,9 +38,11 @@ class Lessor:
         # So that a device that redials gets its leases back while the market is away.
         self._remembered: OrderedDict[str, Grant] = OrderedDict()
 
-    def admit(self, hello: messages.Hello, connection: Connection, domain: str, now: float) -> Device:
-        leases, pace = Leases(self.lease_s, now), Pace(self._table, self._rules)
-        device = Device(hello, connection, domain, leases, pace, self._rules, now)
+    def admit(
+        self, hello: messages.Hello, connection: Connection, domain: str, now: float
+    ) -> ConnectedDevice:
+        leases, pace = LeaseSet(self.lease_s, now), Pace(self._table, self._rules)
+        device = ConnectedDevice(hello, connection, domain, leases, pace, self._rules, now)
         if earlier := self.devices.get(device.id):
             earlier.say(messages.Refusal("this identity has connected again from elsewhere", 30.0))
             earlier.connection.close()
@@ -49,7 +51,7 @@ class Lessor:
         device.grant = self._remembered.pop(device.id, None)
         return device
 
-    def remove(self, device: Device, now: float) -> None:
+    def remove(self, device: ConnectedDevice, now: float) -> None:
         if device.connected:
             device.connected = False
             del self.devices[device.id]
@@ -75,12 +77,12 @@ class Lessor:
             device.proven |= holder.lease_ids
             self.reconcile(device, now)
 
-    def on_lie(self, device: Device, now: float) -> None:
+    def on_lie(self, device: ConnectedDevice, now: float) -> None:
         self.bars.offend(device.id, now)
         if current := self.devices.get(device.id):
             self.reconcile(current, now)
 
-    def reconcile(self, device: Device, now: float) -> None:
+    def reconcile(self, device: ConnectedDevice, now: float) -> None:
         """Brings a device's leases, holders and assignment in line with all that is known."""
         self.changed.add(device.id)
         self._assign(device)
@@ -106,7 +108,7 @@ class Lessor:
         wants = BOTH if holder.device.is_next_door else PROOFS
         self._router.calls.send(holder, wants, items, Purpose.PROBE, now)
 
-    def _seat(self, device: Device, pool: Pool, slices: list[int]) -> None:
+    def _seat(self, device: ConnectedDevice, pool: Pool, slices: list[int]) -> None:
         """Makes the device the pool's holder of just these slices."""
         holders = self.holders[device]
         if earlier := holders.get(pool):
@@ -117,14 +119,14 @@ class Lessor:
             holders[pool] = Holder(device, pool, slices, self._secret)
             pool.add(holders[pool])
 
-    def _assign(self, device: Device) -> None:
+    def _assign(self, device: ConnectedDevice) -> None:
         if self.catalog and device.grant and device.grant_order:
             assignment = self.catalog.assignment(device.grant, device.grant_order)
             if assignment and assignment != device.assignment:
                 device.assignment = assignment
                 device.say(assignment)
 
-    def _leasable(self, device: Device, now: float) -> dict[Pool, list[int]]:
+    def _leasable(self, device: ConnectedDevice, now: float) -> dict[Pool, list[int]]:
         """The slices of each pool that the device is granted, and says that it has."""
         if not (device.connected and device.timed and device.grant):
             return {}
@@ -141,7 +143,7 @@ class Lessor:
             if cell in cells
         }
 
-    def _prove(self, device: Device, pool: Pool, slices: list[int], now: float) -> None:
+    def _prove(self, device: ConnectedDevice, pool: Pool, slices: list[int], now: float) -> None:
         owed = self._router.calls.owed[device]
         if not slices or device.leaving or len(owed) >= MAX_CALLS_OWED_TO_PROVE:
             return

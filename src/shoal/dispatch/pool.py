@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.dispatch import plan
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.layer import PoolKey, ServedLayer
 from shoal.dispatch.pace import Pace
 from shoal.dispatch.rules import Rules
@@ -29,7 +29,7 @@ class Holder:
 
     __slots__ = ("device", "holds", "keys", "lease_ids", "packed_ids", "pool", "slices", "tickets")
 
-    def __init__(self, device: Device, pool: "Pool", slices: list[int], secret: bytes) -> None:
+    def __init__(self, device: ConnectedDevice, pool: "Pool", slices: list[int], secret: bytes) -> None:
         layer = pool.layer
         hashes = [layer.slices[at].hash for at in slices]
         ids = [device.leases.by_hash[slice_hash] for slice_hash in hashes]

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.lessor import Lessor
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.router import Router
@@ -38,7 +38,7 @@ class Reports:
             for grant in grants.grants:
                 self._lessor.grant(grant, (self.epoch, grants.serial), now)
 
-    def notice(self, device: Device, now: float) -> None:
+    def notice(self, device: ConnectedDevice, now: float) -> None:
         pace = device.pace
         answering, slow = device.counts and not device.leases.expired(now), not device.standing.counts
         call_s = pace.unit_s + pace.sum_s
@@ -69,7 +69,7 @@ class Reports:
             )
             self.market.send(report)
 
-    def _describe(self, device: Device, now: float) -> DeviceReport:
+    def _describe(self, device: ConnectedDevice, now: float) -> DeviceReport:
         pace, (answering, slow, _) = device.pace, device.reported
         busy_s = (pace.sum_s, pace.proof_s + pace.expert_s) if pace.measured else (0.0, 0.0)
         return DeviceReport(

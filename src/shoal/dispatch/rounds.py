@@ -3,7 +3,7 @@
 import math
 from statistics import median
 
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.lessor import Lessor
 from shoal.dispatch.pool import Pool
 from shoal.dispatch.reports import Reports
@@ -53,14 +53,14 @@ class Rounds:
                 self._watch_leases(device, now)
                 self._watch_service(device, now)
 
-    def _watch_leases(self, device: Device, now: float) -> None:
+    def _watch_leases(self, device: ConnectedDevice, now: float) -> None:
         leases = device.leases
         unproven = len(device.proven) < len(leases.by_hash) and not self._router.calls.owed[device]
         if device.outdated or unproven or (leases.expired(now) and leases.by_hash):
             device.outdated = False
             self._lessor.reconcile(device, now)
 
-    def _watch_service(self, device: Device, now: float) -> None:
+    def _watch_service(self, device: ConnectedDevice, now: float) -> None:
         router, pace = self._router, device.pace
         listening_s = now - router.stalled_until
         quiet_s = min(now - device.heard_at, listening_s)
@@ -85,7 +85,7 @@ class Rounds:
         device.publish()
         self._reports.notice(device, now)
 
-    def _keep_measured(self, device: Device, now: float) -> None:
+    def _keep_measured(self, device: ConnectedDevice, now: float) -> None:
         holders, idle_s = self._lessor.holders[device], now - device.called_at
         if not device.standing.counts and idle_s > HEARTBEATS_TO_FORGIVE * self._lessor.heartbeat_s:
             # There has been no work to try it on, and there might be none while it does not count.

@@ -5,7 +5,7 @@ from math import inf
 
 from shoal.dispatch.calls import Call, Calls, Purpose
 from shoal.dispatch.credit import Credit
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.gather import Gatherer
 from shoal.dispatch.jobs import EngineClient, Job, JobRow
 from shoal.dispatch.layer import PoolKey
@@ -24,7 +24,7 @@ class Router:
         credit: Credit,
         rules: Rules,
         on_proven: Callable[[Holder, float], None],
-        on_lie: Callable[[Device, float], None],
+        on_lie: Callable[[ConnectedDevice, float], None],
     ) -> None:
         self.policies: dict[PoolKey, Policy] = {}
         self.calls = Calls(credit.issue, rules)
@@ -73,7 +73,9 @@ class Router:
                 due_at = policy.due_at
         return min(due_at, self.calls.next_alarm_at)
 
-    def on_result(self, device: Device, call_id: int, sums: bytes, proofs: bytes, now: float) -> bool:
+    def on_result(
+        self, device: ConnectedDevice, call_id: int, sums: bytes, proofs: bytes, now: float
+    ) -> bool:
         """Returns False if the device owed no such result."""
         call = self.calls.owed[device].pop(call_id, None)
         if call is None:
@@ -92,7 +94,7 @@ class Router:
         call.items, call.work = [], b""
         return True
 
-    def on_pong(self, device: Device, pinged_at: float, now: float) -> None:
+    def on_pong(self, device: ConnectedDevice, pinged_at: float, now: float) -> None:
         """It is there, so it has missed whatever was overdue when it was pinged."""
         for call in self.calls.owed[device].values():
             if call.overdue and self.stalled_until < call.sent_at < pinged_at:
@@ -100,20 +102,20 @@ class Router:
         if not device.standing.doubted:
             device.resume()
 
-    def on_decline(self, device: Device, call_id: int, now: float) -> None:
+    def on_decline(self, device: ConnectedDevice, call_id: int, now: float) -> None:
         if call := self.calls.owed[device].get(call_id):
             self._credit.decline(call)
             device.standing.on_missed(call.wants, call.sent_at, now)
             device.stop(now)
             self._withdraw(call, now)
 
-    def pass_on_unleased(self, device: Device, now: float) -> None:
+    def pass_on_unleased(self, device: ConnectedDevice, now: float) -> None:
         """Calls whose leases have ended can't be used. If they are answered, they are still credited."""
         for call in list(self.calls.owed[device].values()):
             if not device.leases.honours(call.holder.lease_ids, now):
                 self._pass_on(call, now)
 
-    def review_old_calls(self, device: Device, now: float) -> None:
+    def review_old_calls(self, device: ConnectedDevice, now: float) -> None:
         for call in list(self.calls.owed[device].values()):
             if call.sent_at < now - CALL_TIMEOUT_S:
                 self._credit.give_up(call)

@@ -6,7 +6,7 @@ import msgspec
 
 from shoal.allowance import Allowance
 from shoal.dispatch.credit import Credit
-from shoal.dispatch.device import Device
+from shoal.dispatch.device import ConnectedDevice
 from shoal.dispatch.handshake import Handshake, TooOld, Venue
 from shoal.dispatch.lessor import Lessor
 from shoal.dispatch.router import Router
@@ -34,7 +34,7 @@ class Session:
         on_end: Callable[["Session"], None],
         now: float,
     ) -> None:
-        self.device: Device | None = None
+        self.device: ConnectedDevice | None = None
         self.opened_at = now
         self._connection, self._domain, self._venue, self._on_end = connection, domain, venue, on_end
         self._lessor, self._router, self._credit = lessor, router, credit
@@ -88,7 +88,7 @@ class Session:
         device.say(messages.Welcome(lessor.heartbeat_s, lessor.lease_s, self._venue.cluster))
         device.send_ping(now)
 
-    def _on_control(self, device: Device, message: messages.FromDevice, now: float) -> None:
+    def _on_control(self, device: ConnectedDevice, message: messages.FromDevice, now: float) -> None:
         lessor = self._lessor
         match message:
             case messages.Heartbeat():
@@ -117,7 +117,7 @@ class Session:
             case messages.Hello():
                 raise BadInput("a connection has only one hello")
 
-    def _on_pong(self, device: Device, nonce: int, now: float) -> None:
+    def _on_pong(self, device: ConnectedDevice, nonce: int, now: float) -> None:
         if device.ping is None or device.ping[0] != nonce:
             return
         pinged_at, device.ping = device.ping[1], None

@@ -12,7 +12,7 @@ from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
 from shoal.engine.link import Link
 from shoal.engine.plan.chats import Chats
 from shoal.engine.plan.ready import Batch
-from shoal.engine.remote.gauge import Gauge
+from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Peer, Routes
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Results
@@ -44,7 +44,7 @@ class Engine:
         self._scheduler, self._jobs = chats.scheduler, chats.scheduler.jobs
         self._peers: dict[Link, Peer] = {}
         self._watchers: set[Link] = set()
-        self._gauge = Gauge()
+        self._gauge = FleetUnits()
         self._ticks = 0
         self._reviewed_at: float | None = None
         self._busy = Busy()
@@ -158,7 +158,7 @@ class Engine:
     def _review(self, now: float) -> None:
         elapsed_s = now - (now if self._reviewed_at is None else self._reviewed_at)
         self._reviewed_at = now
-        self._gauge = Gauge.read(self._routes.health())
+        self._gauge = FleetUnits.read(self._routes.health())
         self._busy.review(elapsed_s)
         self._jobs.offer_stuck()
         self._chats.review(self._gauge, self._busy, elapsed_s, now)

@@ -11,7 +11,7 @@ from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Holding
 from shoal.market.holdings import Holdings
 from shoal.market.roster import Roster
-from shoal.market.volunteers import Turn, Volunteers
+from shoal.market.volunteers import OriginTurn, Volunteers
 
 TURNS_PER_ROUND = 500
 REVIEW_S, CALM_REVIEW_S = 1.0, 3.0
@@ -122,7 +122,7 @@ class Allocator:
         model_s = holdings.catalogue.model_bytes / max(1.0, holdings.downloads.origin_bytes_per_s)
         return now < self._gathering_since + min(MAX_GATHER_S, holdings.rules.gather_share * model_s)
 
-    def _fill(self, turn: Turn, now: float, thawed: bool) -> None:
+    def _fill(self, turn: OriginTurn, now: float, thawed: bool) -> None:
         """Grant what the device has room for, and the origin admits."""
         holdings, device = self._holdings, turn.device
         prices = placement.offers(holdings, device)
@@ -157,7 +157,7 @@ class Allocator:
             price = max(price, holdings.rules.urgent_price)
         return holdings.downloads.admits(price if thawed or is_first_copy(price) else 0.0)
 
-    def _trade(self, turn: Turn, now: float) -> None:
+    def _trade(self, turn: OriginTurn, now: float) -> None:
         """Swap one of the device's slices for a slot that is worth clearly more."""
         holdings, device, rules = self._holdings, turn.device, self._holdings.rules
         if review.dearest_move(holdings) < rules.urgent_price:

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from shoal.market.catalogue import RETIRED, Catalogue, Slot
 from shoal.market.demand import Demand, utilisation
-from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Network, Standing
+from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Network, SupplyKind
 from shoal.market.rules import Rules
 
 FIRST_COPY = 1e9
@@ -57,7 +57,7 @@ class Book:
         self._one_network: Mask = np.zeros(size, dtype=bool)
         self.repost()
 
-    def enter(self, device: Device, holding: Holding, standing: Standing, capacity: float) -> None:
+    def enter(self, device: Device, holding: Holding, standing: SupplyKind, capacity: float) -> None:
         """Count a holding anew."""
         slot, before, booked = holding.slot, holding.standing, holding.capacity
         holding.standing, holding.capacity = standing, capacity
@@ -147,7 +147,7 @@ class Book:
         prices: Prices = relief * self.risk
         return prices
 
-    def _count(self, device: Device, slot: Slot, standing: Standing, capacity: float, sign: int) -> None:
+    def _count(self, device: Device, slot: Slot, standing: SupplyKind, capacity: float, sign: int) -> None:
         if standing is AWAY:
             slot.away += sign
             slot.away_capacity += capacity

@@ -17,7 +17,7 @@ from shoal.wire.market_messages import DeviceReport
 SHORT_LIST = 8  # Searching so few hashes costs less than making a set of them.
 
 
-class Standing(Enum):
+class SupplyKind(Enum):
     """How a holding counts as supply."""
 
     LIVE = "has answered a checked call for the slice, and still answers"
@@ -27,7 +27,7 @@ class Standing(Enum):
 
 
 # On Python 3.11 a member is slow to look up in its class, and the books do so for every holding.
-LIVE, COMING, AWAY, NONE = Standing.LIVE, Standing.COMING, Standing.AWAY, Standing.NONE
+LIVE, COMING, AWAY, NONE = SupplyKind.LIVE, SupplyKind.COMING, SupplyKind.AWAY, SupplyKind.NONE
 
 
 @dataclass(eq=False, slots=True)
@@ -56,7 +56,7 @@ class Holding:
     cached: bool
     prove_by: float
     paused: bool = False  # Its download makes way for first copies, so it is left out of the grant.
-    standing: Standing = Standing.NONE
+    standing: SupplyKind = SupplyKind.NONE
     capacity: float = 0.0  # As booked.
 
 

@@ -6,7 +6,7 @@ import math
 
 from shoal.market.book import Book
 from shoal.market.catalogue import Catalogue, Slot
-from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Standing
+from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, SupplyKind
 from shoal.market.downloads import Downloads
 from shoal.market.links import QUICK_S
 from shoal.market.rules import Rules
@@ -114,7 +114,7 @@ class Holdings:
                 devices.append(device)
         return devices
 
-    def _standing(self, device: Device, holding: Holding, now: float) -> Standing:
+    def _standing(self, device: Device, holding: Holding, now: float) -> SupplyKind:
         """Of a holding that is not live."""
         if holding.standing is LIVE or holding.standing is AWAY:
             holding.prove_by = now + self.rules.proof_s

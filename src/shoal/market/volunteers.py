@@ -16,7 +16,7 @@ FREE_DOWNLOADS = 8
 FAIR_TURNS = 1.5  # How far one network's newcomers may exceed an equal share of the downloads.
 
 
-class Turn(NamedTuple):
+class OriginTurn(NamedTuple):
     """The lowest goes first. Before its first download, a device's size is the best hint at its link."""
 
     slow_link: bool
@@ -33,10 +33,10 @@ class Turn(NamedTuple):
 class Volunteers:
     def __init__(self, holdings: Holdings) -> None:
         self._holdings = holdings
-        self._homeless: list[Turn] = []
-        self._growing: list[Turn] = []
-        self._movers: list[Turn] = []
-        self._spanners: list[Turn] = []
+        self._homeless: list[OriginTurn] = []
+        self._growing: list[OriginTurn] = []
+        self._movers: list[OriginTurn] = []
+        self._spanners: list[OriginTurn] = []
         self._refused: deque[tuple[float, Device]] = deque()
         self._held_back: dict[Network, deque[Device]] = {}
         self._waiting: Counter[Network] = Counter()
@@ -61,7 +61,7 @@ class Volunteers:
     def offer_move(self, device: Device, staying: float) -> None:
         heapq.heappush(self._movers, self._turn(device, staying))
 
-    def offer_span(self, turn: Turn) -> None:
+    def offer_span(self, turn: OriginTurn) -> None:
         heapq.heappush(self._spanners, turn._replace(may_span=True))
 
     def forget_moves(self) -> None:
@@ -75,11 +75,11 @@ class Volunteers:
             self._waiting[device.network] += 1
             self._refused.append((now + RETRY_S, device))
 
-    def peek(self, hurry: bool) -> Turn | None:
+    def peek(self, hurry: bool) -> OriginTurn | None:
         queue = self._next_queue(hurry)
         return queue[0] if queue else None
 
-    def pop(self, hurry: bool) -> Turn | None:
+    def pop(self, hurry: bool) -> OriginTurn | None:
         """Takes the turn that `peek` showed. None if its device cannot use it now."""
         turn = heapq.heappop(self._next_queue(hurry))
         device = turn.device
@@ -110,7 +110,7 @@ class Volunteers:
             if not devices:
                 del self._held_back[network]
 
-    def _next_queue(self, hurry: bool) -> list[Turn]:
+    def _next_queue(self, hurry: bool) -> list[OriginTurn]:
         """An idle device adds the most for its download. But in a hurry, the best link goes first."""
         queues = [queue for queue in (self._homeless, self._growing, self._movers) if queue]
         if not queues:
@@ -161,8 +161,8 @@ class Volunteers:
             del self._waiting[device.queued]
         device.queued = None
 
-    def _turn(self, device: Device, staying: float | None) -> Turn:
-        return Turn(
+    def _turn(self, device: Device, staying: float | None) -> OriginTurn:
+        return OriginTurn(
             slow_link=device.slow_link,
             smallness=-device.size_class,
             gives_up=staying is not None,

@@ -20,7 +20,7 @@ class Recipient(NamedTuple):
     stream: int
 
 
-class Turn(NamedTuple):
+class PromptOrder(NamedTuple):
     """Prompts are computed in this order."""
 
     is_long: bool = False
@@ -61,7 +61,7 @@ class Chat:
         self.listeners: dict[Recipient, int] = {}  # Each with the number of reply tokens that it has.
         self.unheard_since: float | None = None
 
-        self.turn = Turn()
+        self.turn = PromptOrder()
         self.new_tokens = 0  # Those that had no KV when it was let in.
         self.cached_tokens = 0
         self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.

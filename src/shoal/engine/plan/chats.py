@@ -14,7 +14,7 @@ from shoal.engine.plan.door import Door
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.plan.outlet import Outlet
 from shoal.engine.plan.scheduler import Scheduler
-from shoal.engine.remote.gauge import Gauge
+from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
 from shoal.engine.run.busy import Busy
@@ -114,7 +114,7 @@ class Chats:
         self.door.retire(kept)
         self.pages.retire(kept)
 
-    def review(self, gauge: Gauge, busy: Busy, elapsed_s: float, now: float) -> None:
+    def review(self, gauge: FleetUnits, busy: Busy, elapsed_s: float, now: float) -> None:
         for chat in list(self.by_key.values()):
             if chat.unheard_since is not None and now - chat.unheard_since > self._rules.unheard_s:
                 self._end(chat, now)

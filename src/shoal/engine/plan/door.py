@@ -10,12 +10,12 @@ from collections import OrderedDict
 from typing import NamedTuple
 
 from shoal.engine.kv.pages import Pages
-from shoal.engine.plan.chat import Chat, Turn
+from shoal.engine.plan.chat import Chat, PromptOrder
 from shoal.engine.plan.headroom import Headroom
 from shoal.engine.plan.lane import Lane, Place
 from shoal.engine.plan.scheduler import Scheduler
-from shoal.engine.plan.window import Window
-from shoal.engine.remote.gauge import Gauge
+from shoal.engine.plan.window import PromptWindow
+from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Queued, Started
 
@@ -34,7 +34,7 @@ class KeptPlace(NamedTuple):
 class Door:
     def __init__(self, rules: Rules, pages: Pages, scheduler: Scheduler) -> None:
         self.headroom = Headroom(rules)
-        self.window = Window(rules)
+        self.window = PromptWindow(rules)
         self.running = 0
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
         self._rules, self._pages, self._scheduler = rules, pages, scheduler
@@ -137,7 +137,7 @@ class Door:
             self._fill(long, self.window.long_tokens(short.flying_tokens, self.headroom.window_share), now)
             self._fill(short, self.window.tokens, now)
 
-    def review(self, gauge: Gauge, stride_s: float, elapsed_s: float, now: float) -> None:
+    def review(self, gauge: FleetUnits, stride_s: float, elapsed_s: float, now: float) -> None:
         self.headroom.review(gauge, stride_s, self.running, self._starting(), elapsed_s)
         self.window.review(gauge, any(lane.places or lane.unfed for lane in self._every_lane()), elapsed_s)
         while self._kept and next(iter(self._kept.values())).until < now:
@@ -207,7 +207,7 @@ class Door:
             return False
         self.running += 1
         chat.cached_tokens = min(sequence.settled, tape.prompt_tokens)
-        chat.turn = Turn(lane.is_long, next(self._serials))
+        chat.turn = PromptOrder(lane.is_long, next(self._serials))
         if tape.picks:
             self.recomputed_tokens += chat.unread_tokens - 1
         chat.say(lambda stream: Started(stream, chat.cached_tokens))

@@ -2,7 +2,7 @@
 
 import math
 
-from shoal.engine.remote.gauge import Gauge
+from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
 
 AVERAGED_STRIDES = 4
@@ -22,7 +22,7 @@ class Headroom:
         self._quickest_s = math.inf  # The shortest stride. It is forgotten only while there are few chats.
         self._ends = 0.0
 
-    def review(self, gauge: Gauge, stride_s: float, chats: int, starting: int, elapsed_s: float) -> None:
+    def review(self, gauge: FleetUnits, stride_s: float, chats: int, starting: int, elapsed_s: float) -> None:
         """The gap is taken to grow in proportion to the chats, once it is halfway to being wrecked.
 
         `starting` are those that wait for nothing but room.

@@ -5,7 +5,7 @@ import itertools
 import math
 from typing import NamedTuple
 
-from shoal.engine.plan.chat import Pass, Turn
+from shoal.engine.plan.chat import Pass, PromptOrder
 from shoal.engine.plan.company import Company
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Sampling, TrunkWork
@@ -45,7 +45,7 @@ class Ready:
     def __init__(self, rules: Rules) -> None:
         self.company = Company(rules)
         self.replies: list[Pass] = []
-        self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
+        self.prompts: list[tuple[PromptOrder, int, int, Pass]] = []  # A heap.
         self._serial = itertools.count()
         self._costs = {True: Cost(), False: Cost()}
 
@@ -59,7 +59,7 @@ class Ready:
         if not pass_.is_reply:
             heapq.heappush(self.prompts, (chat.turn, pass_.start, next(self._serial), pass_))
         elif chat.samples_slowly and pass_.layer == chat.version.shape.layers:
-            heapq.heappush(self.prompts, (Turn(), 0, next(self._serial), pass_))
+            heapq.heappush(self.prompts, (PromptOrder(), 0, next(self._serial), pass_))
         else:
             self.replies.append(pass_)
 

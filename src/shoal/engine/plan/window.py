@@ -1,16 +1,16 @@
 """How many tokens of prompts an engine keeps in flight: enough to keep the fleet busy, in its own units."""
 
-from shoal.engine.remote.gauge import Gauge
+from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
 
 LEAST_PASSES = 8
 SPARE_UNITS = 2.0  # With less than this waiting at any layer, the fleet has time to spare.
 
 
-class Window:
+class PromptWindow:
     def __init__(self, rules: Rules) -> None:
         self.engines = 1  # Those that share the fleet.
-        self.gauge = Gauge()
+        self.gauge = FleetUnits()
         self._rules = rules
         self._shares = 1.0  # How many engines' shares this one uses.
 
@@ -29,7 +29,7 @@ class Window:
         left = max(self.tokens - short_tokens, self.tokens * rules.long_share)
         return max(left * share, rules.pass_tokens)
 
-    def review(self, gauge: Gauge, is_binding: bool, elapsed_s: float) -> None:
+    def review(self, gauge: FleetUnits, is_binding: bool, elapsed_s: float) -> None:
         """An engine takes more than its share while its prompts wait and the fleet has time to spare."""
         self.gauge = gauge
         if gauge.unit_s:

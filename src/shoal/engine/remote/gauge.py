@@ -6,7 +6,7 @@ from typing import NamedTuple, Self
 from shoal.wire.row_messages import CellHealth
 
 
-class Gauge(NamedTuple):
+class FleetUnits(NamedTuple):
     layers: int = 0
     unit_s: float = 0.0  # A typical device's round trip with one proof.
     row_s: float = 0.0  # What the devices would take for a reply's row if nothing queued.

@@ -5,13 +5,13 @@ from functools import partial
 
 from shoal.lab import scenario as events
 from shoal.lab.simulator.devices import SimulatedDevice
-from shoal.lab.simulator.fleet import Fleet
+from shoal.lab.simulator.fleet import SimulatedFleet
 from shoal.lab.simulator.versions import SimulatedVersion
 
 RETURN_S = 5.0  # Devices that volunteer at once are let in over this long.
 
 
-def churn(fleet: Fleet, device: SimulatedDevice, rng: random.Random) -> None:
+def churn(fleet: SimulatedFleet, device: SimulatedDevice, rng: random.Random) -> None:
     uptime_s, downtime_s = device.group.uptime_s, device.group.downtime_s
     if not uptime_s or not downtime_s:
         return
@@ -28,7 +28,7 @@ def churn(fleet: Fleet, device: SimulatedDevice, rng: random.Random) -> None:
 
 
 def victims(
-    fleet: Fleet, event: events.DeviceEvent, serving: SimulatedVersion, rng: random.Random
+    fleet: SimulatedFleet, event: events.DeviceEvent, serving: SimulatedVersion, rng: random.Random
 ) -> list[SimulatedDevice]:
     devices = [device for device in fleet.devices if event.covers(device.group, device.network)]
     if isinstance(event, events.DropSlice):
@@ -38,7 +38,7 @@ def victims(
 
 
 def silence(
-    fleet: Fleet, devices: list[SimulatedDevice], for_s: float, wiped: int, rng: random.Random
+    fleet: SimulatedFleet, devices: list[SimulatedDevice], for_s: float, wiped: int, rng: random.Random
 ) -> None:
     """The first `wiped` of the devices come back with empty caches."""
     for place, device in enumerate(devices):
@@ -46,13 +46,13 @@ def silence(
         fleet.after(for_s + rng.uniform(0, RETURN_S), partial(fleet.revive, device, place < wiped))
 
 
-def slow(fleet: Fleet, devices: list[SimulatedDevice], for_s: float, factor: float) -> None:
+def slow(fleet: SimulatedFleet, devices: list[SimulatedDevice], for_s: float, factor: float) -> None:
     for device in devices:
         fleet.slow(device, factor)
         fleet.after(for_s, partial(fleet.slow, device, 1 / factor))
 
 
-def stop_origin(fleet: Fleet, for_s: float) -> None:
+def stop_origin(fleet: SimulatedFleet, for_s: float) -> None:
     def restart() -> None:
         fleet.origin.stops -= 1
 

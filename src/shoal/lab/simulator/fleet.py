@@ -11,7 +11,7 @@ from shoal.dispatch.rounds import THIN_HOLDERS
 from shoal.lab.recovery import is_useless
 from shoal.lab.scenario import BYTES_PER_MBIT, Scenario
 from shoal.lab.simulator.devices import SimulatedDevice, draw_devices, hoards
-from shoal.lab.simulator.origin import Origin
+from shoal.lab.simulator.origin import SimulatedOrigin
 from shoal.wire.market_messages import Grant, Report
 from shoal.worker.downloads import PROGRESS_EVERY_S
 
@@ -30,12 +30,12 @@ CROWD = 5000  # More downloads than this report less often, or the naive baselin
 BySlot = list[tuple[int, str, float]]
 
 
-class Fleet:
+class SimulatedFleet:
     def __init__(self, scenario: Scenario) -> None:
         self.devices = draw_devices(scenario)
         rate = scenario.download_speedup * BYTES_PER_MBIT
         links = [device.group.down_mbit * rate for device in self.devices]
-        self.origin = Origin(links, scenario.origin_gbit * 1000 * rate)
+        self.origin = SimulatedOrigin(links, scenario.origin_gbit * 1000 * rate)
         self.now = 0.0
         self.sizes: dict[str, int] = {}
         self.holders: Counter[str] = Counter()  # The truth: who would answer rightly now.

@@ -5,14 +5,14 @@ from collections import Counter, defaultdict
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.lab.simulator.fleet import Fleet
+from shoal.lab.simulator.fleet import SimulatedFleet
 from shoal.lab.simulator.versions import SimulatedVersion
 
 BALANCING_STEPS = 12
 FULLEST = 0.97  # Chats slow down until the busiest slice is this full.
 
 
-def utilisation(fleet: Fleet, version: SimulatedVersion, tokens_per_s: float) -> NDArray[np.float64]:
+def utilisation(fleet: SimulatedFleet, version: SimulatedVersion, tokens_per_s: float) -> NDArray[np.float64]:
     """As under a dispatcher, each device gives most of its time to the busiest of its slices."""
     places = {digest: place for place, digest in enumerate(version.picks)}
     serving = [device for device in fleet.devices if device.proven and not device.too_slow]
@@ -34,7 +34,7 @@ def throttled(used: NDArray[np.float64]) -> tuple[float, NDArray[np.float64]]:
     return share, share * used / (1 - share * used)
 
 
-def unserved(fleet: Fleet, version: SimulatedVersion, tokens_per_s: float) -> float:
+def unserved(fleet: SimulatedFleet, version: SimulatedVersion, tokens_per_s: float) -> float:
     """Pieces a second that their holders cannot carry.
 
     A device splits its capacity evenly between its slices, unless it holds a whole layer: then it

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 
-class Origin:
+class SimulatedOrigin:
     def __init__(self, link_bytes_per_s: list[float], bytes_per_s: float) -> None:
         """Downloads are named by their device's number."""
         self.bytes_per_s = bytes_per_s

@@ -12,7 +12,7 @@ from shoal.lab.scenario import Scenario
 from shoal.lab.simulator import faults, load
 from shoal.lab.simulator.devices import is_stranger
 from shoal.lab.simulator.figures import Figures
-from shoal.lab.simulator.fleet import NOTICE_S, BySlot, Fleet
+from shoal.lab.simulator.fleet import NOTICE_S, BySlot, SimulatedFleet
 from shoal.lab.simulator.versions import SimulatedVersion, make_version, tokens_per_s
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
@@ -32,7 +32,7 @@ DISPATCHER = "dispatcher"
 
 class Simulation:
     def __init__(self, scenario: Scenario, market_factory: Callable[[], Market] = Market) -> None:
-        self.fleet = Fleet(scenario)
+        self.fleet = SimulatedFleet(scenario)
         self.figures = Figures()
         self._scenario, self._market_factory = scenario, market_factory
         self._rng = scenario.stream("events")
