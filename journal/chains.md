@@ -1,0 +1,57 @@
+# Chains of drafts
+
+## The problem
+
+A token is 60 round trips, whatever the dispatcher does. Drafts make several tokens a pass, but they come in bursts, cost rows, and take time to make.
+
+All acceptances here are emulated. Unless said, figures are from `benchmarks/chains.py`: the real engine in virtual time, with 60 layers of
+16 ms, 1% of rows hedged, replies of 50 to 160 tokens, and a fleet that says it is half full, so the bar is 0.19. Tokens a second include the first token's wait.
+
+## Acceptance
+
+The range of three seeds.
+
+| Acceptance | Tokens/s | Median gap | p99 gap | First token | Rows a token |
+| --- | --- | --- | --- | --- | --- |
+| None | 1.01 | 0.99 s | 1.00 s | 1.8 s | 1.0 |
+| 0.5 | 1.51 to 1.52 | 0.75 s | 0.87 to 1.01 s | 3.4 s | 1.7 |
+| 0.7 | 2.16 to 2.18 | 0.52 s | 0.64 to 0.68 s | 4.3 s | 1.8 |
+| 0.85 | 3.16 to 3.25 | 0.34 s | 0.43 s | 4.5 s | 1.5 |
+
+A pass of five rows takes a fifth longer than one of a single row, since it waits for its slowest row at every layer.
+
+## Waiting for drafts, or letting them follow
+
+A drafter that needs time can hold the pass back, or its drafts can follow as a second pass that trails the first through the layers. Acceptance 0.7, one seed:
+
+| A chain takes, of a pass | Wait: tokens/s | p99 gap | Follow: tokens/s | p99 gap |
+| --- | --- | --- | --- | --- |
+| 0.02 | 2.10 | 0.69 s | 2.29 | 0.64 s |
+| 0.1 | 2.02 | 0.70 s | 2.16 | 0.65 s |
+| 0.3 | 1.76 | 0.83 s | 1.95 | 0.75 s |
+
+Following is quicker, since a wrong first guess then costs no time, and it needs no limit on the wait. It costs twice the jobs. So a drafter that answers at once
+shares the real row's job, and any other follows. The engine needed nothing new for it: a prompt's passes already follow each other.
+
+We first timed a stride by its leading pass alone. With late drafts the pace was then too quick, and the p99 gap 0.93 s at 0.1.
+
+## Pacing
+
+Without it, the median gap is 0 and the p99 1.34 s, with a first token after 1.6 s. At acceptance 0.7, one seed:
+
+| Bursts averaged | Stretch | Buffer of 2 passes: p99 gap | Of 3 passes |
+| --- | --- | --- | --- |
+| 16 | 0.1 | 0.72 s | 0.62 s |
+| 16 | 0.25 | 0.69 s | 0.70 s |
+| 48 | 0.1 | 0.84 s | 0.56 s |
+| 48 | 0.25 | 0.64 s | 0.64 s |
+
+A third pass costs 1.1 s before the first token, and helps only a pace that is tight. We took 32, 0.25 and 2.
+
+## The bar
+
+It rises with the cube of the fleet's fullness, which gives the 0.2 that was measured as best at half load, and 0.05 for a lone chat.
+Each chat's and each engine's record of a drafter scale its chances. Taken at face value, the record's noise switched an honest drafter off: at a bar of
+0.62 a chat made 1.27 tokens a second, where one draft gives 1.7. A little bad luck is now forgiven, which gives 1.42.
+
+Next door, a draft's row costs nearly as much time as the real one. So the engine fits a stride's length to its drafts, and the slope is a floor for the bar.
