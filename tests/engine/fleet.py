@@ -23,7 +23,7 @@ class Fleet:
         self.owed = {}  # By job: the rows, or the row that was a lie in the answer that went ahead.
         self.asked, self.deferred = [], []
         self.health = {"reply_s": 0.01, "unit_s": 0.01, "rows_per_s": 10_000.0}
-        self.rows_a_turn = float("inf")
+        self.rows_a_turn, self.judges = float("inf"), True
         self._lies, self._lie = lies, lie
         self._models = {model.version: model for model in (toy(), toy(1))}
         self._out = {}  # The batches that are running, by whether they are urgent.
@@ -62,7 +62,8 @@ class Fleet:
         self._turns += 1
         left_at = self.rows_asked + self.rows_a_turn
         for job in self.rng.sample(list(self.owed), self.rng.randint(0, len(self.owed))):
-            if job in self.owed and (self.rows_asked < left_at or not isinstance(self.owed[job], Rows)):
+            is_due = self.rows_asked < left_at if isinstance(self.owed.get(job), Rows) else self.judges
+            if job in self.owed and is_due:
                 self._answer(job, self.owed.pop(job))
         while self.deferred and self.rng.random() < 0.4:
             self.deferred.pop(self.rng.randrange(len(self.deferred)))()

@@ -53,9 +53,26 @@ def test_a_sampler_that_fails_ends_its_chat_only_if_no_lie_caused_it(monkeypatch
 
     real_pick, right_digests = Sampler.pick, [token.digest for token in play(Fleet(), Options()).heard]
     monkeypatch.setattr(Sampler, "pick", pick)
-    fleet = Fleet(lies=0.2, lie=2**40)
+    fleet = Fleet(lies=0.2, lie=2**40, drafter=Oracle(defer=lambda offer: fleet.deferred.append(offer)))
     play(fleet, Options()).assert_exact()
     assert fleet.metric("rollbacks_total")
     del right_digests[10:]
     failed = play(Fleet(), Options())
     assert (failed.failure, len(failed.tokens) <= 10) == ("grammar", True)
+
+
+def test_drafts_that_come_after_the_sampler_has_failed_are_dropped(monkeypatch):
+    def fail(*arguments):
+        raise GrammarFailed
+
+    offers = []
+    fleet = Fleet(drafter=Oracle(defer=offers.append, seed=1))
+    reply = fleet.start(Reply([5]))
+    monkeypatch.setattr(Sampler, "pick", fail)
+    fleet.judges = False
+    fleet.run(1)
+    offers.pop()()
+    fleet.run(1)
+    fleet.judges = True
+    fleet.run_until(lambda: reply.failure)
+    assert not fleet.metric("drafts_total")

@@ -26,7 +26,6 @@ class Guesser(Protocol):
 
         Call `offer` at most once, on the event loop: at once, and the guesses travel with the newest token,
         or later, and they follow it. Each call's tokens continue the last call's, unless a lie was undone.
-        They change after this returns, so copy what is needed later.
         """
 
     def close(self) -> None:

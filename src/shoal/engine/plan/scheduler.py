@@ -122,6 +122,8 @@ class Scheduler:
         tape = chat.tape
         if not (chat.guesser and tape.sampled == tape.drafted == position) or chat.sampled_all:
             return
+        if chat.passes and chat.passes[-1].failed:
+            return
         chain = self._drafting.cut(chat, guesses)
         if chain and self._draft(chat, [guess.token for guess in chain]):
             chat.chances = {at: guess.chance for at, guess in enumerate(chain, position)}
