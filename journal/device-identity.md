@@ -20,12 +20,19 @@ signature therefore names the relay too, and a dispatcher accepts only its own c
 
 We knew of no maintained Python library that proves a SHA-256 preimage, so
 `wire/preimage.py` is ZKBoo on NumPy. In the paper each carry depends on the one before, which would take 32 steps for
-each addition. Here the prover supplies the carries, and all claims are checked in one step. That costs size: a proof
-is 1.2 MB, made in 69 ms and verified in 28 ms, once for each device and cluster. It has had no outside review.
+each addition. Here the prover supplies the carries, and all claims are checked in one step. That costs size: with 137 rounds a proof
+was 1.2 MB, which nginx refuses by default. An 18-bit proof of work on the challenge stands in for 31 rounds at the same
+2^80. Five proofs were then 0.87 to 0.95 MB, made in 0.06 to 0.37 s of CPU and verified in 26 to 34 ms, once for each
+device and cluster. It has had no outside review.
+
+A front first paced the uploads themselves. A waiting worker then made and sent a new proof every few seconds, and empty
+bodies used up everybody's turns. Now the `GET` that invites a proof is paced, and a body of the wrong shape takes no turn.
 
 The binding is in the store, but dispatchers never read it: a front seals a deed, which the hello carries. So a device
 redials while the store is away, and the dispatcher stays free of I/O.
 
 **What is left.** A cluster that saw the secret under protocol 1 can bind it at another before the device arrives.
-Nothing tells the two apart, as both know the same thing. And a join page's coordinator serves the code that holds
+Nothing tells the two apart, as both know the same thing. An operator can rebind the id, but a deed has no end, so a thief
+who saved one keeps it: a deed that expired would lock devices out while the store is away. Anyone can also hold up the
+upgrades at one front, by asking for its five invitations a second. And a join page's coordinator serves the code that holds
 the key.

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from shoal.cluster.local import SHOAL
+from shoal.wire.preimage import id_of_secret
 from tests.browser.phone import browser_processes, join, shows
 from tests.clusters import Reply, chat, chat_body, status_when
 
@@ -59,3 +60,21 @@ async def test_a_tab_serves_earns_and_comes_back_without_downloading(up, phone, 
     assert (credit["name"], credit["owner"]) == ("<b>pocket</b>", "Ada")
     assert credit["total"] >= int((await page.inner_text("#total")).replace(",", "")) > 0
     assert not any(day["refused"] for day in credit["days"])
+
+
+async def test_a_tab_from_the_first_release_keeps_its_id_and_its_secret_counts_once(up, phone):
+    cluster, secret = up("--workers", 0), "5" * 64
+    keep_only_the_secret = f"localStorage['shoal.identity'] = JSON.stringify({{secret: '{secret}'}})"
+    page = await phone.new_page()
+    await page.goto(cluster.url)
+    await page.evaluate(keep_only_the_secret)
+    page = await join(phone, cluster.url)
+    await shows(page, "#state", "Serving 16 slices")
+    await assert_serves(cluster, 1)
+    await page.tap("#stop")
+    await shows(page, "#state", "Stopped")
+    assert shoal("credits", id_of_secret(secret.encode()), "--url", cluster.url, "--json")["total"] > 0
+
+    await page.evaluate(keep_only_the_secret)
+    page = await join(phone, cluster.url)
+    await shows(page, "#failure", "shoal store rebind")

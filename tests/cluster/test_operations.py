@@ -93,8 +93,11 @@ async def test_recovery_from_a_backup_serves_again_and_brings_no_revoked_key_bac
 
     assert "suspended: ada eve" in await restore(site, backup)
     await site.start()
-    assert "suspended: eve" in shoal("store", "reinstate", "ada", *config)
     site.admin("model", "publish", site.root / "toy")
+    assert site.admin("keys", "list").count("suspended") == 2
+    with pytest.raises(AssertionError, match="shoal store reinstate"):
+        await site.chat(key, chat_body(1), "suspended")
+    assert "suspended: eve" in shoal("store", "reinstate", "ada", *config)
 
     await check_kept(site, key, answer, earned)
     await site.check_new_chat(key, 1)

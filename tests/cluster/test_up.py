@@ -12,7 +12,7 @@ from shoal.cluster.ports import reserve_ports
 from shoal.cluster.supervisor import own_folder
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually, members_of, status_when
+from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, members_of, status_when
 
 
 async def credits(url):
@@ -46,6 +46,18 @@ async def test_it_serves_stops_whole_and_resumes(up):
     kept = await credits(second.url)
     assert all(kept[device] >= pieces for device, pieces in earned.items())
     assert await chat(second.url, unseeded, {"Idempotency-Key": "kept"}) == answer
+
+
+@pytest.mark.cluster
+async def test_it_says_why_it_does_not_come_up(tmp_path):
+    (tmp_path / "c0" / "data").mkdir(parents=True)
+    (tmp_path / "c0" / "data" / "store.sqlite").write_bytes(b"\xa5" * 8192)
+    cluster = Cluster(tmp_path)
+    cluster.up.start()
+    try:
+        await eventually(lambda: "not a database" in cluster.up.log.read_text())
+    finally:
+        cluster.stop()
 
 
 def is_free(folder):

@@ -32,6 +32,18 @@ def test_without_chats_nothing_is_earned(trick, every_s):
     assert rig.balances() == {device.name: 0}
 
 
+def test_no_work_of_a_chat_passes_as_a_probe():
+    rig = Rig()
+    device = rig.device()
+    rig.warm_up()
+    rig.chat(seed=1)
+    rig.finish(*rig.replies)
+    rig.run(2)
+    rig.settle()
+    shape = rig.models[0].manifest.architecture
+    assert rig.balances()[device.name] >= len(rig.replies[0].tokens) * shape.layers * shape.top_k > 0
+
+
 def decline_calls(device):
     """Returns the list that gets the receipt of each."""
     declined, receive = [], device.receive

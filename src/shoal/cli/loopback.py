@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from shoal.cli.complaints import passing_on_complaints
 from shoal.cli.reaper import Reaper
 from shoal.cluster import secrets
 from shoal.cluster.library import Library
@@ -84,7 +85,8 @@ class LoopbackCluster:
         for coordinator in self.coordinators:
             coordinator.start() if self._resumed else coordinator.bootstrap()
             self._reaper.watch(coordinator.pgid, turn=2)
-        status = await wait_until_ready(self.coordinators)
+        with passing_on_complaints([each.log for each in self.coordinators], self._say):
+            status = await wait_until_ready(self.coordinators)
         self._choices_file.write_bytes(msgspec.json.encode(self._choices))
         # What was published into the cluster since the last run stays, unless a model is asked for.
         if self._wishes.model or status["wanted"] in (None, self._model.version):

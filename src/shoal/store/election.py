@@ -54,12 +54,16 @@ class Election:
         return self._seat.name if self._seat else None
 
     async def run(self) -> None:
+        complaint = None
         try:
             while True:
                 try:
                     await self._beat()
+                    complaint = None
                 except StoreAway as error:
-                    log.warning("the election waits: %s", error)
+                    if complaint != str(error):
+                        complaint = str(error)
+                        log.warning("the election waits: %s", complaint)
                 await asyncio.sleep(BEAT_S)
         finally:
             self._sure_until = 0.0

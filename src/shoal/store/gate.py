@@ -101,7 +101,8 @@ def obstacle(reports: Reports, members: Collection[str]) -> str | None:
     if len(bad) == len(disks):
         if any(disk.unreadable for disk in disks.values()) or len(disks) < len(members):
             return "no member has readable data; free disk space, or restore a backup"
-        return None if founding else "every member is empty; to make a new store, start one with --bootstrap"
+        advice = "restore a backup, or make a new store with `shoal coordinator --bootstrap`"
+        return None if founding else f"every member is empty; {advice}"
     if len(bad) > 1 and not founding and not _forced(reports):
         return f"{_names(bad)} have no readable data, so writes may be lost; see `shoal store force-start`"
     return None
