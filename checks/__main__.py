@@ -12,10 +12,10 @@ import click
 
 from checks import records, verdict
 from checks.clients import Clients
-from checks.device import Plan
-from checks.faults import SHOAL
+from checks.coordinator import SHOAL
+from checks.device import FLEETS, Plan
 from checks.fleet import ROOT, Fleet, debts_folder, plan_droughts
-from checks.local import CHECKS, PRIVATE, Run, model_folders, split_option
+from checks.local import CHECKS, FAULTS, PRIVATE, Run, model_folders
 from checks.records import Journal, now_ms
 from checks.web import open_session
 
@@ -29,12 +29,10 @@ _seed = click.option("--seed", type=int, required=True, help="Each recorder of a
 _seconds = click.option("--seconds", type=float, required=True)
 _out = click.option("--out", type=_folder, required=True)
 _lease = click.option("--lease-s", default=30.0, help="The coordinators' `lease_s`.")
-_split = click.option(
-    "--split/--no-split", default=True, help="Be a fleet whose proofs are split from its sums."
+_fleet = click.option(
+    "--fleet", type=click.Choice(FLEETS), default="mixed", help="Whether devices hold whole layers or parts."
 )
-_crowd = click.option(
-    "--crowd", default=0, help="Chats that come at once, now and then, so that sums are bundled."
-)
+_crowd = click.option("--crowd", default=0, help="Chats that come at once, now and then.")
 _models = click.option(
     "--model", "models", type=_existing, multiple=True, required=True, help="Once for each version."
 )
@@ -53,7 +51,9 @@ def main() -> None:
 @_out
 @click.option("--users", default=16)
 @_crowd
-@click.option("--api-key", default="", envvar="SHOAL_API_KEY", show_envvar=True)
+@click.option(
+    "--api-key", "api_keys", multiple=True, envvar="CHECK_API_KEYS", show_envvar=True, help="Of two accounts."
+)
 def clients(
     urls: tuple[str, ...],
     ca: Path | None,
@@ -62,13 +62,15 @@ def clients(
     out: Path,
     users: int,
     crowd: int,
-    api_key: str,
+    api_keys: tuple[str, ...],
 ) -> None:
     """Chat with the fronts at these URLs."""
 
     async def record(journal: Journal) -> None:
         async with open_session(ca, reuse=False) as session, open_session(ca, reuse=True) as health:
-            await Clients(session, journal, list(urls), api_key, seed).run(users, crowd, seconds, health)
+            await Clients(session, journal, list(urls), list(api_keys), seed).run(
+                users, crowd, seconds, health
+            )
 
     with Journal(out / f"clients-{seed}.log.gz") as journal:
         asyncio.run(record(journal))
@@ -82,7 +84,7 @@ def clients(
 @_out
 @_models
 @_lease
-@_split
+@_fleet
 @click.option("--honest", default=10, help="Devices, beside those that misbehave.")
 def devices(
     urls: tuple[str, ...],
@@ -92,7 +94,7 @@ def devices(
     out: Path,
     models: tuple[Path, ...],
     lease_s: float,
-    split: bool,
+    fleet: str,
     honest: int,
 ) -> None:
     """Be the cluster's whole fleet."""
@@ -101,7 +103,7 @@ def devices(
         until = now_ms() + int(seconds * 1000)
         folders, droughts = list(map(str, models)), plan_droughts(now_ms(), until)
         ca_file, debts = str(ca) if ca else None, str(debts_folder(out, seed))
-        plan = Plan("", list(urls), ca_file, scratch, debts, folders, seed, until, droughts, split)
+        plan = Plan("", list(urls), ca_file, scratch, debts, folders, seed, until, droughts, fleet)
         async with open_session(ca, reuse=True) as session:
             await Fleet(plan, out / f"devices-{seed}", journal, lease_s).run(honest, session)
 
@@ -139,11 +141,13 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
 @_seconds
 @_out
 @_lease
-@_split
+@_fleet
 @_crowd
 @click.option(
     "--calm-s", default=0.0, help="More seconds of load after those, without faults of coordinators."
 )
+@click.option("--faults", type=click.Choice(list(FAULTS)), default="all")
+@click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="For every coordinator.")
 @click.option("--no-judge", is_flag=True, help="Only record.")
 @click.option("--inside", is_flag=True, hidden=True)
 @click.pass_context
@@ -153,20 +157,23 @@ def local(
     seconds: float,
     out: Path,
     lease_s: float,
-    split: bool,
+    fleet: str,
     crowd: int,
     calm_s: float,
+    faults: str,
+    settings: tuple[str, ...],
     no_judge: bool,
     inside: bool,
 ) -> None:
     """Run three coordinators here under random faults, record, and judge."""
     if inside:
-        Run(out, seed, lease_s).play(seconds, calm_s, split, crowd)
+        Run(out, seed, lease_s, settings).play(seconds, calm_s, fleet, faults, crowd)
         return
     if out.exists():
         raise click.ClickException(f"{out} exists, and a record is never overwritten")
     options = [f"--seed={seed}", f"--seconds={seconds}", f"--out={out}", f"--lease-s={lease_s}"]
-    options += [split_option(split), f"--crowd={crowd}", f"--calm-s={calm_s}"]
+    options += [f"--fleet={fleet}", f"--faults={faults}", f"--crowd={crowd}", f"--calm-s={calm_s}"]
+    options += [f"--set={each}" for each in settings]
     if subprocess.run([*PRIVATE, *CHECKS, "local", "--inside", *options], cwd=ROOT).returncode:
         raise click.ClickException(f"the run broke off: see {out}")
     if not no_judge:

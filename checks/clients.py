@@ -3,35 +3,34 @@
 import asyncio
 import itertools
 import random
+import re
 import secrets
-from typing import Any
 
 import aiohttp
 
 from checks import exchange
-from checks.findings import BUNDLE_CHECKS
-from checks.records import Attempt, Journal, Outage, Unsought, now_ms
+from checks.prompts import WORDS, Content, Prompts
+from checks.records import Attempt, Drafts, Journal, Outage, Unsought, now_ms
 from checks.web import NETWORK_ERRORS
 
-WORDS = ("water", "light", "stone", "river", "night", "fish", "deep", "small", "green", "over", "long", "old")
-PROMPT_WORDS = 24  # So many that every prompt needs every slice of the first layer.
 PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
 SLOW_HEALTH_MS = 150
 TICK_S, STALL_MS = 0.01, 30
 RECOVERY_S = 90.0
 CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
+RUSH_GAP_S, RUSH_PROMPTS, RUSH_DEADLINE_S = 45.0, 12, 30
+METRICS_GAP_S = 3.0
 RETRIES, LAST_REVISITS = 5, 60
-
-Content = dict[str, Any]
 
 
 class Clients:
     def __init__(
-        self, session: aiohttp.ClientSession, journal: Journal, urls: list[str], key: str, seed: int
+        self, session: aiohttp.ClientSession, journal: Journal, urls: list[str], keys: list[str], seed: int
     ) -> None:
-        self._session, self._journal, self._urls, self._key = session, journal, urls, key
+        self._session, self._journal, self._urls, self._keys = session, journal, urls, keys
         self._rng = random.Random(seed)
-        # A second run on one cluster must not find its ids bound or its prompts cached.
+        self._prompts = Prompts(self._rng)
+        # A second run on one cluster must not find its ids bound.
         self._run = secrets.token_hex(4)
         self._ids = (f"{self._run}-{number}" for number in itertools.count())
         self._accepted: dict[str, Content] = {}
@@ -40,17 +39,21 @@ class Clients:
     async def run(self, users: int, crowd: int, seconds: float, health: aiohttp.ClientSession) -> None:
         until = now_ms() + int(seconds * 1000)
         watchers = [asyncio.create_task(self._watch(health, url)) for url in self._urls]
+        watchers += [asyncio.create_task(self._count_drafts(health, url)) for url in self._urls]
+        if len(self._keys) < 2:
+            self._journal.add(Unsought(["accounts"]))
         watchers.append(asyncio.create_task(self._watch_self()))
         async with asyncio.TaskGroup() as group:
             if crowd:
                 group.create_task(self._throng(crowd, until))
-            else:
-                self._journal.add(Unsought(BUNDLE_CHECKS))
+            group.create_task(self._rush(until))
             for _ in range(users):
                 group.create_task(self._use(until))
             while now_ms() < until:
                 deadline_s = self._rng.choice([3, 12])
-                group.create_task(self._ask(next(self._ids), self._short(), "probe", deadline_s=deadline_s))
+                group.create_task(
+                    self._ask(next(self._ids), self._prompts.short(), "probe", deadline_s=deadline_s)
+                )
                 await asyncio.sleep(PROBE_GAP_S)
         await asyncio.gather(*map(self._await_recovery, self._urls))
         await asyncio.gather(*(self._revisit() for _ in range(LAST_REVISITS)))
@@ -59,8 +62,9 @@ class Clients:
 
     async def _use(self, until: int) -> None:
         habits = [self._converse, self._race, self._race_contents, self._hang_up, self._hurry, self._revisit]
+        habits += [self._repeat, self._pry]
         while now_ms() < until:
-            habit = self._rng.choices(habits, [3, 2, 1, 1, 1, 3])[0]
+            habit = self._rng.choices(habits, [3, 2, 1, 1, 1, 3, 2, 1])[0]
             task = asyncio.create_task(habit())
             await asyncio.wait([task], timeout=max(0, until - now_ms()) / 1000 + 5)
             if task.done():
@@ -76,17 +80,46 @@ class Clients:
             seeded = (content | {"seed": number % CROWD_SEEDS} for number in range(chats))
             await asyncio.gather(*(self._ask(next(self._ids), each, "crowd") for each in seeded))
 
+    async def _rush(self, until: int) -> None:
+        """Long prompts come together, so that they queue at the door. Some users give up there."""
+        while now_ms() + RUSH_DEADLINE_S * 1000 < until:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(asyncio.sleep(min(RUSH_GAP_S, (until - now_ms()) / 1000)))
+                for _ in range(RUSH_PROMPTS):
+                    group.create_task(self._ask_at_length(until))
+
+    async def _ask_at_length(self, until: int) -> None:
+        request, content = next(self._ids), self._prompts.long()
+        if self._rng.random() < 0.3:
+            await self._ask(request, content, hang_up_s=self._rng.uniform(0.1, 4))
+        while now_ms() < until:
+            attempt = await self._ask(request, content, deadline_s=RUSH_DEADLINE_S)
+            if attempt.outcome == "done" or attempt.error.get("status") == 410:
+                return
+            await asyncio.sleep(self._rng.uniform(0.1, 1))
+
+    async def _repeat(self) -> None:
+        await self._insist(next(self._ids), self._prompts.repetitive())
+
+    async def _pry(self) -> None:
+        """Another account sends a long prefix that the first has just used, under the same id."""
+        request, system = next(self._ids), self._prompts.system()
+        own, prying = ({"messages": [system, self._prompts.message()], "max_tokens": 2} for _ in range(2))
+        first = await self._ask(request, own)
+        if first.outcome == "done" and len(self._keys) > 1:
+            await self._ask(request, prying, "prying", first.url)
+
     async def _converse(self) -> None:
-        content = self._content()
+        content = self._prompts.usual()
         for _ in range(self._rng.randint(1, 3)):
             attempt = await self._insist(next(self._ids), content)
             if attempt.outcome != "done":
                 return
-            turn = [{"role": "assistant", "content": attempt.text}, self._message()]
-            content = self._content() | {"messages": content["messages"] + turn}
+            turn = [{"role": "assistant", "content": attempt.text}, self._prompts.message()]
+            content = self._prompts.usual() | {"messages": content["messages"] + turn}
 
     async def _race(self) -> None:
-        request, content = next(self._ids), self._content()
+        request, content = next(self._ids), self._prompts.usual()
 
         async def later(url: str) -> None:
             await asyncio.sleep(self._rng.choice([0, 0, self._rng.uniform(0, 1.5)]))
@@ -96,16 +129,16 @@ class Clients:
 
     async def _race_contents(self) -> None:
         request = next(self._ids)
-        await asyncio.gather(*(self._ask(request, self._short(), url=url) for url in self._urls))
+        await asyncio.gather(*(self._ask(request, self._prompts.short(), url=url) for url in self._urls))
 
     async def _hang_up(self) -> None:
-        request, content = next(self._ids), self._content()
+        request, content = next(self._ids), self._prompts.usual()
         await self._ask(request, content, hang_up_s=self._rng.uniform(0.01, 1.5))
         if self._rng.random() < 0.7:
             await self._insist(request, content)
 
     async def _hurry(self) -> None:
-        request, content = next(self._ids), self._content()
+        request, content = next(self._ids), self._prompts.usual()
         await self._ask(request, content, deadline_s=self._rng.choice([0.5, 1, 2]))
         if self._rng.random() < 0.5:
             await self._insist(request, content)
@@ -114,7 +147,7 @@ class Clients:
         """An id from any earlier time, which the store may have had every chance to forget."""
         if self._accepted:
             request, content = self._rng.choice(list(self._accepted.items()))
-            changes: list[Content] = [{"max_tokens": 3}, {"seed": 1}, {"messages": [self._message()]}]
+            changes: list[Content] = [{"max_tokens": 3}, {"seed": 1}, {"messages": [self._prompts.message()]}]
             if self._rng.random() < 0.5:
                 await self._ask(request, content | self._rng.choice(changes), "revisit")
             await self._ask(request, content, "revisit")
@@ -122,11 +155,12 @@ class Clients:
     async def _await_recovery(self, url: str) -> None:
         until = now_ms() + RECOVERY_S * 1000
         while now_ms() < until:
-            if (await self._ask(next(self._ids), self._short(), "recovery", url)).outcome == "done":
+            if (await self._ask(next(self._ids), self._prompts.short(), "recovery", url)).outcome == "done":
                 break
             await asyncio.sleep(1)
-        if self._key:
-            await self._ask(next(self._ids), self._short(), "keyless", url)
+        await self._ask(next(self._ids), self._prompts.endless(), "endless", url)
+        if self._keys:
+            await self._ask(next(self._ids), self._prompts.short(), "keyless", url)
 
     async def _insist(self, request: str, content: Content) -> Attempt:
         for _ in range(RETRIES):
@@ -145,12 +179,13 @@ class Clients:
         deadline_s: float = 15,
         hang_up_s: float | None = None,
     ) -> Attempt:
-        stream = purpose == "probe" or self._rng.random() < 0.8
+        stream = purpose == "probe" or (purpose != "prying" and self._rng.random() < 0.8)
         url = url or self._rng.choice(self._urls)
-        attempt = Attempt(request, url, content, stream, deadline_s, now_ms(), purpose)
+        attempt = Attempt(request, url, content, stream, deadline_s, now_ms(), purpose, purpose == "prying")
+        key = self._keys[attempt.stranger] if self._keys and purpose != "keyless" else ""
         stalled_before_ms = self._count_stalls()
         try:
-            await exchange.send(self._session, attempt, "" if purpose == "keyless" else self._key, hang_up_s)
+            await exchange.send(self._session, attempt, key, hang_up_s)
         except asyncio.CancelledError:
             if not attempt.endings:
                 attempt.outcome, attempt.ended = "hung_up", now_ms()
@@ -158,7 +193,7 @@ class Clients:
         finally:
             attempt.stalled_ms = self._count_stalls() - stalled_before_ms
             self._journal.add(attempt)
-        if attempt.status == 200:
+        if attempt.status == 200 and not attempt.stranger:
             self._accepted.setdefault(request, content)
         return attempt
 
@@ -175,6 +210,16 @@ class Clients:
                 self._journal.add(Outage(url, began, now_ms(), failed))
             await asyncio.sleep(HEALTH_GAP_S)
 
+    async def _count_drafts(self, session: aiohttp.ClientSession, url: str) -> None:
+        while True:
+            await asyncio.sleep(METRICS_GAP_S)
+            try:
+                async with asyncio.timeout(METRICS_GAP_S), session.get(f"{url}/metrics") as response:
+                    metrics = await response.text()
+            except NETWORK_ERRORS:
+                continue
+            self._journal.add(Drafts(url, _total(metrics, "drafts"), _total(metrics, "drafts_kept")))
+
     async def _watch_self(self) -> None:
         while True:
             self._count_stalls()
@@ -187,19 +232,6 @@ class Clients:
         self._awake_at = at
         return self._stalled_ms
 
-    def _message(self) -> dict[str, str]:
-        words = " ".join(self._rng.choices(WORDS, k=PROMPT_WORDS))
-        return {"role": "user", "content": f"{secrets.token_hex(4)} {words}"}
 
-    def _content(self) -> Content:
-        content: Content = {"messages": [self._message()], "max_tokens": self._rng.randint(8, 48)}
-        options = {
-            "seed": self._rng.randrange(-(2**63), 2**63),
-            "temperature": self._rng.choice([0, 0.7, 1.5]),
-            "top_p": self._rng.choice([0.3, 0.9]),
-            "stop": [self._rng.choice(["ing ", "ee", " th"])],
-        }
-        return content | {name: value for name, value in options.items() if self._rng.random() < 0.3}
-
-    def _short(self) -> Content:
-        return {"messages": [self._message()], "max_tokens": 2}
+def _total(metrics: str, counter: str) -> int:
+    return round(sum(map(float, re.findall(rf"(?m)^shoal_{counter}_total\S* (\S+)$", metrics))))

@@ -23,7 +23,7 @@ FIRST_VALUE_AT = 2  # In a packed vector, after its width and shift.
 PAST_LEASE_S, AWAKE_S = 1.0, 8.0
 HELD_RESULTS = 4
 REPLAYS_A_FORGERY = 8  # A forgery bars it, and the first calls are probes, which earn nothing.
-FIRST_QUIT, QUIT_EVERY = 5, 200  # In results.
+FIRST_QUIT, QUIT_EVERY, SHIRK_EVERY = 5, 200, 10  # In results.
 LEAST_LIE, GROSS_LIE = b"\x01", b"\xff" * 8
 
 
@@ -180,6 +180,21 @@ class Quitter(Honest):
             self.close()
 
 
+class Shirker(Honest):
+    """Declines a call now and then, and claims its credit."""
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        if self.habits.results % SHIRK_EVERY:
+            self.transmit(frame)
+            return
+        call = RESULT.unpack_from(frame)[1]
+        self.transmit(json.dumps({"type": "decline", "call": call}).encode())
+        self.transmit(frames.pack_claim(claim), "declined")
+        self.line.on_frame(
+            json.dumps({"type": "fates", "late": [call]}).encode()
+        )  # Or the worker would claim it.
+
+
 class Creditor(Honest):
     """Keeps one result on each connection until it says goodbye, so a dispatcher that dies owes it a fate.
 
@@ -273,4 +288,4 @@ ROLES = {
     role.__name__.lower(): role
     for role in (Honest, Liar, Impostor, Bluffer, Smuggler, Framer, Replayer, Quitter, Sleeper, Lapser)
 }
-ROLES |= {"creditor": Creditor, "prover": Honest}
+ROLES |= {"creditor": Creditor, "shirker": Shirker, "prover": Honest, "gpu": Honest}

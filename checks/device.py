@@ -24,9 +24,9 @@ from shoal.worker.line import Line
 from shoal.worker.machine import Machine, Uplink
 
 SETTLE_S = 60.0
-# These hold part of a layer. Proofs are split off only if every slice has such a holder.
-SMALL_ROLES = ("prover", "framer")
-LINKS = {"prover": links.FAR, "framer": links.FRAMERS, "bluffer": links.BLUFFERS}
+SMALL_ROLES = ("prover", "framer", "gpu")  # These hold part of a layer.
+FLEETS = ("mixed", "whole", "small")
+LINKS = {"prover": links.FAR, "framer": links.FRAMERS, "bluffer": links.BLUFFERS, "gpu": links.PLAIN}
 
 
 class Plan(msgspec.Struct):
@@ -39,7 +39,7 @@ class Plan(msgspec.Struct):
     seed: int
     until: int
     droughts: list[Drought]
-    split: bool  # Whether the fleet is one in which splitting proofs from sums pays.
+    fleet: str  # One of FLEETS.
 
 
 class TappedMachine(Machine):
@@ -75,8 +75,8 @@ def counterparts(models: list[str]) -> dict[str, Path]:
 def equip(plan: Plan) -> tuple[links.Link, int]:
     """A device's link, and its budget in bytes."""
     layers = layers_of(plan.models[0])
-    link = LINKS.get(plan.role, links.THIN if plan.split else links.PLAIN)
-    if plan.role in SMALL_ROLES:
+    link = LINKS.get(plan.role, links.PLAIN if plan.fleet == "whole" else links.THIN)
+    if plan.role in SMALL_ROLES or plan.fleet == "small":
         return link, sum(info["size_bytes"] for info in layers[0]) - 1
     return link, sum(info["size_bytes"] for layer in layers for info in layer)
 

@@ -53,6 +53,7 @@ async def _receive(response: aiohttp.ClientResponse, attempt: Attempt) -> None:
             return
         if not line.endswith(b"\n"):
             return
+        attempt.queued |= line.startswith(b": waiting in line")
         if line.startswith(b"data:") and line[5:].strip() != b"[DONE]":
             _note(attempt, line[5:])
 
@@ -69,6 +70,8 @@ def _note(attempt: Attempt, data: bytes) -> None:
         return
     if event["system_fingerprint"] not in attempt.versions:
         attempt.versions.append(event["system_fingerprint"])
+    if usage := event.get("usage"):
+        attempt.cached_tokens = usage["prompt_tokens_details"]["cached_tokens"]
     choice = event["choices"][0]
     if text := choice.get("delta", choice.get("message")).get("content"):
         attempt.text += text

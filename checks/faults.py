@@ -1,57 +1,23 @@
-"""Coordinators on this machine, and what can be done to them."""
+"""Faults of whole coordinators: kills, lost disks, pauses, crashes and cuts."""
 
-import contextlib
-import os
 import random
 import shutil
 import signal
 import subprocess
-import sys
 import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-import psutil
-
 from checks import network
 from checks.conduct import owes
+from checks.coordinator import Coordinator
+from checks.harms import BOOT_MS
 from checks.network import Host
 from checks.records import Fault, Journal, now_ms
 
-SHOAL = [sys.executable, "-m", "shoal"]
-BOOT_MS = 15_000  # A restarted front may stay away this long.
 DEBT_S = 30  # For the creditor to start, and be given work.
 RECONNECT_MS = 8_000  # After a cut, TCP waits about as long again before it retransmits.
-
-
-class Coordinator:
-    def __init__(self, host: Host, folder: Path) -> None:
-        self.host, self.folder, self.url = host, folder, f"https://{host.address}:8600"
-        self.data, self.old_data = folder / "data", folder / "old-data"
-
-    def start(self, *options: str) -> None:
-        command = [*self.host.enter, *SHOAL, "coordinator", "--config", str(self.folder / "shoal.toml")]
-        with (self.folder / "log").open("ab") as log:
-            self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log, process_group=0)
-
-    def signal(self, number: int) -> None:
-        os.killpg(self._process.pid, number)
-
-    def children(self) -> list[psutil.Process]:
-        return psutil.Process(self._process.pid).children(recursive=True)
-
-    def kill(self) -> None:
-        self.signal(signal.SIGKILL)
-        self._process.wait()
-        time.sleep(0.3)  # Its children let go of their ports and files.
-
-    def copy_disk(self) -> None:
-        """As a snapshot of a running machine would."""
-        self.signal(signal.SIGSTOP)
-        time.sleep(0.1)
-        subprocess.run(["cp", "-a", "--sparse=always", self.data, self.old_data], check=True)
-        self.signal(signal.SIGCONT)
 
 
 class Saboteur:
@@ -68,8 +34,8 @@ class Saboteur:
             "kill all": partial(self._kill_all, disk="kept"),
             "kill all, one old disk": partial(self._kill_all, disk="old"),
             "pause": self._pause,
-            "crash an engine": partial(self._crash, module="shoal.engine"),
-            "crash a dispatcher": partial(self._crash, module="shoal.dispatch"),
+            "crash an engine": partial(self._crash, role="engine"),
+            "crash a dispatcher": partial(self._crash, role="dispatcher"),
             "cut from everyone": partial(self._cut, inward=True, outward=True, users=True),
             "cut from peers": partial(self._cut, inward=True, outward=True, users=False),
             "cut inward": partial(self._cut, inward=True, outward=False, users=False),
@@ -80,7 +46,7 @@ class Saboteur:
         for each in self._coordinators:
             began = now_ms()
             each.copy_disk()
-            self._journal.add(Fault(f"snapshot: {each.folder.name}", [each.url], began, now_ms() + 100))
+            self._journal.add(Fault(f"snapshot: {each.name}", [each.url], began, now_ms() + 100))
 
     def crash_a_debtor(self, debts: Path) -> None:
         """The deck's kills may all hit dispatchers that are idle and owe nothing. This one can't."""
@@ -88,8 +54,8 @@ class Saboteur:
         while time.monotonic() < until:
             for each in self._coordinators:
                 if owes(debts, each.host.address):
-                    began, what = now_ms(), f"crash a dispatcher that owes a fate: {each.folder.name}"
-                    self._crash(each, 0, "shoal.dispatch")
+                    began, what = now_ms(), f"crash a dispatcher that owes a fate: {each.name}"
+                    each.crash("dispatcher")
                     print(f"{time.strftime('%X')} {what}", flush=True)
                     self._journal.add(Fault(what, [], began, now_ms() + 1000))
                     return
@@ -103,10 +69,10 @@ class Saboteur:
         if what.endswith(("old disk", "empty disk")):
             await_store()  # Two disks lost at once are more than the store promises to survive.
         began = now_ms()
-        print(f"{time.strftime('%X')} {what}: {victim.folder.name}, {seconds:.0f} s", flush=True)
+        print(f"{time.strftime('%X')} {what}: {victim.name}, {seconds:.0f} s", flush=True)
         away = self._faults[what](victim, seconds)
         ended = now_ms() + (BOOT_MS if what.startswith("kill") else RECONNECT_MS if "cut" in what else 1000)
-        self._journal.add(Fault(f"{what}: {victim.folder.name}", [each.url for each in away], began, ended))
+        self._journal.add(Fault(f"{what}: {victim.name}", [each.url for each in away], began, ended))
         time.sleep(self._rng.uniform(2, 7))
 
     def _kill(self, victim: Coordinator, seconds: float, disk: str) -> list[Coordinator]:
@@ -137,11 +103,8 @@ class Saboteur:
         victim.signal(signal.SIGCONT)
         return [victim]
 
-    def _crash(self, victim: Coordinator, seconds: float, module: str) -> list[Coordinator]:
-        for child in victim.children():
-            with contextlib.suppress(psutil.NoSuchProcess):
-                if module in child.cmdline():
-                    child.kill()
+    def _crash(self, victim: Coordinator, seconds: float, role: str) -> list[Coordinator]:
+        victim.crash(role)
         return []
 
     def _cut(

@@ -6,11 +6,15 @@ from collections.abc import Collection
 CHECKS = {
     "exact": "a completed reply has the reference's text, digest and finish reason",
     "exact: partial": "an unfinished reply is a prefix of the reference's",
+    "exact: queued": "a reply that waited in line is the reference's",
+    "exact: shared prefix": "and one that began on cached pages",
+    "exact: drafted": "and one that repeats itself, while engines kept and rejected drafts",
     "exact: one version": "a reply names one version, which was published",
     "exact: after publishing": "each published version completed a reply",
     "ends: in time": "a request ends before its deadline, unless its front is away",
     "ends: once": "nothing follows a reply's end",
     "ends: explicit errors": "an error is a documented one, and 429 and 503 carry Retry-After",
+    "ends: too long": "a prompt that can never fit is refused, and not accepted",
     "retry: during": "an attempt that overlaps one on another front has its version and seed",
     "retry: after": "a later attempt has the same version and seed, and so the same answer",
     "retry: other content": "an id is accepted with one content only",
@@ -18,6 +22,7 @@ CHECKS = {
     "retry: answer kept": "a completed answer lasts a day, unless its front died while saving it",
     "recovers": "once the faults are over, each front completes a new request",
     "keys": "a request without a key is refused",
+    "accounts": "another account's ids and prefixes are not one's own",
     "waits": "no token comes while a needed slice has no holder",
     "waits: named": "the refusal names the slice",
     "fenced: expired": "a result sent after its term ran out is not used",
@@ -25,11 +30,13 @@ CHECKS = {
     "fenced: for good": "a lease id that has ended never comes back",
     "lies: refused": "a wrong result is neither used nor credited",
     "lies: other version": "nor is one computed with another version's weights",
-    "lies: barred": "a device that failed a check has no lease on that connection for 50 s",
+    "lies: barred": "after a wrong result or a forged claim, a connection has no lease for 50 s",
     "honest: never refused": "no right result or claim is called wrong",
     "credit: one fate": "a call has at most one fate, and only after its answer",
     "credit: distinct pieces": "no piece is issued to a device twice",
     "credit: false claims": "a forged or stolen claim is not credited",
+    "credit: declined": "nor is a claim for a call that was declined",
+    "credit: probes": "calls go unpaid as probes only for new leases, and to idle devices",
     "credit: replays": "a device whose replays were acknowledged has no more than its work",
     "credit: durable": "no reading is less than what was acknowledged before it began",
     "credit: at most once": "no reading is more than the right work that was sent before it ended",
@@ -43,10 +50,16 @@ CHECKS = {
     "split: false proofs": "so is a wrong proof without sums",
     "split: bundles": "several rows' right sums in one call are used, and never blamed",
     "split: false bundles": "a call with a wrong sum among several is called wrong",
+    "mends: files": "a coordinator's damaged model files and check keys are whole again",
+    "mends: slices": "a worker that restarts on damaged slices fetches them again",
+    "mends: hangs": "a hung role is replaced",
+    "mends: cells": "the cells follow cells_per_layer",
     "workers survive": "no worker crashes, or ends with unsettled calls",
 }
 SPLIT_CHECKS = [name for name in CHECKS if name.startswith("split")]
-BUNDLE_CHECKS = [name for name in CHECKS if name.endswith("bundles")]
+HARM_CHECKS = ["mends: files", "mends: hangs", "mends: cells"]
+# The docs say seconds. The rest is for a peer that an earlier fault has left starting.
+MENDING_MS = {"mends: files": 40_000, "mends: hangs": 20_000, "mends: cells": 60_000}
 
 
 class Findings:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import itertools
 import os
 import random
@@ -15,15 +16,17 @@ import msgspec
 
 from checks.device import Plan, sleep_until
 from checks.findings import SPLIT_CHECKS
-from checks.records import Drought, Ended, Journal, Reading, Unsought, now_ms
+from checks.harms import content_of, damage
+from checks.records import Drought, Ended, Journal, Mending, Reading, Unsought, now_ms
 from checks.web import NETWORK_ERRORS
 
 ROOT = Path(__file__).parent.parent
 DEVICE_ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 FIRST_DROUGHT_MS, DROUGHT_MS, DROUGHT_EVERY_MS = 14_000, 7_000, 100_000
 LIAR_LIFE_MS = 15_000  # A liar is soon barred, so another identity takes its place.
-PROVERS = 9
+PROVERS, GPUS = 9, 3
 CALM_END_MS = 10_000
+SPOIL_GAP_MS = 60_000
 READ_GAP_S, READ_TIMEOUT_S, PAGE = 0.4, 8.0, 10
 LAST_READ_TRIES = 30
 
@@ -43,8 +46,6 @@ class Fleet:
         self._rng = random.Random(plan.seed)
         self._running: dict[str, Process] = {}
         self._lives = itertools.count()
-        # These only make sure of claims. A draw for them would change which faults a seed deals.
-        self._drawless = {"creditor"} if plan.split else {"creditor", "quitter"}
 
     async def run(self, honest: int, session: aiohttp.ClientSession) -> None:
         for drought in self._plan.droughts:
@@ -52,18 +53,19 @@ class Fleet:
         readers = [asyncio.create_task(self._keep_reading(session, url)) for url in self._plan.urls]
         roles = ["honest"] * honest + ["replayer", "replayer", "sleeper", "lapser", "lapser", "quitter"]
         liars = ["liar", "impostor"]
-        if self._plan.split:
-            roles += ["prover"] * PROVERS + ["smuggler", "smuggler"]
+        if self._plan.fleet != "whole":
+            roles += ["prover"] * PROVERS + ["gpu"] * GPUS + ["smuggler", "smuggler"]
             liars += ["bluffer", "framer"]
         else:
             self._journal.add(Unsought(SPLIT_CHECKS))
-        roles.append("creditor")
+        roles += ["creditor", "shirker"]
         Path(self._plan.debts).mkdir()
         async with asyncio.TaskGroup() as group:
             for number, role in enumerate(roles):
                 group.create_task(self._keep_alive(f"{role}-{number}", role))
             group.create_task(self._harass(honest))
             group.create_task(self._black_out())
+            group.create_task(self._spoil_slices(honest))
             for number, at in enumerate(range(now_ms(), self._plan.until - LIAR_LIFE_MS, LIAR_LIFE_MS)):
                 await sleep_until(at)
                 for role in liars:
@@ -83,7 +85,7 @@ class Fleet:
 
     async def _live(self, name: str, role: str, until: int) -> None:
         folder = str(Path(self._plan.folder, name))
-        seed = self._plan.seed if role in self._drawless else self._rng.getrandbits(32)
+        seed = random.Random(f"{self._plan.seed} {name}").getrandbits(32)  # Whatever others there are.
         plan = msgspec.structs.replace(self._plan, role=role, folder=folder, seed=seed, until=until)
         with Journal(self._out / f"{next(self._lives):03}-{name}.life.gz") as journal:
             # In a group of its own, a frozen device is safe from the hang-up when its shell exits.
@@ -119,6 +121,35 @@ class Fleet:
                 await _freeze([victim], pause_s)
             elif victim:
                 _signal([victim], signal.SIGKILL)
+
+    async def _spoil_slices(self, honest: int) -> None:
+        """One device goes on with damaged files. Another restarts on them, and must fetch them again."""
+        rng = random.Random(f"{self._plan.seed} slices")
+        while True:
+            spared, killed = f"honest-{rng.randrange(honest // 2)}", f"honest-{honest - 1}"
+            while not (self._slices_of(killed) and killed in self._running) and now_ms() < self._plan.until:
+                await asyncio.sleep(1)
+            began, victim = now_ms(), self._running.get(killed)
+            if victim is None:
+                return
+            _signal([victim], signal.SIGKILL)
+            for path in self._slices_of(spared) + self._slices_of(killed):
+                with contextlib.suppress(FileNotFoundError):
+                    damage(path, rng)
+            while not (mended := self._has_whole_slices(killed)) and now_ms() < self._plan.until:
+                await asyncio.sleep(0.5)
+            self._journal.add(Mending("mends: slices", killed, began, now_ms() if mended else None))
+            if now_ms() + 2 * SPOIL_GAP_MS > self._plan.until:
+                return
+            await sleep_until(now_ms() + SPOIL_GAP_MS)
+
+    def _slices_of(self, name: str) -> list[Path]:
+        return sorted(Path(self._plan.folder, name, "slices").glob("*.slice"))
+
+    def _has_whole_slices(self, name: str) -> bool:
+        paths = self._slices_of(name)
+        hashes = [hashlib.sha256(content_of(path) or b"").hexdigest() for path in paths]
+        return bool(paths) and hashes == [path.stem for path in paths]
 
     async def _black_out(self) -> None:
         """All devices miss a term at once, so their stale answers are the only ones that there are."""

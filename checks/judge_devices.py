@@ -16,6 +16,7 @@ PROBES = ("probes", "claims_probes")
 LIES = {"flipped": "lies: refused", "other_version": "lies: other version"}
 BARRED_MS = 50_000
 ROUNDING_MS = 20
+FIRST_PROBES, IDLE_MS = 3, 400
 
 
 @dataclass
@@ -26,6 +27,7 @@ class Account:
     worked: dict[Interval, int] = field(default_factory=dict)
     acknowledged: dict[Interval, int] = field(default_factory=dict)
     probes: dict[Interval, int] = field(default_factory=dict)  # Acknowledged, and earning nothing.
+    probes_due: int = 0  # The most that the docs let a dispatcher send it.
     replayed: bool = False
     killed: bool = False
 
@@ -51,7 +53,7 @@ class Conversation:
         self._listed: set[int] = set()
         self._expired: set[int] = set()
         self._withdrawn: set[int] = set()
-        self._barred_until = 0
+        self._barred_until = self._called_at = 0
         self._calls: dict[int, Called] = {}
         self._results: dict[int, Sent] = {}
         self._claims: dict[int, Sent] = {}
@@ -65,6 +67,8 @@ class Conversation:
             case records.Welcomed():
                 self._term_ms = event.lease_s * 1000 + ROUNDING_MS
                 self._surely_over_at = event.at + self._term_ms
+                self._account.probes_due += FIRST_PROBES
+                self._called_at = event.at
             case records.Beat():
                 self._unanswered_beats += 1
             case records.Renewed():
@@ -75,6 +79,8 @@ class Conversation:
             case records.Called():
                 self._calls[event.call] = event
                 self._account.issued.append(event.interval)
+                self._account.probes_due += (event.at - self._called_at) // IDLE_MS
+                self._called_at = event.at
             case records.Answered() if event.trick != "repeated":
                 self._on_answer(event)
             case records.Claimed():
@@ -92,6 +98,7 @@ class Conversation:
         self._out.expect("fenced: for good", not leases & self._withdrawn, self._name, event)
         if event.at < self._barred_until:
             self._out.expect("lies: barred", not leases, self._name, event)
+        self._account.probes_due += len(leases - self._listed)
         self._withdrawn |= self._listed - leases
         self._listed = leases
 
@@ -117,8 +124,11 @@ class Conversation:
             if sent:
                 self._on_fate(sent, event, evidence)
         if event.fate == "wrong":
-            self._out.expect("lies: barred", not self._listed, self._name, event)
-            self._barred_until = self._barred_until or event.at + BARRED_MS
+            self._expect_bar(event)
+
+    def _expect_bar(self, event: records.Told) -> None:
+        self._out.expect("lies: barred", not self._listed, self._name, event)
+        self._barred_until = self._barred_until or event.at + BARRED_MS
 
     def _on_fate(self, sent: Sent, event: records.Told, evidence: tuple[object, ...]) -> None:
         credited, account, expect = event.fate in CREDITED, self._account, self._out.expect
@@ -129,6 +139,10 @@ class Conversation:
             expect(LIES[sent.trick], not accepted, *evidence)
         elif sent.trick in ("forged", "stolen"):
             expect("credit: false claims", not accepted, *evidence)
+            if event.fate == "claims_refused":
+                self._expect_bar(event)
+        elif sent.trick == "declined":
+            expect("credit: declined", not credited, *evidence)
         else:
             expect("honest: never refused", event.fate not in ("wrong", "claims_refused"), *evidence)
             if credited:
@@ -157,6 +171,9 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
         for one, following in itertools.pairwise(sorted(account.issued)):
             apart = one[0] != following[0] or one[1] + one[2] <= following[1]
             out.expect("credit: distinct pieces", apart, device, one, following)
+        if account.probes:
+            few = len(account.probes) <= account.probes_due
+            out.expect("credit: probes", few, device, len(account.probes), "of at most", account.probes_due)
         _judge_readings(device, account, record.readings, skew_ms, out)
     for url in {each.url for each in record.readings} | {each.url for each in record.attempts}:
         if not any(each.final and each.url == url for each in record.readings):

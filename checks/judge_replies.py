@@ -12,7 +12,9 @@ from checks.records import Attempt, Drought, Record
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 PROBE_SLACK_MS = 2000
 SAVING_MS = 30_000  # An answer that is unsaved for longer is not excused, although its front tries on.
+PAGE_TOKENS = 64  # Prompts that are not alike still share the few tokens of the chat template.
 ERRORS = {
+    400: {"context_length_exceeded"},
     401: {"invalid_api_key"},
     409: {"id_reused"},
     410: {"version_gone"},
@@ -40,9 +42,12 @@ def judge_replies(
     record: Record, reference: Reference, versions: set[str], skew_ms: int, out: Findings
 ) -> None:
     by_id = defaultdict(list)
+    queued = {each.id for each in record.attempts if each.queued}
+    drafted = any(0 < each.kept < each.sent for each in record.drafts)
     for attempt in record.attempts:
-        by_id[attempt.id].append(attempt)
-        _judge_text(attempt, reference, versions, out)
+        by_id[attempt.stranger, attempt.id].append(attempt)
+        _judge_text(attempt, reference, versions, _paths(attempt, queued, drafted), out)
+        _judge_account(attempt, out)
         _judge_ending(attempt, record, out)
     for attempts in by_id.values():
         _judge_retries(attempts, out)
@@ -58,7 +63,25 @@ def judge_replies(
             _judge_drought(attempts, drought, skew_ms, out)
 
 
-def _judge_text(attempt: Attempt, reference: Reference, versions: set[str], out: Findings) -> None:
+def _paths(attempt: Attempt, queued: set[str], drafted: bool) -> list[str]:
+    """The checks that a completed reply counts for. Each is idle unless some reply took its path."""
+    taken = {
+        "exact": True,
+        "exact: queued": attempt.id in queued,
+        "exact: shared prefix": attempt.cached_tokens >= PAGE_TOKENS,
+        "exact: drafted": drafted and "logit_bias" in attempt.content,
+    }
+    return [check for check, is_taken in taken.items() if is_taken]
+
+
+def _judge_account(attempt: Attempt, out: Findings) -> None:
+    if attempt.stranger and (attempt.outcome == "done" or attempt.status == 409):
+        out.expect("accounts", attempt.status == 200 and attempt.cached_tokens < PAGE_TOKENS, attempt)
+
+
+def _judge_text(
+    attempt: Attempt, reference: Reference, versions: set[str], checks: list[str], out: Findings
+) -> None:
     if not attempt.versions:
         return
     known = len(attempt.versions) == 1 and attempt.versions[0] in versions
@@ -67,7 +90,8 @@ def _judge_text(attempt: Attempt, reference: Reference, versions: set[str], out:
     if attempt.outcome == "done":
         got = Answer(attempt.text, attempt.digest, attempt.finish_reason)
         seeded = attempt.content.get("seed", attempt.seed) == attempt.seed
-        out.expect("exact", got == right and seeded, attempt, right)
+        for check in checks:
+            out.expect(check, got == right and seeded, attempt, right)
     elif attempt.text:
         out.expect("exact: partial", right and right.text.startswith(attempt.text), attempt, right)
 
@@ -80,11 +104,14 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
         known = attempt.error.get("code") in ERRORS.get(status, ()) and attempt.status in (200, status)
         advised = attempt.retry_after or attempt.status not in (429, 503)
         keyed = (status == 401) <= (attempt.purpose == "keyless")
-        out.expect("ends: explicit errors", known and advised and keyed, attempt)
+        deserved = (status == 400) <= (attempt.purpose == "endless")
+        out.expect("ends: explicit errors", known and advised and keyed and deserved, attempt)
     if attempt.error.get("code") == "slice_uncovered":
         out.expect("waits: named", re.search(r"layer \d+, experts \d+", attempt.error["message"]), attempt)
     if attempt.purpose == "keyless":
         out.expect("keys", attempt.status == 401, attempt)
+    if attempt.purpose == "endless":
+        out.expect("ends: too long", attempt.status == 400, attempt.url, attempt.status, attempt.error)
     if not _front_was_away(attempt, record):
         in_time = (
             attempt.ended - attempt.stalled_ms <= attempt.sent + attempt.deadline_s * 1000 + DEADLINE_SLACK_MS

@@ -1,8 +1,8 @@
-"""The devices' uplinks, by which dispatchers decide whether to split proofs from sums."""
+"""The devices' uplinks, by which dispatchers decide whom to ask for sums, and whom for proofs."""
 
 from typing import NamedTuple
 
-THIN_BYTES_PER_S = 70_000  # About 2 ms for a toy's proof. Splitting starts at 3 ms a row.
+THIN_BYTES_PER_S = 70_000  # About 2 ms for a toy's proof.
 
 
 class Link(NamedTuple):

@@ -1,16 +1,21 @@
 """A whole run on one machine: three coordinators and the load, each on a network host of its own."""
 
+import itertools
 import os
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from checks import network
-from checks.faults import SHOAL, Coordinator, Saboteur
+from checks.coordinator import SHOAL, Coordinator
+from checks.faults import Saboteur
+from checks.findings import HARM_CHECKS
 from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT, debts_folder
+from checks.harms import Harms
 from checks.network import Host
-from checks.records import Journal
+from checks.records import Journal, Unsought
 
 CHECKS = [sys.executable, "-m", "checks"]
 # When the first process of these namespaces ends, the kernel ends all the others.
@@ -19,39 +24,36 @@ TOY = ["--layers", "3", "--experts", "32", "--experts-per-slice", "8"]
 START_S, STORE_S = 120, 90
 DEVICES_OUTLAST_S = 15
 SHORTEST_FAULT_S = 2
+FAULTS = {"all": ("harm", "node", "node"), "nodes": ("node",), "harms": ("harm",)}  # Dealt by turns.
 
 
 def model_folders(out: Path) -> list[Path]:
     return [out / "models" / name for name in ("first", "second")]
 
 
-def split_option(split: bool) -> str:
-    return "--split" if split else "--no-split"
-
-
 class Run:
-    def __init__(self, out: Path, seed: int, lease_s: float) -> None:
-        self._out, self._seed, self._lease_s = out, seed, lease_s
+    def __init__(self, out: Path, seed: int, lease_s: float, settings: Sequence[str]) -> None:
+        self._out, self._seed, self._lease_s, self._settings = out, seed, lease_s, settings
         self._site, self._models = out / "site", model_folders(out)
         network.start_router()
         self._coordinators = [Coordinator(Host(index), self._site / f"c{index}") for index in range(3)]
         self._urls = [each.url for each in self._coordinators]
         self._load = Host(9)
 
-    def play(self, seconds: float, calm_s: float, split: bool, crowd: int) -> None:
+    def play(self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int) -> None:
         self._found_cluster()
         common = [*self._urls, "--seed", str(self._seed), "--out", str(self._out / "record")]
         models = [f"--model={model}" for model in self._models]
         lasting = [f"--seconds={seconds + calm_s + DEVICES_OUTLAST_S}", f"--lease-s={self._lease_s}"]
         recorders = [
-            self._on_load_host([*CHECKS, "devices", *common, *models, *lasting, split_option(split)]),
+            self._on_load_host([*CHECKS, "devices", *common, *models, *lasting, f"--fleet={fleet}"]),
             self._on_load_host(
                 [*CHECKS, "clients", *common, f"--seconds={seconds + calm_s}", f"--crowd={crowd}"]
             ),
         ]
         blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
         with Journal(self._out / "record" / "faults.log.gz") as journal:
-            self._sabotage(journal, time.monotonic() + blackout_in_s - 8)
+            self._sabotage(journal, FAULTS[faults], time.monotonic() + blackout_in_s - 8)
         if any(recorder.wait() for recorder in recorders):
             raise RuntimeError("a recorder failed")
 
@@ -59,7 +61,7 @@ class Run:
         for number, model in enumerate(self._models):
             _run([*SHOAL, "model", "toy", str(model), *TOY, "--seed", str(2 * self._seed + number)])
         settings = ['dir="data"', "cores=2", "store_cache_gb=0.25"]
-        settings += [f"lease_s={self._lease_s}", f"away_s={self._lease_s}"]
+        settings += [f"lease_s={self._lease_s}", f"away_s={self._lease_s}", *self._settings]
         hosts = [each.host.address for each in self._coordinators]
         _run([*SHOAL, "init", str(self._site), *hosts, *(f"--set={each}" for each in settings)])
         os.environ["SHOAL_URL"], os.environ["SHOAL_CA"] = self._urls[0], str(self._site / "ca.pem")
@@ -72,24 +74,31 @@ class Run:
                 raise RuntimeError(f"the cluster did not start: see the logs in {self._site}")
         _run([*SHOAL, "model", "publish", str(self._models[0])])
         unlimited = ["--chats", "0", "--requests-per-minute", "0"]
-        os.environ["SHOAL_API_KEY"] = _run([*SHOAL, "keys", "create", "check", *unlimited]).strip()
+        keys = [_run([*SHOAL, "keys", "create", name, *unlimited]).strip() for name in ("check", "stranger")]
+        os.environ["CHECK_API_KEYS"] = " ".join(keys)
 
-    def _sabotage(self, journal: Journal, until: float) -> None:
+    def _sabotage(self, journal: Journal, turns: Sequence[str], until: float) -> None:
         began = time.monotonic()
         self._await_store()
         saboteur = Saboteur(self._coordinators, self._load, journal, self._seed)
+        harms = Harms(self._coordinators, self._models, journal, self._seed, self._await_store)
+        if "harm" not in turns:
+            journal.add(Unsought(HARM_CHECKS))
         saboteur.snapshot_disks()
         saboteur.crash_a_debtor(debts_folder(self._out / "record", self._seed))
         time.sleep(max(0, began + (FIRST_DROUGHT_MS + DROUGHT_MS / 2) / 1000 - time.monotonic()))
-        publisher = None
+        publisher, kinds = None, itertools.cycle(turns)
         while (left_s := until - time.monotonic()) > SHORTEST_FAULT_S:
             if not publisher and left_s < (until - began) * 0.6:
                 publisher = self._on_load_host([*CHECKS, "publish", str(self._models[1]), *self._urls])
-            saboteur.strike(left_s, self._await_store)
+            if next(kinds) == "harm":
+                harms.strike()
+            else:
+                saboteur.strike(left_s, self._await_store)
 
     def _await_store(self) -> None:
         for each in self._coordinators:
-            config = f"--config={each.folder / 'shoal.toml'}"
+            config = f"--config={each.config}"
             _run([*each.host.enter, *SHOAL, "store", "status", config, f"--wait={STORE_S}"])
 
     def _on_load_host(self, command: list[str]) -> subprocess.Popen[bytes]:

@@ -28,11 +28,14 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     deadline_s: float
     sent: int
     purpose: str = "chat"
+    stranger: bool = False  # It has a second account's key.
     outcome: Outcome = "unreachable"
     ended: int = 0
     stalled_ms: int = 0  # For how long the recorder itself did not run meanwhile.
     status: int = 0  # Of the HTTP response.
+    queued: bool = False  # It was told that it waits in line.
     first_token: int = 0
+    cached_tokens: int = 0  # Only a whole reply says.
     text: str = ""
     versions: list[str] = []
     seed: int | None = None
@@ -61,6 +64,23 @@ class Fault(msgspec.Struct, tag=True):
     fronts: list[str]
     began: int
     ended: int
+
+
+class Mending(msgspec.Struct, tag=True):
+    """Something was harmed, and watched until it was right again."""
+
+    check: str
+    what: str
+    began: int
+    ended: int | None
+
+
+class Drafts(msgspec.Struct, tag=True):
+    """A coordinator's /metrics: how many guesses its engines have sent, and kept, since they started."""
+
+    url: str
+    sent: int
+    kept: int
 
 
 class Reading(msgspec.Struct, tag=True):
@@ -159,7 +179,7 @@ class Told(Event):
 DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
-Entry = Attempt | Outage | Fault | Reading | Drought | Unsought
+Entry = Attempt | Outage | Fault | Mending | Drafts | Reading | Drought | Unsought
 
 
 def encode_line(entry: msgspec.Struct) -> bytes:
@@ -196,6 +216,8 @@ class Record(msgspec.Struct):
     droughts: list[list[Drought]] = []  # By recorder.
     lives: list[list[DeviceEvent]] = []
     unsought: list[str] = []
+    mendings: list[Mending] = []
+    drafts: list[Drafts] = []
 
 
 def load(folder: Path) -> Record:
@@ -205,6 +227,8 @@ def load(folder: Path) -> Record:
         record.attempts += [each for each in entries if isinstance(each, Attempt)]
         record.outages += [each for each in entries if isinstance(each, Outage)]
         record.faults += [each for each in entries if isinstance(each, Fault)]
+        record.mendings += [each for each in entries if isinstance(each, Mending)]
+        record.drafts += [each for each in entries if isinstance(each, Drafts)]
         record.readings += [each for each in entries if isinstance(each, Reading)]
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         if path.name.startswith("fleet"):

@@ -2,13 +2,14 @@
 
 import hashlib
 import json
+import math
 import subprocess
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from checks.findings import CHECKS, Findings
+from checks.findings import CHECKS, MENDING_MS, Findings
 from checks.judge_devices import judge_devices
 from checks.judge_replies import Answer, Question, Reference, judge_replies, question
 from checks.judge_splits import judge_splits
@@ -51,6 +52,9 @@ def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
     judge_replies(record, truth[1], truth[0], skew_ms, findings)
     judge_devices(record, skew_ms, findings)
     judge_splits(record, skew_ms, findings)
+    for each in record.mendings:
+        in_time = each.ended is not None and each.ended - each.began <= MENDING_MS.get(each.check, math.inf)
+        findings.expect(each.check, in_time, each)
     return findings
 
 

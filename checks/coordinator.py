@@ -1,0 +1,90 @@
+"""A coordinator on this machine, as its operator sees it: a process tree, a folder and a URL."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import ssl
+import subprocess
+import sys
+import time
+import urllib.request
+from http.client import HTTPException
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from checks.network import Host
+
+SHOAL = [sys.executable, "-m", "shoal"]
+# By a word in each one's command. A module that stands in for the engine has "drafts" in its name.
+ROLES = {
+    "engine": r"-m shoal\.(engine|\S*drafts) ",
+    "dispatcher": r"-m shoal\.dispatch ",
+    "front": r"-m shoal\.front ",
+    "steward": r"-m shoal\.cluster\.steward ",
+    "origin": r"-m shoal\.cluster\.origin ",
+    "store": r"-m shoal\.cluster\.store_role ",
+    "mongod": r"^\S*mongod ",
+}
+STATUS_S, STOP_S = 2, 120
+
+
+class Coordinator:
+    def __init__(self, host: Host, folder: Path) -> None:
+        self.host, self.folder, self.url = host, folder, f"https://{host.address}:8600"
+        self.name, self.config = folder.name, folder / "shoal.toml"
+        self.data, self.old_data = folder / "data", folder / "old-data"
+
+    def start(self, *options: str) -> None:
+        command = [*self.host.enter, *SHOAL, "coordinator", "--config", str(self.config)]
+        with (self.folder / "log").open("ab") as log:
+            self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log, process_group=0)
+
+    def signal(self, number: int) -> None:
+        os.killpg(self._process.pid, number)
+
+    def processes(self, role: str) -> list[psutil.Process]:
+        found = []
+        for child in psutil.Process(self._process.pid).children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                found += [child] * bool(re.search(ROLES[role], " ".join(child.cmdline())))
+        return found
+
+    def crash(self, role: str) -> None:
+        for process in self.processes(role):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+
+    def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        self._process.wait()
+        time.sleep(0.3)  # Its children let go of their ports and files.
+
+    def stop(self) -> None:
+        self._process.terminate()
+        self._process.wait(STOP_S)
+
+    def copy_disk(self) -> None:
+        """As a snapshot of a running machine would."""
+        self.signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        subprocess.run(["cp", "-a", "--sparse=always", self.data, self.old_data], check=True)
+        self.signal(signal.SIGCONT)
+
+    def set(self, setting: str, value: int) -> None:
+        others = re.sub(rf"(?m)^{setting} = .*\n", "", self.config.read_text())
+        draft = self.config.with_suffix(".new")
+        draft.write_text(f"{setting} = {value}\n{others}")
+        draft.replace(self.config)
+
+    def status(self) -> dict[str, Any]:
+        """Empty if it gives none."""
+        context = ssl.create_default_context(cafile=self.folder / "ca.pem")
+        try:
+            with urllib.request.urlopen(f"{self.url}/v1/status", timeout=STATUS_S, context=context) as reply:
+                return dict(json.load(reply))
+        except (OSError, HTTPException):
+            return {}

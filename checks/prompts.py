@@ -1,0 +1,55 @@
+"""What the clients ask."""
+
+import random
+import secrets
+from typing import Any
+
+WORDS = ("water", "light", "stone", "river", "night", "fish", "deep", "small", "green", "over", "long", "old")
+PROMPT_WORDS = 24  # So many that every prompt needs every slice of the first layer.
+SYSTEM_PROMPTS, SYSTEM_WORDS = 3, (80, 200)
+LONG_WORDS = 520, 900  # A word is a token at least, and prompts of over 512 have their own queue.
+ENDLESS_WORDS = 20_000  # More than a toy's context.
+LETTERS = range(ord("a"), ord("z") + 1)  # Tokens of any toy.
+
+Content = dict[str, Any]
+
+
+class Prompts:
+    def __init__(self, rng: random.Random) -> None:
+        self._rng = rng
+        self._systems = [self.system() for _ in range(SYSTEM_PROMPTS)]
+
+    def message(self, words: int = PROMPT_WORDS) -> dict[str, str]:
+        """A second run on one cluster must not find its prompts cached."""
+        text = " ".join(self._rng.choices(WORDS, k=words))
+        return {"role": "user", "content": f"{secrets.token_hex(4)} {text}"}
+
+    def system(self) -> dict[str, str]:
+        return self.message(self._rng.randint(*SYSTEM_WORDS)) | {"role": "system"}
+
+    def usual(self) -> Content:
+        shared = [self._rng.choice(self._systems)] * (self._rng.random() < 0.3)
+        content: Content = {"messages": [*shared, self.message()], "max_tokens": self._rng.randint(8, 48)}
+        options = {
+            "seed": self._rng.randrange(-(2**63), 2**63),
+            "temperature": self._rng.choice([0, 0.7, 1.5]),
+            "top_p": self._rng.choice([0.3, 0.9]),
+            "stop": [self._rng.choice(["ing ", "ee", " th"])],
+            "frequency_penalty": 0.5,
+        }
+        return content | {name: value for name, value in options.items() if self._rng.random() < 0.3}
+
+    def short(self) -> Content:
+        return {"messages": [self.message()], "max_tokens": 2}
+
+    def long(self) -> Content:
+        return self.usual() | {"messages": [self.message(self._rng.randint(*LONG_WORDS))]}
+
+    def endless(self) -> Content:
+        return {"messages": [self.message(ENDLESS_WORDS)], "max_tokens": 2}
+
+    def repetitive(self) -> Content:
+        """Its reply has only two tokens, so a drafter that looks back is often right, and often wrong."""
+        often, seldom = self._rng.sample(LETTERS, 2)
+        bias = {str(often): 100, str(seldom): 98}
+        return {"messages": [self.message()], "max_tokens": 48, "logit_bias": bias, "temperature": 1.5}
