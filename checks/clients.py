@@ -18,7 +18,8 @@ SLOW_HEALTH_MS = 150
 TICK_S, STALL_MS = 0.01, 30
 RECOVERY_S = 90.0
 CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
-RUSH_GAP_S, RUSH_PROMPTS, RUSH_DEADLINE_S = 45.0, 12, 30
+FIRST_RUSH_S, RUSH_GAP_S = 15.0, 50.0  # Every other one meets a drought, so a quick fleet has a queue too.
+RUSH_PROMPTS, RUSH_DEADLINE_S = 12, 30
 METRICS_GAP_S = 3.0
 RETRIES, LAST_REVISITS = 5, 60
 
@@ -82,6 +83,7 @@ class Clients:
 
     async def _rush(self, until: int) -> None:
         """Long prompts come together, so that they queue at the door. Some users give up there."""
+        await asyncio.sleep(FIRST_RUSH_S)
         while now_ms() + RUSH_DEADLINE_S * 1000 < until:
             async with asyncio.TaskGroup() as group:
                 group.create_task(asyncio.sleep(min(RUSH_GAP_S, (until - now_ms()) / 1000)))

@@ -20,6 +20,7 @@ from checks.findings import MENDING_MS
 from checks.records import Fault, Journal, Mending, now_ms
 
 BOOT_MS = 15_000  # A restarted front may stay away this long.
+ROLLING_S = 60  # About what it takes to restart all three in turn.
 HUNG_AT_ONCE = 3
 READERS = ("engine", "dispatcher", "front", "origin")
 DAMAGE_BYTES = 4096
@@ -74,9 +75,10 @@ class Harms:
         self._layers = len(json.loads(manifests[0])["layers"])
         self._deck: list[Callable[[], None]] = []
         self._roles: list[str] = []
-        self._cells_per_layer = 1
+        self._cells_per_layer, self._left_s = 1, 0.0
 
-    def strike(self) -> None:
+    def strike(self, left_s: float) -> None:
+        self._left_s = left_s
         kinds = [self._damage_files, self._hang_roles, self._change_cells]
         self._deck = self._deck or self._rng.sample(kinds, len(kinds))
         self._deck.pop()()
@@ -136,16 +138,16 @@ class Harms:
     def _change_cells(self) -> None:
         """Raises and lowers it by turns. It takes effect by a rolling restart, or when stewards crash."""
         self._cells_per_layer = self._rng.choice([2, 3]) if self._cells_per_layer == 1 else 1
-        rolling = self._rng.random() < 0.5
+        rolling = self._rng.random() < 0.5 and self._left_s > ROLLING_S
         how = "restart each in turn" if rolling else "crash the stewards"
         what = _announce(f"set cells_per_layer to {self._cells_per_layer}, and {how}")
         for each in self._coordinators:
             each.set("cells_per_layer", self._cells_per_layer)
         for each in self._coordinators:
-            began = now_ms()
             if rolling:
                 self._await_store()
-                began = now_ms()
+            began = now_ms()
+            if rolling:
                 each.stop()
                 each.start()
             else:

@@ -92,7 +92,7 @@ class Run:
             if not publisher and left_s < (until - began) * 0.6:
                 publisher = self._on_load_host([*CHECKS, "publish", str(self._models[1]), *self._urls])
             if next(kinds) == "harm":
-                harms.strike()
+                harms.strike(left_s)
             else:
                 saboteur.strike(left_s, self._await_store)
 

@@ -6,9 +6,9 @@ A doctor offers `pick` every item that it could change, and the judge must notic
 from msgspec.structs import replace
 
 from checks import records
-from checks.findings import Findings
+from checks.findings import HARM_CHECKS, MENDING_MS, Findings
 from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation, orphaned
-from checks.judge_replies import DEADLINE_SLACK_MS, PROBE_SLACK_MS
+from checks.judge_replies import DEADLINE_SLACK_MS, PAGE_TOKENS, PROBE_SLACK_MS
 from checks.judge_splits import halves
 from checks.records import Answered, Claimed, Leased, Told
 from checks.work import PROOFS, SUMS
@@ -16,6 +16,7 @@ from checks.work import PROOFS, SUMS
 
 def doctored(record, doctor, pick):
     lists = {"attempts": list(record.attempts), "readings": list(record.readings)}
+    lists["mendings"] = list(record.mendings)
     copy = replace(record, lives=[list(life) for life in record.lives], **lists)
     doctor(copy, pick)
     return copy
@@ -251,8 +252,48 @@ def prove_late(record, pick):
             life[life.index(half.answer)] = replace(half.answer, at=summed.told.at + 1)
 
 
+def spoil_queued(record, pick):
+    queued = {each.id for each in record.attempts if each.queued}
+    change_attempt(lambda each: done(each) and each.id in queued, digest="0" * 64)(record, pick)
+
+
+def call_all_probes(record, pick):
+    """No call is paid for, and each is said to have been a probe."""
+    record.lives = [
+        [replace(each, fate="probes") if of(Told, fate="used")(each) else each for each in life]
+        for life in record.lives
+    ]
+
+
+def mend_late(check, after_ms):
+    def doctor(record, pick):
+        mending = pick([each for each in record.mendings if each.check == check])
+        record.mendings.append(replace(mending, ended=after_ms and mending.began + after_ms))
+
+    return doctor
+
+
+def prying(attempt):
+    return attempt.stranger and done(attempt)
+
+
 DOCTORS = [
     ("exact", change_attempt(done, text="?")),
+    ("exact: queued", spoil_queued),
+    ("exact: shared prefix", change_attempt(lambda each: each.cached_tokens >= PAGE_TOKENS, text="?")),
+    ("exact: drafted", change_attempt(lambda each: done(each) and "logit_bias" in each.content, text="?")),
+    ("ends: too long", change_attempt(lambda each: each.purpose == "endless", status=200)),
+    ("ends: explicit errors", change_attempt(lambda each: each.purpose == "endless", purpose="chat")),
+    ("accounts", change_attempt(prying, cached_tokens=PAGE_TOKENS)),
+    ("accounts", change_attempt(prying, status=409, outcome="error")),
+    ("credit: declined", retell(lambda sent: sent.trick == "declined", "claims_credited")),
+    ("credit: probes", call_all_probes),
+    ("mends: slices", mend_late("mends: slices", None)),
+    *(
+        (check, mend_late(check, after_ms))
+        for check in HARM_CHECKS
+        for after_ms in (None, MENDING_MS[check] + 1)
+    ),
     ("exact", change_attempt(done, digest="0" * 64)),
     ("exact: partial", change_attempt(lambda each: each.text and not done(each), text="?")),
     ("exact: one version", change_attempt(done, versions=["one", "another"])),
@@ -304,8 +345,6 @@ DOCTORS = [
     ("credit: final", misread(lambda pieces: pieces + 1, last_readings)),
     ("credit: final", drop_readings),
     ("workers survive", crash),
-]
-SPLIT_DOCTORS = [
     ("split: sums alone", retell_half(SUMS, lie=False, fate="wrong")),
     ("split: proved first", prove_late),
     ("split: false sums", retell_half(SUMS, lie=True, fate="used")),

@@ -8,12 +8,13 @@ from pathlib import Path
 
 from checks import records, verdict
 from checks.local import model_folders
-from tests.checks.doctoring import DOCTORS, SPLIT_DOCTORS, doctored
+from tests.checks.doctoring import DOCTORS, doctored
 
 
 def unnoticed(record, truth, picks) -> Iterator[str]:
-    split = "split: sums alone" not in record.unsought
-    for number, (check, doctor) in enumerate(DOCTORS + SPLIT_DOCTORS * split):
+    for number, (check, doctor) in enumerate(DOCTORS):
+        if check in record.unsought:
+            continue
         for turn, pick in enumerate(picks):
             if check not in verdict.judge(doctored(record, doctor, pick), truth).broken:
                 yield f"{check} (doctor {number}, choice {turn})"

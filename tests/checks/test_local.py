@@ -4,19 +4,22 @@ from operator import itemgetter
 import pytest
 
 from checks import records, verdict
-from checks.findings import BUNDLE_CHECKS, CHECKS, SPLIT_CHECKS
+from checks.findings import CHECKS, HARM_CHECKS, SPLIT_CHECKS
 from checks.fleet import ROOT
 from checks.local import CHECKS as COMMAND
 from checks.local import model_folders
-from tests.checks.doctoring import DOCTORS, SPLIT_DOCTORS, doctored, hang_up_instead
+from tests.checks.doctoring import DOCTORS, doctored, hang_up_instead
 from tests.checks.sweep import unnoticed
 
 
 @pytest.mark.cluster
 @pytest.mark.parametrize(
     ("fleet", "unsought"),
-    [(["--no-split"], SPLIT_CHECKS), (["--split", "--calm-s=40"], BUNDLE_CHECKS)],
-    ids=["whole", "split"],
+    [
+        (["--fleet=whole", "--faults=harms", "--calm-s=40"], SPLIT_CHECKS),
+        (["--fleet=mixed", "--faults=nodes", "--calm-s=40"], HARM_CHECKS),
+    ],
+    ids=["harms", "nodes"],
 )
 def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp_path, fleet, unsought):
     out = tmp_path / "run"
@@ -33,7 +36,7 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
 
 
 def test_every_check_has_a_doctored_record():
-    assert {check for check, _ in DOCTORS + SPLIT_DOCTORS} == set(CHECKS)
+    assert {check for check, _ in DOCTORS} == set(CHECKS)
 
 
 def test_an_empty_record_fails():
