@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from checks.findings import HARM_CHECKS
 from checks.work import BOTH
 
 Outcome = Literal["done", "error", "hung_up", "unreachable", "broken", "silent", "overdue"]
@@ -233,6 +234,8 @@ def load(folder: Path) -> Record:
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
+    if not record.faults:  # They came from outside, so nobody watched what they harmed.
+        record.unsought += HARM_CHECKS
     lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]
     record.lives = [life for life in lives if isinstance(life[0], Started)]
     record.attempts.sort(key=lambda attempt: attempt.sent)
