@@ -20,6 +20,7 @@ RECOVERY_S = 90.0
 CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
 FIRST_RUSH_S, RUSH_GAP_S = 15.0, 50.0  # Every other one meets a drought, so a quick fleet has a queue too.
 RUSH_PROMPTS, RUSH_DEADLINE_S = 12, 30
+PRYING_WORDS = 16, 150  # Within one pass, and over two pages.
 METRICS_GAP_S = 3.0
 RETRIES, LAST_REVISITS = 5, 60
 
@@ -104,12 +105,11 @@ class Clients:
         await self._insist(next(self._ids), self._prompts.repetitive())
 
     async def _pry(self) -> None:
-        """Another account sends a long prefix that the first has just used, under the same id."""
-        request, system = next(self._ids), self._prompts.system()
-        own, prying = ({"messages": [system, self._prompts.message()], "max_tokens": 2} for _ in range(2))
-        first = await self._ask(request, own)
+        """Another account sends a prompt that the first has just used, under its id, with other content."""
+        request, message = next(self._ids), self._prompts.message(self._rng.choice(PRYING_WORDS))
+        first = await self._ask(request, {"messages": [message], "max_tokens": 2}, "bait")
         if first.outcome == "done" and len(self._keys) > 1:
-            await self._ask(request, prying, "prying", first.url)
+            await self._ask(request, {"messages": [message], "max_tokens": 1}, "prying", first.url)
 
     async def _converse(self) -> None:
         content = self._prompts.usual()

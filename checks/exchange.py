@@ -71,6 +71,7 @@ def _note(attempt: Attempt, data: bytes) -> None:
     if event["system_fingerprint"] not in attempt.versions:
         attempt.versions.append(event["system_fingerprint"])
     if usage := event.get("usage"):
+        attempt.prompt_tokens = usage["prompt_tokens"]
         attempt.cached_tokens = usage["prompt_tokens_details"]["cached_tokens"]
     choice = event["choices"][0]
     if text := choice.get("delta", choice.get("message")).get("content"):

@@ -12,7 +12,9 @@ from checks.records import Attempt, Drought, Record
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 PROBE_SLACK_MS = 2000
 SAVING_MS = 30_000  # An answer that is unsaved for longer is not excused, although its front tries on.
-PAGE_TOKENS = 64  # Prompts that are not alike still share the few tokens of the chat template.
+PAGE_TOKENS, PASS_TOKENS = 64, 32
+CHANCE_TOKENS = 12  # Prompts that are not alike share fewer: the chat template's, and a digit or two.
+BRIEF_PURPOSES = ("crowd", "bait", "prying")  # Their prompts may not need every slice.
 ERRORS = {
     400: {"context_length_exceeded"},
     401: {"invalid_api_key"},
@@ -47,7 +49,7 @@ def judge_replies(
     for attempt in record.attempts:
         by_id[attempt.stranger, attempt.id].append(attempt)
         _judge_text(attempt, reference, versions, _paths(attempt, queued, drafted), out)
-        _judge_account(attempt, out)
+        _judge_account(attempt, record, out)
         _judge_ending(attempt, record, out)
     for attempts in by_id.values():
         _judge_retries(attempts, out)
@@ -74,9 +76,16 @@ def _paths(attempt: Attempt, queued: set[str], drafted: bool) -> list[str]:
     return [check for check, is_taken in taken.items() if is_taken]
 
 
-def _judge_account(attempt: Attempt, out: Findings) -> None:
-    if attempt.stranger and (attempt.outcome == "done" or attempt.status == 409):
-        out.expect("accounts", attempt.status == 200 and attempt.cached_tokens < PAGE_TOKENS, attempt)
+def _judge_account(attempt: Attempt, record: Record, out: Findings) -> None:
+    """A chat that moves to its mirror finds its own passes there. Another's prefix lacks the last token."""
+    if not attempt.stranger or not (attempt.outcome == "done" or attempt.status == 409):
+        return
+    troubled = any(
+        each.began < attempt.ended and attempt.sent < each.ended for each in (*record.faults, *record.outages)
+    )
+    if attempt.status == 409 or attempt.prompt_tokens <= PASS_TOKENS or not troubled:
+        own = attempt.cached_tokens < CHANCE_TOKENS or attempt.cached_tokens == attempt.prompt_tokens
+        out.expect("accounts", attempt.status == 200 and own, attempt)
 
 
 def _judge_text(
@@ -180,7 +189,7 @@ def _judge_drought(attempts: list[Attempt], drought: Drought, skew_ms: int, out:
     """One id's attempts. If the first came before the drought, a retry may get tokens from then."""
     # A sleeping device learns of the drought when it wakes, but answers only calls from before it.
     began, ended = drought.began + skew_ms + 500, drought.ended - skew_ms
-    if attempts[0].sent <= began or attempts[0].purpose == "crowd":  # Its prompt may not need the slice.
+    if attempts[0].sent <= began or attempts[0].purpose in BRIEF_PURPOSES:
         return
     for attempt in attempts:
         # A refusal for any other reason shows nothing, and must not keep the check from being idle.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from checks import records
 from checks.findings import HARM_CHECKS, MENDING_MS, Findings
 from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation, orphaned
-from checks.judge_replies import DEADLINE_SLACK_MS, PAGE_TOKENS, PROBE_SLACK_MS
+from checks.judge_replies import CHANCE_TOKENS, DEADLINE_SLACK_MS, PAGE_TOKENS, PASS_TOKENS, PROBE_SLACK_MS
 from checks.judge_splits import halves
 from checks.records import Answered, Claimed, Leased, Told
 from checks.work import PROOFS, SUMS
@@ -274,7 +274,14 @@ def mend_late(check, after_ms):
 
 
 def prying(attempt):
-    return attempt.stranger and done(attempt)
+    return attempt.stranger and done(attempt) and attempt.prompt_tokens <= PASS_TOKENS
+
+
+def share_pages(record, pick):
+    changes = {"stranger": True, "prompt_tokens": 150, "cached_tokens": PAGE_TOKENS}
+    attempt = in_calm(record, pick)
+    sent = max(attempt.sent, *(each.ended for each in record.faults), 0)
+    record.attempts.append(replace(attempt, sent=sent, ended=sent + 1, **changes))
 
 
 DOCTORS = [
@@ -284,7 +291,8 @@ DOCTORS = [
     ("exact: drafted", change_attempt(lambda each: done(each) and "logit_bias" in each.content, text="?")),
     ("ends: too long", change_attempt(lambda each: each.purpose == "endless", status=200)),
     ("ends: explicit errors", change_attempt(lambda each: each.purpose == "endless", purpose="chat")),
-    ("accounts", change_attempt(prying, cached_tokens=PAGE_TOKENS)),
+    ("accounts", change_attempt(prying, cached_tokens=CHANCE_TOKENS)),
+    ("accounts", share_pages),
     ("accounts", change_attempt(prying, status=409, outcome="error")),
     ("credit: declined", retell(lambda sent: sent.trick == "declined", "claims_credited")),
     ("credit: probes", call_all_probes),
