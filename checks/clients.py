@@ -19,8 +19,10 @@ TICK_S, STALL_MS = 0.01, 30
 RECOVERY_S = 90.0
 CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
 FIRST_RUSH_S, RUSH_GAP_S = 15.0, 50.0  # Every other one meets a drought, so a quick fleet has a queue too.
-RUSH_PROMPTS, RUSH_DEADLINE_S = 12, 30
+RUSH_PROMPTS, RUSH_DEADLINE_S = 8, 30
+HOGS, HOG_WORDS, HOG_S = 24, 2000, 5.0
 PRYING_WORDS = 16, 150  # Within one pass, and over two pages.
+ENDLESS_WORDS = 20_000  # More than a toy's context.
 METRICS_GAP_S = 3.0
 RETRIES, LAST_REVISITS = 5, 60
 
@@ -83,11 +85,15 @@ class Clients:
             await asyncio.gather(*(self._ask(next(self._ids), each, "crowd") for each in seeded))
 
     async def _rush(self, until: int) -> None:
-        """Long prompts come together, so that they queue at the door. Some users give up there."""
+        """Long prompts come together, and queue at the door behind longer ones whose users soon give up."""
         await asyncio.sleep(FIRST_RUSH_S)
         while now_ms() + RUSH_DEADLINE_S * 1000 < until:
             async with asyncio.TaskGroup() as group:
                 group.create_task(asyncio.sleep(min(RUSH_GAP_S, (until - now_ms()) / 1000)))
+                for _ in range(HOGS):
+                    content = self._prompts.short(HOG_WORDS)
+                    group.create_task(self._ask(next(self._ids), content, "hog", hang_up_s=HOG_S))
+                await asyncio.sleep(0.5)
                 for _ in range(RUSH_PROMPTS):
                     group.create_task(self._ask_at_length(until))
 
@@ -160,7 +166,7 @@ class Clients:
             if (await self._ask(next(self._ids), self._prompts.short(), "recovery", url)).outcome == "done":
                 break
             await asyncio.sleep(1)
-        await self._ask(next(self._ids), self._prompts.endless(), "endless", url)
+        await self._ask(next(self._ids), self._prompts.short(ENDLESS_WORDS), "endless", url)
         if self._keys:
             await self._ask(next(self._ids), self._prompts.short(), "keyless", url)
 
@@ -195,7 +201,7 @@ class Clients:
         finally:
             attempt.stalled_ms = self._count_stalls() - stalled_before_ms
             self._journal.add(attempt)
-        if attempt.status == 200 and not attempt.stranger:
+        if attempt.status == 200 and purpose not in ("prying", "hog"):
             self._accepted.setdefault(request, content)
         return attempt
 

@@ -8,7 +8,6 @@ WORDS = ("water", "light", "stone", "river", "night", "fish", "deep", "small", "
 PROMPT_WORDS = 24  # So many that every prompt needs every slice of the first layer.
 SYSTEM_PROMPTS, SYSTEM_WORDS = 3, (80, 200)
 LONG_WORDS = 520, 900  # A word is a token at least, and prompts of over 512 have their own queue.
-ENDLESS_WORDS = 20_000  # More than a toy's context.
 LETTERS = range(ord("a"), ord("z") + 1)  # Tokens of any toy.
 
 Content = dict[str, Any]
@@ -39,14 +38,12 @@ class Prompts:
         }
         return content | {name: value for name, value in options.items() if self._rng.random() < 0.3}
 
-    def short(self) -> Content:
-        return {"messages": [self.message()], "max_tokens": 2}
+    def short(self, words: int = PROMPT_WORDS) -> Content:
+        """It is the reply that is short."""
+        return {"messages": [self.message(words)], "max_tokens": 2}
 
     def long(self) -> Content:
         return self.usual() | {"messages": [self.message(self._rng.randint(*LONG_WORDS))]}
-
-    def endless(self) -> Content:
-        return {"messages": [self.message(ENDLESS_WORDS)], "max_tokens": 2}
 
     def repetitive(self) -> Content:
         """Its reply has only two tokens, so a drafter that looks back is often right, and often wrong."""

@@ -23,7 +23,8 @@ Truth = tuple[set[str], Reference]  # The published versions, and their answers.
 
 def ask_reference(record: Record, models: list[Path]) -> Truth:
     folders = {hashlib.sha256((each / "manifest.json").read_bytes()).hexdigest(): each for each in models}
-    questions = sorted({question(each) for each in record.attempts if each.versions})
+    answered = [each for each in record.attempts if each.text or each.outcome == "done"]
+    questions = sorted({question(each) for each in answered})
     batches = [
         [each for each in questions if each[0] == version][start::REFERENCE_PROCESSES]
         for version in folders

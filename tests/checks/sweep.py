@@ -6,17 +6,23 @@ from collections.abc import Iterator
 from operator import itemgetter
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from checks import records, verdict
 from checks.local import model_folders
 from tests.checks.doctoring import DOCTORS, doctored
+
+OF_REPLIES = ("exact", "ends", "retry", "recovers", "keys", "accounts", "waits", "mends")
 
 
 def unnoticed(record, truth, picks) -> Iterator[str]:
     for number, (check, doctor) in enumerate(DOCTORS):
         if check in record.unsought:
             continue
+        # Most of a judge's time goes into the devices' lives.
+        part = replace(record, lives=[]) if check.startswith(OF_REPLIES) else record
         for turn, pick in enumerate(picks):
-            if check not in verdict.judge(doctored(record, doctor, pick), truth).broken:
+            if check not in verdict.judge(doctored(part, doctor, pick), truth).broken:
                 yield f"{check} (doctor {number}, choice {turn})"
 
 

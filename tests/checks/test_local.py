@@ -16,7 +16,7 @@ from tests.checks.sweep import unnoticed
 @pytest.mark.parametrize(
     ("fleet", "unsought"),
     [
-        (["--fleet=whole", "--faults=harms", "--calm-s=40"], SPLIT_CHECKS),
+        (["--fleet=whole", "--faults=harms", "--calm-s=20"], SPLIT_CHECKS),
         (["--fleet=mixed", "--faults=nodes", "--calm-s=40"], HARM_CHECKS),
     ],
     ids=["harms", "nodes"],
