@@ -7,7 +7,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from checks.findings import Findings
-from checks.records import Attempt, Drought, Record
+from checks.records import Attempt, Drought, Fault, Outage, Record
 
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 PROBE_SLACK_MS = 2000
@@ -80,9 +80,8 @@ def _judge_account(attempt: Attempt, record: Record, out: Findings) -> None:
     """A chat that moves to its mirror finds its own passes there. Another's prefix lacks the last token."""
     if not attempt.stranger or not (attempt.outcome == "done" or attempt.status == 409):
         return
-    troubled = any(
-        each.began < attempt.ended and attempt.sent < each.ended for each in (*record.faults, *record.outages)
-    )
+    troubles: list[Fault | Outage] = [*record.faults, *record.outages]
+    troubled = any(each.began < attempt.ended and attempt.sent < each.ended for each in troubles)
     if attempt.status == 409 or attempt.prompt_tokens <= PASS_TOKENS or not troubled:
         own = attempt.cached_tokens < CHANCE_TOKENS or attempt.cached_tokens == attempt.prompt_tokens
         out.expect("accounts", attempt.status == 200 and own, attempt)
