@@ -1,8 +1,8 @@
 """`python -m tests.checks.sweep CHOICES RUN...` tries each doctor on many items of local runs' records."""
 
+import multiprocessing
 import random
 import sys
-from collections.abc import Iterator
 from operator import itemgetter
 from pathlib import Path
 
@@ -13,17 +13,28 @@ from checks.local import model_folders
 from tests.checks.doctoring import DOCTORS, doctored
 
 OF_REPLIES = ("exact", "ends", "retry", "recovers", "keys", "accounts", "waits", "mends")
+PROCESSES = 4
+
+_patient = []
 
 
-def unnoticed(record, truth, picks) -> Iterator[str]:
-    for number, (check, doctor) in enumerate(DOCTORS):
-        if check in record.unsought:
-            continue
-        # Most of a judge's time goes into the devices' lives.
-        part = replace(record, lives=[]) if check.startswith(OF_REPLIES) else record
-        for turn, pick in enumerate(picks):
-            if check not in verdict.judge(doctored(part, doctor, pick), truth).broken:
-                yield f"{check} (doctor {number}, choice {turn})"
+def unnoticed(record, truth, picks) -> list[str]:
+    """In forked processes, which inherit the record and so need not be sent it."""
+    _patient[:] = record, truth, picks
+    numbers = [number for number, (check, _) in enumerate(DOCTORS) if check not in record.unsought]
+    with multiprocessing.get_context("fork").Pool(PROCESSES) as pool:
+        return [miss for misses in pool.map(_try_doctor, numbers, chunksize=1) for miss in misses]
+
+
+def _try_doctor(number) -> list[str]:
+    (record, truth, picks), (check, doctor) = _patient, DOCTORS[number]
+    if check.startswith(OF_REPLIES):  # Most of a judge's time goes into the devices' lives.
+        record = replace(record, lives=[])
+    return [
+        f"{check} (doctor {number}, choice {turn})"
+        for turn, pick in enumerate(picks)
+        if check not in verdict.judge(doctored(record, doctor, pick), truth).broken
+    ]
 
 
 def main(choices: str, *runs: str) -> bool:
@@ -31,7 +42,7 @@ def main(choices: str, *runs: str) -> bool:
     failed = False
     for run in map(Path, runs):
         record = records.load(run / "record")
-        missed = list(unnoticed(record, verdict.ask_reference(record, model_folders(run)), picks))
+        missed = unnoticed(record, verdict.ask_reference(record, model_folders(run)), picks)
         print(f"{run}: {len(missed)} unnoticed", *missed, sep="\n    ", flush=True)
         failed |= bool(missed)
     return failed

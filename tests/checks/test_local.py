@@ -31,7 +31,7 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
     findings = verdict.judge(record, truth)
     assert findings.passed, f"The record is in {out}.\n{verdict.describe(record, findings)}"
 
-    assert not list(unnoticed(record, truth, [itemgetter(0)])), f"The record is in {out}."
+    assert not unnoticed(record, truth, [itemgetter(0)]), f"The record is in {out}."
     assert verdict.judge(doctored(record, hang_up_instead, None), truth).idle == {"credit: dispatcher died"}
 
 
