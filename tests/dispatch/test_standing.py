@@ -149,3 +149,18 @@ def test_an_idle_holder_whose_link_turns_very_slow_stays_slow_until_it_recovers(
     lagging.intercept = lambda wire, frame: False
     rig.run(6)
     assert as_the_market_sees(rig, lagging).answering
+
+
+def test_a_redial_clears_no_doubt(rig):
+    rig.device(delay_s=0.01)
+    shirker = shirk(rig.device(), None)
+    rig.warm_up()
+    asker = Asker(rig)
+    asker.chat(6)
+    rig.run_until(lambda: as_the_market_sees(rig, shirker).slow)
+    rig.run(0.5)
+    shirker.wire.close()
+    for _ in range(50):
+        rig.run(0.1)
+        assert asker.health.strength == SLICES
+    assert shirker.wire.open

@@ -1,6 +1,7 @@
 """The connected devices: their grants become leases, and their proven leases a place in the pools."""
 
 from collections import OrderedDict
+from typing import TypeVar
 
 from shoal.dispatch.bars import Bars
 from shoal.dispatch.calls import Purpose
@@ -13,15 +14,18 @@ from shoal.dispatch.probes import probe_items
 from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.table import PaceTable
+from shoal.dispatch.standing import Standing
 from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.market_messages import Grant
 
-MAX_REMEMBERED_GRANTS = 20_000
+MAX_REMEMBERED = 20_000
 # A device can ask for new leases at will, and each costs a probe that it need not answer.
 MAX_CALLS_OWED_TO_PROVE = 256
 HEARTBEATS_A_TERM = 6
+
+T = TypeVar("T")
 
 
 class Lessor:
@@ -35,6 +39,7 @@ class Lessor:
         self.changed: set[str] = set()  # Devices that the market should hear of.
         self.lease_s, self.heartbeat_s = lease_s, lease_s / HEARTBEATS_A_TERM
         self._router, self._table, self._secret, self._rules = router, table, ticket_secret, rules
+        self._doubted: OrderedDict[str, Standing] = OrderedDict()  # A redial does not clear a doubt.
         # So that a device that redials gets its leases back while the market is away.
         self._remembered: OrderedDict[str, Grant] = OrderedDict()
 
@@ -49,6 +54,8 @@ class Lessor:
             self.remove(earlier, now)
         self.devices[device.id], self.holders[device], self._router.calls.owed[device] = device, {}, {}
         device.grant = self._remembered.pop(device.id, None)
+        device.standing = self._doubted.pop(device.id, device.standing)
+        device.publish()
         return device
 
     def remove(self, device: ConnectedDevice, now: float) -> None:
@@ -59,9 +66,9 @@ class Lessor:
             del self.holders[device], self._router.calls.owed[device]
             self._table.vacate(device.pace.seat)
             if device.grant and device.grant.slots:
-                self._remembered[device.id] = device.grant
-                if len(self._remembered) > MAX_REMEMBERED_GRANTS:
-                    self._remembered.popitem(last=False)
+                _remember(self._remembered, device.id, device.grant)
+            if device.standing.doubted:
+                _remember(self._doubted, device.id, device.standing)
 
     def grant(self, grant: Grant, order: tuple[int, int], now: float) -> None:
         self.bars.bar(grant.device, grant.barred_s, now)
@@ -152,3 +159,9 @@ class Lessor:
         most = pool.layer.max_pieces
         for some in (slices[start : start + most] for start in range(0, len(slices), most)):
             self.probe(Holder(device, pool, some, self._secret), some, now)
+
+
+def _remember(by_device: OrderedDict[str, T], device_id: str, value: T) -> None:
+    by_device[device_id] = value
+    if len(by_device) > MAX_REMEMBERED:
+        by_device.popitem(last=False)

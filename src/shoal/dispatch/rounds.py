@@ -14,7 +14,7 @@ from shoal.dispatch.session import RETRY_AFTER_S, Session
 HELLO_TIMEOUT_S = 15.0
 # A connection outlives its leases, so that a device that wakes learns what became of its calls.
 SILENT_TERMS, LEAST_SILENCE_S = 3, 60.0
-HEARTBEATS_TO_FORGIVE = 2
+FIRST_PARDON_HEARTBEATS, LAST_PARDON_HEARTBEATS = 2, 32
 # With fewer holders a slice, one outage can take them all. Those that are quiet for so long are then pinged.
 THIN_HOLDERS, THIN_QUIET_S = 8, 1.5
 
@@ -87,9 +87,10 @@ class Rounds:
 
     def _keep_measured(self, device: ConnectedDevice, now: float) -> None:
         holders, idle_s = self._lessor.holders[device], now - device.called_at
-        if not device.standing.counts and idle_s > HEARTBEATS_TO_FORGIVE * self._lessor.heartbeat_s:
+        heartbeats = min(FIRST_PARDON_HEARTBEATS << device.standing.pardons, LAST_PARDON_HEARTBEATS)
+        if not device.standing.counts and idle_s > heartbeats * self._lessor.heartbeat_s:
             # There has been no work to try it on, and there might be none while it does not count.
-            device.standing.forgive()
+            device.standing.pardon()
             device.probes_left = self._rules.first_probes
         for pool, holder in holders.items():
             policy = self._router.policies[pool.key]

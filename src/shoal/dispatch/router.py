@@ -16,6 +16,7 @@ from shoal.model.experts.work import PROOFS
 from shoal.wire.row_messages import Keep, Rows, Stuck
 
 CALL_TIMEOUT_S = 60.0
+MENDING_SHARE = 0.75  # A trial that takes less of its prediction is followed by another at once.
 
 
 class Router:
@@ -145,7 +146,9 @@ class Router:
         elif counted != standing.counts:
             device.publish()
         if call.purpose is Purpose.TRIAL and call.holder in call.holder.pool:
-            mending = (standing.doubted and not call.overdue) or now - call.sent_at < call.expected_s * 0.75
+            mending = (
+                standing.doubted and not call.overdue
+            ) or now - call.sent_at < call.expected_s * MENDING_SHARE
             if mending and (policy := self.policies.get(call.holder.pool.key)):
                 policy.trials.press(call.holder)
 

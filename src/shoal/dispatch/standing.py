@@ -5,11 +5,12 @@ from shoal.model.experts.work import BOTH, PROOFS, SUMS
 
 
 class Standing:
-    __slots__ = ("_missed_at", "_misses", "_rules", "doubted", "slow")
+    __slots__ = ("_missed_at", "_misses", "_rules", "doubted", "pardons", "slow")
 
     def __init__(self, rules: Rules) -> None:
         self.doubted = False  # It has missed too many calls.
         self.slow = False  # Its answers come, but too late to be of use.
+        self.pardons = 0  # Since it last served a real call.
         self._rules = rules
         # By what was wanted, so that answers of one kind can't make up for misses of another.
         self._misses = {SUMS: 0.0, PROOFS: 0.0, BOTH: 0.0}
@@ -31,10 +32,12 @@ class Standing:
             self.doubted |= self._misses[wants] >= self._rules.most_misses
 
     def on_served(self, wants: int) -> None:
+        self.pardons = 0
         self._misses[wants] *= self._rules.miss_decay
         if self.doubted:
             self.doubted = max(self._misses.values()) >= self._rules.most_misses / 2
 
-    def forgive(self) -> None:
+    def pardon(self) -> None:
         """When there is no work to try it on. One more miss brings the doubt back."""
         self.doubted = False
+        self.pardons += 1
