@@ -15,6 +15,7 @@ from shoal.market.volunteers import OriginTurn, Volunteers
 
 TURNS_PER_ROUND = 500
 REVIEW_S, CALM_REVIEW_S = 1.0, 3.0
+SAME_PRICE = 0.99
 MAKE_WAY_S = 0.5
 MAX_GATHER_S = 4.0
 
@@ -180,9 +181,7 @@ class Allocator:
             price = float(prices.max())
             pays = price >= rules.urgent_price and price > rules.move_gain * staying
             if pays and (dropped.cached or is_first_copy(price)) and holdings.downloads.admits(price):
-                (slot, *_) = placement.ranked(
-                    holdings, device, prices, prices > max(price / rules.move_gain, rules.move_gain * staying)
-                )
+                (slot, *_) = placement.ranked(holdings, device, prices, prices >= SAME_PRICE * price)
                 self._move(device, [dropped], slot, now)
                 return
         if len(device.holdings) > 1 and not turn.may_span and holdings.book.scarce(device.network).any():

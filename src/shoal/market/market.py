@@ -26,8 +26,8 @@ class Market:
         self.allocator = Allocator(self.holdings, self.roster)
         self._caught_up = False
         self._outdated = 0  # So many of the unread, from the first, may still hold retired slots.
-        self._opened_at: float | None = None
-        self._ticked_at = self._doubted_at = self._rollout_idle_s = 0.0
+        self._ticked_at: float | None = None
+        self._measuring_since = self._doubted_at = self._rollout_idle_s = 0.0
 
     @property
     def origin_bytes_per_s(self) -> float:
@@ -52,6 +52,8 @@ class Market:
         holdings, old = self.holdings, self.holdings.catalogue
         if list(offering.versions) != list(old.offering.versions):
             self._rollout_idle_s = 0.0
+        if offering.serving != old.offering.serving:  # Another router has other hot experts.
+            self._measuring_since = now
         if old.lists_the_same(offering):
             old.serve(offering)
             holdings.book.repost()
@@ -127,8 +129,8 @@ class Market:
         self.allocator.allocate(now)
 
     def _tick(self, now: float) -> None:
-        if self._opened_at is None:
-            self._opened_at = self._ticked_at = self._doubted_at = now
+        if self._ticked_at is None:
+            self._measuring_since = self._ticked_at = self._doubted_at = now
         elapsed_s = now - self._ticked_at
         if elapsed_s < TICK_S:
             return
@@ -136,7 +138,7 @@ class Market:
         holdings, rules = self.holdings, self.holdings.rules
         if any(not slot.live and not slot.filling for slot in holdings.catalogue.slots):
             self.doubt_loads(now)
-        window_s = min(rules.demand_window_s, now - self._opened_at)
+        window_s = min(rules.demand_window_s, max(elapsed_s, now - self._measuring_since))
         holdings.book.demand.measure(holdings.catalogue, elapsed_s, window_s)
         if now < self._doubted_at + rules.doubt_s:
             holdings.book.demand.forget_waits()
