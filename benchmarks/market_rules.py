@@ -41,6 +41,7 @@ EXPERIMENTS: list[tuple[str, dict[str, float], list[str]]] = [
     ("no wait for the best links", {"gather_share": 0}, ["market/cold-churn"]),
     ("no lane for spares", {"spare_share": Rules.urgent_share}, ["herd"]),
     ("no duplicate of late first copies", {"late_factor": NEVER}, ["market/uneven-links"]),
+    ("moves for load whatever the waits", {"wait_round_trips": -1, "wait_over_usual": -1}, ["fifth"]),
     ("no margin for moves", {"move_gain": 1}, ["market/thin-shift", "market/churn"]),
     ("grace of 180 s", {"grace_s": 180}, ["market/churn"]),
     ("no grace", {"grace_s": 0}, ["herd", "market/churn"]),

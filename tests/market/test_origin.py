@@ -86,3 +86,30 @@ def test_a_lost_slice_goes_to_a_large_holder_before_an_idle_phone():
     for gpu in [gpu for gpu in gpus if gpu.granted[0][0] == 0]:
         bazaar.leave(gpu)
     assert seconds_until(bazaar, lambda: min(bazaar.holders())) < 6
+
+
+def test_a_download_that_ends_as_it_is_paused_is_still_leased():
+    bazaar, holders, loading = refilling_bazaar()
+    fetching = {device.device: device.loading for device in loading}
+    for holder in [holder for holder in holders if holder.cached[0] not in fetching.values()]:
+        bazaar.leave(holder)
+    bazaar.run(5)
+    assert not loading[0].granted
+    loading[0].cached = [fetching[loading[0].device]]
+    bazaar.run(1)
+    assert loading[0].proven == loading[0].cached
+    assert bazaar.market.status()["paused_downloads"] == 3
+
+
+def test_moves_for_load_leave_the_origin_to_a_rollout():
+    bazaar = Bazaar(layers(1, 8))
+    phones = bazaar.join("phone", 200, slices=1)
+    bazaar.demand = [(0, f"a/0/{place}", 600 if place == 7 else 60) for place in range(8)]
+    bazaar.run(25)
+    bazaar.market.origin_bytes_per_s = 8 * LINK
+    bazaar.links = {phone.device: LINK for phone in phones}
+    bazaar.waits = [(0, "a/0/7", 50.0)]
+    bazaar.run(20)
+    assert sum(phone.loading == "a/0/7" for phone in phones) == 8
+    bazaar.offer("a", a=layers(1, 8), b=layers(1, 8, "b", changed=2))
+    assert seconds_until(bazaar, lambda: min(bazaar.holders("b")) >= 3) < 2 * SIZE / LINK

@@ -15,8 +15,8 @@ from shoal.market.volunteers import OriginTurn, Volunteers
 
 TURNS_PER_ROUND = 500
 REVIEW_S, CALM_REVIEW_S = 1.0, 3.0
-SAME_PRICE = 0.99
-MAKE_WAY_S = 0.5
+SAME_PRICE, NEGLIGIBLE_PRICE = 0.99, 0.5
+SHARE_ORIGIN_S = 0.5
 MAX_GATHER_S = 4.0
 
 
@@ -27,16 +27,15 @@ class Allocator:
         self.moves = 0
         self._holdings, self._roster = holdings, roster
         self._ties, self._samples = np.random.default_rng(0), random.Random(0)
-        self._reviewed_at = self._made_way_at = self._gathering_since = -math.inf
+        self._reviewed_at = self._shared_at = self._gathering_since = -math.inf
         self._reviewed_edits = -1
         self._unsupplied = 0
 
     @property
     def calm(self) -> bool:
         """Whether a whole review has found nothing to do, and nobody waits."""
-        return self._reviewed_edits == self._holdings.edits and not (
-            self.volunteers or self.volunteers.reviewing
-        )
+        waiting = self.volunteers or self.volunteers.reviewing
+        return self._reviewed_edits == self._holdings.edits and not waiting
 
     def allocate(self, now: float) -> None:
         holdings = self._holdings
@@ -49,9 +48,9 @@ class Allocator:
             self.volunteers.forget_moves()
         elif review_is_due:
             self._review(now)
-        if now >= self._made_way_at + MAKE_WAY_S and not holdings.roomy:
-            self._made_way_at = now
-            holdings.changed.update(dict.fromkeys(holdings.downloads.make_way(now)))
+        if now >= self._shared_at + SHARE_ORIGIN_S:
+            self._shared_at = now
+            holdings.share_origin(now)
         self._take_turns(now, thawed)
         self._unsupplied = holdings.book.unsupplied
 
@@ -66,9 +65,8 @@ class Allocator:
         self._reviewed_edits = -1 if holdings.book.coming else holdings.edits
         volunteers.forget_moves()
         review.bring_home(holdings, volunteers, now)
-        if review.dearest_move(holdings) >= holdings.rules.urgent_price and holdings.downloads.admits(
-            self._ceiling()
-        ):
+        urgent = review.dearest_move(holdings) >= holdings.rules.urgent_price
+        if urgent and holdings.downloads.admits(self._ceiling()):
             review.find_movers(holdings, volunteers, list(self._roster.devices.values()), self._samples)
         if not volunteers and holdings.downloads.admits(holdings.rules.urgent_price):
             for device, cell in review.emigrants(holdings):
@@ -104,11 +102,8 @@ class Allocator:
         if any(not slot.filling for slot in holdings.downloads.late):
             return FIRST_COPY
         dearest = float(holdings.book.prices(None).max())
-        return (
-            max(dearest, holdings.rules.urgent_price)
-            if holdings.downloads.late or holdings.book.demand.unmet
-            else dearest
-        )
+        urgent = holdings.downloads.late or holdings.book.demand.unmet
+        return max(dearest, holdings.rules.urgent_price if urgent else 0.0)
 
     def _gathering(self, now: float) -> bool:
         """At a cold start, the first devices to arrive are rarely those that would finish first.
@@ -117,8 +112,9 @@ class Allocator:
         """
         holdings = self._holdings
         if holdings.book.unsupplied == len(holdings.catalogue.slots):
-            self._gathering_since = -math.inf if not self.volunteers else self._gathering_since
-            if self.volunteers and self._gathering_since == -math.inf:
+            if not self.volunteers:
+                self._gathering_since = -math.inf
+            elif self._gathering_since == -math.inf:
                 self._gathering_since = now
         model_s = holdings.catalogue.model_bytes / max(1.0, holdings.downloads.origin_bytes_per_s)
         return now < self._gathering_since + min(MAX_GATHER_S, holdings.rules.gather_share * model_s)
@@ -130,9 +126,8 @@ class Allocator:
         values = placement.preferences(holdings, device, prices, self._ties)
         if device.cell is None:
             holdings.settle(device, placement.best_home(holdings, device, values))
-        wishes = placement.ranked(
-            holdings, device, values, placement.reach(holdings, device, prices, turn.may_span)
-        )
+        within = placement.reach(holdings, device, prices, turn.may_span)
+        wishes = placement.ranked(holdings, device, values, within)
         loading = False
         for slot in wishes:
             if slot.info.size_bytes > device.free_bytes or slot.info.hash in device.holdings:
@@ -140,7 +135,7 @@ class Allocator:
             if slot.info.hash not in device.cached:
                 if loading and not holdings.roomy:
                     break
-                if not loading and not self._admits(prices.item(slot.index), thawed):
+                if not loading and not self._admits(slot, prices.item(slot.index), thawed):
                     self.volunteers.refuse(device, now)
                     break
                 loading = True
@@ -151,12 +146,15 @@ class Allocator:
             self.volunteers.offer_span(turn)
         holdings.recount(device, now)
 
-    def _admits(self, price: float, thawed: bool) -> bool:
-        """Of free room. While chats wait for capacity, all of it is urgent."""
-        holdings = self._holdings
-        if holdings.book.demand.unmet:
+    def _admits(self, slot: Slot, price: float, thawed: bool = True) -> bool:
+        """While chats wait for capacity, any download is urgent. But a rollout goes before all except the
+        slots that are short of holders."""
+        holdings, book = self._holdings, self._holdings.book
+        if book.demand.unmet:
             price = max(price, holdings.rules.urgent_price)
-        return holdings.downloads.admits(price if thawed or is_first_copy(price) else 0.0)
+        behind_rollout = book.filling and not slot.filling and not book.few[slot.index]
+        deferred = (behind_rollout or not thawed) and not is_first_copy(price)
+        return holdings.downloads.admits(0.0 if deferred else price)
 
     def _trade(self, turn: OriginTurn, now: float) -> None:
         """Swap one of the device's slices for a slot that is worth clearly more."""
@@ -168,11 +166,9 @@ class Allocator:
             return
         spares = placement.spares(holdings, device)
         cheapest = min(staying for staying, _ in spares)
-        if (
-            not turn.may_span
-            and cheapest > rules.move_gain * turn.staying + rules.urgent_price / rules.move_gain
-        ):
-            self.volunteers.offer_move(device, cheapest)  # Others have left its slice since it queued.
+        # Others may have left its slice since it queued.
+        if not turn.may_span and cheapest > rules.move_gain * turn.staying + NEGLIGIBLE_PRICE:
+            self.volunteers.offer_move(device, cheapest)
             return
         for staying, dropped in spares:
             prices = placement.offers(holdings, device, dropped)
@@ -180,22 +176,18 @@ class Allocator:
                 prices *= placement.reach(holdings, device, prices, turn.may_span)
             price = float(prices.max())
             pays = price >= rules.urgent_price and price > rules.move_gain * staying
-            if pays and (dropped.cached or is_first_copy(price)) and holdings.downloads.admits(price):
-                (slot, *_) = placement.ranked(holdings, device, prices, prices >= SAME_PRICE * price)
-                self._move(device, [dropped], slot, now)
-                return
+            if pays and (dropped.cached or is_first_copy(price)):
+                slot = placement.ranked(holdings, device, prices, prices >= SAME_PRICE * price)[0]
+                if self._admits(slot, price):
+                    self._move(device, [dropped], slot, now)
+                    return
         if len(device.holdings) > 1 and not turn.may_span and holdings.book.scarce(device.network).any():
             self.volunteers.offer_span(turn)
 
     def _emigrate(self, device: Device, cell: int, now: float) -> None:
-        holdings = self._holdings
-        slots = [
-            slot for slot in holdings.catalogue.by_cell[cell] if slot.info.size_bytes <= device.budget_bytes
-        ]
-        prices = holdings.book.prices(device.network)
-        self._move(
-            device, list(device.holdings.values()), max(slots, key=lambda slot: prices[slot.index]), now
-        )
+        prices = self._holdings.book.prices(device.network)
+        slot = max(self._holdings.catalogue.by_cell[cell], key=lambda slot: prices[slot.index])
+        self._move(device, list(device.holdings.values()), slot, now)
 
     def _move(self, device: Device, dropped: list[Holding], slot: Slot, now: float) -> None:
         holdings = self._holdings

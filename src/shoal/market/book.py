@@ -81,6 +81,7 @@ class Book:
         self.rollout_holders = max(1, min(ENOUGH_HOLDERS, int(mean_holders - 0.5)))
         self._short = self.demand.assume(slots)
         self.asked = np.array([slot.demand for slot in slots])
+        self.filling = any(slot.filling for slot in slots)
         self.incoming: Mask = np.array([slot.incoming for slot in slots], dtype=bool)
         for slot in slots:
             self._post(slot)

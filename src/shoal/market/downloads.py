@@ -5,39 +5,20 @@ No link speed is assumed. A download claims what its link was seen to take, or e
 
 import math
 from collections import defaultdict, deque
-from dataclasses import dataclass, field
 
 from shoal.market.book import is_first_copy
 from shoal.market.catalogue import Slot
-from shoal.market.devices import COMING, Device, Holding
+from shoal.market.devices import COMING, Device
 from shoal.market.links import QUICK_S, Links
+from shoal.market.progress import Download
 from shoal.market.rules import Rules
 
-SAMPLES, SAMPLE_S = 3, 0.9
 SATURATED_SHARE = 0.97
 LIMIT_MEMORY_S = 5.0  # As long as the samples of a rate reach back.
 ECHO_S = 1.0  # Until a pause has reached its device.
 MAX_RUNNING = 4000
 OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances, the origin is to blame.
 OUTAGE_MEMORY_S = 120.0
-
-
-@dataclass(slots=True)
-class Download:
-    holding: Holding
-    newcomer: bool
-    began_at: float | None  # None if it began from a part, or was paused.
-    advanced_at: float
-    loaded_bytes: int
-    samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=SAMPLES))
-    bytes_per_s: float | None = None  # None until measured.
-    claim: float = 0.0  # The bytes a second that it would take from an origin with room.
-    held_back: bool = False  # The origin sets its pace, not its link.
-    first: bool = False  # Requests are waiting for it.
-
-    @property
-    def left_bytes(self) -> int:
-        return self.holding.slot.info.size_bytes - self.loaded_bytes
 
 
 class Downloads:
@@ -84,18 +65,11 @@ class Downloads:
         info = holding.slot.info
         loaded_bytes = min(device.loaded_bytes, info.size_bytes) if device.loading == info.hash else 0
         if download is None:
-            self._begin(
-                device,
-                Download(
-                    holding,
-                    not device.trusted,
-                    None if loaded_bytes or holding.paused else now,
-                    now,
-                    loaded_bytes,
-                ),
-            )
+            began_at = None if loaded_bytes or holding.paused else now
+            self._begin(device, Download(holding, not device.trusted, loaded_bytes, now, began_at))
         elif loaded_bytes > download.loaded_bytes and not holding.paused:
-            self._advance(download, loaded_bytes, now)
+            download.advance(loaded_bytes, now)
+            self._advanced_at = now
             device.stalled = False
 
     def judge(self, now: float, rollout_holders: int) -> list[Device]:
@@ -106,22 +80,28 @@ class Downloads:
         return stalled
 
     def make_way(self, now: float) -> list[Device]:
-        """Pauses what would slow a first copy, and resumes what fits again. Returns the devices affected."""
-        room = self._rules.urgent_share * self.origin_bytes_per_s
-        affected = []
-        others = [pair for pair in self.running.items() if pair[1].claim and not pair[1].first]
-        if others and self._firsts and self._claimed > self.origin_bytes_per_s:
+        """Pauses what would slow a first copy, the least advanced first. Returns the devices affected."""
+        if not self._firsts or self._claimed <= self.origin_bytes_per_s:
+            return []
+        others = [device for device, each in self.running.items() if each.claim and not each.first]
+        if others:
             self._limits.append((now + ECHO_S, self.origin_bytes_per_s / (len(self.running) - self.paused)))
-            for device, download in sorted(others, key=lambda pair: -pair[1].left_bytes):
-                if self._claimed > room:
-                    self._set_paused(device, download, True, now)
-                    affected.append(device)
-        paused = [pair for pair in self.running.items() if pair[1].holding.paused]
-        for device, download in sorted(paused, key=lambda pair: pair[1].left_bytes):
-            if download.first or self._fits(device, download):
-                self._set_paused(device, download, False, now)
-                affected.append(device)
-        return affected
+        paused = []
+        for device in sorted(others, key=lambda device: -self.running[device].left_bytes):
+            if self._claimed > self._rules.urgent_share * self.origin_bytes_per_s:
+                self._set_paused(device, True, now)
+                paused.append(device)
+        return paused
+
+    def resume(self, now: float) -> list[Device]:
+        """Those that fit again, and those that requests now wait for. Returns the devices affected."""
+        paused = [device for device, each in self.running.items() if each.holding.paused]
+        resumed = []
+        for device in sorted(paused, key=lambda device: self.running[device].left_bytes):
+            if self.running[device].first or self._fits(device, self.running[device]):
+                self._set_paused(device, False, now)
+                resumed.append(device)
+        return resumed
 
     def _fits(self, device: Device, download: Download) -> bool:
         if self._firsts and self._claimed + self._link_claim(device, download) > self.origin_bytes_per_s:
@@ -138,16 +118,6 @@ class Downloads:
         self.paused += download.holding.paused
         self._book(device, download)
 
-    def _advance(self, download: Download, loaded_bytes: int, now: float) -> None:
-        """Rates count from the first news of progress, which may include what an earlier try had fetched."""
-        download.loaded_bytes = loaded_bytes
-        download.advanced_at = self._advanced_at = now
-        samples = download.samples
-        if not samples or now - samples[-1][0] >= SAMPLE_S:
-            samples.append((now, loaded_bytes))
-            if len(samples) > 1:
-                download.bytes_per_s = (loaded_bytes - samples[0][1]) / (now - samples[0][0])
-
     def _end(self, device: Device, download: Download, now: float, roomy: bool) -> None:
         del self.running[device]
         self._claimed -= download.claim
@@ -155,19 +125,19 @@ class Downloads:
         self.paused -= download.holding.paused
         device.network.newcomers_loading -= download.newcomer
         device.stalled = False
-        if download.holding.cached:
-            self._advanced_at = now
-            if (
-                download.bytes_per_s is None and download.began_at and not roomy
-            ):  # It was too quick to be measured.
-                rate = download.holding.slot.info.size_bytes / max(QUICK_S, now - download.began_at)
-                self._links.note(device, rate, exact=not self._limits)
+        if not download.holding.cached:
+            return
+        self._advanced_at = now
+        too_quick_to_measure = download.bytes_per_s is None and not roomy
+        if too_quick_to_measure and download.began_at is not None:
+            rate = download.size_bytes / max(QUICK_S, now - download.began_at)
+            self._links.note(device, rate, exact=not self._limits)
 
-    def _set_paused(self, device: Device, download: Download, paused: bool, now: float) -> None:
-        self.paused += paused - download.holding.paused
-        download.holding.paused = paused
-        download.began_at, download.advanced_at, download.bytes_per_s = None, now, None
-        download.samples.clear()
+    def _set_paused(self, device: Device, paused: bool, now: float) -> None:
+        download = self.running[device]
+        self.paused += 1 if paused else -1
+        download.holding.paused, download.advanced_at = paused, now
+        download.forget_rate()
         self._book(device, download)
 
     def _book(self, device: Device, download: Download) -> None:
@@ -176,11 +146,9 @@ class Downloads:
         download.claim = claim
 
     def _link_claim(self, device: Device, download: Download) -> float:
-        if download.bytes_per_s and not download.held_back:
-            return download.bytes_per_s
         guess = self._links.possible(device) if self._firsts else self._links.likely(device)
-        guess = guess or download.holding.slot.info.size_bytes / QUICK_S
-        return max(guess, download.bytes_per_s or 0.0)
+        guess = max(guess or download.size_bytes / QUICK_S, download.bytes_per_s or 0.0)
+        return download.link_bytes_per_s or guess
 
     def _pace(self, device: Device) -> float:
         """Of a download that the device began now. 0 if nothing is known."""
@@ -189,9 +157,7 @@ class Downloads:
     def _expected_pace(self, device: Device, download: Download) -> float:
         if download.holding.paused:  # It takes over from a running one only if clearly better.
             return self._pace(device) / self._rules.late_factor
-        if download.bytes_per_s is None or download.held_back:
-            return self._pace(device)
-        return download.bytes_per_s
+        return download.link_bytes_per_s or self._pace(device)
 
     def _find_stalled(self, now: float) -> list[Device]:
         stall_s = self._rules.stall_s
@@ -203,8 +169,7 @@ class Downloads:
         witnesses = sum(not d.newcomer and now - d.advanced_at < OUTAGE_MEMORY_S for d in stalled.values())
         self.origin_down = witnesses >= OUTAGE_WITNESSES and now - self._advanced_at > stall_s
         for download in stalled.values():
-            download.bytes_per_s = None
-            download.samples.clear()
+            download.forget_rate()
         marked = [] if self.origin_down else [device for device in stalled if not device.stalled]
         for device in marked:
             device.stalled = True
@@ -235,9 +200,8 @@ class Downloads:
         for device, download in self.running.items():
             slot = download.holding.slot
             download.first = not slot.live and not slot.filling
-            if download.holding.standing is COMING and len(slot.live) < (
-                rollout_holders if slot.filling else 1
-            ):
+            needed = rollout_holders if slot.filling else 1
+            if download.holding.standing is COMING and len(slot.live) < needed:
                 pace = self._expected_pace(device, download)
                 racing[slot].append((download.left_bytes / pace if pace else 0.0, download))
         best_pace = min(self._fair_share, self._links.best_bytes_per_s) / self._rules.late_factor

@@ -88,6 +88,8 @@ class Holdings:
         self._measure(device)
         all_live = True
         for digest, holding in device.holdings.items():
+            if holding.paused and holding.cached:  # It ended before the pause reached the device.
+                holding.paused, self.changed[device] = False, None
             if digest in device.proven:
                 standing = LIVE
             else:
@@ -98,6 +100,10 @@ class Holdings:
                 self.book.enter(device, holding, standing, device.share)
         if all_live:
             device.wake_at = math.inf  # No proof is left to wait for.
+
+    def share_origin(self, now: float) -> None:
+        paused = [] if self.roomy else self.downloads.make_way(now)
+        self.changed.update(dict.fromkeys(paused + self.downloads.resume(now)))
 
     def wake(self, device: Device, at: float) -> None:
         """Have the device looked at again at that time, or earlier."""

@@ -50,9 +50,8 @@ class Links:
             if kind[1] is None or len(self._seen[kind]) >= TELLING:
                 self._guesses[kind] = _guess(sorted(self._seen[kind].values()))
         self._changed.clear()
-        self.best_bytes_per_s = max(
-            (link.stretched(LIKELY_HEADROOM) for link in self._guesses.values()), default=0.0
-        )
+        likely = [link.stretched(LIKELY_HEADROOM) for link in self._guesses.values()]
+        self.best_bytes_per_s = max(likely, default=0.0)
         if sizes := [size for size, network in self._guesses if network is None]:
             self._modest = self._guesses[min(sizes), None]
 

@@ -95,4 +95,4 @@ def _spare(holdings: Holdings, device: Device) -> bool:
     needed = any(
         holdings.book.scarce_without(device, slot) or holdings.book.demand.waited_s(slot) for slot in slots
     )
-    return _steady(device) and not needed
+    return device.size_class > 0 and _steady(device) and not needed
