@@ -177,7 +177,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=24)
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=NUMBER")
     parser.add_argument("--even", action="store_true", help="place slices as if nothing were known of demand")
-    parser.add_argument("--policy", default="shoal.dispatch.policy:Policy")
+    parser.add_argument("--policy", default="shoal.dispatch.planning.policy:Policy")
     options = parser.parse_args()
     if options.scenario.isdigit():
         scenario = msgspec.convert(draw_scenario(int(options.scenario), options.load), Scenario)

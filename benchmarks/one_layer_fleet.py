@@ -6,10 +6,10 @@ import time
 from collections import Counter
 from math import inf
 
-from shoal.dispatch.catalog import Catalog
+from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.dispatcher import Dispatcher
-from shoal.dispatch.handshake import Venue
-from shoal.dispatch.keyring import Keyring
+from shoal.dispatch.duties import Duties
+from shoal.dispatch.judging.keyring import Keyring
 from shoal.lab.fleet.charges import Charges
 from shoal.lab.fleet.roster import deal, draw_roster
 from shoal.lab.fleet.timeline import Timeline
@@ -42,7 +42,7 @@ class World:
         parts = CreditWriter(None), keyring, [SECRET], Venue("", SECRET)
         self.dispatcher = Dispatcher(*parts, 30, rules, make_policy)
         cluster = ClusterMap(1, 1, "", [], [], [], [Cell(0, ("d",))], [model.version], model.version)
-        self.dispatcher.follow(Catalog("d", cluster, lambda _: model.manifest), 0.0)
+        self.dispatcher.follow(Duties("d", cluster, lambda _: model.manifest), 0.0)
         self.tell(self, Lead(1))
 
     def send(self, report):

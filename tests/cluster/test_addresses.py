@@ -4,7 +4,7 @@ from ipaddress import ip_address, ip_network
 import pytest
 
 from shoal.cluster.forwarding import Forwarding
-from shoal.dispatch.prefix_table import PrefixTable
+from shoal.dispatch.devices.prefix_table import PrefixTable
 from shoal.errors import BadInput
 
 

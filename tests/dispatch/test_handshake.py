@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.dispatch.handshake import Handshake, TooOld, Venue
+from shoal.dispatch.devices.handshake import Handshake, TooOld, Venue
 from shoal.errors import BadInput
 from shoal.wire import messages
 from shoal.wire.credentials import Credentials, seal_deed

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.dispatch.outbox import Outbox
+from shoal.dispatch.engines.outbox import Outbox
 from shoal.dispatch.strain import Transit
 
 

@@ -5,9 +5,9 @@ import random
 
 import pytest
 
-from shoal.dispatch.pace import Booking, Pace
+from shoal.dispatch.devices.pace import Booking, Pace
+from shoal.dispatch.devices.table import PaceTable
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.table import PaceTable
 
 TRIP_S, SUM_S, PROOF_S, EXPERT_S = 0.012, 0.0017, 0.001, 0.0002
 RULES = Rules()

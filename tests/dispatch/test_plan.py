@@ -7,13 +7,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.dispatch import _plan_kernels, plan_python
-from shoal.dispatch.plan import Lineup
-from shoal.dispatch.table import ENTRY, Column
+from shoal.dispatch import _plan_kernels
+from shoal.dispatch.devices.table import ENTRY, Column
+from shoal.dispatch.planning import kernels_python
+from shoal.dispatch.planning.kernels import Lineup
 from shoal.model.experts.work import row_bytes
 
 NOW = 100.0
-both = pytest.mark.parametrize("kernels", [_plan_kernels, plan_python], ids=["c", "python"])
+both = pytest.mark.parametrize("kernels", [_plan_kernels, kernels_python], ids=["c", "python"])
 
 
 def holder(slices, trip_s, **columns):
@@ -108,7 +109,7 @@ def test_c_and_python_plan_alike(seed):
             ]
         )
         found = getattr(_plan_kernels, name)(ours, *arguments)
-        assert (found, ours.table) == (getattr(plan_python, name)(theirs, *arguments), theirs.table)
+        assert (found, ours.table) == (getattr(kernels_python, name)(theirs, *arguments), theirs.table)
         if found and name != "first_free":
             assert sum(taken for _, taken in found) == picks
             assert all(
@@ -125,7 +126,7 @@ def test_c_and_python_encode_alike(top_k, merge):
     rng = random.Random(top_k)
     rows = [SimpleNamespace(data=rng.randbytes(row_bytes(16, top_k))) for _ in range(5)]
     items = [(rng.choice(rows), rng.getrandbits(top_k) | 1) for _ in range(20)]
-    assert _plan_kernels.encode(items, 20, merge) == plan_python.encode(items, 20, merge)
+    assert _plan_kernels.encode(items, 20, merge) == kernels_python.encode(items, 20, merge)
 
 
 @both

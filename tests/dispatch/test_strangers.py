@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from shoal.dispatch.bars import LONGEST_BAR_S, Bars
-from shoal.dispatch.domains import Domains
+from shoal.dispatch.devices.bars import LONGEST_BAR_S, Bars
+from shoal.dispatch.devices.domains import Domains
 from shoal.dispatch.session import MAX_CONTROL_BYTES
 from shoal.errors import BadInput
 from shoal.wire import frames, messages

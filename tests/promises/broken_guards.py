@@ -8,8 +8,10 @@ from types import SimpleNamespace
 import numpy as np
 
 from shoal.cluster.role import run_role
-from shoal.dispatch import gather, leases, router
+from shoal.dispatch import router
 from shoal.dispatch import service as dispatcher
+from shoal.dispatch.devices import leases
+from shoal.dispatch.judging import gather
 from shoal.front import completions, records, sealing
 from shoal.front import server as front
 from shoal.ledger.writer import CreditWriter

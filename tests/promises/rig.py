@@ -11,7 +11,7 @@ import random
 from functools import partial
 from types import SimpleNamespace
 
-from shoal.dispatch.policy import Policy
+from shoal.dispatch.planning.policy import Policy
 from shoal.engine.engine import TICK_S as ENGINE_TICK_S
 from shoal.ledger.balances import Balances
 from shoal.model.experts.expert import compute

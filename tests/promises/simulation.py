@@ -6,7 +6,7 @@ python -m tests.promises.simulation FIRST_SEED LAST_SEED
 import sys
 from collections import Counter
 
-from shoal.dispatch.policy import Policy
+from shoal.dispatch.planning.policy import Policy
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.wire import frames
 from tests.engine.drafters import Oracle

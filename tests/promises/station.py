@@ -3,10 +3,10 @@
 import contextlib
 from functools import cache
 
-from shoal.dispatch.catalog import Catalog
+from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.dispatcher import Dispatcher
-from shoal.dispatch.handshake import Venue
-from shoal.dispatch.keyring import Keyring
+from shoal.dispatch.duties import Duties
+from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.rules import Rules
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.proof import Checker
@@ -67,7 +67,7 @@ class Station(Actor):
         processes = [Process(name, "c", "", 0, name) for name in self.rig.names]
         coordinators = [Coordinator("c", "", "origin")]
         cluster = ClusterMap(1, 1, "c", coordinators, [], processes, self.rig.cells, list(manifests), None)
-        self.dispatcher.follow(Catalog(self.name, cluster, manifests.get), self.rig.now)
+        self.dispatcher.follow(Duties(self.name, cluster, manifests.get), self.rig.now)
 
     def commit(self):
         with contextlib.suppress(StopIteration, StoreAway):

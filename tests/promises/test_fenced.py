@@ -2,8 +2,8 @@
 
 import pytest
 
-from shoal.dispatch.leases import LeaseSet
-from shoal.dispatch.policy import Policy
+from shoal.dispatch.devices.leases import LeaseSet
+from shoal.dispatch.planning.policy import Policy
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.wire import messages
 from shoal.wire.market_messages import Grant, Grants, Lead

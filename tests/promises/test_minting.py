@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.dispatch import credit
+from shoal.dispatch.judging import credit
 from shoal.wire import frames, messages
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from tests.promises.lies import flip_bit

@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from shoal.dispatch.policy import Policy
+from shoal.dispatch.planning.policy import Policy
 from tests.promises.simulation import ChainSimulation, Simulation
 
 

@@ -6,7 +6,7 @@ import click
 
 from shoal.cluster.settings import load_settings
 from shoal.cluster.supervisor import supervise
-from shoal.dispatch.domains import Domains
+from shoal.dispatch.devices.domains import Domains
 
 
 @click.command()

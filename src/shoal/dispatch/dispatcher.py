@@ -6,26 +6,26 @@ It does no I/O. Whoever drives it calls `tick` when `due_at` has come, and `comm
 from collections.abc import Callable
 from math import inf
 
-from shoal.dispatch.calls import Calls
-from shoal.dispatch.catalog import Catalog
-from shoal.dispatch.credit import Credit
-from shoal.dispatch.device import ConnectedDevice
-from shoal.dispatch.gauge import PoolGauge
-from shoal.dispatch.handshake import Venue
-from shoal.dispatch.jobs import EngineClient
-from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.layer import PoolKey
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.handshake import Venue
+from shoal.dispatch.devices.table import PaceTable
+from shoal.dispatch.duties import Duties
+from shoal.dispatch.engines.jobs import EngineClient
+from shoal.dispatch.engines.layer import PoolKey
+from shoal.dispatch.engines.outbox import Link, Outbox
+from shoal.dispatch.judging.credit import Credit
+from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.lessor import Lessor
-from shoal.dispatch.outbox import Link, Outbox
-from shoal.dispatch.policy import Policy
-from shoal.dispatch.pool import Holder, Pool
+from shoal.dispatch.planning.calls import Calls
+from shoal.dispatch.planning.gauge import PoolGauge
+from shoal.dispatch.planning.policy import Policy
+from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.reports import Reports
 from shoal.dispatch.rounds import Rounds
 from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.strain import Strain
-from shoal.dispatch.table import PaceTable
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.connection import Connection
 from shoal.wire.market_messages import FromMarket, Grants, Lead
@@ -102,12 +102,12 @@ class Dispatcher:
             for job in list(client.jobs.values()):
                 job.close()
 
-    def follow(self, catalog: Catalog, now: float) -> None:
+    def follow(self, duties: Duties, now: float) -> None:
         """The cluster's map has changed, or keys that were missing may be back."""
-        self._lessor.catalog = catalog
-        if retired := self._router.policies.keys() - catalog.pool_keys():
+        self._lessor.duties = duties
+        if retired := self._router.policies.keys() - duties.pool_keys():
             self._retire(retired)
-        self._open_pools(catalog, now)
+        self._open_pools(duties, now)
         for device in self._lessor.devices.values():
             device.outdated = True
 
@@ -195,10 +195,10 @@ class Dispatcher:
                 job.stuck = True
                 client.outbox.send(Stuck(job.id, pool.layer.slices[min(lacking)].name))
 
-    def _open_pools(self, catalog: Catalog, now: float) -> None:
+    def _open_pools(self, duties: Duties, now: float) -> None:
         policies = self._router.policies
-        for key in sorted(catalog.pool_keys() - policies.keys()):
-            if layer := catalog.load_layer(*key, self._keyring):
+        for key in sorted(duties.pool_keys() - policies.keys()):
+            if layer := duties.load_layer(*key, self._keyring):
                 pool = Pool(key, layer, self._table, self._strain, self._rules)
                 policies[key] = self._make_policy(pool, self._router.calls, self._rules)
                 self._gauges[key] = PoolGauge(policies[key], now)

@@ -3,18 +3,18 @@
 from collections import OrderedDict
 from typing import TypeVar
 
-from shoal.dispatch.bars import Bars
-from shoal.dispatch.calls import Purpose
-from shoal.dispatch.catalog import Catalog
-from shoal.dispatch.device import ConnectedDevice
-from shoal.dispatch.leases import LeaseSet
-from shoal.dispatch.pace import Pace
-from shoal.dispatch.pool import Holder, Pool
-from shoal.dispatch.probes import probe_items
+from shoal.dispatch.devices.bars import Bars
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.leases import LeaseSet
+from shoal.dispatch.devices.pace import Pace
+from shoal.dispatch.devices.standing import Standing
+from shoal.dispatch.devices.table import PaceTable
+from shoal.dispatch.duties import Duties
+from shoal.dispatch.planning.calls import Purpose
+from shoal.dispatch.planning.pool import Holder, Pool
+from shoal.dispatch.planning.probes import probe_items
 from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.table import PaceTable
-from shoal.dispatch.standing import Standing
 from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire import messages
 from shoal.wire.connection import Connection
@@ -35,7 +35,7 @@ class Lessor:
         self.devices: dict[str, ConnectedDevice] = {}
         self.holders: dict[ConnectedDevice, dict[Pool, Holder]] = {}
         self.bars = Bars()
-        self.catalog: Catalog | None = None
+        self.duties: Duties | None = None
         self.changed: set[str] = set()  # Devices that the market should hear of.
         self.lease_s, self.heartbeat_s = lease_s, lease_s / HEARTBEATS_A_TERM
         self._router, self._table, self._secret, self._rules = router, table, ticket_secret, rules
@@ -127,8 +127,8 @@ class Lessor:
             pool.add(holders[pool])
 
     def _assign(self, device: ConnectedDevice) -> None:
-        if self.catalog and device.grant and device.grant_order:
-            assignment = self.catalog.assignment(device.grant, device.grant_order)
+        if self.duties and device.grant and device.grant_order:
+            assignment = self.duties.assignment(device.grant, device.grant_order)
             if assignment and assignment != device.assignment:
                 device.assignment = assignment
                 device.say(assignment)

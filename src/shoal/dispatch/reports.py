@@ -2,9 +2,9 @@
 
 from collections import Counter
 
-from shoal.dispatch.device import ConnectedDevice
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.engines.outbox import Link
 from shoal.dispatch.lessor import Lessor
-from shoal.dispatch.outbox import Link
 from shoal.dispatch.router import Router
 from shoal.wire.market_messages import DeviceReport, Grants, Report, Speed
 
@@ -21,7 +21,7 @@ class Reports:
     @property
     def _map_epoch(self) -> int:
         """A dispatcher that has just started has met no market, but its map shows who was deposed."""
-        return self._lessor.catalog.epoch if self._lessor.catalog else 0
+        return self._lessor.duties.epoch if self._lessor.duties else 0
 
     def follow(self, market: Link, epoch: int, now: float) -> None:
         if epoch < max(self.epoch, self._map_epoch):

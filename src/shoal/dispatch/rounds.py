@@ -3,9 +3,9 @@
 import math
 from statistics import median
 
-from shoal.dispatch.device import ConnectedDevice
+from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.lessor import Lessor
-from shoal.dispatch.pool import Pool
+from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.reports import Reports
 from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules

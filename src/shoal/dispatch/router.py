@@ -3,14 +3,14 @@
 from collections.abc import Callable
 from math import inf
 
-from shoal.dispatch.calls import Call, Calls, Purpose
-from shoal.dispatch.credit import Credit
-from shoal.dispatch.device import ConnectedDevice
-from shoal.dispatch.gather import Gatherer
-from shoal.dispatch.jobs import EngineClient, Job, JobRow
-from shoal.dispatch.layer import PoolKey
-from shoal.dispatch.policy import Policy
-from shoal.dispatch.pool import Holder
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.engines.jobs import EngineClient, Job, JobRow
+from shoal.dispatch.engines.layer import PoolKey
+from shoal.dispatch.judging.credit import Credit
+from shoal.dispatch.judging.gather import Gatherer
+from shoal.dispatch.planning.calls import Call, Calls, Purpose
+from shoal.dispatch.planning.policy import Policy
+from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import PROOFS
 from shoal.wire.row_messages import Keep, Rows, Stuck

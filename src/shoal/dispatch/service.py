@@ -11,12 +11,12 @@ from math import inf
 
 from shoal.cluster.role import Role
 from shoal.dispatch import clock
-from shoal.dispatch.catalog import Catalog
+from shoal.dispatch.devices.domains import Address, Domains
+from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.dispatcher import Dispatcher, MakePolicy
-from shoal.dispatch.domains import Address, Domains
-from shoal.dispatch.handshake import Venue
-from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.policy import Policy
+from shoal.dispatch.duties import Duties
+from shoal.dispatch.judging.keyring import Keyring
+from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.ledger.writer import CreditWriter
@@ -67,10 +67,8 @@ class DispatcherService:
         self._tick_is_queued = False
 
     def on_map(self, cluster: ClusterMap) -> None:
-        catalog = Catalog(
-            self._role.name, cluster, lambda version: self._role.library.model(version).manifest
-        )
-        self._dispatcher.follow(catalog, clock.now())
+        duties = Duties(self._role.name, cluster, lambda version: self._role.library.model(version).manifest)
+        self._dispatcher.follow(duties, clock.now())
 
     def on_device(self, connection: Connection, peer: str, forwarded: str) -> DeviceListener:
         now, address = clock.now(), self._domains.observe(peer, forwarded)

@@ -5,9 +5,9 @@ from collections.abc import Callable
 import msgspec
 
 from shoal.allowance import Allowance
-from shoal.dispatch.credit import Credit
-from shoal.dispatch.device import ConnectedDevice
-from shoal.dispatch.handshake import Handshake, TooOld, Venue
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.handshake import Handshake, TooOld, Venue
+from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.lessor import Lessor
 from shoal.dispatch.router import Router
 from shoal.errors import BadInput

@@ -1,4 +1,4 @@
-/* The dispatcher's loops over holders and over pieces. `plan_python.py` says what each function does, and
+/* The dispatcher's loops over holders and over pieces. `kernels_python.py` says what each function does, and
  * gives the same. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>

@@ -5,10 +5,10 @@ from functools import partial
 
 from shoal.cluster.role import run_role
 from shoal.dispatch import service
-from shoal.dispatch.calls import Purpose
-from shoal.dispatch.jobs import JobRow
-from shoal.dispatch.policy import NOBODY
-from shoal.dispatch.pool import Holder
+from shoal.dispatch.engines.jobs import JobRow
+from shoal.dispatch.planning.calls import Purpose
+from shoal.dispatch.planning.policy import NOBODY
+from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.rules import Rules
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 

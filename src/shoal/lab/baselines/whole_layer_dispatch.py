@@ -9,10 +9,10 @@ from functools import partial
 
 from shoal.cluster.role import run_role
 from shoal.dispatch import service
-from shoal.dispatch.calls import Calls, Purpose
-from shoal.dispatch.jobs import Item, JobRow
-from shoal.dispatch.policy import NOBODY, Policy
-from shoal.dispatch.pool import Holder, Pool
+from shoal.dispatch.engines.jobs import Item, JobRow
+from shoal.dispatch.planning.calls import Calls, Purpose
+from shoal.dispatch.planning.policy import NOBODY, Policy
+from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import BOTH, PROOFS
 

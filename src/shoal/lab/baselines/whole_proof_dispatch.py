@@ -4,8 +4,8 @@ from functools import partial
 
 from shoal.cluster.role import run_role
 from shoal.dispatch import service
-from shoal.dispatch.policy import Policy
-from shoal.dispatch.pool import Holder
+from shoal.dispatch.planning.policy import Policy
+from shoal.dispatch.planning.pool import Holder
 
 
 class WholeProofPolicy(Policy):

@@ -5,8 +5,8 @@ A call queues for the device's processor, then for its uplink, and its answer co
 
 from math import exp, inf, log
 
+from shoal.dispatch.devices.table import ENTRY, PaceTable
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.table import ENTRY, PaceTable
 
 SHORTEST_S = 1e-6
 PROBE_COMPUTE_SHARE = 0.25  # A first guess. Calls of other shapes tell computing from sending.

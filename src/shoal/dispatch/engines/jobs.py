@@ -6,8 +6,8 @@ responsible for it: a place in a queue, or a call that has not been passed on. T
 
 from typing import Protocol
 
-from shoal.dispatch.layer import ServedLayer
-from shoal.dispatch.outbox import Outbox
+from shoal.dispatch.engines.layer import ServedLayer
+from shoal.dispatch.engines.outbox import Outbox
 from shoal.dispatch.strain import Transit
 from shoal.wire.row_messages import Mixed, Priority, Rows, Verdict
 

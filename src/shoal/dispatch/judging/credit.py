@@ -9,10 +9,10 @@ from collections.abc import Callable, Sequence
 from functools import cache
 from typing import NamedTuple
 
-from shoal.dispatch.calls import Call
-from shoal.dispatch.device import ConnectedDevice
-from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.tickets import Ticket, verify_ticket
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.tickets import Ticket, verify_ticket
+from shoal.dispatch.judging.keyring import Keyring
+from shoal.dispatch.planning.calls import Call
 from shoal.ledger import intervals
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.frames import HASH_BYTES, Claim

@@ -2,13 +2,13 @@
 
 from math import inf
 
-from shoal.dispatch import plan
-from shoal.dispatch.calls import Call, Calls, Purpose
-from shoal.dispatch.jobs import Item, Job, JobRow
-from shoal.dispatch.pool import Holder, Pool
-from shoal.dispatch.queues import ProofQueues, SumQueue
+from shoal.dispatch.engines.jobs import Item, Job, JobRow
+from shoal.dispatch.planning import kernels
+from shoal.dispatch.planning.calls import Call, Calls, Purpose
+from shoal.dispatch.planning.pool import Holder, Pool
+from shoal.dispatch.planning.queues import ProofQueues, SumQueue
+from shoal.dispatch.planning.trials import Trials
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.trials import Trials
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 
 NOBODY = -1  # In place of a seat.
@@ -115,7 +115,7 @@ class Policy:
         longest_queue_s = rules.longest_queue_units * pool.unit_s
         call_cost_s = rules.call_cost_rows * pool.reply_s * pool.strain.thrift
         limits = rules.deadline_stretch, longest_queue_s, call_cost_s
-        return self._add(row, plan.cover(pool.lineup, row.slices, picks, avoided_seat, *limits, now))
+        return self._add(row, kernels.cover(pool.lineup, row.slices, picks, avoided_seat, *limits, now))
 
     def plan_prompt(self, row: JobRow, picks: int, now: float) -> bool:
         pool = self.pool
@@ -123,9 +123,9 @@ class Policy:
             return True
         if pool.uncovered and row.picks_in(pool.uncovered) & picks:
             return self.plan_reply(row, picks, now)  # Which takes a last resort.
-        return self._add(row, plan.fill(pool.lineup, row.slices, picks, now))
+        return self._add(row, kernels.fill(pool.lineup, row.slices, picks, now))
 
-    def _add(self, row: JobRow, shares: list[plan.Share]) -> bool:
+    def _add(self, row: JobRow, shares: list[kernels.Share]) -> bool:
         for place, picks in shares:
             holder = self.pool.holders[place]
             if holder in self._planned:

@@ -4,8 +4,8 @@ import random
 
 import numpy as np
 
-from shoal.dispatch.jobs import Item, JobRow
-from shoal.dispatch.pool import Holder, Pool
+from shoal.dispatch.engines.jobs import Item, JobRow
+from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.model.experts import work
 
 # Only while the pool has had no rows, so that there is no call to tell a probe from.

@@ -1,7 +1,7 @@
 """A holder that looks bad gets no work, so it could never show that it has mended. It gets copies."""
 
-from shoal.dispatch.jobs import Item, JobRow
-from shoal.dispatch.pool import Holder, Pool
+from shoal.dispatch.engines.jobs import Item, JobRow
+from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.rules import Rules
 
 TRIED_A_ROW = 4

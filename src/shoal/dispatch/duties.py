@@ -2,15 +2,15 @@
 
 from collections.abc import Callable
 
-from shoal.dispatch.keyring import Keyring
-from shoal.dispatch.layer import ServedLayer
+from shoal.dispatch.engines.layer import ServedLayer
+from shoal.dispatch.judging.keyring import Keyring
 from shoal.model.format import Manifest
 from shoal.wire.cluster_map import ClusterMap, cells_by_id, layer_of
 from shoal.wire.market_messages import Grant
 from shoal.wire.messages import Assignment, Offer
 
 
-class Catalog:
+class Duties:
     def __init__(self, name: str, cluster: ClusterMap, manifest_of: Callable[[str], Manifest]) -> None:
         places = cells_by_id(cluster.cells)
         self.cells = {cell for cell, place in places.items() if name in place.dispatchers}

@@ -4,10 +4,10 @@ import heapq
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable
 
-from shoal.dispatch import plan
-from shoal.dispatch.calls import Calls, Purpose
-from shoal.dispatch.jobs import Item, JobRow, order_of
-from shoal.dispatch.pool import Pool
+from shoal.dispatch.engines.jobs import Item, JobRow, order_of
+from shoal.dispatch.planning import kernels
+from shoal.dispatch.planning.calls import Calls, Purpose
+from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import PROOFS
 
@@ -64,10 +64,10 @@ class ProofQueues:
     def add(self, row: JobRow, picks: int) -> None:
         if picks := picks & row.unasked:
             row.unasked ^= picks
-            plan.enqueue(self.queues, self._orders, row, row.slices, picks, row.order)
+            kernels.enqueue(self.queues, self._orders, row, row.slices, picks, row.order)
 
     def add_again(self, row: JobRow, pick: int) -> None:
-        plan.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)
+        kernels.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)
         self._hedged[row.slices[pick.bit_length() - 1]] += 1
 
     def postpone(self, row: JobRow, order: float) -> None:
@@ -77,15 +77,15 @@ class ProofQueues:
             with memoryview(orders).cast("d") as rising:
                 peers = range(bisect_left(rising, row.order), bisect_right(rising, row.order))
             if (at := next((at for at in peers if queue[at] == (row, pick)), None)) is not None:
-                del queue[at], orders[at * plan.ORDER.size : (at + 1) * plan.ORDER.size]
+                del queue[at], orders[at * kernels.ORDER.size : (at + 1) * kernels.ORDER.size]
                 moved |= pick
         row.order = order
-        plan.enqueue(self.queues, self._orders, row, row.slices, moved, order)
+        kernels.enqueue(self.queues, self._orders, row, row.slices, moved, order)
 
     def take(self, slice_at: int, count: int) -> list[Item]:
         queue = self.queues[slice_at]
         items = queue[:count]
-        del queue[:count], self._orders[slice_at][: count * plan.ORDER.size]
+        del queue[:count], self._orders[slice_at][: count * kernels.ORDER.size]
         return items
 
     def wait_s(self, slice_at: int, now: float) -> float:
@@ -110,7 +110,7 @@ class ProofQueues:
         """Their sums' devices can still claim credit, with proofs of their own."""
         for row, pick in self.take(slice_at, len(self.queues[slice_at])):
             if row.job:
-                plan.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)
+                kernels.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)
         if not self.queues[slice_at]:
             self._since.pop(slice_at, None)
 

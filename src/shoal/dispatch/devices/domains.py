@@ -4,7 +4,7 @@ from ipaddress import ip_network
 from pathlib import Path
 
 from shoal.cluster.forwarding import Address, Forwarding
-from shoal.dispatch.prefix_table import PrefixTable
+from shoal.dispatch.devices.prefix_table import PrefixTable
 
 __all__ = ["Address", "Domains"]
 

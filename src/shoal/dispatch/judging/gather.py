@@ -4,11 +4,11 @@ from collections import Counter
 from collections.abc import Callable
 from itertools import takewhile
 
-from shoal.dispatch import plan
-from shoal.dispatch.calls import Call
-from shoal.dispatch.credit import Credit
-from shoal.dispatch.device import ConnectedDevice
-from shoal.dispatch.jobs import Item, Job, JobRow
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.engines.jobs import Item, Job, JobRow
+from shoal.dispatch.judging.credit import Credit
+from shoal.dispatch.planning import kernels
+from shoal.dispatch.planning.calls import Call
 from shoal.model.experts.proof import P, add_up
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire.row_messages import Verdict
@@ -107,7 +107,7 @@ class Gatherer:
                 self._tell_if_due(row.job, now)
 
     def _take_proofs(self, items: list[Item], terms: list[int], now: float) -> bool:
-        used, proved = plan.add_terms(items, terms)
+        used, proved = kernels.add_terms(items, terms)
         for row in proved:
             self._on_proved(row, now)
         return used

@@ -3,7 +3,7 @@
 import logging
 from math import exp
 
-from shoal.dispatch.policy import Policy
+from shoal.dispatch.planning.policy import Policy
 from shoal.wire.row_messages import CellHealth
 
 log = logging.getLogger(__name__)

@@ -3,10 +3,10 @@
 import random
 from math import inf
 
-from shoal.dispatch.leases import LeaseSet
-from shoal.dispatch.pace import Pace
+from shoal.dispatch.devices.leases import LeaseSet
+from shoal.dispatch.devices.pace import Pace
+from shoal.dispatch.devices.standing import Standing
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.standing import Standing
 from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.credentials import device_id

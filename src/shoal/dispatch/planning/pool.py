@@ -7,14 +7,14 @@ from math import inf
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.dispatch import plan
-from shoal.dispatch.device import ConnectedDevice
-from shoal.dispatch.layer import PoolKey, ServedLayer
-from shoal.dispatch.pace import Pace
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.pace import Pace
+from shoal.dispatch.devices.table import Column, PaceTable
+from shoal.dispatch.devices.tickets import Tickets
+from shoal.dispatch.engines.layer import PoolKey, ServedLayer
+from shoal.dispatch.planning import kernels
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.strain import Strain
-from shoal.dispatch.table import Column, PaceTable
-from shoal.dispatch.tickets import Tickets
 from shoal.wire.frames import pack_lease_ids
 
 KEPT_S = 0.25  # A little longer than from one arrangement to the next.
@@ -85,7 +85,7 @@ class Pool:
         most_rank = self._lowest_rank[slice_at] + waited_s / (self._rules.rank_units * self.unit_s)
         most_handicap_s = self._rules.most_patience_s if slice_at in self.uncovered else 0.0
         among = bisect_right(self._ranks, most_rank)
-        place = plan.first_free(self.lineup, slice_at, among, most_handicap_s, now)
+        place = kernels.first_free(self.lineup, slice_at, among, most_handicap_s, now)
         return self.holders[place] if place >= 0 else None
 
     def arrange(self, now: float) -> None:
@@ -112,7 +112,7 @@ class Pool:
         self.linger_s = rules.linger_batches * proof_batch_s
         hold_s = min(rules.hold_queues * self.strain.queued_s, rules.most_hold_rows * self.reply_s)
         self.hold_s = hold_s if hold_s >= rules.tick_s else 0.0
-        self.lineup = plan.Lineup(
+        self.lineup = kernels.Lineup(
             table=self._table.data,
             seats=bytearray(seats[nearest]),
             idle_s=bytearray(idle_s[nearest].tobytes()),

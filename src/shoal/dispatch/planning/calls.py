@@ -5,11 +5,11 @@ from collections.abc import Callable
 from enum import Enum, auto
 from math import inf
 
-from shoal.dispatch import plan
-from shoal.dispatch.device import ConnectedDevice
-from shoal.dispatch.jobs import Item
-from shoal.dispatch.pace import Booking
-from shoal.dispatch.pool import Holder
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.pace import Booking
+from shoal.dispatch.engines.jobs import Item
+from shoal.dispatch.planning import kernels
+from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import HEADER, PROOFS, SUMS
 from shoal.wire import frames
@@ -65,7 +65,7 @@ class Calls:
     ) -> None:
         pool, device, rules = holder.pool, holder.device, self._rules
         layer, pace = pool.layer, device.pace
-        encoded, rows, pieces, experts = plan.encode(items, layer.input_bytes, wants == PROOFS)
+        encoded, rows, pieces, experts = kernels.encode(items, layer.input_bytes, wants == PROOFS)
         if pieces > layer.max_pieces:
             for half in items[: len(items) // 2], items[len(items) // 2 :]:
                 self.send(holder, wants, half, purpose, now, hedge)

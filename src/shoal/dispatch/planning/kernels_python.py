@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from math import inf
 from typing import NamedTuple
 
-from shoal.dispatch.jobs import Item, JobRow
-from shoal.dispatch.table import ENTRY, Column
+from shoal.dispatch.devices.table import ENTRY, Column
+from shoal.dispatch.engines.jobs import Item, JobRow
 from shoal.model.experts.work import COUNT, PICK
 
 MAX_PICKS = 64

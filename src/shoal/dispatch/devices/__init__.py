@@ -1,0 +1,1 @@
+"""What is known of each connected device: who it is, its leases, its pace and its standing."""

@@ -1,0 +1,1 @@
+"""What becomes of a result: it is checked, fenced and credited."""

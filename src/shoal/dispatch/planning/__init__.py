@@ -1,0 +1,1 @@
+"""Which holder gets which work, and when."""
