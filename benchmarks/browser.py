@@ -3,6 +3,10 @@
     python -m benchmarks.browser [--model FOLDER]
 
 Memory is the proportional set size of all of Chromium's processes, sampled five times a second.
+
+Three runs with a slice of 705 MB, on a fully loaded AMD EPYC VM: lending adds 765 to 814 MB. It serves 8 to
+14 s after the tap, and 4.6 s after a reload. An expert takes 4.4 to 8.2 ms for one row, and 1.8 to 2.9 ms for
+each of eight. The page is src/shoal/front/web/join/, and this needs `chromium` on PATH.
 """
 
 import asyncio

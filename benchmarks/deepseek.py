@@ -4,6 +4,15 @@
 
 Prints each step's time and memory, and exits with 1 unless the replies equal the reference's while a worker
 is killed. It needs 6 GB in FOLDER, and 35 GB more for each layer of experts.
+
+Two runs on 8 cores of a busy AMD EPYC VM, from 15.9 GB of mostly FP8; the last two rows are of one run:
+
+    step                                 seconds    peak GB
+    import                               121, 167   15.4      of which the layer of experts took 68, 81
+    publish                              95, 102    4.7       and 5.4 for the origin
+    fetch two copies of each slice       54, 61     7.6       for a worker with 11 slices
+    two replies of 20 tokens at once     3.2        5.5       for the engine; 3.0 s while a worker is killed
+    the reference's replies              131        18.7
 """
 
 import asyncio

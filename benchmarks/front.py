@@ -3,6 +3,10 @@
     python -m benchmarks.front
 
 The engine is `benchmarks.front_engine`, which paces tokens evenly: any unevenness is added after it.
+
+Three runs with TMPDIR=/dev/shm, on a busy AMD EPYC VM: a token costs the front 55 to 64 us and the client 62
+to 67. The front holds 275 MB, and adds 20 to 32 ms to the p99 gap. While 1 MB prompts arrive back to back,
+that is up to 470 MB and 47 to 263 ms.
 """
 
 import asyncio

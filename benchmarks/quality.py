@@ -3,6 +3,12 @@
     python -m benchmarks.quality ibm-granite/granite-3.1-1b-a400m-instruct MODEL_DIR [--tokens 8000]
 
 Exits with 1 unless the perplexity is within 1% and the top-1 agreement is at least 96%.
+
+Granite 3.1 1B-A400M Instruct, on four texts of English and code:
+
+    context   transformers   Shoal   top-1   KL
+    2,048     4.852          4.862   97.3%   0.0037
+    8,000     4.225          4.234   97.6%   0.0034   the worst text's perplexity is 0.45% higher
 """
 
 import argparse

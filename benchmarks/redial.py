@@ -4,6 +4,8 @@
 
 The herd shakes hands, greets and answers pings. It offers no memory, so that the market has no reason
 to move a healthy device's lease. It fails if such a lease ends, or if a chat stalls.
+
+A dispatcher takes one TLS handshake for each turn of its loop, so a herd waits while calls go on.
 """
 
 import argparse

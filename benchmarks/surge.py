@@ -3,6 +3,9 @@
     python -m benchmarks.surge
 
 Each request has a connection and an id of its own. The client is bare, so that the time is the front's.
+
+One run on a busy AMD EPYC VM, with 3,000 requests and room for 270: a 429 takes 0.16 s at the median and 0.32
+s at p99, and costs a front 0.4 ms.
 """
 
 import asyncio

@@ -1,6 +1,12 @@
 """Times the trunk's calls as an engine makes them: one row at a time, of many chats, so caches are cold.
 
-python -m benchmarks.trunk [MODEL_DIR] [--chats N] [--rows N] [--threads N] [--context N]
+    python -m benchmarks.trunk [MODEL_DIR] [--chats N] [--rows N] [--threads N] [--context N]
+
+Microseconds on one core of a busy AMD EPYC VM, as the range of three runs:
+
+                   a row a layer   a row of 32   a prompt's row             logits, sample, digest
+    60 x 256 toy   10 to 12                      17 to 18 at 4,000          5
+    Granite        190 to 330      50 to 80      900 to 1,950 at 30,000     2,700 to 4,600
 """
 
 import random

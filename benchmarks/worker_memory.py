@@ -3,6 +3,8 @@
     python -m benchmarks.worker_memory [--model FOLDER]
 
 It holds one real-size slice.
+
+On an AMD EPYC VM it has 72 MB resident above that.
 """
 
 import asyncio

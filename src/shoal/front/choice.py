@@ -2,6 +2,10 @@
 
 Every token that an engine must read again costs the whole fleet, so a prompt goes where its prefix is.
 Where nothing is known, all fronts rank the engines alike for one conversation (rendezvous hashing).
+
+A conversation goes to the engine of its last turn, or else to that one's mirror. A new one goes to an engine
+that holds its prefix, unless that is much busier than the alternative. Otherwise a long prompt goes where the
+fewest tokens wait. A crowded engine gets only its own long conversations.
 """
 
 import hashlib

@@ -2,6 +2,10 @@
 
 A fold touches many records, and the store has no transactions. So it is first decided, by one
 compare-and-swap on the head, and then carried out in steps that may each be repeated.
+
+The leader raises the horizon, and seals each earlier batch by changing its revision, so that its writer must
+open a new one and read the clock again. It decides the fold, extends the runs, adds to the shards and deletes
+the batches. Anyone may finish those steps. Last, it deletes the runs below the horizon.
 """
 
 import asyncio

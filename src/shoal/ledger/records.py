@@ -1,4 +1,13 @@
-"""The ledger's records and their keys. docs/store.md says how they fit together."""
+"""The ledger's records and their keys, under `credit/`.
+
+batches/<round>/<id>   one writer's intervals in this round                            2 minutes
+runs/<run>             the intervals that the totals already count                     a day
+runs/<run>3f           those of calls that were declined or answered wrongly           a day
+deeds/<device>         the key that holds an id from protocol 1                        for good
+dates/<run>            the date of a run begun before its writer reached the store     for good
+shards/<n>, days/<n>/  totals and names for a 128th of the devices; their past days    for good
+head, clock            the fold under way and the floor of runs; the round and time
+"""
 
 import hashlib
 import secrets

@@ -1,4 +1,8 @@
-"""The five calls that every store offers. All other logic is written once, above them."""
+"""The five calls that every store offers. All other logic is written once, above them.
+
+All but `scan` are linearizable. A write is acknowledged after fsync, or when it is journalled on a majority.
+After about 7 s a call raises `StoreAway`, and a write may then have happened, or happen later.
+"""
 
 import secrets
 from collections.abc import AsyncIterator, Callable

@@ -1,4 +1,8 @@
-"""One leader at a time, by compare-and-swap on one record. No two machines' clocks are compared."""
+"""One leader at a time, by compare-and-swap on one record. No two machines' clocks are compared.
+
+The leader renews the record twice a second, and is sure of itself for 2.5 s from before its last renewal. A
+rival takes over, under the next epoch, after six beats with no change.
+"""
 
 import asyncio
 import logging

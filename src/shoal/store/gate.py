@@ -3,6 +3,9 @@
 Rule 1. If the others commit a write without it, it gives up its vote, starts, and catches up.
 Rule 2. Otherwise all stop and report their logs. The highest log holds every acknowledged write,
 if at most one disk is bad. It starts with the second highest, and those two elect no lower log.
+
+Each reads the end of its log on a port where it cannot vote. The third starts as a voter too if its log
+equals the highest. The rules hold because every acknowledged write is on two disks.
 """
 
 from collections.abc import Collection

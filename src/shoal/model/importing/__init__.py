@@ -1,4 +1,9 @@
-"""From a Hugging Face checkpoint to a model folder."""
+"""From a Hugging Face checkpoint to a model folder.
+
+Weights are rotated and rounded to int8, with a scale for each row, or for each expert's `down`. Constant
+multipliers are folded into the scales. A short text runs through each layer, whose floor becomes the median
+exponent that a token's loudest expert needs, less two.
+"""
 
 from shoal.model.importing.importer import import_model
 from shoal.model.importing.imports import find_or_import

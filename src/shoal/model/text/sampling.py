@@ -1,4 +1,12 @@
-"""Exact sampling: a token is a pure function of the logits, the seed and its position."""
+"""Exact sampling: a token is a pure function of the logits, the seed and its position.
+
+    EXP[i] = rint(2^22 exp(-i / 256))
+    weight = EXP[rint(min((max - logit) * f32(256 / temperature), 8191))]
+    draw   = mix(mix(seed) + position) * total weight >> 64              mix is SplitMix64
+
+`top_p` keeps the fewest levels, best first, whose weights reach that share of the total. The draw falls among
+the weights in order of token id. Below the least temperature the best logit wins, ties to the lowest id.
+"""
 
 import hashlib
 import math

@@ -1,4 +1,7 @@
-"""What attention remembers of a sequence, in pages that sequences can share."""
+"""What attention remembers of a sequence, in pages that sequences can share.
+
+A token takes 80 bytes a layer in a toy, 1,088 in Granite and 584 in DeepSeek-V3.
+"""
 
 import functools
 from collections.abc import Iterator
