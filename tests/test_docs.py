@@ -13,6 +13,7 @@ MANUAL = sorted([ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("[a-z]*
 PAGES = sorted([*MANUAL, ROOT / "CHANGELOG.md", *ROOT.glob("journal/*.md")])
 FENCED = re.compile(r"^```.*?^```", re.DOTALL | re.MULTILINE)
 CODE = re.compile(r"`[^`]+`")
+FILE = re.compile(r"(?<![\w/])(?:benchmarks|checks|scenarios|src|tests)/[a-z0-9_/-]+\.(?:py|toml)\b")
 
 
 def each(pages):
@@ -57,7 +58,7 @@ def test_links_lead_somewhere(page):
 @each(MANUAL)
 def test_named_benchmarks_and_files_exist(page):
     code = "\n".join(lines_of_code(page))
-    paths = re.findall(r"(?<![\w/])(?:benchmarks|checks|scenarios|src|tests)/[a-z0-9_/-]+\.(?:py|toml)\b", code)
+    paths = FILE.findall(code)
     paths += [module.replace(".", "/") + ".py" for module in re.findall(r"\bbenchmarks(?:\.\w+)+", code)]
     assert [path for path in paths if not (ROOT / path).exists()] == []
 
