@@ -19,6 +19,7 @@ ROLLOUT_COPIES, ROLLOUT_SLACK, ROLLOUT_DOWNLOADS = 3, 3, 2
 # Without a loss or a new version, these have nothing to measure.
 OPTIONAL_FIELDS = (
     "lost_slices",
+    "first_copies_s",
     "first_covered_at_s",
     "covered_bound_s",
     "covered_over_bound",
@@ -77,12 +78,14 @@ def coverage_fields(scenario: Scenario, gaps: list[Gap]) -> dict[str, float]:
     for gap in sorted(gaps):
         if gap.start_s <= first_covered_at_s:
             first_covered_at_s = max(first_covered_at_s, gap.end_s)
+    first_copies_s = max(gap.end_s for gap in lost) - lost_at_s
     return fields | {
         "lost_slices": len(lost),
+        "first_copies_s": first_copies_s,
         "first_covered_at_s": first_covered_at_s,
         "covered_bound_s": lost_at_s + bound_s,
         "covered_over_bound": (first_covered_at_s - lost_at_s) / bound_s,
-        "first_copies_over_bound": (max(gap.end_s for gap in lost) - lost_at_s) / bound_s,
+        "first_copies_over_bound": first_copies_s / bound_s,
         "uncovered_bound_slice_s": sum(backlog) * STEP_S,
         "uncovered_over_bound": uncovered_slice_s / max(STEP_S, sum(backlog) * STEP_S),
     }
