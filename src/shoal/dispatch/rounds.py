@@ -17,6 +17,7 @@ SILENT_TERMS, LEAST_SILENCE_S = 3, 60.0
 FIRST_PARDON_HEARTBEATS, LAST_PARDON_HEARTBEATS = 2, 32
 # With fewer holders a slice, one outage can take them all. Those that are quiet for so long are then pinged.
 THIN_HOLDERS, THIN_QUIET_S = 8, 1.5
+LOADING_QUIET_S = 2.5  # A device reports its download more often than this.
 
 
 class Rounds:
@@ -67,7 +68,7 @@ class Rounds:
         unheard = quiet_s > 1.5 * self._lessor.heartbeat_s + 1
         if unheard:
             device.stop(now)
-        elif quiet_s > THIN_QUIET_S and not device.lags and any(map(_is_thin, self._lessor.holders[device])):
+        elif not device.lags and self._is_watched(device, quiet_s):
             if device.ping and min(now - device.ping[1], quiet_s) > router.patience_s:
                 device.stop(now)
                 device.absent = True
@@ -84,6 +85,12 @@ class Rounds:
             self._keep_measured(device, now)
         device.publish()
         self._reports.notice(device, now)
+
+    def _is_watched(self, device: ConnectedDevice, quiet_s: float) -> bool:
+        """Whether the market should hear of its loss before its heartbeat is missed."""
+        if device.shelf.loading and quiet_s > LOADING_QUIET_S:
+            return True
+        return quiet_s > THIN_QUIET_S and any(map(_is_thin, self._lessor.holders[device]))
 
     def _keep_measured(self, device: ConnectedDevice, now: float) -> None:
         holders, idle_s = self._lessor.holders[device], now - device.called_at

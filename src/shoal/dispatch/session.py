@@ -124,7 +124,8 @@ class Session:
         device.pace.on_pong(now - pinged_at)
         if device.timed:
             self._router.on_pong(device, pinged_at, now)
-            device.lags = self._router.stalled_until < pinged_at < now - self._router.patience_s
+            late = self._router.stalled_until < pinged_at < now - self._router.patience_s
+            device.lags = late and not device.shelf.loading  # A download may fill its link for a while.
             if device.lags:  # If it only stalled, the next pong clears it.
                 device.send_ping(now)
             return

@@ -15,7 +15,7 @@ from shoal.lab.simulator.origin import SimulatedOrigin
 from shoal.wire.market_messages import Grant, Report
 from shoal.worker.downloads import PROGRESS_EVERY_S
 
-# Until both dispatchers have missed a silent device: by pings in a thin fleet, and else by its heartbeats.
+# Until both dispatchers have missed a silent device: by pings if it is watched, else by heartbeats.
 THIN_NOTICE_S, NOTICE_S = (2.0, 4.5), (6.0, 11.5)
 SLOW_NOTICE_S = 4.0
 SLOW_FACTOR, SLOW_S = (
@@ -95,7 +95,7 @@ class SimulatedFleet:
     def silence(self, device: SimulatedDevice) -> None:
         device.faults += 1
         device.online = self.origin.running[device.number] = False
-        notice_s = self.notice_s if device.proven else NOTICE_S
+        notice_s = THIN_NOTICE_S if device.loading else self.notice_s if device.proven else NOTICE_S
         self._set_proven(device, [])
         self._news.pop(device, None)
         self.after(self._rng.uniform(*notice_s), partial(self._tell, device))
