@@ -33,10 +33,10 @@ class Asker:
         self.rows.append(encode_row(Row(SCALE * rng.uniform(0.9, 1.1), values, picks)))
         return self.rows[-1]
 
-    def ask(self, *rows, prompt_tokens=0, may_run_ahead=True):
+    def ask(self, *rows, prompt_tokens=0, may_run_ahead=True, is_reply=True):
         job = next(self._ids)
         self.asked_at[job] = self.rig.now
-        priority = Priority.PROMPT if prompt_tokens else Priority.REPLY
+        priority = Priority.REPLY if is_reply and not prompt_tokens else Priority.PROMPT
         self.tell(Rows(job, toy().version, 0, priority, may_run_ahead, b"".join(rows), prompt_tokens))
         return job
 

@@ -184,3 +184,22 @@ def test_a_strained_dispatcher_makes_fewer_calls_for_the_same_rows():
         calls.append(sum(len(device.works) for device in rig.devices) / rows)
         assert asker.health.fullness > 0.95 * cpu_share
     assert calls[1] < 0.7 * calls[0]
+
+
+def jobs_done_while_lagging(prompt_tokens):
+    rig = Rig()
+    for delay_s in [0.001] + [0.1] * 30:
+        rig.device(delay_s=delay_s)
+    rig.warm_up()
+    asker = Asker(rig)
+    for _ in range(300):
+        asker.ask(*(asker.row() for _ in range(32)), prompt_tokens=prompt_tokens, is_reply=False)
+    for _ in range(50):
+        rig.station.pause()
+        rig.run(0.03)
+        rig.station.wake()
+    return len(asker.answered_at)
+
+
+def test_prompts_give_way_while_the_dispatcher_lags_and_rows_of_a_failover_do_not():
+    assert 0 < jobs_done_while_lagging(1000) < jobs_done_while_lagging(0) / 2

@@ -101,7 +101,9 @@ class Policy:
         pool, rules = self.pool, self.rules
         # Replies' frames queue behind theirs in this process. They still get a turn, so as not to starve.
         lagging = pool.strain.lag_s > rules.tick_s + rules.most_lag_rows * pool.reply_s
-        if lagging and now - self._prompted_at < pool.unit_s:
+        first = self.prompts.items[0][0]
+        catching_up = first.job is not None and first.order <= first.job.arrived_at  # A reader waits for it.
+        if lagging and not catching_up and now - self._prompted_at < pool.unit_s:
             return False
         self._prompted_at = now
         cut_short = self.prompts.serve(self.plan_prompt, now)
