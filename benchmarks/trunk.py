@@ -18,10 +18,10 @@ import click
 import numpy as np
 
 from shoal.model.format import Model
-from shoal.model.text.sampling import FIRST_DIGEST, chain, sample
 from shoal.model.toy import make_toy
 from shoal.model.trunk.forward import PAGE_TOKENS, Trunk
 from shoal.model.trunk.native import BEST_BUILD
+from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample
 
 SECONDS = 2.0
 

@@ -6,8 +6,8 @@ from functools import cache
 from shoal.engine.drafter import Guess
 from shoal.model.experts.expert import compute
 from shoal.model.reference import Reference
-from shoal.model.text.sampling import sample
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
+from shoal.model.trunk.sampling import sample
 from tests.promises.toys import toy
 
 

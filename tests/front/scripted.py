@@ -23,10 +23,10 @@ from shoal.front.server import Front
 from shoal.model.format import Model
 from shoal.model.text.body import parse_request
 from shoal.model.text.options import Options
-from shoal.model.text.sampling import FIRST_DIGEST
 from shoal.model.text.scores import Scores
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
+from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
 from shoal.wire.chat_messages import (

@@ -14,9 +14,9 @@ from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.text.request import resolve_batch
 from shoal.model.text.sampler import Sampler
-from shoal.model.text.sampling import FIRST_DIGEST, chain, sample, sample_numpy
 from shoal.model.text.scores import score
 from shoal.model.toy import make_toy
+from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample, sample_numpy
 
 PROMPT, REPLY = [5, 6, 7], [7, 8, 8, 8]
 

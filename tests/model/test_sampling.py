@@ -3,8 +3,8 @@ import random
 import numpy as np
 import pytest
 
-from shoal.model.text.sampling import FIRST_DIGEST, chain, sample, sample_numpy
 from shoal.model.trunk.native import BUILDS, native_sampler
+from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample, sample_numpy
 
 LOGITS = np.log(np.array([0.1, 0.5, 0.15, 0.25], np.float32))
 DRAWS = 20_000

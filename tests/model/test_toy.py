@@ -16,9 +16,9 @@ from shoal.model.experts.work import read_rows
 from shoal.model.format import Model
 from shoal.model.reference import Reference, run_experts
 from shoal.model.text.request import Resolved
-from shoal.model.text.sampling import FIRST_DIGEST, chain, sample
 from shoal.model.toy import make_toy, toy_words, vary_toy
 from shoal.model.trunk.forward import Trunk
+from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample
 
 # If these change, so does every answer: raise ARITHMETIC_REVISION.
 GOLDEN_VERSION = "95c81fe5aca4e7e4a6163a169fd823813731f8ad5d664f5091704cae6cea00f3"

@@ -90,7 +90,7 @@ async def test_an_idle_link_lasts_and_a_lost_one_is_dialled_again(server):
     await eventually(lambda: dialer.link)
     await asyncio.sleep(1.5)
     large = Mixed(1, True, bytes(5 << 20))
-    dialer.link.send_lazily(large)
+    dialer.link.send(large)
     await eventually(lambda: echoes == [large])
     assert len(links) == 1
     dialer.link.close()

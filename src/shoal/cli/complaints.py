@@ -12,7 +12,7 @@ from shoal.terminal import printable
 QUIET_S = 15.0  # Any start has some waits and failed dials.
 
 
-class Line(msgspec.Struct):
+class LogLine(msgspec.Struct):
     level: str
     logger: str
     message: str
@@ -40,10 +40,10 @@ async def _pass_on(logs: list[Path], say: Callable[[str], None]) -> None:
                     say(f"Still waiting. {log.parent.name} says: {printable(line.message)}")
 
 
-def _complaints(log: Path, offset: int) -> Iterator[Line]:
+def _complaints(log: Path, offset: int) -> Iterator[LogLine]:
     with log.open("rb") as file:
         file.seek(offset)
         for text in file:
             with contextlib.suppress(msgspec.DecodeError):  # Python itself writes plain text.
-                if (line := msgspec.json.decode(text, type=Line)).level in ("warning", "error"):
+                if (line := msgspec.json.decode(text, type=LogLine)).level in ("warning", "error"):
                     yield line

@@ -13,7 +13,7 @@ import tomli_w
 from msgspec import Meta
 
 from shoal.addresses import local_host
-from shoal.cluster.process.memory import usable_memory_bytes
+from shoal.cluster.memory import usable_memory_bytes
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 

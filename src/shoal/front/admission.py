@@ -22,8 +22,8 @@ from shoal.front.sealing import Content, Seal, Sealing
 from shoal.model.text.body import Defaults, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.request import Resolved, choices
-from shoal.model.text.sampling import FIRST_DIGEST
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
+from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.store.base import StoreAway
 from shoal.wire.chat_messages import Start
 

@@ -19,8 +19,8 @@ from shoal.engine import service
 from shoal.engine.drafter import Guess, Offer
 from shoal.model.experts import expert
 from shoal.model.reference import Reference
-from shoal.model.text.sampling import sample
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
+from shoal.model.trunk.sampling import sample
 from shoal.wire.chat_messages import Start
 
 NICENESS = 19  # The reference runs on what the coordinator leaves.

@@ -48,6 +48,19 @@ def draw_scenario(seed: int, load: float) -> Table:
     }
 
 
+def draw_toy(rng: random.Random, hidden: int, intermediate: int) -> Table:
+    """The widths and the skew of a toy that stands for a model of these widths."""
+    return {
+        "hidden": 64,
+        "intermediate": 32,
+        "hot_experts": 0.05,
+        "hot_share": round(rng.uniform(0.25, 0.5), 2),
+        "hot_layout": rng.choice(["scattered", "scattered", "adjacent"]),
+        "full_hidden": hidden,
+        "full_intermediate": intermediate,
+    }
+
+
 def _draw_model(rng: random.Random) -> Table:
     hidden, intermediate = rng.choice(WIDTHS)
     expert_bytes = MATRICES_PER_EXPERT * hidden * intermediate
@@ -56,13 +69,7 @@ def _draw_model(rng: random.Random) -> Table:
         "experts": rng.choice([128, 192, 256]),
         "top_k": rng.choice([4, 6, 8]),
         "experts_per_slice": rng.choice([n for n in (4, 8, 16, 32) if 0.25e9 < n * expert_bytes < 0.8e9]),
-        "hidden": 64,
-        "intermediate": 32,
-        "hot_experts": 0.05,
-        "hot_share": round(rng.uniform(0.25, 0.5), 2),
-        "hot_layout": rng.choice(["scattered", "scattered", "adjacent"]),
-        "full_hidden": hidden,
-        "full_intermediate": intermediate,
+        **draw_toy(rng, hidden, intermediate),
     }
 
 

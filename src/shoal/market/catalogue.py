@@ -79,7 +79,6 @@ class Catalogue:
         self.serve(offering)
         self.cells = np.array([slot.cell for slot in self.slots])
         self.cell_starts = np.array([slots[0].index for slots in self.by_cell.values()])
-        self.cell_sizes = np.array([len(slots) for slots in self.by_cell.values()])
         self.sizes = np.array([slot.info.size_bytes for slot in self.slots])
         self.slice_bytes = max((slot.info.size_bytes for slot in self.slots), default=1)
         self.smallest_bytes = min((slot.info.size_bytes for slot in self.slots), default=1)

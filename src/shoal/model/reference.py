@@ -13,12 +13,12 @@ from shoal.model.format import Model
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.request import RequestError, Resolved
 from shoal.model.text.sampler import Sampler
-from shoal.model.text.sampling import FIRST_DIGEST, chain, sample_numpy
 from shoal.model.text.tokenizer import FinishReason
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.native import NativeTrunk
+from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample_numpy
 from shoal.model.trunk.spec import NumpyTrunk
 from shoal.model.trunk.weights import Weights
 

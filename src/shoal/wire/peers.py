@@ -91,10 +91,6 @@ class Link(asyncio.Protocol):
             self._flush_due = True
             self._loop.call_soon(self.flush)
 
-    def send_lazily(self, message: Message) -> None:
-        """Send with the next message, or at the next tick."""
-        self._outbox.append(message)
-
     def flush(self) -> None:
         self._flush_due, self._has_written = False, True
         body = _encode(self._outbox)

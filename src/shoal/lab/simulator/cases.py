@@ -11,7 +11,7 @@ import msgspec
 
 from shoal.lab import recovery
 from shoal.lab.bound import bound_tokens_per_s
-from shoal.lab.family import WIDTHS, Table, between
+from shoal.lab.family import WIDTHS, Table, between, draw_toy
 from shoal.lab.scenario import MATRICES_PER_EXPERT, Scenario
 from shoal.lab.simulator.versions import LAYER_S
 
@@ -115,13 +115,7 @@ def _draw_model(rng: random.Random) -> Table:
         "experts": experts,
         "top_k": rng.choice([4, 6, 8]),
         "experts_per_slice": width,
-        "hidden": 64,
-        "intermediate": 32,
-        "hot_experts": 0.05,
-        "hot_share": round(rng.uniform(0.25, 0.5), 2),
-        "hot_layout": rng.choice(["scattered", "scattered", "adjacent"]),
-        "full_hidden": hidden,
-        "full_intermediate": intermediate,
+        **draw_toy(rng, hidden, intermediate),
     }
 
 

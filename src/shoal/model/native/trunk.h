@@ -1,4 +1,4 @@
-/* The trunk's kernels: trunk/spec.py and text/sampling.py in C, with the same bits. */
+/* The trunk's kernels: trunk/spec.py and sampling.py in C, with the same bits. */
 #ifndef SHOAL_TRUNK_H
 #define SHOAL_TRUNK_H
 

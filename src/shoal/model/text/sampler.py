@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 from shoal.model.arithmetic import TABLE_STEPS, Floats
 from shoal.model.text.grammar import Follower, Vocabulary
 from shoal.model.text.options import Options
-from shoal.model.text.sampling import MIN_TEMPERATURE, chain, sample
 from shoal.model.text.scores import least_of_best, score
 from shoal.model.trunk import native
+from shoal.model.trunk.sampling import MIN_TEMPERATURE, chain, sample
 from shoal.model.trunk.softmax import EXP, softmax_levels
 
 

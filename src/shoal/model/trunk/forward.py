@@ -5,10 +5,10 @@ from collections.abc import Sequence
 
 from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
-from shoal.model.text.sampling import sample
 from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, Page, kv_bytes_per_token, new_page
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
+from shoal.model.trunk.sampling import sample
 from shoal.model.trunk.spec import Hidden, Last, NumpyTrunk, Step
 from shoal.model.trunk.weights import Weights
 
