@@ -5,9 +5,9 @@ Run from the checkout: python -m benchmarks.ledger [--mongo]   (--mongo needs mo
 100 writers serve 40,000 devices. Each takes 4,000 calls between commits, a twentieth of its devices
 get half of them, answers come out of order, and one call in 1,000 is never answered.
 
-One run each, on a busy AMD EPYC VM: a commit takes 1 ms of CPU on SQLite, and under 2 ms on MongoDB, with 11
-in the members. A fold takes 0.7 s, or 1 s with 2.6 in the members. A page of 1,000 balances takes about 70
-ms, and the first after a fold 220 to 350.
+Five rounds each, on a busy AMD EPYC VM: a commit takes 0.8 to 1 ms of CPU on SQLite, and 1.7 to 2.3 on
+MongoDB, with 11 more in the members. A fold takes 0.7 s, or 0.9 s with 2.6 in the members. A page of 1,000
+balances takes 50 to 150 ms, and the first after a fold 110 to 440.
 """
 
 import argparse
