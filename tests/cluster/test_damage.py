@@ -1,5 +1,6 @@
 """Damaged and lost files cost time, never a right answer, and heal without a restart."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -8,7 +9,10 @@ from pathlib import Path
 import pytest
 
 from shoal.model.format import Model
+from shoal.store.backup import copy_into
+from shoal.store.sqlite import SqliteStore
 from tests.clusters import chat, chat_body, eventually, readiness_when, roles_of
+from tests.store.test_backup import shoal_store
 
 pytestmark = pytest.mark.cluster
 
@@ -74,6 +78,36 @@ async def test_a_role_that_lacks_a_file_fails_readiness_until_the_repair(up, kin
     await eventually(lambda: "Cannot repair" in cluster.up.log.read_text())
     await readiness_when(cluster.url, 503)
     aside.rename(source)
+    await check_replies(cluster, 1)
+
+
+async def test_half_a_restore_is_neither_served_nor_built_on(up, tmp_path):
+    cluster = up("--workers", 3)
+    [coordinator], backup = cluster.coordinators, tmp_path / "backup"
+    config, file = (
+        ("--config", cluster.folder / "c0" / "shoal.toml"),
+        Path(coordinator["dir"]) / "store.sqlite",
+    )
+    await asyncio.to_thread(shoal_store, "backup", backup, *config)
+    await cluster.kill(coordinator)
+    for path in file.parent.glob("store.sqlite*"):
+        path.unlink()
+
+    def interrupt_in_the_ledger(key, value):
+        if key.startswith("credit/"):
+            raise InterruptedError
+        return value
+
+    store = SqliteStore(file)
+    with pytest.raises(InterruptedError):
+        await copy_into(store, backup, interrupt_in_the_ledger)
+    half = await store.scan("")
+    cluster.restart(coordinator)
+    await eventually(lambda: "only part of a backup" in (cluster.folder / "restarted.log").read_text())
+    await readiness_when(cluster.url, 503)
+    assert await store.scan("") == half
+    await store.close()
+    assert "Restored" in (await asyncio.to_thread(shoal_store, "restore", backup, "--yes", *config)).output
     await check_replies(cluster, 1)
 
 

@@ -33,6 +33,7 @@ from shoal.cluster.stores import open_store
 from shoal.cores import pin_to
 from shoal.renewal import renew_forever
 from shoal.store.base import Store, StoreAway
+from shoal.store.restored import UnlessRestoring
 from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
@@ -86,7 +87,7 @@ class Role:
         return self._secrets.derive_recent(purpose)
 
     def open_store(self) -> Store:
-        return open_store(self.settings)
+        return UnlessRestoring(open_store(self.settings))
 
     @cached_property
     def _store(self) -> Store:

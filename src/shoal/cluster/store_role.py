@@ -5,7 +5,7 @@ import contextlib
 
 from shoal.cluster.role import Role, run_role
 from shoal.cluster.state import STATE_KEY
-from shoal.cluster.stores import member_settings
+from shoal.cluster.stores import member_settings, open_store
 from shoal.store.base import StoreAway
 from shoal.store.member import run_member
 
@@ -21,7 +21,7 @@ async def _end_bootstrap(role: Role) -> None:
     """Once a store exists, no later start may found another."""
     marker = role.settings.bootstrap_file
     if marker.exists():
-        store = role.open_store()
+        store = open_store(role.settings)
         while marker.exists():
             with contextlib.suppress(StoreAway):
                 await store.get(STATE_KEY)

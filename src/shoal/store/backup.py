@@ -99,7 +99,8 @@ async def copy_into(
         rows = db.execute(_EVERY_RECORD)
         await _claim_empty(store, f"{path.name} {path.stat().st_size}".encode())
         while some := rows.fetchmany(RESTORED_AT_ONCE):
-            await asyncio.gather(*(store.put_if_absent(key, change(key, value)) for key, value in some))
+            changed = [(key, change(key, value)) for key, value in some]
+            await asyncio.gather(*(store.put_if_absent(key, value) for key, value in changed))
             count += len(some)
     await store.delete(RESTORING)
     return count
