@@ -19,7 +19,7 @@ QUICK = ["slow-holders", "small-rollout"]
 QUICK += ["thin-outage", "thin-wiped", "thin-shift", "thin-rollout", "cold", "hoarders"]
 
 
-@pytest.mark.parametrize("name", ["herd", *(f"market/{name}" for name in QUICK)])
+@pytest.mark.parametrize("name", ["herd", "double-outage", *(f"market/{name}" for name in QUICK)])
 def test_the_market_keeps_the_limits(name):
     result = simulate(SCENARIOS / f"{name}.toml")
     assert result.exit_code == 0, result.output

@@ -36,6 +36,10 @@ class Downloads:
         self._advanced_at = 0.0
 
     @property
+    def used_share(self) -> float:
+        return min(1.0, max(0.0, self._claimed) / max(1.0, self.origin_bytes_per_s))
+
+    @property
     def _fair_share(self) -> float:
         """What each awaited download can count on."""
         return self.origin_bytes_per_s / max(1, self._firsts or len(self.running) - self.paused)

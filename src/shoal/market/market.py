@@ -115,7 +115,7 @@ class Market:
         return status.describe(self.holdings, self.roster) | {
             "waiting_devices": len(self.allocator.volunteers),
             "moves": self.allocator.moves,
-            "rollout_wait": rollouts.explain(self.holdings),
+            "rollout_wait": rollouts.explain(self.holdings, self._rollout_idle_s > ROLLOUT_IDLE_S),
             "settled": self.settled,
         }
 

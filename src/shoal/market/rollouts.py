@@ -36,7 +36,7 @@ def is_idle(holdings: Holdings) -> bool:
     return not coming and holdings.downloads.admits(holdings.rules.urgent_price)
 
 
-def explain(holdings: Holdings) -> str:
+def explain(holdings: Holdings, idle: bool) -> str:
     """Why the wanted version does not serve yet, for the operator. Empty if none is waiting."""
     downloads = holdings.downloads
     filling = [slot for slot in holdings.catalogue.slots if slot.filling]
@@ -47,10 +47,9 @@ def explain(holdings: Holdings) -> str:
     moving = sum(each.holding.slot.filling and not each.holding.paused for each in downloads.running.values())
     if not moving and any(each.first for each in downloads.running.values()):
         return f"{lacking}; the origin is first sending slices that the serving version has lost"
-    if is_idle(holdings):
+    if idle:
         return f"{lacking}; no device has room for them beside the serving version"
-    used = downloads.measured_bytes_per_s / max(1.0, downloads.origin_bytes_per_s)
-    return f"{lacking}; {moving} downloads of them are running, and the origin is {used:.0%} busy"
+    return f"{lacking}; {moving} downloads of them are running, and the origin is {downloads.used_share:.0%} busy"
 
 
 def _capacity(slot: Slot) -> float:

@@ -1,0 +1,66 @@
+# First copies, moves and rollouts on real sockets
+
+## The problem
+
+The market's figures came from its simulator. On real sockets `double-outage.toml` was covered after 183 s, where the simulator
+said 116 s (both from the end of the ramp). The main job made 1,400 needless moves, and a small rollout did not serve in 158 s.
+Unless a figure says "real", it is simulated. Real runs had one 8-core VM each, and are single runs.
+
+## Why the simulator disagreed
+
+It reported a silent device after 1 s, and a whole network at once. Dispatchers missed devices one by one, as heartbeats fell
+due, over 4 to 11 s, and the market needs both of a device's dispatchers to agree. Meanwhile it gave first copies to dead phones,
+and took "spare" holders whose companions were dead. With that delay in the simulator, the old market gives there what it gave for real:
+
+| `double-outage.toml`, old market | covered at | uncovered slice-s | downloads | most at once |
+| --- | --- | --- | --- | --- |
+| real | 183 s | 12,682 | 482 | 423 |
+| the old simulator | 116 s | 7,590 | 465 | 232 |
+| the simulator now | 182 s | 12,494 | 489 | 422 |
+
+So both were mended. Dispatchers ping quiet devices where a loss matters, and the market distrusts a network while it falls.
+Believing a cell's primary alone would be quicker still, but a dispatcher that is cut off would then start thousands of downloads.
+
+Real runs of the new market, in order. The bound for the lost slices is about 35 s:
+
+| state | lost slices have holders after, over the bound | what was wrong |
+| --- | --- | --- |
+| pauses, and duplicates only for a slow link | 1.76 | Moved phones did not start. A worker kept its old slice for a sum whose verdict waited for the lost slices. |
+| that mended; holders pinged | 1.44 | Idle dead phones got first copies. When the origin eased, stale rates passed for slow links, and 43 copies began again. |
+| both mended | 1.19, 1.18 | |
+
+The first guess at the stalls was a lost grant. A line of the market's state every 2 s, and then a trace in the worker, found each cause.
+
+## Pausing
+
+A pause is a grant without the slice, so the protocol did not change. The holding stays booked: cancelling it would make its slice
+urgent again, and start other moves. Pausing everything for any first copy was not built: under churn some slice always lacks its
+holder, and no second copy would ever end.
+
+A duplicate's pace was first taken from a max-min share over the measured rates. On `uneven-links.toml` one early measurement made
+all 960 copies look late, and the model was never covered. The origin divided by the number of first copies is cruder, and safe.
+
+## What a move for load waits for
+
+Utilisation from an even split of each device is far off: on family seed 2 at half load it read 4.7 while nothing waited. Real runs, load 1.5:
+
+| signal | seed 11, work over the bound | why |
+| --- | --- | --- |
+| a slice's proofs wait over four round trips | 0.57, no moves | Large devices step in at 2.4 round trips, so the wait stays there, and prompts queue instead. |
+| over one, while rows queue for sums | 1.00 | Seed 13's hot slice showed no wait for proofs at all. |
+| the dispatcher adds the rows' wait, by how often the slice has no idle holder | seed 13: 0.92, from 0.36 | Kept. |
+
+Relieving only the slice that waits takes a download's time for each in turn, since it slows the chats and hides the rest. Balancing
+everything at any wait moved 197 phones in a fleet at a quarter of its capacity. So slices with room at the usual demand are left alone.
+A margin for a mover's own cell, meant for free room, made `shift.toml` take two waves (235 s, not 121 s).
+
+**Placing a new fleet by guessed demand** would spare the first wave of moves. Showing the routers random rows finds the toy's hot
+slices (correlation 0.96). On Granite 3.1 1B it is worse than no guess: -0.56 by expert, against 500 tokens of text. Token embeddings gave
+-0.25, and the trunk without its experts 0.35. It was dropped, since it would help only the toy.
+
+**Spreading by measured speed** was dropped too. On family seed 3, layers with the same devices differed twofold by the dispatchers'
+speeds. Devices are spread by counts, and a cell gives one up only if its count is uneven as well.
+
+## What is still missed
+
+RESULTS
