@@ -49,7 +49,8 @@ def explain(holdings: Holdings, idle: bool) -> str:
         return f"{lacking}; the origin is first sending slices that the serving version has lost"
     if idle:
         return f"{lacking}; no device has room for them beside the serving version"
-    return f"{lacking}; {moving} downloads of them are running, and the origin is {downloads.used_share:.0%} busy"
+    origin = f"the origin is {downloads.used_share:.0%} busy"
+    return f"{lacking}; {moving} downloads of them are running, and {origin}"
 
 
 def _capacity(slot: Slot) -> float:
