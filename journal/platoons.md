@@ -1,0 +1,44 @@
+# Platoons: fewer packets without a barrier
+
+## The problem
+
+The first run of the main job without convoys, on 26 VMs, had a median gap of 2.09 s and 2,220 tokens/s. Version 0.1 had made
+1.35 s and 3,420. Dispatchers were 60% busy and engines 40%, but each VM's network tunnel used 80% of two cores. With 32 engines
+and 60 layers, a link carries about 100 reply rows a second, so every row was a packet of its own, each way.
+
+## The options
+
+1. **Convoys again.** They cost 3.7 ms a layer, and a lie or a missing holder in one row holds up the others.
+2. **One link for each pair of coordinators.** Rows would share packets, but pass through a relay twice. Not built.
+3. **Hold an answer for the same engine's other open replies, for a bounded time.** Chats that leave together come back together,
+   and one that is late is left behind. In a model of one engine with 156 chats on 60 layers, where 3% of calls are hedged:
+
+| Longest hold | none | 2 ms | 3 ms | 4 ms | 6 ms | 8 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| A layer | 14.5 ms | 16.3 ms | 17.0 ms | 17.5 ms | 18.6 ms | 20.0 ms |
+| Rows a packet | 1.0 | 1.5 | 1.9 | 2.5 | 4.3 | 7.5 |
+
+Starting tokens together, as convoys did, added under 10% to those. We chose option 3, with a hold of three times what a frame is
+measured to queue, so that it is off wherever nothing queues.
+
+## What it gave, and the wrong guess
+
+One dispatcher of the main job, while all 64 changed their setting every 14 s. One phase each, so 3% is noise:
+
+| Hold | none | 3 ms | 5 ms | 7 ms | as chosen |
+| --- | --- | --- | --- | --- | --- |
+| Packets a second to engines | 2,479 | 937 | 782 | 694 | 800 |
+| Its share of a core | 0.52 | 0.51 | 0.44 | 0.42 | 0.50 |
+| Reply rows a second | 2,242 | 2,219 | 2,231 | 2,187 | 2,229 |
+
+**Packets were not the main cause.** A third as many changed the throughput by nothing: the hold costs what the shorter queues save.
+We should have run the old code on the same machines first. It gave 1.81 s and 2,510 tokens/s there, against its 1.35 s on
+quiet ones, so most of the loss was the machines. Platoons stay because they cost no throughput, and leave CPU and network for faults and prompts.
+
+A layer's 32 ms on those machines, at a middling dispatcher:
+
+| Round trip to the chosen GPU, with the VMs' network | Its queue, computing and uplink, at 2.3 rows a call | Waiting to be planned | Hold, the link to the engine, and the engine |
+| --- | --- | --- | --- |
+| 12.8 ms | 8.6 ms | 1.1 ms | about 9 ms |
+
+Calls of one row each made a job 2.5 ms quicker, and their extra packets took that back.
