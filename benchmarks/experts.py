@@ -3,6 +3,17 @@
     python -m benchmarks.experts [--path avx2] [--numpy]
 
 The limits are for the AVX-512 path. They apply to the best round, since other work only ever adds time.
+
+The best of 15 rounds, on one core of a busy AMD EPYC VM. One row is bound by memory.
+
+                                            AVX-512   AVX2      portable  NumPy
+    64/32       a row through 8 experts     3.8 us    4.3 us    8.7 us    610 us
+    1024/512    the same                    0.57 ms   0.68 ms   1.4 ms    3.7 ms
+    7168/2048   the same                    15 ms     14 ms     43 ms     220 ms
+                16 rows through 1 expert    4.4 ms    17 ms     61 ms
+                check 8 proofs and a sum    62 us     99 us     174 us
+                mix a total                 6 us      12 us     17 us
+                make an expert's keys       24 ms
 """
 
 import argparse

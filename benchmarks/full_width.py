@@ -6,6 +6,19 @@ The role has the second core, the other roles and the load share the first, and 
 The same few rows are asked again and again, so the devices can answer from memory; the dispatcher checks each
 answer afresh. The engine's model has many layers, tiny experts and toy attention. It needs Linux, `ss` and
 6 GB of disk.
+
+Microseconds of CPU a row above idle, in three runs on each of two AMD EPYC VMs that shared their hosts.
+`perf` tells the trunk's share of the engine's.
+
+                                       rows/s           the first VM    the second
+    24 replies' rows in flight         1,000 to 1,200   582, 589, 559   765, 669, 714
+    128, which fills the core          1,200 to 2,500   379, 448, 430   561, 669, 513
+    the same, with OpenSSL 3.6         1,300 to 3,700   372, 351, 260   470, 622, 492
+    prompts' rows                      1,500 to 2,400   365, 465, 391   486, 609, 522
+    the engine, besides its trunk      2,200 to 4,400   72, 83, 63      115, 88, 103
+
+A busy dispatcher is cheaper because its calls hold more rows. Its time goes to Python (22%), the checks
+(21%), copying and allocation (17%), TLS (18%) and the kernel (14%).
 """
 
 import argparse

@@ -14,7 +14,7 @@ the process 107 µs.
    packets but none of the work for each job, and needs a timer at every layer to collect the answers. Not built for fleets.
 2. **Make the convoy one job.** It comes back as one, so it stays together with no waiting after its first layer. This
    replaced the bundling timer, the dispatcher's gathering of rows and the convoys' lingering. The price is that a few
-   chats wait for each other's hedges, where the design had no barrier across chats at all.
+   chats wait for each other's hedges, where the plan had no barrier across chats at all.
 
 A convoy costs latency, since it waits for its slowest call. In virtual time, at 3,700 reply rows a second
 (`benchmarks/one_layer.py --convoy N`), a layer's mean was:

@@ -43,7 +43,7 @@ gains nothing from split proofs, and three parameters cannot tell it from one th
 
 ## Prompts
 
-Prompts wait at the dispatcher, and go to whichever spare holder is free first. The design gave them to the
+Prompts wait at the dispatcher, and go to whichever spare holder is free first. The plan gave them to the
 phones. That was the wrong guess once proofs were split: a row costs a GPU 110 kB in an eighth of a frame, and
 costs phones 270 kB in four frames, and the farther GPUs are idle anyway. So GPUs take most prompts, and phones and
 laptops take the proofs.

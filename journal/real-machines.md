@@ -8,7 +8,7 @@ and API keys, and a load machine of 8. Models were toys. The VMs' network is tun
 
 Departures from [the guide](../docs/deployment.md):
 
-- The VMs reach no registry and no `ssh`. A wheel built from the commit, its libraries and `mongod` were copied to the
+- The VMs had no internet and no `ssh`. A wheel built from the commit, its libraries and `mongod` were copied to the
   guide's paths, and each loop's body ran on its host. So **the `apt-get`, `micromamba` and online `pip` lines are untried.**
 - systemd is not their init. The unit passed `systemd-analyze verify`, and its `ExecStart` ran by hand with its user and
   PATH. So **its sandbox options and automatic restart are untried.**

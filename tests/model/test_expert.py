@@ -1,3 +1,13 @@
+"""Every C path is held to NumPy, on seeded, extreme and damaged inputs.
+
+To run these and their neighbours under sanitizers:
+
+    CFLAGS="-fsanitize=address,undefined -fno-sanitize-recover=all" uv pip install --reinstall --no-deps -e .
+    export PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 FUZZ_ROUNDS=10000
+    LD_PRELOAD=$(gcc -print-file-name=libasan.so) pytest -s tests/model/test_{expert,packing,proof}.py
+    uv pip install --reinstall --no-deps -e .
+"""
+
 import hashlib
 import struct
 from concurrent.futures import ThreadPoolExecutor

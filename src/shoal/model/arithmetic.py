@@ -2,6 +2,14 @@
 
 Every sum is over integers, and every other step is one correctly rounded float32 operation or a table
 lookup. Functions work along the last axis, so a row's bits never depend on the rows beside it.
+
+Products go left to right, `rint` rounds ties to even, and subnormals are kept. H is the block-diagonal
+Hadamard matrix of +-1, whose block is the largest power of two, up to 64, that divides the width. It spreads
+outliers, so that 8 bits do.
+
+    ex(v)      = the least k with max(max|v|, 2^-40) < 2^k
+    rot(v)     = f32(H . rint(v * 2^-k)) * 2^k,  where k = ex(v) - 15
+    quant(v,b) = (rint(v / s), s),  where s = max(max|v|, 2^-40) / (2^(b-1) - 1)
 """
 
 import functools

@@ -1,4 +1,17 @@
-"""The specification of an expert. Every other implementation must give these bits."""
+"""The specification of an expert. Every other implementation must give these bits.
+
+With the primitives of arithmetic.py, a row is `values, scale = quant(rot(x), 8)`. One expert for it is:
+
+    acc  = gate_up . values                                  int32: this is the piece's proof
+    g, u = clip(f32(acc) * gate_up_scales * scale, +-2^40)
+    h    = g * SIG[rint(clip(g * 256, +-4096)) + 4096] * u   SIG is the sigmoid's table, from the slice
+    t    = rot(h) * down_scale * gate
+    k    = clip(ex(t) - 7, floor, floor + 24)                floor is a constant of the layer
+    y    = (down . rint(clip(t * 2^-k, +-127))) << (k - floor)
+
+Every y of a layer is in units of 2^floor. A worker adds those of a row into one sum, the dispatcher adds the
+workers' sums into a total, and the engine mixes that: f32(H . total).
+"""
 
 from collections.abc import Iterator, Sequence
 from typing import Generic, NamedTuple, TypeVar

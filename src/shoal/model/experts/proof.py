@@ -3,6 +3,10 @@
 For secret vectors r1 and r2, an expert's keys are r1 . gate_up and r2 . down. Accumulators are right if
 r1 . accumulators = key1 . input, and a sum is right if r2 . sum = the sum of key2 . activations.
 A wrong result passes with chance 1 / P, at a cost linear in the widths instead of quadratic.
+
+P is 2^61 - 1, and the limits on widths keep any error below it. r1 and r2 come from the cluster's secret by
+SHAKE-256. From a piece's checked accumulators, the cheap middle steps give its term: key2 . (down's input) <<
+(k - floor). The check says nothing of who computed a result, or under which lease.
 """
 
 import hashlib
