@@ -119,6 +119,15 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
     assert fleet.finish(ask(fleet, 1))
 
 
+def test_an_engine_that_starts_on_a_slow_fleet_does_not_take_that_for_its_idle_pace():
+    fleet = Fleet()
+    fleet.rows_a_turn = 1
+    for _ in range(60):
+        ask(fleet, 1, max_tokens=900)
+    fleet.run(20)
+    assert ask(fleet, 1).failure == "busy"
+
+
 def test_chats_that_come_during_a_slow_spell_wait_and_are_not_refused():
     fleet = Fleet()
     for _ in range(40):

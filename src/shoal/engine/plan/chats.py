@@ -12,6 +12,7 @@ from shoal.engine.plan.cadence import Cadence, quantile
 from shoal.engine.plan.chat import Chat, Recipient
 from shoal.engine.plan.door import Door
 from shoal.engine.plan.drafting import Drafting
+from shoal.engine.plan.headroom import Strides
 from shoal.engine.plan.outlet import Outlet
 from shoal.engine.plan.scheduler import Scheduler
 from shoal.engine.remote.gauge import FleetUnits
@@ -124,7 +125,8 @@ class Chats:
         fullness = 1.0 if self.door.is_holding else max(gauge.fullness, busy.share)
         self._drafting.review(fullness, elapsed_s / (elapsed_s + FULLNESS_STRIDES * stride_s or 1))
         self.scheduler.ready.review(gauge.row_s, busy.with_replies, self.door.running, stride_s)
-        self.door.review(gauge, stride_s, elapsed_s, now)
+        strides = Strides(stride_s, self.scheduler.jobs.quickest_s, self.scheduler.ready.reply_batch_s)
+        self.door.review(gauge, strides, elapsed_s, now)
 
     def metrics(self) -> dict[str, float]:
         unpaced_gaps_s = self._cadence.unpaced_gaps.sorted()

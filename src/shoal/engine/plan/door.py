@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.chat import Chat, PromptOrder
-from shoal.engine.plan.headroom import Headroom
+from shoal.engine.plan.headroom import Headroom, Strides
 from shoal.engine.plan.lane import Lane, Place
 from shoal.engine.plan.scheduler import Scheduler
 from shoal.engine.plan.window import PromptWindow
@@ -137,8 +137,8 @@ class Door:
             self._fill(long, self.window.long_tokens(short.flying_tokens, self.headroom.window_share), now)
             self._fill(short, self.window.tokens, now)
 
-    def review(self, gauge: FleetUnits, stride_s: float, elapsed_s: float, now: float) -> None:
-        self.headroom.review(gauge, stride_s, self.running, self._starting(), elapsed_s)
+    def review(self, gauge: FleetUnits, strides: Strides, elapsed_s: float, now: float) -> None:
+        self.headroom.review(gauge, strides, self.running, self._starting(), elapsed_s)
         self.window.review(gauge, any(lane.places or lane.unfed for lane in self._every_lane()), elapsed_s)
         while self._kept and next(iter(self._kept.values())).until < now:
             self._kept.popitem(last=False)

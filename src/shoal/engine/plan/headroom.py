@@ -1,14 +1,24 @@
 """How many chats may run, and how much of prompts be in flight, before more would wreck the gap."""
 
 import math
+from typing import NamedTuple
 
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
 
 AVERAGED_STRIDES = 4
 GIVING_WAY_POWER = 4
+USUAL_OVER_LUCKY = 2.0
 REMEMBERED_S = 30.0
 LONGEST_RETRY_S = 60.0
+
+
+class Strides(NamedTuple):
+    """What replies' passes have lately taken."""
+
+    median_s: float
+    lucky_row_s: float  # The quickest trip to the experts and back.
+    batch_s: float  # The trunk's time at a layer.
 
 
 class Headroom:
@@ -22,12 +32,14 @@ class Headroom:
         self._quickest_s = math.inf  # The shortest stride. It is forgotten only while there are few chats.
         self._ends = 0.0
 
-    def review(self, gauge: FleetUnits, stride_s: float, chats: int, starting: int, elapsed_s: float) -> None:
+    def review(
+        self, gauge: FleetUnits, strides: Strides, chats: int, starting: int, elapsed_s: float
+    ) -> None:
         """The gap is taken to grow in proportion to the chats, once it is halfway to being wrecked.
 
         `starting` are those that wait for nothing but room.
         """
-        rules = self._rules
+        rules, stride_s = self._rules, strides.median_s
         self._ends *= math.exp(-elapsed_s / REMEMBERED_S)
         if not stride_s:
             self._mean_chats = chats
@@ -37,7 +49,9 @@ class Headroom:
         self._quickest_s = min(self._quickest_s, stride_s)
         if chats <= rules.always_room_for:
             self._quickest_s += (stride_s - self._quickest_s) * min(elapsed_s / REMEMBERED_S, 1)
-        idle_gap_s = max(gauge.layers * gauge.row_s, self._quickest_s)
+        # An engine that has only known a loaded fleet has no idle stride, but some of its rows were lucky.
+        lucky_s = gauge.layers * (USUAL_OVER_LUCKY * strides.lucky_row_s + strides.batch_s)
+        idle_gap_s = max(gauge.layers * gauge.row_s, min(self._quickest_s, lucky_s))
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
         self.window_share = min(rules.giving_way_at * wrecked_s / stride_s, 1.0) ** GIVING_WAY_POWER
         if stride_s < wrecked_s / 2:

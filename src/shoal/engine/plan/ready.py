@@ -30,6 +30,10 @@ class Cost:
         self.unit_s = math.inf
         self._took_s = self._weight = 0.0
 
+    @property
+    def batch_s(self) -> float:
+        return (1 - COST_MEMORY) * self._took_s
+
     def learn(self, weight: float, took_s: float) -> None:
         self._took_s = COST_MEMORY * self._took_s + took_s
         self._weight = COST_MEMORY * self._weight + weight
@@ -48,6 +52,10 @@ class Ready:
         self.prompts: list[tuple[PromptOrder, int, int, Pass]] = []  # A heap.
         self._serial = itertools.count()
         self._costs = {True: Cost(), False: Cost()}
+
+    @property
+    def reply_batch_s(self) -> float:
+        return self._costs[True].batch_s
 
     def review(self, row_s: float, replies_busy: float, chats: int, stride_s: float) -> None:
         """`row_s` is what idle devices take for a row."""

@@ -4,6 +4,7 @@ A job is one pass at one layer. It may be answered before its check, and then st
 comes. If its dispatcher is lost first, another computes it again with the check, and the two are compared.
 """
 
+import math
 from collections import defaultdict
 from typing import Protocol
 
@@ -12,6 +13,7 @@ from shoal.engine.remote.routes import Peer, Route, Routes
 from shoal.wire.row_messages import Drop, Keep, Mixed, Priority, Rows, Stuck, Verdict
 
 LAYER_TIME_WEIGHT = 1 / 32
+QUICKEST_FADES = 1.0001  # With each answer.
 
 
 class Outcomes(Protocol):
@@ -40,6 +42,7 @@ class SentJob:
 class Jobs:
     def __init__(self, routes: Routes, outcomes: Outcomes) -> None:
         self.layer_s: dict[int, float] = defaultdict(float)  # What a reply's rows have lately taken.
+        self.quickest_s = math.inf  # Of those, at any layer.
         self._routes, self._outcomes = routes, outcomes
         self._jobs: dict[int, SentJob] = {}
         self._stuck: set[int] = set()
@@ -71,7 +74,9 @@ class Jobs:
                 self._judge(job, peer, answer.totals == job.unchecked, now)
             return
         if job.pass_.is_reply:
-            self.layer_s[job.layer] += LAYER_TIME_WEIGHT * (now - job.sent_at - self.layer_s[job.layer])
+            took_s = now - job.sent_at
+            self.layer_s[job.layer] += LAYER_TIME_WEIGHT * (took_s - self.layer_s[job.layer])
+            self.quickest_s = min(took_s, self.quickest_s * QUICKEST_FADES)
         if answer.checked:
             self._close(job, peer)
         else:
