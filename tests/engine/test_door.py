@@ -2,6 +2,8 @@
 
 import pytest
 
+from shoal.engine.plan.headroom import Headroom, Strides
+from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
 from shoal.engine.troubles import Troubles
 from tests.engine.fleet import Fleet
@@ -119,13 +121,12 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
     assert fleet.finish(ask(fleet, 1))
 
 
-def test_an_engine_that_starts_on_a_slow_fleet_does_not_take_that_for_its_idle_pace():
-    fleet = Fleet()
-    fleet.rows_a_turn = 1
-    for _ in range(60):
-        ask(fleet, 1, max_tokens=900)
-    fleet.run(20)
-    assert ask(fleet, 1).failure == "busy"
+@pytest.mark.parametrize(("lucky_row_s", "is_overloaded"), [(0.01, True), (0.1, False)])
+def test_slow_strides_from_the_start_are_idle_ones_only_if_no_row_is_quick(lucky_row_s, is_overloaded):
+    headroom = Headroom(Rules())
+    for _ in range(200):
+        headroom.review(FleetUnits(layers=10, row_s=0.01), Strides(1.5, lucky_row_s, 0.0), 60, 0, 0.2)
+    assert headroom.is_overloaded == is_overloaded
 
 
 def test_chats_that_come_during_a_slow_spell_wait_and_are_not_refused():

@@ -13,7 +13,7 @@ from collections import deque
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.engine.plan.chat import Chat
+from shoal.engine.chat import Chat
 from shoal.engine.rules import Rules
 
 MOST_SAMPLES = 1024

@@ -3,13 +3,13 @@
 from collections.abc import Callable
 from typing import Literal
 
+from shoal.engine.chat import Chat, Recipient
 from shoal.engine.drafter import Drafter
 from shoal.engine.kv.mirror import Copies, FirstCopy, Holds, Mirrors, NextCopy
 from shoal.engine.kv.pages import Pages
 from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
 from shoal.engine.plan.cadence import Cadence, quantile
-from shoal.engine.plan.chat import Chat, Recipient
 from shoal.engine.plan.door import Door
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.plan.headroom import Strides

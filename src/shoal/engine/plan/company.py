@@ -6,7 +6,7 @@ devices. Each pass is still its own job, and one that is late is left behind. On
 
 import math
 
-from shoal.engine.plan.chat import Pass
+from shoal.engine.chat import Pass
 from shoal.engine.rules import Rules
 
 GROUPS = 3  # The engine works on one while the devices work on another.

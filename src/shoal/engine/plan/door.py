@@ -9,8 +9,8 @@ import math
 from collections import OrderedDict
 from typing import NamedTuple
 
+from shoal.engine.chat import Chat, PromptOrder
 from shoal.engine.kv.pages import Pages
-from shoal.engine.plan.chat import Chat, PromptOrder
 from shoal.engine.plan.headroom import Headroom, Strides
 from shoal.engine.plan.lane import Lane, Place
 from shoal.engine.plan.scheduler import Scheduler

@@ -7,8 +7,8 @@ import logging
 import math
 from collections.abc import Sequence
 
+from shoal.engine.chat import Chat, GuessRecord
 from shoal.engine.drafter import Drafter, Guess, Offer
-from shoal.engine.plan.chat import Chat, GuessRecord
 from shoal.engine.rules import Rules
 
 log = logging.getLogger(__name__)

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from operator import attrgetter
 
-from shoal.engine.plan.chat import Chat
+from shoal.engine.chat import Chat
 
 PACE_REMEMBERED_S = 60.0
 

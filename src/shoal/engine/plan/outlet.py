@@ -5,8 +5,8 @@ import itertools
 import math
 from collections.abc import Callable
 
+from shoal.engine.chat import Chat
 from shoal.engine.plan.cadence import Cadence
-from shoal.engine.plan.chat import Chat
 
 
 class Outlet:

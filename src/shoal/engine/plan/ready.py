@@ -5,7 +5,7 @@ import itertools
 import math
 from typing import NamedTuple
 
-from shoal.engine.plan.chat import Pass, PromptOrder
+from shoal.engine.chat import Pass, PromptOrder
 from shoal.engine.plan.company import Company
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Sampling, TrunkWork

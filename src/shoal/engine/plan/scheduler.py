@@ -7,10 +7,10 @@ from collections.abc import Sequence
 from functools import partial
 from typing import Protocol
 
+from shoal.engine.chat import Chat, Pass
 from shoal.engine.drafter import Guess
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.cadence import Cadence
-from shoal.engine.plan.chat import Chat, Pass
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.plan.ready import Batch, Ready
 from shoal.engine.remote.jobs import Jobs

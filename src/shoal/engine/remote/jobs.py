@@ -8,7 +8,7 @@ import math
 from collections import defaultdict
 from typing import Protocol
 
-from shoal.engine.plan.chat import Pass
+from shoal.engine.chat import Pass
 from shoal.engine.remote.routes import Peer, Route, Routes
 from shoal.wire.row_messages import Drop, Keep, Mixed, Priority, Rows, Stuck, Verdict
 
