@@ -23,7 +23,7 @@ pause of the leader, counts against nobody. The first three options were judged 
 A frozen map costs little, because failover does not use it: engines go to a cell's standby by themselves. The map
 only has to restore the spare, so it can wait 30 s, and a restart moves nothing.
 
-Measured with `python benchmarks/coordinator_failover.py`: three coordinators on MongoDB, eight workers, the toy model,
+Measured with `python -m benchmarks.cluster.coordinator_failover`: three coordinators on MongoDB, eight workers, the toy model,
 four long chats and ten short requests a second, on a 32-core AMD EPYC VM shared with other work. Three runs each.
 
 | Event | Longest gap in a chat | Slowest new request | Broken replies | A new market after |
@@ -41,7 +41,7 @@ holders watched, lost no holder and started none, so those were probably moves f
 The first idea was a function of the members alone, round robin, since any leader then gets the same answer with no
 history. But one departure shifts nearly every cell. The rule that was kept takes the last layout as an argument:
 repair what is missing, then even it out in steps that change one of a cell's two dispatchers, ten seconds apart. The
-layout is in the store, so it is still the same under any leader. `python benchmarks/cell_placement.py`, with one
+layout is in the store, so it is still the same under any leader. `python -m benchmarks.cluster.cell_placement`, with one
 coordinator leaving for good:
 
 | Cells | Coordinators x processes | Round robin: changes | Cells that lose both | Stepwise: changes | Steps |

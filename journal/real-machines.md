@@ -109,7 +109,7 @@ allows the clocks 50 ms, and the same records show none.
 
 Seed 62 of those runs paused the killed front's chats for up to 40 s, against a limit of 15 s. The surviving fronts' CPU
 tripled, `mongod` was not busy, and about 1,060 attempts ended with 503 after the 5 s that a front waits for the store.
-`benchmarks/retry_crowd.py` shows the same on one machine. [store.md](store.md#a-crowd-on-a-slow-store) has the cause and the fix.
+`benchmarks/front/retry_crowd.py` shows the same on one machine. [store.md](store.md#a-crowd-on-a-slow-store) has the cause and the fix.
 
 ## Keys of retired versions
 

@@ -42,7 +42,7 @@ across a publish is tokenized twice.
 
 ## How soon a 429 comes
 
-`benchmarks/surge.py` sends 3,000 requests at once to three fronts. The slow refusals were the 300 that each front looks up: one
+`benchmarks/front/surge.py` sends 3,000 requests at once to three fronts. The slow refusals were the 300 that each front looks up: one
 store command each, in the same queue as the bindings of the accepted. With reads sharing a command, p99 went from 566, 618 and
 689 ms to 233, 271 and 261 ms, in alternate runs. What remains is 1,000 new connections at about 0.3 ms each; by a profile,
 two thirds of that is aiohttp and the kernel.
@@ -82,7 +82,7 @@ Replies quote prompts, and lay in the store and its backups as plain text. A key
 them all for whoever has a coordinator's disk. So the key is a second keyed hash of the request's content, apart from the one
 that is stored: only a retry can make it. The digest is sealed too, since it would confirm a guess at a prompt.
 
-AES-SIV needs no nonce, so an unchanged checkpoint stays unchanged and costs no write. Sealing 1,700 checkpoints (`benchmarks/checkpoints.py`) took a write
+AES-SIV needs no nonce, so an unchanged checkpoint stays unchanged and costs no write. Sealing 1,700 checkpoints (`benchmarks/front/checkpoints.py`) took a write
 from 11 to 19 ms of CPU. With 5,000 streams, all that the front gained together took a token from 52-57 to 55-64 µs, and the
 p99 that it adds to a gap from 11-17 to 20-32 ms (three runs each, side by side, on an overloaded machine). The first
 measurement showed ten times that, and was wrong: a slow shared disk had pushed the ramp's admissions into the timed window.

@@ -26,7 +26,7 @@ What we found while building it:
 - picows hands over frames, not messages, and reports success when a connection dies during the handshake.
 - Accepting one connection a loop turn did not pace a herd. Connections were accepted while still silent, and their
   TLS handshakes then arrived in bursts that stalled chats for about a second. With `TCP_DEFER_ACCEPT`, the longest
-  gap while 3,000 devices redial is 0.2 to 0.3 s (`benchmarks/redial.py`).
+  gap while 3,000 devices redial is 0.2 to 0.3 s (`benchmarks/dispatch/redial.py`).
 - Call ids start at a random number on each connection. From zero, a result replayed to the standby would match
   another call there, fail its check, and bar a device whose work was right.
 - Fates ride on the heartbeat's answer unless there are many. A frame a second for each of 40,000 devices would

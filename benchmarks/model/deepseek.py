@@ -1,6 +1,6 @@
 """DeepSeek-V3's architecture at real width, with random weights: from a checkpoint to replies over TLS.
 
-    python -m benchmarks.deepseek FOLDER [--layers 1]
+    python -m benchmarks.model.deepseek FOLDER [--layers 1]
 
 Prints each step's time and memory, and exits with 1 unless the replies equal the reference's while a worker
 is killed. It needs 6 GB in FOLDER, and 35 GB more for each layer of experts.
@@ -29,7 +29,7 @@ from pathlib import Path
 import click
 import psutil
 
-from benchmarks.deepseek_checkpoint import write_checkpoint
+from benchmarks.model.deepseek_checkpoint import write_checkpoint
 from shoal.cluster.local import SHOAL, ProcessGroup, wait_for_status
 from shoal.cluster.ports import reserve_ports
 from tests.clusters import Reply, chat, chat_body

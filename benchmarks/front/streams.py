@@ -1,8 +1,8 @@
 """What a token costs a real front and our client at 5,000 streams, and what huge prompts do to them.
 
-    python -m benchmarks.front
+    python -m benchmarks.front.streams
 
-The engine is `benchmarks.front_engine`, which paces tokens evenly: any unevenness is added after it.
+The engine is `benchmarks.front.paced_engine`, which paces tokens evenly: any unevenness is added after it.
 
 Three runs with TMPDIR=/dev/shm, on a busy AMD EPYC VM: a token costs the front 55 to 64 us and the client 62
 to 67. The front holds 275 MB, and adds 20 to 32 ms to the p99 gap. While 1 MB prompts arrive back to back,
@@ -20,7 +20,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from benchmarks.front_engine import GAP_S
+from benchmarks.front.paced_engine import GAP_S
 from shoal.client import Client
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.cluster.publishing import publish
@@ -86,7 +86,7 @@ async def load(coordinator: LocalCoordinator) -> None:
 
 async def main(folder: Path) -> None:
     make_toy(folder / "model", context=131_072)
-    overrides = {"roles": ["front", "engine"], "modules": {"engine": "benchmarks.front_engine"}}
+    overrides = {"roles": ["front", "engine"], "modules": {"engine": "benchmarks.front.paced_engine"}}
     coordinator = LocalCoordinator(plan_cluster(folder, [overrides])[0], new_secret())
     coordinator.bootstrap()
     try:

@@ -1,6 +1,6 @@
 """What a download does to its device's calls, over real TCP on a link with a deep queue.
 
-    unshare -rn python benchmarks/download_delay.py [--mbit 50] [--seconds 40]
+    unshare -rn python -m benchmarks.worker.download_delay [--mbit 50] [--seconds 40]
 
 Linux only. It shapes the loopback of the network namespace that `unshare` makes, with a queue of 300 ms.
 """

@@ -1,6 +1,6 @@
 """The CPU time of DeepSeek-V3's trunk on one core, with random weights: a layer with experts, and the head.
 
-    python -m benchmarks.deepseek_trunk
+    python -m benchmarks.model.deepseek_trunk
 
 Three runs at position 1,000, on a busy AMD EPYC VM: a layer takes a lone row 13 to 19 ms, and a row of 32
 takes 3.0 to 3.2. The head takes 36 to 55 ms, and 5.8 to 5.9.
@@ -11,7 +11,7 @@ import time
 
 import msgspec
 
-from benchmarks.deepseek_checkpoint import CONFIG
+from benchmarks.model.deepseek_checkpoint import CONFIG
 from shoal.model.importing.config import read_config
 from shoal.model.noise import float_noise
 from shoal.model.trunk.check import random_weights

@@ -1,8 +1,8 @@
 """A killed front's chats all retry on the other two, while the store has one member dead and one slow.
 
-    python -m benchmarks.retry_crowd [--chats N] [--stop-ms MS] [--no-tls]
+    python -m benchmarks.front.retry_crowd [--chats N] [--stop-ms MS] [--no-tls]
 
-Three real coordinators with TLS. Their engines are `benchmarks.front_engine`, which computes nothing.
+Three real coordinators with TLS. Their engines are `benchmarks.front.paced_engine`, which computes nothing.
 With thousands of chats, this one client cannot keep up with its TLS handshakes.
 """
 
@@ -17,7 +17,7 @@ import aiohttp
 import numpy as np
 import uvloop
 
-from benchmarks.three_fronts import child, three_fronts
+from benchmarks.front.three_fronts import child, three_fronts
 from shoal.client import Attempt, Client
 from shoal.cluster.local import LocalCoordinator
 from shoal.cluster.stores import member_settings

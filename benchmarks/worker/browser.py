@@ -1,6 +1,6 @@
 """A tab as the only holder of a real-size slice: its memory, a reload, and the time of one expert.
 
-    python -m benchmarks.browser [--model FOLDER]
+    python -m benchmarks.worker.browser [--model FOLDER]
 
 Memory is the proportional set size of all of Chromium's processes, sampled five times a second.
 
@@ -19,7 +19,7 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.real_size import real_size_cluster
+from benchmarks.worker.real_size import real_size_cluster
 from tests.browser.phone import browser_processes, join, open_phone, shows
 from tests.clusters import Cluster, chat, chat_body, status_when
 

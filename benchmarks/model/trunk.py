@@ -1,6 +1,6 @@
 """Times the trunk's calls as an engine makes them: one row at a time, of many chats, so caches are cold.
 
-    python -m benchmarks.trunk [MODEL_DIR] [--chats N] [--rows N] [--threads N] [--context N]
+    python -m benchmarks.model.trunk [MODEL_DIR] [--chats N] [--rows N] [--threads N] [--context N]
 
 Microseconds on one core of a busy AMD EPYC VM, as the range of three runs:
 

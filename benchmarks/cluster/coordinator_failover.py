@@ -1,6 +1,6 @@
 """What chats see when one of three coordinators is killed or frozen, and during a rolling restart.
 
-Usage: python benchmarks/coordinator_failover.py [kill|freeze|rolling]...   (needs `mongod` on PATH)
+python -m benchmarks.cluster.coordinator_failover [kill|freeze|rolling]...   (needs `mongod` on PATH)
 """
 
 import asyncio

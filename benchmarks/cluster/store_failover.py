@@ -1,6 +1,6 @@
 """How long writes pause when the primary fails, how a crowd fares on a slow store, and how soon it returns.
 
-Run from the checkout, with mongod on PATH: python -m benchmarks.store_failover
+    python -m benchmarks.cluster.store_failover   (needs mongod on PATH)
 
 Three trials each, on a busy AMD EPYC VM: writes pause 0.2 s when the primary stops cleanly, 2.1 to 2.2 s when
 it is killed, and 3.2 to 3.6 s when it is frozen or cut off. After the last two a write takes 50 ms, not 5.

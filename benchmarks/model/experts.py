@@ -1,6 +1,6 @@
 """Times the experts' kernels as Python calls them, and fails if one is slower than its limit.
 
-    python -m benchmarks.experts [--path avx2] [--numpy]
+    python -m benchmarks.model.experts [--path avx2] [--numpy]
 
 The limits are for the AVX-512 path. They apply to the best round, since other work only ever adds time.
 

@@ -1,6 +1,6 @@
 """What credit costs at full scale: recording, committing, folding and reading.
 
-Run from the checkout: python -m benchmarks.ledger [--mongo]   (--mongo needs mongod on PATH)
+    python -m benchmarks.cluster.ledger [--mongo]   (--mongo needs mongod on PATH)
 
 100 writers serve 40,000 devices. Each takes 4,000 calls between commits, a twentieth of its devices
 get half of them, answers come out of order, and one call in 1,000 is never answered.

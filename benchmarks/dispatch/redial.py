@@ -1,6 +1,6 @@
 """A herd of devices redials at once, over TLS, at the one dispatcher of a cluster that is serving chats.
 
-    python benchmarks/redial.py --devices 3000
+    python -m benchmarks.dispatch.redial --devices 3000
 
 The herd shakes hands, greets and answers pings. It offers no memory, so that the market has no reason
 to move a healthy device's lease. It fails if such a lease ends, or if a chat stalls.

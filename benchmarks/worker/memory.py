@@ -1,6 +1,6 @@
 """The memory of `shoal worker` above its slices, idle after a chat. Fails above the limit.
 
-    python -m benchmarks.worker_memory [--model FOLDER]
+    python -m benchmarks.worker.memory [--model FOLDER]
 
 It holds one real-size slice.
 
@@ -12,7 +12,7 @@ import sys
 
 import psutil
 
-from benchmarks.real_size import real_size_cluster
+from benchmarks.worker.real_size import real_size_cluster
 from tests.clusters import Cluster, chat, chat_body
 
 LIMIT_MB = 100

@@ -1,4 +1,4 @@
-"""Three real coordinators on MongoDB, whose engines are `benchmarks.front_engine`."""
+"""Three real coordinators on MongoDB, whose engines are `benchmarks.front.paced_engine`."""
 
 import contextlib
 import resource
@@ -36,7 +36,7 @@ async def three_fronts(tls: bool) -> AsyncIterator[list[LocalCoordinator]]:
         make_toy(folder / "model")
         overrides = {
             "roles": ["front", "engine"],
-            "modules": {"engine": "benchmarks.front_engine"},
+            "modules": {"engine": "benchmarks.front.paced_engine"},
             "store_cache_gb": 0.25,
             **(_tls_settings(folder) if tls else {}),
         }

@@ -1,6 +1,8 @@
 """How many of the cells' dispatchers change when one coordinator leaves for good, by placement rule.
 
-Each change makes all of a cell's devices dial another process. Usage: python benchmarks/cell_placement.py
+    python -m benchmarks.cluster.cell_placement
+
+Each change makes all of a cell's devices dial another process.
 """
 
 from shoal.cluster.placement import rebalance, repair, resize

@@ -1,6 +1,6 @@
 """How soon a 429 comes when far more requests arrive at once than the engines have room for.
 
-    python -m benchmarks.surge
+    python -m benchmarks.front.surge
 
 Each request has a connection and an id of its own. The client is bare, so that the time is the front's.
 
@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 import uvloop
 
-from benchmarks.three_fronts import child, three_fronts
+from benchmarks.front.three_fronts import child, three_fronts
 
 REQUESTS = 3000
 ROOM = 30  # At each engine, for each front.

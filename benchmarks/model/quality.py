@@ -1,6 +1,6 @@
 """Compares an imported model with its checkpoint in float32 `transformers`, on text not used to calibrate it.
 
-    python -m benchmarks.quality ibm-granite/granite-3.1-1b-a400m-instruct MODEL_DIR [--tokens 8000]
+    python -m benchmarks.model.quality ibm-granite/granite-3.1-1b-a400m-instruct MODEL_DIR [--tokens 8000]
 
 Exits with 1 unless the perplexity is within 1% and the top-1 agreement is at least 96%.
 

@@ -1,4 +1,4 @@
-"""An engine for `benchmarks.front` that computes nothing, and gives each stream a token every 1.25 s."""
+"""An engine that computes nothing, and gives each stream a token every 1.25 s."""
 
 import asyncio
 import itertools
