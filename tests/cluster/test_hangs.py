@@ -12,6 +12,7 @@ from shoal.cluster.publishing import publish
 from shoal.model.format import Model
 from shoal.model.toy import vary_toy
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, readiness_when, roles_of, status_when
+from tests.store.test_backup import shoal_store
 
 
 def silent_seconds_until_hung(working):
@@ -43,6 +44,11 @@ async def test_hung_roles_of_every_kind_start_again(up):
     for process in hung:
         process.suspend()
     await eventually(lambda: not any(process.is_running() for process in hung))
+    # Two members have just been killed. The leader's term, and so its status, outlasts the store by a moment.
+    config = cluster.folder / "c0" / "shoal.toml"
+    assert (
+        await asyncio.to_thread(shoal_store, "status", "--wait", PATIENCE_S, "--config", config)
+    ).exit_code == 0
     await status_when(cluster.url, lambda status: status["settled"])
     for seed, url in enumerate(cluster.urls):
         await readiness_when(url, 200)

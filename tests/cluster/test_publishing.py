@@ -105,7 +105,7 @@ async def test_the_origin_resumes_refuses_damage_and_shows_only_slices(up, tmp_p
     whole = first.read_bytes()
 
     first.write_bytes(whole[:-1] + bytes([whole[-1] ^ 1]))
-    with pytest.raises(BadInput, match=f"{first.name} does not have that hash"):
+    with pytest.raises(BadInput, match=f"{first} is damaged"):
         await publish(tmp_path / "new", cluster.url)
     assert (await status_when(cluster.url))["wanted"] != model.version
 

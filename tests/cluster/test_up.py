@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import shutil
 import signal
 import subprocess
 
@@ -58,6 +59,25 @@ async def test_it_says_why_it_does_not_come_up(tmp_path):
         await eventually(lambda: "not a database" in cluster.up.log.read_text())
     finally:
         cluster.stop()
+
+
+@pytest.mark.cluster
+async def test_it_resumes_without_a_coordinators_folder_or_its_own_toy(up):
+    first, unseeded = up("--coordinators", 3, "--workers", 2), chat_body(seed=None)
+    answer = await chat(first.url, unseeded, {"Idempotency-Key": "kept"})
+    first.stop()
+    for lost in "c0", "model":
+        shutil.rmtree(first.folder / lost)
+    second = up()
+    assert await chat(second.url, unseeded, {"Idempotency-Key": "kept"}) == answer
+
+
+def test_it_makes_no_new_secret_for_old_data(tmp_path):
+    (tmp_path / "c0" / "data" / "library").mkdir(parents=True)
+    command = [*SHOAL, "up", "--dir", tmp_path, "--port", "0"]
+    assert (
+        "secret is lost" in subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S).stderr
+    )
 
 
 def is_free(folder):

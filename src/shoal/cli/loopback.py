@@ -14,6 +14,7 @@ import msgspec
 
 from shoal.cli.complaints import passing_on_complaints
 from shoal.cli.reaper import Reaper
+from shoal.cli.resuming import Choices, is_whole, last_ports, last_secret, read_choices
 from shoal.cluster import secrets
 from shoal.cluster.library import Library
 from shoal.cluster.local import (
@@ -26,7 +27,6 @@ from shoal.cluster.local import (
 )
 from shoal.cluster.ports import check_free
 from shoal.cluster.publishing import publish
-from shoal.cluster.settings import load_settings
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.model.format import Damaged, Model
@@ -57,12 +57,6 @@ class Wishes:
     settings: dict[str, Any] = field(default_factory=dict)
 
 
-class Choices(msgspec.Struct):
-    coordinators: int
-    workers: int
-    model_dir: str
-
-
 class LoopbackCluster:
     def __init__(
         self, folder: Path, wishes: Wishes, say: Callable[[str], None], lock_fds: Sequence[int] = ()
@@ -87,7 +81,7 @@ class LoopbackCluster:
             self._reaper.watch(coordinator.pgid, turn=2)
         with passing_on_complaints([each.log for each in self.coordinators], self._say):
             status = await wait_until_ready(self.coordinators)
-        self._choices_file.write_bytes(msgspec.json.encode(self._choices))
+        secrets.write_private(self._choices_file, msgspec.json.encode(self._choices).decode())
         # What was published into the cluster since the last run stays, unless a model is asked for.
         if self._wishes.model or status["wanted"] in (None, self._model.version):
             self._say(f"Publishing {self._model.manifest.name}")
@@ -162,12 +156,13 @@ class LoopbackCluster:
     def _choose(self) -> Choices:
         wishes, last = self._wishes, Choices(self._wishes.coordinators or 1, DEFAULT_WORKERS, "")
         if self._resumed:
-            last = msgspec.json.decode(self._choices_file.read_bytes(), type=Choices)
+            last = read_choices(self._choices_file)
         if wishes.coordinators not in (None, last.coordinators):
             raise BadInput(f"{self._folder} holds a cluster of {last.coordinators}: use another --dir")
         model_dir = self._find_model(wishes.model) if wishes.model else last.model_dir
-        if not model_dir:
-            model_dir = make_toy(self._folder / "model").files.parent
+        toy_dir = self._folder / "model"
+        if not model_dir or (model_dir == str(toy_dir) and not is_whole(toy_dir)):
+            model_dir = make_toy(toy_dir).files.parent
         return Choices(
             last.coordinators, last.workers if wishes.workers is None else wishes.workers, str(model_dir)
         )
@@ -185,18 +180,14 @@ class LoopbackCluster:
         overrides = [dict(common) for _ in range(count)]
         if self._wishes.port != 0:
             overrides[0]["port"] = self._wishes.port or DEFAULT_PORT
-        if self._resumed:
-            for index, values in enumerate(overrides):
-                last = load_settings(self._folder / f"c{index}" / "shoal.toml")
-                if index or self._wishes.port is None:
-                    values["port"] = last.port
-                if count > 1:  # The store's members know each other by port.
-                    values["first_port"] = last.first_port
+        last = last_ports(self._folder, [f"c{index}" for index in range(count)])
+        if self._wishes.port is not None:
+            last[0].pop("port", None)
+        overrides = [values | ports for values, ports in zip(overrides, last, strict=True)]
         plan = plan_cluster(self._folder, overrides)
         for settings in plan:
             check_free(settings.listen, [settings.port, *settings.ports])
-        secret_file = plan[0].secret_file
-        secret = secrets.read_private(secret_file) if secret_file.exists() else secrets.new_secret()
+        secret = last_secret(plan)
         coordinators = [LocalCoordinator(settings, secret) for settings in plan]
         secrets.write_private(self._folder / "admin.key", secrets.admin_key(plan[0]))
         return coordinators

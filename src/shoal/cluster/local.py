@@ -109,7 +109,7 @@ def plan_cluster(folder: Path, overrides: Sequence[dict[str, Any]]) -> list[Sett
     Ports that are not given are found free here. With `port` and `first_port` given, the plan depends
     on the arguments alone, so separate hosts can each make it and start their own entry.
     """
-    taken = [values["port"] for values in overrides if "port" in values]
+    taken = [values[key] for values in overrides for key in ("port", "first_port") if key in values]
     plan = [plan_coordinator(folder, f"c{index}", values, taken) for index, values in enumerate(overrides)]
     if len(plan) == 1 or plan[0].store_uri:
         return plan

@@ -9,9 +9,9 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from shoal.cluster.origin.depot import CHUNK_BYTES
+from shoal.cluster.origin.depot import CHUNK_BYTES, hash_file
 from shoal.errors import BadInput
-from shoal.model.format import Model
+from shoal.model.format import Damaged, Model
 from shoal.wire.tls import client_context
 
 PATIENCE_S = 60.0  # Of failures with no progress in between.
@@ -206,9 +206,20 @@ class _Publisher:
         self._sent_bytes = sum(self._sizes.values()) - lacking_bytes
         self._on_progress("sending", self._sent_bytes, sum(self._sizes.values()))
         for name, offset in offsets.items():
-            await self._put(f"{url}/{name}?offset={offset}", self._stream(name, offset))
+            await self._send_file(url, name, offset)
         await self._put(f"{url}/wanted", b"")
         self._committed, self._committed_at = True, time.monotonic()
+
+    async def _send_file(self, url: str, name: str, offset: int) -> None:
+        try:
+            await self._put(f"{url}/{name}?offset={offset}", self._stream(name, offset))
+        except BadInput:
+            path = self._model.path(name)
+            if await asyncio.to_thread(hash_file, path) != name:
+                raise Damaged(
+                    path, "is damaged: remove its model's folder, and import or copy it again"
+                ) from None
+            raise
 
     async def _stream(self, name: str, offset: int) -> AsyncIterator[bytes]:
         total_bytes = sum(self._sizes.values())

@@ -82,6 +82,17 @@ def environment() -> dict[str, str]:
     return os.environ | {"GLIBC_TUNABLES": tunables.lstrip(":")}
 
 
+async def stays_stopped(process: psutil.Process) -> bool:
+    """One that is rationed by SIGSTOP, as cpulimit does it, looks stopped too. But it runs in between."""
+    switches, looks = process.num_ctx_switches(), 0
+    while process.status() == psutil.STATUS_STOPPED and process.num_ctx_switches() == switches:
+        if looks >= MAX_STOPPED_LOOKS:
+            return True
+        looks += 1
+        await asyncio.sleep(LOOK_S)
+    return False
+
+
 def _clock_offset_s() -> float:
     return time.time() - time.monotonic()
 
@@ -116,16 +127,15 @@ class Mongod:
 
     async def kill_whenever_stopped(self) -> None:
         """A pause of the whole coordinator never shows here, since this process is paused with it."""
-        looks = 0
         while True:
             await asyncio.sleep(LOOK_S)
-            with contextlib.suppress(psutil.Error, ProcessLookupError):
-                process = self._process
-                stopped = process and psutil.Process(process.pid).status() == psutil.STATUS_STOPPED
-                looks = looks + 1 if stopped else 0
-                if process and looks >= MAX_STOPPED_LOOKS:
-                    log.error("mongod has been stopped for %g s, so it is killed", looks * LOOK_S)
-                    process.kill()
+            if process := self._process:
+                with contextlib.suppress(psutil.Error, ProcessLookupError):
+                    if await stays_stopped(psutil.Process(process.pid)):
+                        log.error(
+                            "mongod has been stopped for %g s, so it is killed", MAX_STOPPED_LOOKS * LOOK_S
+                        )
+                        process.kill()
 
     async def end_orphan(self) -> None:
         """If the gate alone was killed, its mongod still runs, and votes."""

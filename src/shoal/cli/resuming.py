@@ -1,0 +1,60 @@
+"""What `shoal up` finds of its last run, parts of which may be lost or damaged."""
+
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+
+from shoal.cluster import secrets
+from shoal.cluster.settings import Settings, load_settings
+from shoal.errors import BadInput
+from shoal.model.format import Model
+
+
+class Choices(msgspec.Struct):
+    coordinators: int
+    workers: int
+    model_dir: str
+
+
+def read_choices(path: Path) -> Choices:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Choices)
+    except msgspec.DecodeError as error:
+        raise BadInput(
+            f"{path} is damaged ({error}). Remove it, and give --coordinators and --model as at first"
+        ) from None
+
+
+def last_ports(folder: Path, names: list[str]) -> list[dict[str, int]]:
+    """Each coordinator's. The store's members know each other by port, also one whose folder is lost."""
+    configs = {name: folder / name / "shoal.toml" for name in names}
+    kept = {name: load_settings(config) for name, config in configs.items() if config.exists()}
+    ports: dict[str, dict[str, int]] = defaultdict(dict)
+    for name, settings in kept.items():
+        ports[name]["port"] = settings.port
+        if len(names) > 1:
+            ports[name]["first_port"] = settings.first_port
+        for member, address in settings.store_members.items():
+            ports[member]["first_port"] = address.first_port
+    return [ports[name] for name in names]
+
+
+def last_secret(plan: list[Settings]) -> str:
+    """Any coordinator's will do. A new one would end the API keys and the request ids in their data."""
+    for settings in plan:
+        if settings.secret_file.exists():
+            return secrets.read_private(settings.secret_file)
+    if used := next((each for each in plan if each.library_dir.exists()), None):
+        raise BadInput(f"{used.secret_file} is lost. Put it back, or remove {used.dir} to start anew")
+    return secrets.new_secret()
+
+
+def is_whole(model_dir: Path) -> bool:
+    try:
+        model = Model.open(model_dir)
+        for file_hash in model.manifest.files():
+            model.read(file_hash)
+    except BadInput:
+        return False
+    return True
