@@ -38,6 +38,7 @@ class Rules:
 
     # A batch of prompt rows is so many of its device's units long.
     batch_units: float = 2.0
+    least_batch_share: float = 0.25  # Of that, while few rows wait.
     most_passed_over: int = 32
     most_rows_a_serve: int = 128
     serves_a_unit: float = 16.0

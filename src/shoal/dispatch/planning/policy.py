@@ -106,6 +106,7 @@ class Policy:
         if lagging and not catching_up and now - self._prompted_at < pool.unit_s:
             return False
         self._prompted_at = now
+        pool.size_prompt_batches(len(self.prompts.items))
         cut_short = self.prompts.serve(self.plan_prompt, now)
         self._send_planned(Purpose.BATCH, now)
         return cut_short

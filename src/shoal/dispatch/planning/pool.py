@@ -80,6 +80,12 @@ class Pool:
             batch_s = min(self.lineup.short_units * max(pace.unit_s, self._rules.least_unit_s), batch_s)
         return min(round(batch_s / max(pace.proof_s, pace.expert_s)) or 1, self.layer.max_pieces)
 
+    def size_prompt_batches(self, waiting_rows: int) -> None:
+        """Few rows are shared among more holders, since a call is computed whole before any of it is sent."""
+        rules = self._rules
+        share = min(max(waiting_rows / rules.most_rows_a_serve, rules.least_batch_share), 1.0)
+        self.lineup = self.lineup._replace(long_units=share * rules.batch_units * self.strain.thrift)
+
     def free_prover(self, slice_at: int, waited_s: float, now: float) -> Holder | None:
         """The longer a slice's proofs wait, the larger the devices that take them."""
         most_rank = self._lowest_rank[slice_at] + waited_s / (self._rules.rank_units * self.unit_s)
