@@ -4,7 +4,7 @@
 
 A token is 60 round trips, whatever the dispatcher does. Drafts make several tokens a pass, but they come in bursts, cost rows, and take time to make.
 
-All acceptances here are emulated. Unless said, figures are from `benchmarks/chains.py`: the real engine in virtual time, with 60 layers of
+All acceptances here are emulated. Unless said, figures are from `benchmarks/engine/chains.py`: the real engine in virtual time, with 60 layers of
 16 ms, 1% of rows hedged, replies of 50 to 160 tokens, and a fleet that says it is half full, so the bar is 0.19. Tokens a second include the first token's wait.
 
 ## Acceptance

@@ -13,10 +13,10 @@ import msgspec
 
 from benchmarks.model.deepseek_checkpoint import CONFIG
 from shoal.model.importing.config import read_config
-from shoal.model.noise import float_noise
 from shoal.model.trunk.check import random_weights
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.kv_cache import KVCache
+from shoal.model.trunk.noise import float_noise
 
 CONTEXT = 1000
 ROUNDS = 7

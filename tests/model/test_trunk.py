@@ -14,10 +14,10 @@ from shoal.model.arithmetic import EXP_ONE, EXP_SIZE, TABLE_STEPS
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Architecture, Latent, SigmoidRouter
-from shoal.model.noise import float_noise
 from shoal.model.trunk.check import check_known_answer, random_weights
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, kv_bytes_per_token
 from shoal.model.trunk.native import BUILDS, NativeTrunk, native_sampler
+from shoal.model.trunk.noise import float_noise
 from shoal.model.trunk.sampling import sample_numpy
 from shoal.model.trunk.spec import NumpyTrunk
 

@@ -1,6 +1,13 @@
 """The one door to an engine's logic, which does no I/O and takes the time as an argument.
 
 Its host passes in links, messages and ticks. Then it plans a batch, runs it anywhere, and commits it.
+
+    plan     All replies that are ready make one batch. Prompts make another, in their turn, within a budget.
+    run      Each kind has its own thread, so a reply waits for no prompt. A quick batch runs on the loop.
+    commit   Each pass's rows go to its layer's dispatcher as one job. The last layer samples tokens.
+
+It runs ahead on unchecked sums. A lie and a rejected draft both truncate a chat's tape, and only what is
+checked is released, shared or mirrored. A silent dispatcher's jobs go to the standby too.
 """
 
 import math

@@ -21,9 +21,9 @@ from shoal.model.format import (
     SigmoidRouter,
     SliceInfo,
 )
-from shoal.model.noise import NOISE_RMS, noise, shuffled
 from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
 from shoal.model.toy_trunk import ROUTER_GAIN, SWIGLU_RMS, toy_ends, toy_layer
+from shoal.model.trunk.noise import NOISE_RMS, noise, shuffled
 from shoal.model.trunk.weights import Layer, Weights, encode_weights
 
 __all__ = ["make_toy", "toy_words", "vary_toy"]

@@ -6,8 +6,8 @@ import numpy as np
 
 from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
 from shoal.model.format import Architecture
-from shoal.model.noise import NOISE_RMS, float_noise, random_linear
 from shoal.model.toy_text import toy_words
+from shoal.model.trunk.noise import NOISE_RMS, float_noise, random_linear
 from shoal.model.trunk.rope import rope_frequencies, rope_table
 from shoal.model.trunk.weights import ABSENT, Ends, Layer, Linear, build_layer
 

@@ -3,6 +3,8 @@
 Each token is held a steady delay after its sampling, long enough for nearly every check. The delay doubles
 as a buffer: a token that was sampled late leaves sooner, and the following ones make that up. A reply pays
 the delay once. A stride is the time of one pass, and a burst the tokens that it yields.
+
+Once a reply's last token is checked, the rest leave at twice the usual pace.
 """
 
 import math

@@ -1,6 +1,9 @@
 """Which guesses are worth their rows. The bar for a chain's chance rises as the fleet fills.
 
 It is never below the share by which a draft slows its pass, which is large where devices are next door.
+
+A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a job
+of their own.
 """
 
 import logging

@@ -9,9 +9,9 @@ import numpy as np
 from shoal.model.arithmetic import Floats
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.format import Architecture, Latent, SigmoidRouter
-from shoal.model.noise import float_noise, random_linear
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.native import Draw, NativeTrunk
+from shoal.model.trunk.noise import float_noise, random_linear
 from shoal.model.trunk.spec import NumpyTrunk
 from shoal.model.trunk.weights import Linear, Weights, build_ends, build_layer
 

@@ -1,7 +1,7 @@
 """What long prompts do to the chats beside them, under `shoal up`.
 
-    python -m benchmarks.long_prompts flood             # the toy, with 64 prompts of 8,000 tokens at once
-    python -m benchmarks.long_prompts needle MODEL_DIR  # a fact in the middle of 30,000 tokens
+    python -m benchmarks.engine.long_prompts flood             # the toy: 64 prompts of 8,000 tokens at once
+    python -m benchmarks.engine.long_prompts needle MODEL_DIR  # a fact in the middle of 30,000 tokens
 
 Each exits 1 if it misses its limit. Further options go to `shoal up`.
 """

@@ -1,6 +1,6 @@
 """Shows that the GPU backend gives the CPU's bits, frees its slices, and reaches half the card's bandwidth.
 
-    python -m benchmarks.gpu [--calls 10000]
+    python -m benchmarks.model.gpu [--calls 10000]
 
 On an H200, the two products of one row through eight full-size experts took 85 us. Packing the results takes
 the host about 30 us a row.

@@ -1,6 +1,6 @@
 """What drafts and their pacing do for a reader, in virtual time. The acceptance is emulated.
 
-    python -m benchmarks.chains --acceptance 0.7 --draft-strides 0.1 --wait --rule burst_stretch=0.4
+    python -m benchmarks.engine.chains --acceptance 0.7 --draft-strides 0.1 --wait --rule burst_stretch=0.4
 
 It is the real engine, before a fleet that never queues and with a trunk that computes nothing.
 """
