@@ -41,7 +41,7 @@ class Rules:
     least_batch_share: float = 0.25  # Of that, while few rows wait.
     most_passed_over: int = 32
     most_rows_a_serve: int = 128
-    serves_a_unit: float = 16.0
+    serves_a_batch: float = 16.0  # How often the queues are looked at. For prompts, in a unit.
     # Any batch is short for a holder that has had a reply's row lately, and for the nearest of its size.
     short_batch_units: float = 1 / 3
     short_batch_trips: float = 8.0

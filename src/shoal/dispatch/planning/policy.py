@@ -23,7 +23,7 @@ class Policy:
         self.trials = Trials(pool, rules)
         self.due_at = inf
         self.rows_sent = 0  # Since the gauge was read.
-        self._replies_at = self._batches_at = self._prompted_at = -inf
+        self._replies_at = self._batched_at = self._prompted_at = -inf
         self._planned: dict[Holder, list[Item]] = {}  # Rows that are planned together share calls.
         self._next_door: list[Holder] = []  # Of those.
 
@@ -63,12 +63,10 @@ class Policy:
             self.send_replies(now)
             pause_s = (pool.strain.thrift - 1) * rules.plan_pause_rows * pool.reply_s
             self._replies_at = now + (rules.tick_s / 2 if self.replies.items and not cut_short else pause_s)
-        if now >= self._batches_at:
+        if now >= self._batches_at():
             self.serve_proofs(now)
             cut_short = bool(self.prompts.items) and self._serve_prompts(now)
-            self._batches_at = (
-                now if cut_short else now + pool.unit_s * pool.strain.thrift / rules.serves_a_unit
-            )
+            self._batched_at = -inf if cut_short else now
         self._set_due()
 
     def serve_proofs(self, now: float) -> None:
@@ -94,8 +92,14 @@ class Policy:
         return waits_s
 
     def _set_due(self) -> None:
-        due_at = self._batches_at if self.prompts.items or any(self.proofs.queues) else inf
+        due_at = self._batches_at()
         self.due_at = self._replies_at if self.replies.items and self._replies_at < due_at else due_at
+
+    def _batches_at(self) -> float:
+        pool, serves = self.pool, self.rules.serves_a_batch
+        if self.prompts.items:
+            return self._batched_at + pool.unit_s * pool.strain.thrift / serves
+        return self._batched_at + pool.lineup.proof_batch_s / serves if any(self.proofs.queues) else inf
 
     def _serve_prompts(self, now: float) -> bool:
         pool, rules = self.pool, self.rules

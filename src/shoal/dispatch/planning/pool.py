@@ -118,7 +118,7 @@ class Pool:
         self.linger_s = rules.linger_batches * proof_batch_s
         hold_s = min(rules.hold_queues * self.strain.queued_s, rules.most_hold_rows * self.reply_s)
         self.hold_s = hold_s if hold_s >= rules.tick_s else 0.0
-        self.lineup = kernels.Lineup(
+        self.lineup: kernels.Lineup = kernels.Lineup(
             table=self._table.data,
             seats=bytearray(seats[nearest]),
             idle_s=bytearray(idle_s[nearest].tobytes()),
