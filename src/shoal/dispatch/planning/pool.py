@@ -46,6 +46,8 @@ class Pool:
     Work is measured in pieces: a device's time, over the time that a proof keeps it busy.
     """
 
+    lineup: kernels.Lineup
+
     def __init__(
         self, key: PoolKey, layer: ServedLayer, table: PaceTable, strain: Strain, rules: Rules
     ) -> None:
@@ -118,7 +120,7 @@ class Pool:
         self.linger_s = rules.linger_batches * proof_batch_s
         hold_s = min(rules.hold_queues * self.strain.queued_s, rules.most_hold_rows * self.reply_s)
         self.hold_s = hold_s if hold_s >= rules.tick_s else 0.0
-        self.lineup: kernels.Lineup = kernels.Lineup(
+        self.lineup = kernels.Lineup(
             table=self._table.data,
             seats=bytearray(seats[nearest]),
             idle_s=bytearray(idle_s[nearest].tobytes()),
