@@ -164,3 +164,17 @@ def test_a_redial_clears_no_doubt(rig):
         rig.run(0.1)
         assert asker.health.strength == SLICES
     assert shirker.wire.open
+
+
+@pytest.mark.parametrize(("lost", "missed"), [(1, False), (20, True)])
+def test_when_many_idle_holders_go_at_once_the_rest_of_them_are_missed_early(rig, lost, missed):
+    devices = [rig.device() for _ in range(40)]
+    rig.warm_up()
+    rig.run(15)
+    for device in devices[1:lost]:
+        device.intercept = lambda wire, frame: True
+    rig.run(3)
+    devices[0].intercept = lambda wire, frame: True
+    rig.run(6)
+    assert as_the_market_sees(rig, devices[0]).answering != missed
+    assert all(as_the_market_sees(rig, device).answering for device in devices[lost:])

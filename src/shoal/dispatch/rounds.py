@@ -18,6 +18,8 @@ FIRST_PARDON_HEARTBEATS, LAST_PARDON_HEARTBEATS = 2, 32
 # With fewer holders a slice, one outage can take them all. Those that are quiet for so long are then pinged.
 THIN_HOLDERS, THIN_QUIET_S = 8, 1.5
 LOADING_QUIET_S = 2.5  # A device reports its download more often than this.
+# When so many heartbeats are a little late in one round, a network may be down, and all the quiet are pinged.
+ROLL_CALL_SHARE, ROLL_CALL_DEVICES, LATE_HEARTBEAT_S, ROLL_CALL_S = 0.01, 4, (0.5, 1.5), 3.0
 
 
 class Rounds:
@@ -26,6 +28,8 @@ class Rounds:
         self._lessor, self._router, self._reports, self._rules = lessor, router, reports, rules
         self._unvisited: list[Session] = []
         self._units_s: list[float] = []
+        self._late_heartbeats = 0
+        self._roll_call_until = -math.inf
 
     def visit(self, share: float, now: float) -> None:
         if not self._unvisited:
@@ -36,6 +40,7 @@ class Rounds:
 
     def _begin_round(self) -> None:
         rules, self._unvisited = self._rules, list(self.sessions)
+        self._late_heartbeats = 0
         if self._units_s:
             patience_s = rules.patience_units * median(self._units_s)
             self._router.patience_s = min(max(patience_s, rules.least_patience_s), rules.most_patience_s)
@@ -65,10 +70,11 @@ class Rounds:
         router, pace = self._router, device.pace
         listening_s = now - router.stalled_until
         quiet_s = min(now - device.heard_at, listening_s)
+        self._count_heartbeat(quiet_s, now)
         unheard = quiet_s > 1.5 * self._lessor.heartbeat_s + 1
         if unheard:
             device.stop(now)
-        elif not device.lags and self._is_watched(device, quiet_s):
+        elif not device.lags and self._is_watched(device, quiet_s, now):
             if device.ping and min(now - device.ping[1], quiet_s) > router.patience_s:
                 device.stop(now)
                 device.absent = True
@@ -86,11 +92,19 @@ class Rounds:
         device.publish()
         self._reports.notice(device, now)
 
-    def _is_watched(self, device: ConnectedDevice, quiet_s: float) -> bool:
+    def _count_heartbeat(self, quiet_s: float, now: float) -> None:
+        if LATE_HEARTBEAT_S[0] < quiet_s - self._lessor.heartbeat_s <= LATE_HEARTBEAT_S[1]:
+            self._late_heartbeats += 1
+            if self._late_heartbeats >= max(ROLL_CALL_DEVICES, ROLL_CALL_SHARE * len(self.sessions)):
+                self._roll_call_until = now + ROLL_CALL_S
+
+    def _is_watched(self, device: ConnectedDevice, quiet_s: float, now: float) -> bool:
         """Whether the market should hear of its loss before its heartbeat is missed."""
         if device.shelf.loading and quiet_s > LOADING_QUIET_S:
             return True
-        return quiet_s > THIN_QUIET_S and any(map(_is_thin, self._lessor.holders[device]))
+        if quiet_s <= THIN_QUIET_S:
+            return False
+        return now < self._roll_call_until or any(map(_is_thin, self._lessor.holders[device]))
 
     def _keep_measured(self, device: ConnectedDevice, now: float) -> None:
         holders, idle_s = self._lessor.holders[device], now - device.called_at

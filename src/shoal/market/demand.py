@@ -16,6 +16,7 @@ from shoal.market.rules import Rules
 
 IDLE_DEMAND = 0.01  # Keeps holders even before the first chat.
 MAX_UTILISATION = 1000.0
+MAX_SCALE = 100.0
 MEMORY_S = 300.0
 NEARLY_FULL = 0.8  # Of a bottleneck's utilisation.
 MISJUDGED = 1.25  # A slot that seems this much fuller than a bottleneck, and does not wait, is not.
@@ -25,6 +26,9 @@ class Demand:
     def __init__(self, rules: Rules) -> None:
         self.mean = 0.0  # Pieces a second, for each slot.
         self.usual = 0.0  # The highest mean of the last minutes.
+        self._scale = (
+            1.0  # From demand to what prices assume. It outlasts a bottleneck, or moves would be undone.
+        )
         self._rules = rules
         self.forget_waits()
 
@@ -49,6 +53,7 @@ class Demand:
             slot.measured_demand += weight * (slot.asked / elapsed_s - slot.measured_demand)
             slot.asked = slot.wait = 0.0
         self.mean = sum(slot.measured_demand for slot in catalogue.slots) / catalogue.version_slots
+        self._scale = max(1.0, self._scale * math.exp(-elapsed_s / MEMORY_S))
         self.usual *= math.exp(-elapsed_s / MEMORY_S)
         self.usual = max(self.usual, self.mean)
 
@@ -58,15 +63,15 @@ class Demand:
         for slot in slots:
             floor = 1.0 if slot.filling else 0.0 if slot.draining else rules.demand_floor
             slot.demand = max(slot.measured_demand, floor * max(self.mean, IDLE_DEMAND))
-        if not self.bottlenecks:
-            return np.zeros(len(slots), dtype=bool)
-        seeming = np.array([utilisation(slot.demand, slot.live_capacity) for slot in slots])
-        full = max(seeming.item(slot.index) for slot in self.bottlenecks)
-        urgent = math.sqrt(rules.urgent_price / rules.load_weight)
-        scale = urgent / max(self._aim(slots, full, urgent), 1 / MAX_UTILISATION)
+        short = np.zeros(len(slots), dtype=bool)
+        if self.bottlenecks:
+            seeming = np.array([utilisation(slot.demand, slot.live_capacity) for slot in slots])
+            full = max(seeming.item(slot.index) for slot in self.bottlenecks)
+            urgent = math.sqrt(rules.urgent_price / rules.load_weight)
+            self._scale = urgent / max(self._aim(slots, full, urgent), 1 / MAX_SCALE)
+            short[seeming <= MISJUDGED * full] = True
         for slot in slots:
-            slot.demand *= scale
-        short: NDArray[np.bool_] = seeming <= MISJUDGED * full
+            slot.demand *= self._scale
         return short
 
     def _aim(self, slots: list[Slot], full: float, urgent: float) -> float:

@@ -8,6 +8,7 @@ from shoal.lab.simulator.devices import SimulatedDevice
 from shoal.lab.simulator.fleet import SimulatedFleet
 from shoal.lab.simulator.versions import SimulatedVersion
 
+CROWD_SHARE = 0.06  # A fifth of their heartbeats fall due in a round, which starts a roll call.
 RETURN_S = 5.0  # Devices that volunteer at once are let in over this long.
 
 
@@ -41,8 +42,9 @@ def silence(
     fleet: SimulatedFleet, devices: list[SimulatedDevice], for_s: float, wiped: int, rng: random.Random
 ) -> None:
     """The first `wiped` of the devices come back with empty caches."""
+    in_a_crowd = len(devices) >= CROWD_SHARE * len(fleet.devices)
     for place, device in enumerate(devices):
-        fleet.silence(device)
+        fleet.silence(device, in_a_crowd)
         fleet.after(for_s + rng.uniform(0, RETURN_S), partial(fleet.revive, device, place < wiped))
 
 

@@ -16,7 +16,7 @@ from shoal.wire.market_messages import Grant, Report
 from shoal.worker.downloads import PROGRESS_EVERY_S
 
 # Until both dispatchers have missed a silent device: by pings if it is watched, else by heartbeats.
-THIN_NOTICE_S, NOTICE_S = (2.0, 4.5), (6.0, 11.5)
+THIN_NOTICE_S, ROLL_CALL_NOTICE_S, NOTICE_S = (2.0, 4.5), (3.5, 6.0), (6.0, 11.5)
 SLOW_NOTICE_S = 4.0
 SLOW_FACTOR, SLOW_S = (
     16,
@@ -92,10 +92,11 @@ class SimulatedFleet:
             device.online, device.granted = True, None
             self._news[device] = None
 
-    def silence(self, device: SimulatedDevice) -> None:
+    def silence(self, device: SimulatedDevice, in_a_crowd: bool = False) -> None:
         device.faults += 1
         device.online = self.origin.running[device.number] = False
         notice_s = THIN_NOTICE_S if device.loading else self.notice_s if device.proven else NOTICE_S
+        notice_s = min(notice_s, ROLL_CALL_NOTICE_S if in_a_crowd else NOTICE_S)
         self._set_proven(device, [])
         self._news.pop(device, None)
         self.after(self._rng.uniform(*notice_s), partial(self._tell, device))
