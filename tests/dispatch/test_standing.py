@@ -167,14 +167,12 @@ def test_a_redial_clears_no_doubt(rig):
 
 
 @pytest.mark.parametrize(("lost", "missed"), [(1, False), (20, True)])
-def test_when_many_idle_holders_go_at_once_the_rest_of_them_are_missed_early(rig, lost, missed):
+def test_idle_holders_that_go_in_a_crowd_are_missed_early(rig, lost, missed):
     devices = [rig.device() for _ in range(40)]
     rig.warm_up()
     rig.run(15)
-    for device in devices[1:lost]:
+    for device in devices[:lost]:
         device.intercept = lambda wire, frame: True
-    rig.run(3)
-    devices[0].intercept = lambda wire, frame: True
-    rig.run(6)
-    assert as_the_market_sees(rig, devices[0]).answering != missed
+    rig.run(3.5)
+    assert all(as_the_market_sees(rig, device).answering != missed for device in devices[:lost])
     assert all(as_the_market_sees(rig, device).answering for device in devices[lost:])

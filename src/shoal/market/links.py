@@ -76,6 +76,8 @@ class Links:
 
 
 def _guess(links: list[_Link]) -> _Link:
-    """The upper quartile, since a guess that is too low crowds the origin."""
-    rate = links[len(links) * 3 // 4].bytes_per_s
-    return _Link(rate, any(link.exact and link.bytes_per_s >= SAME_PACE * rate for link in links))
+    """The upper quartile, since a guess that is too low crowds the origin. Links that were seen to be at
+    least that fast say more than those that were held back."""
+    least = links[len(links) * 3 // 4].bytes_per_s
+    seen = [link for link in links if link.exact and link.bytes_per_s >= SAME_PACE * least]
+    return seen[len(seen) // 2] if seen else _Link(least, False)
