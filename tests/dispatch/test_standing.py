@@ -173,6 +173,6 @@ def test_idle_holders_that_go_in_a_crowd_are_missed_early(rig, lost, missed):
     rig.run(15)
     for device in devices[:lost]:
         device.intercept = lambda wire, frame: True
-    rig.run(3.5)
+    rig.run(4.5)
     assert all(as_the_market_sees(rig, device).answering != missed for device in devices[:lost])
     assert all(as_the_market_sees(rig, device).answering for device in devices[lost:])

@@ -74,7 +74,7 @@ class Rounds:
         unheard = quiet_s > 1.5 * self._lessor.heartbeat_s + 1
         if unheard:
             device.stop(now)
-        elif not device.lags and self._is_watched(device, quiet_s, now):
+        if not device.lags and self._is_watched(device, quiet_s, now):
             if device.ping and min(now - device.ping[1], quiet_s) > router.patience_s:
                 device.stop(now)
                 device.absent = True
