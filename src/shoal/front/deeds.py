@@ -1,4 +1,16 @@
-"""The routes by which a device from protocol 1 takes its id over to a key."""
+"""The routes by which a device from protocol 1 takes its id over to a key.
+
+Such an id is the hash of a secret, which the device showed to every cluster. To keep it, the device makes a
+random key, gets a deed from each cluster at /v1/deeds/<id>/<key>, and puts that in its hello.
+
+GET gives the deed, {"device", "seal"}, or 409 if another key holds the id. If none does, it gives 404, which
+invites a proof, or 429. POST takes the proof, and answers likewise. The first key that is proved holds the
+id, until an operator runs `shoal store rebind`. After a 429, a device waits a random time: up to 2 s,
+doubling to 5 minutes.
+
+The proof shows that the device knows the secret, and reveals nothing of it (wire/preimage.py). The join page
+posts the secret itself, since its coordinator's code has that anyway.
+"""
 
 import asyncio
 import time
