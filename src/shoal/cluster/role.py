@@ -41,8 +41,11 @@ log = logging.getLogger(__name__)
 METRICS_PERIOD_S = 1.0
 STORE_MISSED_S = 15.0  # Longer than the store takes to choose a new primary.
 MAP_TRUSTED_S = 4.0  # Half of the least time from a version's last request to its retirement.
-# The token path makes few cycles, and a collection holds up every chat of the process.
+# A collection holds up every chat of the process. It begins when the heap has grown by so many objects.
 GC_THRESHOLDS = 20_000, 10, 100
+# Rows in flight leave no cycles, but come and go by the hundred thousand, and scanning them took a quarter
+# of a busy dispatcher's time.
+ROW_GC_THRESHOLDS = 1_000_000, 10, 100
 
 
 class Role:
@@ -200,7 +203,7 @@ def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
                 chore.cancel()
 
     gc.freeze()
-    gc.set_threshold(*GC_THRESHOLDS)
+    gc.set_threshold(*(ROW_GC_THRESHOLDS if kind in ("dispatcher", "engine") else GC_THRESHOLDS))
     # Ctrl-C reaches the whole process group, but the supervisor chooses the order of stopping.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     try:
