@@ -127,7 +127,7 @@ class Clients:
             content = self._prompts.usual() | {"messages": content["messages"] + turn}
 
     async def _race(self) -> None:
-        request, content = next(self._ids), self._prompts.usual()
+        request, content = next(self._ids), self._prompts.any()
 
         async def later(url: str) -> None:
             await asyncio.sleep(self._rng.choice([0, 0, self._rng.uniform(0, 1.5)]))
@@ -140,13 +140,13 @@ class Clients:
         await asyncio.gather(*(self._ask(request, self._prompts.short(), url=url) for url in self._urls))
 
     async def _hang_up(self) -> None:
-        request, content = next(self._ids), self._prompts.usual()
+        request, content = next(self._ids), self._prompts.any()
         await self._ask(request, content, hang_up_s=self._rng.uniform(0.01, 1.5))
         if self._rng.random() < 0.7:
             await self._insist(request, content)
 
     async def _hurry(self) -> None:
-        request, content = next(self._ids), self._prompts.usual()
+        request, content = next(self._ids), self._prompts.any()
         await self._ask(request, content, deadline_s=self._rng.choice([0.5, 1, 2]))
         if self._rng.random() < 0.5:
             await self._insist(request, content)

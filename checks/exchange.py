@@ -58,6 +58,10 @@ async def _receive(response: aiohttp.ClientResponse, attempt: Attempt) -> None:
             _note(attempt, line[5:])
 
 
+def logprobs_of(choice: dict[str, Any]) -> list[float]:
+    return [token["logprob"] for token in (choice.get("logprobs") or {}).get("content") or ()]
+
+
 def _note(attempt: Attempt, data: bytes) -> None:
     attempt.events_after_ending += bool(attempt.endings)
     try:
@@ -77,6 +81,7 @@ def _note(attempt: Attempt, data: bytes) -> None:
     if text := choice.get("delta", choice.get("message")).get("content"):
         attempt.text += text
         attempt.first_token = attempt.first_token or now_ms()
+    attempt.logprobs += logprobs_of(choice)
     if choice.get("finish_reason"):
         attempt.outcome, attempt.finish_reason, attempt.ended = "done", choice["finish_reason"], now_ms()
         attempt.seed, attempt.digest = event["shoal"]["seed"], event["shoal"]["logits_digest"]

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection
 
 CHECKS = {
-    "exact": "a completed reply has the reference's text, digest and finish reason",
+    "exact": "a completed reply has the reference's text, scores, digest and finish reason",
     "exact: partial": "an unfinished reply is a prefix of the reference's",
     "exact: queued": "a reply that waited in line is the reference's",
     "exact: shared prefix": "and one that began on cached pages",

@@ -30,6 +30,7 @@ class Answer(NamedTuple):
     text: str
     digest: str
     finish_reason: str
+    logprobs: list[float]
 
 
 Question = tuple[str, str]  # A version, and a body with its seed.
@@ -37,7 +38,7 @@ Reference = dict[Question, Answer]
 
 
 def question(attempt: Attempt) -> Question:
-    return attempt.versions[0], json.dumps({"seed": attempt.seed} | attempt.content, sort_keys=True)
+    return attempt.versions[0], json.dumps({"seed": attempt.seed} | attempt.content)
 
 
 def judge_replies(
@@ -96,7 +97,7 @@ def _judge_text(
     out.expect("exact: one version", known, attempt)
     right = reference.get(question(attempt))
     if attempt.outcome == "done":
-        got = Answer(attempt.text, attempt.digest, attempt.finish_reason)
+        got = Answer(attempt.text, attempt.digest, attempt.finish_reason, attempt.logprobs)
         seeded = attempt.content.get("seed", attempt.seed) == attempt.seed
         for check in checks:
             out.expect(check, got == right and seeded, attempt, right)

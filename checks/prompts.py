@@ -26,6 +26,9 @@ class Prompts:
     def system(self) -> dict[str, str]:
         return self.message(self._rng.randint(*SYSTEM_WORDS)) | {"role": "system"}
 
+    def any(self) -> Content:
+        return self._rng.choice([self.usual, self.usual, self.structured, self.repetitive])()
+
     def usual(self) -> Content:
         shared = [self._rng.choice(self._systems)] * (self._rng.random() < 0.3)
         content: Content = {"messages": [*shared, self.message()], "max_tokens": self._rng.randint(8, 48)}
@@ -35,8 +38,24 @@ class Prompts:
             "top_p": self._rng.choice([0.3, 0.9]),
             "stop": [self._rng.choice(["ing ", "ee", " th"])],
             "frequency_penalty": 0.5,
+            "repetition_penalty": 1.2,
+            "top_k": 40,
+            "logprobs": True,
         }
         return content | {name: value for name, value in options.items() if self._rng.random() < 0.3}
+
+    def structured(self) -> Content:
+        """A grammar has state, which a rollback or a move must carry. It also dictates runs of tokens."""
+        words = {"type": "array", "items": {"enum": list(WORDS)}, "minItems": 3, "maxItems": 6}
+        fields = {"the words of the night": words, "how deep": {"type": "string", "maxLength": 20}}
+        schema = {
+            "type": "object",
+            "properties": fields,
+            "required": list(fields),
+            "additionalProperties": False,
+        }
+        form = {"type": "json_schema", "json_schema": {"name": "sea", "schema": schema}}
+        return self.usual() | {"response_format": form, "max_tokens": 64}
 
     def short(self, words: int = PROMPT_WORDS) -> Content:
         """It is the reply that is short."""

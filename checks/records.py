@@ -39,6 +39,7 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     prompt_tokens: int = 0  # Only a whole reply says,
     cached_tokens: int = 0  # and how many of them were not computed again.
     text: str = ""
+    logprobs: list[float] = []
     versions: list[str] = []
     seed: int | None = None
     digest: str = ""

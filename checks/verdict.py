@@ -9,6 +9,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from checks.exchange import logprobs_of
 from checks.findings import CHECKS, MENDING_MS, Findings
 from checks.judge_devices import judge_devices
 from checks.judge_replies import Answer, Question, Reference, judge_replies, question
@@ -44,7 +45,9 @@ def _ask(model: Path, questions: list[Question]) -> Reference:
     answers = {}
     for asked, completion in zip(questions, map(json.loads, lines), strict=True):
         choice, digest = completion["choices"][0], completion["shoal"]["logits_digest"]
-        answers[asked] = Answer(choice["message"]["content"], digest, choice["finish_reason"])
+        answers[asked] = Answer(
+            choice["message"]["content"], digest, choice["finish_reason"], logprobs_of(choice)
+        )
     return answers
 
 

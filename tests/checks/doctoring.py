@@ -286,6 +286,7 @@ def share_pages(record, pick):
 
 DOCTORS = [
     ("exact", change_attempt(done, text="?")),
+    ("exact", change_attempt(lambda each: done(each) and each.logprobs, logprobs=[0.0])),
     ("exact: queued", spoil_queued),
     ("exact: shared prefix", change_attempt(lambda each: each.cached_tokens >= PAGE_TOKENS, text="?")),
     ("exact: drafted", change_attempt(lambda each: done(each) and "logit_bias" in each.content, text="?")),
