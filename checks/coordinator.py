@@ -80,6 +80,10 @@ class Coordinator:
         draft.write_text(f"{setting} = {value}\n{others}")
         draft.replace(self.config)
 
+    def deaths(self) -> list[str]:
+        lines = (self.folder / "log").read_text(errors="replace").splitlines()
+        return [line for line in lines if "Traceback" in line or "starting it again" in line]
+
     def status(self) -> dict[str, Any]:
         """Empty if it gives none."""
         context = ssl.create_default_context(cafile=self.folder / "ca.pem")

@@ -54,6 +54,7 @@ CHECKS = {
     "mends: slices": "a worker that restarts on damaged slices fetches them again",
     "mends: hangs": "a hung role is replaced",
     "mends: cells": "the cells follow cells_per_layer",
+    "roles survive": "no role ends but by being killed, and none logs an exception",
     "workers survive": "no worker crashes, or ends with unsettled calls",
 }
 SPLIT_CHECKS = [name for name in CHECKS if name.startswith("split")]

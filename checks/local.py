@@ -15,7 +15,7 @@ from checks.findings import HARM_CHECKS
 from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT, debts_folder
 from checks.harms import Harms
 from checks.network import Host
-from checks.records import Journal, Unsought
+from checks.records import Death, Journal, Unsought
 
 CHECKS = [sys.executable, "-m", "checks"]
 # When the first process of these namespaces ends, the kernel ends all the others.
@@ -54,8 +54,10 @@ class Run:
         blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
         with Journal(self._out / "record" / "faults.log.gz") as journal:
             self._sabotage(journal, FAULTS[faults], time.monotonic() + blackout_in_s - 8)
-        if any(recorder.wait() for recorder in recorders):
-            raise RuntimeError("a recorder failed")
+            if any(recorder.wait() for recorder in recorders):
+                raise RuntimeError("a recorder failed")
+            for line in (line for each in self._coordinators for line in each.deaths()):
+                journal.add(Death(line))
 
     def _found_cluster(self) -> None:
         for number, model in enumerate(self._models):

@@ -78,6 +78,12 @@ class Mending(msgspec.Struct, tag=True):
     ended: int | None
 
 
+class Death(msgspec.Struct, tag=True):
+    """A line of a coordinator's log that tells of a role's end, or of an exception."""
+
+    line: str
+
+
 class Drafts(msgspec.Struct, tag=True):
     """A coordinator's /metrics: how many guesses its engines have sent, and kept, since they started."""
 
@@ -182,7 +188,7 @@ class Told(Event):
 DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
-Entry = Attempt | Outage | Fault | Mending | Drafts | Reading | Drought | Unsought
+Entry = Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought
 
 
 def encode_line(entry: msgspec.Struct) -> bytes:
@@ -221,6 +227,7 @@ class Record(msgspec.Struct):
     unsought: list[str] = []
     mendings: list[Mending] = []
     drafts: list[Drafts] = []
+    deaths: list[Death] = []
 
 
 def load(folder: Path) -> Record:
@@ -231,13 +238,14 @@ def load(folder: Path) -> Record:
         record.outages += [each for each in entries if isinstance(each, Outage)]
         record.faults += [each for each in entries if isinstance(each, Fault)]
         record.mendings += [each for each in entries if isinstance(each, Mending)]
+        record.deaths += [each for each in entries if isinstance(each, Death)]
         record.drafts += [each for each in entries if isinstance(each, Drafts)]
         record.readings += [each for each in entries if isinstance(each, Reading)]
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
     if not record.faults:  # They came from outside, so nobody watched what they harmed.
-        record.unsought += HARM_CHECKS
+        record.unsought += [*HARM_CHECKS, "roles survive"]
     lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]
     record.lives = [life for life in lives if isinstance(life[0], Started)]
     record.attempts.sort(key=lambda attempt: attempt.sent)

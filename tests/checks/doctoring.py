@@ -221,6 +221,10 @@ def crash(record, pick):
     life.append(records.Ended(life[-1].at, 0, "crashed"))
 
 
+def crash_role(record, pick):
+    record.deaths = [records.Death(pick(record.deaths).line.replace("status -9", "status 1"))]
+
+
 def retell_half(wants, lie, fate, rows=1):
     """Gives another fate to a result of sums alone, or of proofs alone, and this many rows."""
 
@@ -354,6 +358,7 @@ DOCTORS = [
     ("credit: final", misread(lambda pieces: pieces + 1, last_readings)),
     ("credit: final", drop_readings),
     ("workers survive", crash),
+    ("roles survive", crash_role),
     ("split: sums alone", retell_half(SUMS, lie=False, fate="wrong")),
     ("split: proved first", prove_late),
     ("split: false sums", retell_half(SUMS, lie=True, fate="used")),

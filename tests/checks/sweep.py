@@ -12,7 +12,7 @@ from checks import records, verdict
 from checks.local import model_folders
 from tests.checks.doctoring import DOCTORS, doctored
 
-OF_REPLIES = ("exact", "ends", "retry", "recovers", "keys", "accounts", "waits", "mends")
+OF_REPLIES = ("exact", "ends", "retry", "recovers", "keys", "accounts", "waits", "mends", "roles")
 PROCESSES = 4
 
 _patient = []
