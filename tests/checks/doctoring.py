@@ -64,7 +64,7 @@ def in_calm(record, pick):
     """A finished attempt, as if made after the last outage. Any real one may have an excuse."""
     attempt = pick(list(filter(done, record.attempts)))
     sent = max(each.ended for each in (*record.attempts, *record.outages)) + PROBE_SLACK_MS
-    return replace(attempt, id="new", sent=sent, ended=sent + 1, stalled_ms=0)
+    return replace(attempt, id="new", sent=sent, ended=sent + 1, stalled_ms=0, stranger=False)
 
 
 def end_late(record, pick):
@@ -86,6 +86,7 @@ def serve_in_drought(retried=False, text=True):
     def doctor(record, pick):
         at = pick(record.droughts[0]).began + 2000
         attempt = replace(pick(list(filter(done, record.attempts))), id="new", sent=at, ended=at + 2)
+        attempt.purpose, attempt.stranger = "chat", False
         if retried:
             record.attempts.append(replace(attempt, outcome="unreachable", status=0, first_token=0))
         record.attempts.append(replace(attempt, first_token=at + 1 if text else 0))
