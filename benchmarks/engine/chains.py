@@ -152,7 +152,7 @@ if __name__ == "__main__":
     parser.add_argument("--acceptance", type=float, default=0.7)
     parser.add_argument("--draft-strides", type=float, default=0, help="how long a chain takes to draft")
     parser.add_argument("--wait", action="store_true", help="a pass waits for its drafts")
-    parser.add_argument("--fullness", type=float, default=0.5, help="what the fleet reports")
+    parser.add_argument("--fullness", type=float, default=0.65, help="what the fleet reports")
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--seed", type=int, default=1)
     world = World(parser.parse_args())

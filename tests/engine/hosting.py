@@ -1,5 +1,7 @@
 """What an engine's process does for it, in virtual time."""
 
+import math
+
 from shoal.engine.engine import Engine
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import compute
@@ -26,7 +28,9 @@ def make_engine(models, kv_bytes=1 << 30, drafter=None, **rules):
 
 
 def commit(engine, batch, now):
-    engine.commit(batch, compute(batch.work), UNIT_S * min(batch.weight, 1e6), now)
+    engine.commit(
+        batch, compute(batch.work), UNIT_S * (batch.weight if math.isfinite(batch.weight) else 100), now
+    )
 
 
 def step(engine, now):

@@ -1,5 +1,6 @@
 """No drafter can change a reply, and one that is wrong, slow or dead costs only speed."""
 
+import gc
 import random
 from types import SimpleNamespace
 
@@ -9,11 +10,12 @@ import pytest
 from shoal.engine.drafter import Guess
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.rules import Rules
+from shoal.model.experts.work import read_rows
 from shoal.wire.row_messages import Priority
 from tests.engine.drafters import Oracle, true_tokens
 from tests.engine.fleet import Fleet, Pair
 from tests.engine.test_memory import pages_bytes
-from tests.promises.toys import LAYERS, TEMPERATURE, TOP_P, Reply, toy
+from tests.promises.toys import HIDDEN, LAYERS, TEMPERATURE, TOP_P, Reply, toy
 
 KINDS = {
     "perfect": {},
@@ -39,6 +41,7 @@ def passes(fleet):
 @pytest.mark.parametrize("seed", range(4))
 def test_any_drafter_with_lies_failovers_and_short_memory_gives_the_references_bits(kind, seed):
     options = KINDS[kind] | {"lies": 0.1 * (seed % 2), "kv_bytes": pages_bytes(8), "promised_tokens": 16}
+    options["split_chats"] = [-1, 8][seed // 2]
     pair = Pair(drafted_fleet(seed, **options), drafted_fleet(seed + 1, **options))
     fleet, rng, replies = pair.fleet, pair.fleet.rng, [Reply()]
     for number in range(8):
@@ -59,9 +62,23 @@ def test_any_drafter_with_lies_failovers_and_short_memory_gives_the_references_b
 
 
 def test_a_perfect_chain_is_one_job_of_seven_tokens():
-    fleet = drafted_fleet(chance=1.0)
+    fleet = drafted_fleet(chance=1.0, split_chats=-1)
     fleet.finish(fleet.start(Reply(max_tokens=71)))
     assert passes(fleet) == 10
+
+
+@pytest.mark.parametrize(
+    ("chats", "reply_s", "is_split"), [(1, 0.01, True), (12, 0.01, False), (1, 0.001, False)]
+)
+def test_a_chain_is_split_only_where_jobs_are_cheap(chats, reply_s, is_split):
+    fleet = drafted_fleet()
+    fleet.health["reply_s"] = reply_s
+    replies = [fleet.start(Reply([5], 200, seed)) for seed in range(chats)]
+    fleet.run(0.5)
+    fleet.asked.clear()
+    fleet.run(0.5)
+    assert ({len(read_rows(rows.rows, HIDDEN)) for rows in fleet.asked} == {1}) == is_split
+    fleet.finish(*replies)
 
 
 def test_drafts_that_come_late_still_save_time():
@@ -110,8 +127,8 @@ def test_nonsense_from_a_drafter_is_not_sent(guess):
 
 def test_chains_shorten_as_the_fleet_fills_down_to_none():
     drafts = []
-    for fullness in 0.0, 0.5, 0.75, 0.97:
-        fleet = drafted_fleet(acceptance=0.7, chance=0.7)
+    for fullness in 0.0, 0.7, 0.85, 0.97:
+        fleet = drafted_fleet(acceptance=0.7, chance=0.7, split_chats=-1)
         fleet.health["fullness"] = fullness
         fleet.pass_time(10)
         fleet.finish(fleet.start(Reply(max_tokens=200)))
@@ -121,14 +138,14 @@ def test_chains_shorten_as_the_fleet_fills_down_to_none():
 
 
 def test_a_drafter_that_boasts_is_soon_not_believed():
-    fleet = drafted_fleet(acceptance=0.0)
+    fleet = drafted_fleet(acceptance=0.0, split_chats=-1)
     fleet.finish(fleet.start(Reply(max_tokens=300)))
     assert fleet.metric("drafts_total") < passes(fleet)
 
 
 def test_bursts_reach_the_reader_as_a_steady_stream():
     def gaps_of(**rules):
-        fleet = drafted_fleet(acceptance=0.8, chance=0.8, **rules)
+        fleet = drafted_fleet(acceptance=0.8, chance=0.8, split_chats=-1, **rules)
         fleet.finish(fleet.start(Reply(max_tokens=300)))
         return np.diff(fleet.finish(fleet.start(Reply(max_tokens=300, seed=2))).heard_at)
 
@@ -145,3 +162,19 @@ def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
         drafting.add_stride(SimpleNamespace(drafts=drafts), 1 + slowing * drafts + rng.gauss(0, 0.2))
     drafting.review(0.0, 1.0)
     assert least < drafting.bar < most
+
+
+def test_chats_leave_nothing_for_the_garbage_collector():
+    """An engine collects rarely, since a collection holds up every chat."""
+    pair = Pair(drafted_fleet(late=True, acceptance=0.7, lies=0.1))
+    replies = [pair.start(Reply(range(100 + seed), 30, seed)) for seed in range(10)]
+    gc.collect()
+    gc.disable()
+    try:
+        pair.fleet.run(0.3)
+        replies.pop().stop_on(pair.fleet.engine, pair.fleet.now)
+        pair.fleet.run_until(lambda: all(reply.done for reply in replies))
+        pair.copy()
+        assert gc.collect() == 0
+    finally:
+        gc.enable()

@@ -50,7 +50,10 @@ class Rules:
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
     drafts_end_at: float = 0.95  # How full the fleet, or the engine, is.
-    bar_power: float = 3.0
+    bar_power: float = 5.0
+    # Each draft has a pass of its own while jobs are cheap: with so few chats, and so light a trunk.
+    split_chats: int = 8
+    split_trunk_share: float = 1 / 100
 
     # Mirrors.
     mirrored: bool = True

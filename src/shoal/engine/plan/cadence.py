@@ -61,6 +61,7 @@ class Cadence:
         self.delay_s = 0.0  # Without drafts.
         self.mean_burst = 1.0
         self._rules = rules
+        self._bursts = 0
         self._long_stride_s = 0.0
 
     def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> None:
@@ -68,8 +69,9 @@ class Cadence:
         chat.last_gap_s = stride_s / burst
         burst = min(burst, self._rules.most_drafts + 1)
         weight = 1 / self._rules.averaged_bursts
-        chat.mean_burst += weight * (burst - chat.mean_burst)
-        self.mean_burst += weight / 8 * (burst - self.mean_burst)
+        chat.mean_burst += max(weight, 1 / (self._bursts + 1)) * (burst - chat.mean_burst)
+        self._bursts += 1
+        self.mean_burst += max(weight / 8, 1 / self._bursts) * (burst - self.mean_burst)
 
     def review(self, now: float) -> None:
         rules = self._rules

@@ -124,8 +124,11 @@ class Chats:
         stride_s = self._cadence.stride_s
         fullness = 1.0 if self.door.is_holding else max(gauge.fullness, busy.share)
         self._drafting.review(fullness, elapsed_s / (elapsed_s + FULLNESS_STRIDES * stride_s or 1))
-        self.scheduler.ready.review(gauge.row_s, busy.with_replies, self.door.running, stride_s)
-        strides = Strides(stride_s, self.scheduler.jobs.quickest_s, self.scheduler.ready.reply_batch_s)
+        ready = self.scheduler.ready
+        trunk_share = ready.trunk_share(gauge.row_s)
+        self._drafting.review_splitting(self.door.running, trunk_share)
+        ready.company.review(trunk_share, busy.with_replies, self.door.running, stride_s)
+        strides = Strides(stride_s, self.scheduler.jobs.quickest_s, ready.reply_batch_s)
         self.door.review(gauge, strides, elapsed_s, now)
 
     def metrics(self) -> dict[str, float]:

@@ -45,11 +45,18 @@ class Slope:
 class Drafting:
     def __init__(self, rules: Rules, drafter: Drafter | None) -> None:
         self.bar = rules.least_bar
+        self.splits_chains = False
         self.drafts = self.kept_drafts = 0
         self._rules, self._drafter = rules, drafter
         self._record = GuessRecord()
         self._fullness = 0.0
         self._slowing = Slope()  # The share by which each draft lengthens a stride.
+
+    def review_splitting(self, chats: int, trunk_share: float) -> None:
+        """A chain in one job waits for its slowest row at every layer, even if its first draft is wrong."""
+        rules = self._rules
+        is_cheap = chats <= rules.split_chats and trunk_share < rules.split_trunk_share
+        self.splits_chains = is_cheap and self._fullness < rules.drafts_end_at / 2
 
     def review(self, fullness: float, weight: float) -> None:
         """`weight` is the share of the past to forget."""

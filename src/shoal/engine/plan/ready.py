@@ -57,10 +57,9 @@ class Ready:
     def reply_batch_s(self) -> float:
         return self._costs[True].batch_s
 
-    def review(self, row_s: float, replies_busy: float, chats: int, stride_s: float) -> None:
-        """`row_s` is what idle devices take for a row."""
-        trunk_share = LONE_ROW_WEIGHT * self._costs[True].unit_s / row_s if row_s else 0.0
-        self.company.review(trunk_share, replies_busy, chats, stride_s)
+    def trunk_share(self, row_s: float) -> float:
+        """What the trunk takes for a lone row, over what idle devices do."""
+        return LONE_ROW_WEIGHT * self._costs[True].unit_s / row_s if row_s else 0.0
 
     def add(self, pass_: Pass) -> None:
         chat = pass_.chat

@@ -92,8 +92,9 @@ class Scheduler:
     def on_wrong(self, pass_: Pass, now: float) -> None:
         chat = pass_.chat
         self.rollbacks += 1
-        self._cut_back(chat, pass_.start, max(pass_.start + 1, chat.tape.checked))
-        chat.tape.truncate(chat.tape.sampled)
+        # Its first token stays, unless that is only a draft.
+        tokens = pass_.start + (pass_.start < chat.tape.sampled)
+        self._cut_back(chat, pass_.start, max(tokens, chat.tape.checked))
         self.moved.add(chat)
         self._reply(chat, now)
 
@@ -116,7 +117,7 @@ class Scheduler:
             self._draft(chat, dictated[: min(self._rules.pass_tokens, chat.most_tokens - tape.sampled) - 1])
         elif chat.guesser:
             self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
-        self._start_pass(chat, tape.drafted)
+        self._start_chain(chat)
 
     def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
         tape = chat.tape
@@ -128,7 +129,7 @@ class Scheduler:
         if chain and self._draft(chat, [guess.token for guess in chain]):
             chat.chances = {at: guess.chance for at, guess in enumerate(chain, position)}
             if chat.fed == position:  # They are late, and follow the newest token through the layers.
-                self._start_pass(chat, tape.drafted)
+                self._start_chain(chat)
                 self._events.on_late_drafts()
 
     def _draft(self, chat: Chat, tokens: list[int]) -> bool:
@@ -136,6 +137,13 @@ class Scheduler:
         if fits:
             chat.tape.tokens += tokens
         return fits
+
+    def _start_chain(self, chat: Chat) -> None:
+        tape = chat.tape
+        if chat.chances and self._drafting.splits_chains:
+            for end in range(max(tape.sampled, chat.fed + 1), tape.drafted):
+                self._start_pass(chat, end)
+        self._start_pass(chat, tape.drafted)
 
     def _start_pass(self, chat: Chat, end: int) -> Pass:
         self._pages.grow(chat.sequence, end)
