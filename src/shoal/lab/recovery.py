@@ -18,6 +18,7 @@ ROLLOUT_COPIES, ROLLOUT_SLACK, ROLLOUT_DOWNLOADS = 3, 3, 2
 
 # Without a loss or a new version, these have nothing to measure.
 OPTIONAL_FIELDS = (
+    "event_at_s",
     "lost_slices",
     "first_copies_s",
     "first_covered_at_s",
@@ -80,6 +81,7 @@ def coverage_fields(scenario: Scenario, gaps: list[Gap]) -> dict[str, float]:
             first_covered_at_s = max(first_covered_at_s, gap.end_s)
     first_copies_s = max(gap.end_s for gap in lost) - lost_at_s
     return fields | {
+        "event_at_s": lost_at_s,
         "lost_slices": len(lost),
         "first_copies_s": first_copies_s,
         "first_covered_at_s": first_covered_at_s,

@@ -7,8 +7,13 @@ from shoal.lab.scenario import Expect
 
 @dataclass
 class Figures:
-    """Those that only the simulator has. Times count from the end of the ramp."""
+    """Times count from the end of the ramp. The first five stay 0 without a loss or a new version."""
 
+    first_covered_at_s: float = 0.0
+    covered_bound_s: float = 0.0
+    uncovered_bound_slice_s: float = 0.0
+    rolled_out_at_s: float = 0.0
+    rollout_bound_s: float = 0.0
     incomplete_s: float = 0.0  # With no version that is covered in full.
     falsely_covered_s: float = 0.0  # The market called the model covered, for longer than it takes to notice.
     overloaded_until_s: float = 0.0
@@ -20,11 +25,11 @@ class Figures:
     wiped_devices: int = 0
     downloads_last_quarter: int = 0
     stranger_origin_share: float = 0.0
-    published_at_s: float = 0.0
+    event_at_s: float = 0.0
 
     def report(self) -> dict[str, float]:
         fields = asdict(self)
-        start = self.published_at_s
+        start = self.event_at_s
         ratios = {
             "overload_over_bound": (self.overloaded_until_s - start, self.overload_bound_s - start),
             "downloads_per_wiped": (self.downloads, self.wiped_devices),

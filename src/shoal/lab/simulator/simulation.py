@@ -69,7 +69,7 @@ class Simulation:
         figures = recovery.coverage_fields(scenario, self._gaps) | recovery.rollout_fields(
             scenario, self._served_at_s
         )
-        return {name: round(value, 3) for name, value in (figures | self.figures.report()).items()}
+        return {name: round(value, 3) for name, value in (self.figures.report() | figures).items()}
 
     def warm_up(self, join_s: float = JOIN_S) -> None:
         """The fleet joins in random order, and settles with downloads that take no time."""
@@ -215,7 +215,7 @@ class Simulation:
         self._wanted = version = self._add_version(
             self._scenario.stream("model", event.seed), self._wanted, event.changed
         )
-        figures.published_at_s, self._served_at_s = event.at_s, None
+        figures.event_at_s, self._served_at_s = event.at_s, None
         # Each slice that is downloaded adds at most one of the fastest devices.
         unserved = load.unserved(fleet, version, tokens_per_s(self._scenario, event.at_s))
         if unserved and not self._uncovered(version):
