@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 
 import pytest
 
@@ -9,6 +10,7 @@ from shoal.client import Client, RequestFailed, SecondAnswer
 from shoal.front import admission, completions
 from shoal.front import events as event_stream
 from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
+from shoal.front.exchange import Exchange
 from shoal.wire.chat_messages import Load
 from tests.front.scripted import Rig, chat, events, text_of, until
 
@@ -252,3 +254,18 @@ async def test_our_client_notices_a_second_answer_when_the_binding_is_lost_after
     rig.tasks[0].cancel()
     with pytest.raises(SecondAnswer):
         await reply
+
+
+async def test_a_reply_that_ends_at_its_deadline_is_finished_or_failed_but_not_both(rig: Rig, monkeypatch):
+    run = Exchange._run
+
+    async def run_until_the_deadline(exchange, *arguments):
+        answer = await run(exchange, *arguments)
+        time.sleep(exchange.deadline_s)  # The deadline then strikes in the loop's next turn.
+        return answer
+
+    monkeypatch.setattr(Exchange, "_run", run_until_the_deadline)
+    response = await rig.post(chat(stream=True), X_Deadline_Seconds="1")
+    chunks = [chunk async for chunk in events(response)]
+    finishes = [choice for chunk in chunks for choice in chunk.get("choices", []) if choice["finish_reason"]]
+    assert len(finishes) + sum("error" in chunk for chunk in chunks) == 1

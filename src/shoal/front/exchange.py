@@ -164,22 +164,26 @@ class Exchange:
         self, admitted: Admitted, lanes: int, streamer: _Streamer | None
     ) -> list[ChoiceAnswer]:
         free_lanes = asyncio.Semaphore(lanes)
+        answers: dict[int, ChoiceAnswer] = {}  # In the order in which they end.
 
-        async def run(index: int, chat: RemoteChat) -> ChoiceAnswer:
+        async def run(index: int, chat: RemoteChat) -> None:
             async with free_lanes:
                 if streamer:
                     chat.on_piece = streamer.begin(index, chat.transcript)
-                answer = await self._run(chat, admitted.seal)
-                if streamer:
-                    streamer.end(index, answer)
-                return answer
+                answers[index] = await self._run(chat, admitted.seal)
+                if streamer and len(answers) < len(admitted.chats):
+                    streamer.end(index, answers[index])
 
         try:
             async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(run(index, chat)) for index, chat in enumerate(admitted.chats)]
+                for index, chat in enumerate(admitted.chats):
+                    group.create_task(run(index, chat))
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
-        self.computed = [task.result() for task in tasks]
+        self.computed = [answers[index] for index in sorted(answers)]
+        # Nothing is awaited from here to the stream's end, so no deadline can fail a finished reply.
+        if streamer and answers:
+            streamer.end(*answers.popitem())
         return admitted.answers or self.computed
 
     async def _run(self, chat: RemoteChat, seal: Seal) -> ChoiceAnswer:
