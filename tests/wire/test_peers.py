@@ -1,10 +1,13 @@
 import asyncio
 import contextlib
+import ssl
 import struct
 
+import aiofastnet
 import msgspec
 import pytest
 
+from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.wire import peers
 from shoal.wire.row_messages import Drop, Mixed
 from tests.clusters import eventually
@@ -97,3 +100,34 @@ async def test_an_idle_link_lasts_and_a_lost_one_is_dialled_again(server):
     await eventually(lambda: len(links) == 2)
     dialer.close()
     await eventually(lambda: len(lost) == 2)
+
+
+async def test_a_dial_that_is_cancelled_as_it_succeeds_leaves_no_transport_on_a_closed_socket(
+    tmp_path, monkeypatch
+):
+    authority, key = make_authority()
+    (tmp_path / "own.pem").write_text("".join(make_certificate("own", ["127.0.0.1"], authority, key)))
+    server_tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_tls.load_cert_chain(tmp_path / "own.pem")
+    security = peers.Security(SECURITY.token, server_tls, ssl.create_default_context(cadata=authority))
+
+    class Deaf(asyncio.Protocol):
+        def connection_made(self, transport):
+            transport.pause_reading()
+            transports.append(transport)
+
+    def cancel_the_dial(link, transport):
+        dialled.append((transport, transport.get_extra_info("socket")))
+        link._timer = loop.call_later(0, int)
+        dialer.close()
+
+    loop, transports, dialled = asyncio.get_running_loop(), [], []
+    listening = await aiofastnet.create_server(loop, Deaf, "127.0.0.1", 0, ssl=server_tls)
+    monkeypatch.setattr(peers.Link, "connection_made", cancel_the_dial)
+    dialer = peers.Dialer(*listening.sockets[0].getsockname(), security, Drop, print)
+    await asyncio.wait([dialer._task])
+    ((transport, own_socket),) = dialled
+    assert own_socket.fileno() >= 0  # The transport still waits for the peer's goodbye.
+    for each in (transport, *transports):
+        each.abort()
+    listening.close()

@@ -9,6 +9,7 @@ import asyncio
 import hmac
 import logging
 import random
+import socket
 import ssl
 import struct
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from functools import cache
 from typing import Any, cast
 
 import aiofastnet
+import aiohappyeyeballs
 import msgspec
 
 from shoal.addresses import bind_host
@@ -220,7 +222,12 @@ class Dialer:
         while True:
             try:
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
-                    _, link = await aiofastnet.create_connection(loop, connect, host, port, ssl=tls)
+                    # If aiofastnet made the socket, a cancelled dial would close it under its transport.
+                    addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+                    sock = await aiohappyeyeballs.start_connection(addresses)
+                    _, link = await aiofastnet.create_connection(
+                        loop, connect, sock=sock, ssl=tls, server_hostname=host if tls else None
+                    )
             except OSError as error:
                 level = logging.WARNING if isinstance(error, ssl.SSLError) else logging.DEBUG
                 log.log(level, "cannot reach %s:%d: %r", host, port, error)
