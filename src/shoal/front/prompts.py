@@ -65,9 +65,7 @@ class Prompts:
 
     async def load(self, version: str) -> Vocabulary:
         def read() -> Vocabulary:
-            vocabulary = Vocabulary(self._library.model(version))
-            vocabulary.text.encode("")  # Reads the tokenizer here, off the event loop.
-            return vocabulary
+            return Vocabulary(self._library.model(version))
 
         return await self._versions.get(lambda: asyncio.to_thread(read), version)
 

@@ -24,14 +24,10 @@ class GrammarFailed(Exception):
 
 
 class Vocabulary:
-    """A version's tokens. Nothing is read until a grammar needs it."""
+    """A version's tokens. The tokenizer is read at once, since its file may be damaged later."""
 
     def __init__(self, model: Model) -> None:
-        self.model = model
-
-    @cached_property
-    def text(self) -> Text:
-        return Text(self.model)
+        self.model, self.text = model, Text(model)
 
     def end_tokens(self, options: Options) -> list[int]:
         if options.ignore_eos:
