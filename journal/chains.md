@@ -5,7 +5,7 @@
 A token is 60 round trips, whatever the dispatcher does. Drafts make several tokens a pass, but they come in bursts, cost rows, and take time to make.
 
 All acceptances here are emulated. Unless said, figures are from `benchmarks/engine/chains.py`: the real engine in virtual time, with 60 layers of
-16 ms, 1% of rows hedged, replies of 50 to 160 tokens, and a fleet that says it is half full, so the bar is 0.19. Tokens a second include the first token's wait.
+16 ms, 1% of rows hedged, replies of 50 to 160 tokens, and a bar of 0.19. Tokens a second include the first token's wait.
 
 ## Acceptance
 
@@ -35,6 +35,21 @@ shares the real row's job, and any other follows. The engine needed nothing new 
 
 We first timed a stride by its leading pass alone. With late drafts the pace was then too quick, and the p99 gap 0.93 s at 0.1.
 
+## One job, or a pass for each draft
+
+We expected seven rows to take little longer than one. On the collective's devices they take twice as long, and a lone chat at 60 layers made only
+1.8 tokens a second on five machines. Having the dispatcher spread the rows more widely changed nothing. But drafts that followed had been quicker above
+than a chain that was ready at once (2.29 against 2.17), since a wrong guess ends the stride before the later rows are back. A lone chat on 6 layers, on real sockets:
+
+| | Tokens/s |
+| --- | --- |
+| No drafts | 13.5 |
+| The chain as one job | 23.6, 23.6, 23.7 |
+| **A pass for each draft** | 31.5, 33.4 |
+
+That is seven times the jobs, so it is done only on an engine with at most eight chats and a light trunk, while the fleet is under half full.
+LONE
+
 ## Pacing
 
 Without it, the median gap is 0 and the p99 1.34 s, with a first token after 1.6 s. At acceptance 0.7, one seed:
@@ -50,7 +65,17 @@ A third pass costs 1.1 s before the first token, and helps only a pace that is t
 
 ## The bar
 
-It rises with the cube of the fleet's fullness, which gives the 0.2 that was measured as best at half load, and 0.05 for a lone chat.
+It rises from 0.05 with a power of the fleet's fullness. On real sockets, with a tenth of `fifth.toml`'s devices and chats on 6 layers, at acceptance 0.7, one run each:
+
+| Power | Tokens/s | Median gap | p99 gap | Uplinks in use |
+| --- | --- | --- | --- | --- |
+| No drafts | 816 | 0.106 s | 0.111 s | 40% |
+| 1.5 | 1,037 | 0.083 s | 0.105 s | 56% |
+| 3 | 1,103 | 0.069 s | 0.097 s | 66% |
+| 6 | 1,150 | 0.065 s | 0.094 s | 74% |
+
+We took 5. With chats of real length on the same fleet, which they fill, work was 2,425 tokens a second with drafts and 2,391 without, at power 3.
+
 Each chat's and each engine's record of a drafter scale its chances. Taken at face value, the record's noise switched an honest drafter off: at a bar of
 0.62 a chat made 1.27 tokens a second, where one draft gives 1.7. A little bad luck is now forgiven, which gives 1.42.
 

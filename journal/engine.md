@@ -56,6 +56,9 @@ The first version made short prompts give way too, from twice the idle gap. On s
 So only long prompts give way now, from 2.4 idle gaps, and a chat is refused only after room has been short for a while; until then it waits. With those, and
 dispatchers that had been made cheaper meanwhile, the same seed gave 0.96, 0.46 s and 98%.
 
+The idle gap was first the shortest that the engine had seen. One that started under a flood of documents took 0.52 s for idle, where 0.19 s was true.
+It is now also bounded by the luckiest rows, which on five fleets came to 0.7 to 1.15 of the shortest gap.
+
 A gap of under 0.5 s is never called wrecked. Without that, a toy on one machine, whose idle gap is a millisecond, would refuse its ninth chat.
 
 ## Company
