@@ -48,7 +48,7 @@ than a chain that was ready at once (2.29 against 2.17), since a wrong guess end
 | **A pass for each draft** | 31.5, 33.4 |
 
 That is seven times the jobs, so it is done only on an engine with at most eight chats and a light trunk, while the fleet is under half full.
-LONE
+At 60 layers on five machines, the lone chat then made 3.09 tokens a second.
 
 ## Pacing
 

@@ -108,7 +108,8 @@ def main() -> None:
 def flood(up_options: tuple[str, ...], prompts: int, tokens: int) -> None:
     with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder), *up_options) as up:
         passed = asyncio.run(run_flood(up.url, prompts, tokens))
-        losses = sum(log.read_text().count("lost engine") for log in Path(folder).rglob("*.log"))
+        logs = [Path(folder) / coordinator["name"] / "log" for coordinator in up.coordinators]
+        losses = sum(log.read_text().count("lost engine") for log in logs)
     print(f"engines lost: {losses}")
     raise SystemExit(not passed or losses > 0)
 
