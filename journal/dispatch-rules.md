@@ -72,3 +72,17 @@ third of its pieces come late. An uplink that is thought too quick has a small s
 blame for the queue. A longer round trip then made the uplink seem free sooner, so the queue never drained. Now a busy device's
 round trip is believed only up to 1.5 times its quickest, and any more is blamed on its uplink and processor. A call that was
 alone in flight can still raise it. In the same test the round trips stay under 42 ms.
+
+## First tokens
+
+A call is computed whole before any of it is sent, so a short prompt in one batch waits for all its rows twice. While few rows wait,
+batches are now a quarter as long. Reading a short prompt took 0.65 s and not 0.80 on `fifth.toml`, and 1.4 and not 1.7 on
+`phones-fifth.toml`, for 1 to 3% more frames (virtual).
+
+## Tried, and left out
+
+On `fifth.toml` the first policy, rebuilt as a baseline on the same estimates, has a median gap of 0.176 s against 0.185 to 0.192, and
+takes twice as long over a short prompt (virtual). One cause is that a GPU's time for a sum is learned as 0.8 ms where it is 1.4:
+short calls are mostly round trip, which absorbs a steady error. A second learning step, on whether calls that queue longer than
+usual are also later than usual, found 1.2 to 1.5 ms and gave 0.186 against 0.192. At three times its gain an estimate collapsed to zero, so
+it was not worth its risk.
