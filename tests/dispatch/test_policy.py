@@ -192,9 +192,11 @@ def jobs_done_while_lagging(prompt_tokens):
         rig.device(delay_s=delay_s)
     rig.warm_up()
     asker = Asker(rig)
-    for _ in range(300):
+    for _ in range(700):
         asker.ask(*(asker.row() for _ in range(32)), prompt_tokens=prompt_tokens, is_reply=False)
-    for _ in range(50):
+    for turn in range(150):
+        if turn == 100:
+            asker.answered_at.clear()
         rig.station.pause()
         rig.run(0.03)
         rig.station.wake()

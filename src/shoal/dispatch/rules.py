@@ -64,6 +64,10 @@ class Rules:
     call_cost_rows: float = 0.25  # A reply's row waits this much longer, times the thrift, to share a call.
     plan_pause_rows: float = 0.1  # For each further unit of thrift.
     most_lag_rows: float = 0.5
+    # Prompt rows in a unit. The ration shrinks while timers lag by more than that, and grows otherwise.
+    least_ration_rows: float = 16.0
+    most_ration_rows: float = 2048.0
+    ration_units: float = 8.0  # It grows e times in so long.
 
     # An answer waits for its engine's other replies for so many times what a frame queues on its way here.
     hold_queues: float = 3.0

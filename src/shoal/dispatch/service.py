@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import random
 import resource
@@ -32,8 +31,6 @@ from shoal.wire.row_messages import ToDispatcher
 log = logging.getLogger(__name__)
 
 SHORTEST_SLEEP_S = 0.001
-# A collection walks every row in flight, which takes 25 ms. Only growth should start one, not a burst.
-OBJECTS_A_COLLECTION = 200_000
 COMMIT_EVERY_S = 1.0
 LAST_COMMIT_S = 2.0
 MAX_CONNECTIONS_AN_ADDRESS = 256
@@ -129,7 +126,6 @@ class DispatcherService:
 
 async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy = Policy) -> None:
     expert.self_test()
-    gc.set_threshold(OBJECTS_A_COLLECTION)
     settings = role.settings
     keyring = Keyring(role.secret("check"), role.library.keys)
     writer = CreditWriter(role.open_store())

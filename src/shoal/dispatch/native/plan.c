@@ -227,6 +227,7 @@ static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs)
         candidates[found] = (Share){holder, held};
         found += held != 0;
         reachable |= held;
+        if (held == picks.wanted && entry->room_s > 0 && now >= entry->short_until) break; /* None is better. */
     }
     if (reachable != picks.wanted) return PyList_New(0);
 

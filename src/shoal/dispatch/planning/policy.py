@@ -7,6 +7,7 @@ from shoal.dispatch.planning import kernels
 from shoal.dispatch.planning.calls import Call, Calls, Purpose
 from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.planning.queues import ProofQueues, SumQueue
+from shoal.dispatch.planning.ration import Ration
 from shoal.dispatch.planning.trials import Trials
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
@@ -22,8 +23,9 @@ class Policy:
         self.proofs = ProofQueues(pool, calls, rules)
         self.trials = Trials(pool, rules)
         self.due_at = inf
+        self._ration = Ration(pool, rules)
         self.rows_sent = 0  # Since the gauge was read.
-        self._replies_at = self._batched_at = self._prompted_at = -inf
+        self._replies_at = self._batched_at = -inf
         self._planned: dict[Holder, list[Item]] = {}  # Rows that are planned together share calls.
         self._next_door: list[Holder] = []  # Of those.
 
@@ -59,7 +61,9 @@ class Policy:
         """When `due_at` has come. Replies go first, then proofs, then prompts."""
         pool, rules = self.pool, self.rules
         if self.replies.items and now >= self._replies_at:
-            cut_short = self.replies.serve(self.plan_reply, now)
+            cut_short = (
+                self.replies.serve(self.plan_reply, rules.most_rows_a_serve, now) == rules.most_rows_a_serve
+            )
             self.send_replies(now)
             pause_s = (pool.strain.thrift - 1) * rules.plan_pause_rows * pool.reply_s
             self._replies_at = now + (rules.tick_s / 2 if self.replies.items and not cut_short else pause_s)
@@ -102,18 +106,15 @@ class Policy:
         return self._batched_at + pool.lineup.proof_batch_s / serves if any(self.proofs.queues) else inf
 
     def _serve_prompts(self, now: float) -> bool:
-        pool, rules = self.pool, self.rules
-        # Replies' frames queue behind theirs in this process. They still get a turn, so as not to starve.
-        lagging = pool.strain.lag_s > rules.tick_s + rules.most_lag_rows * pool.reply_s
-        first = self.prompts.items[0][0]
-        catching_up = first.job is not None and first.order <= first.job.arrived_at  # A reader waits for it.
-        if lagging and not catching_up and now - self._prompted_at < pool.unit_s:
-            return False
-        self._prompted_at = now
-        pool.size_prompt_batches(len(self.prompts.items))
-        cut_short = self.prompts.serve(self.plan_prompt, now)
+        """Returns whether it stopped only to let the event loop turn."""
+        most, first = self._ration.rows(now), self.prompts.items[0][0]
+        if first.job and first.order <= first.job.arrived_at:  # After a failover, a reader waits for it.
+            most = self.rules.most_rows_a_serve
+        self.pool.size_prompt_batches(len(self.prompts.items))
+        rows = self.prompts.serve(self.plan_prompt, most, now)
+        self._ration.spend(rows)
         self._send_planned(Purpose.BATCH, now)
-        return cut_short
+        return rows == self.rules.most_rows_a_serve
 
     def plan_reply(self, row: JobRow, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
         pool, rules = self.pool, self.rules

@@ -26,11 +26,13 @@ class SumQueue:
         else:
             self.items.append(item)
 
-    def serve(self, place: Callable[[JobRow, int, float], bool], now: float) -> bool:
-        """Returns whether it stopped only to let the event loop turn."""
-        unserved, passed_over, taken = self._pool.unserved, [], 0
-        most = self._rules.most_rows_a_serve
-        for item in self.items[:most]:
+    def serve(self, place: Callable[[JobRow, int, float], bool], most: int, now: float) -> int:
+        """Returns how many items have left the queue, which is at most `most`."""
+        unserved, taken = self._pool.unserved, 0
+        passed_over: list[Item] = []
+        for item in self.items:
+            if taken - len(passed_over) >= most or len(passed_over) >= self._rules.most_passed_over:
+                break
             taken += 1
             row, picks = item[0], item[1] & item[0].unsummed
             if not picks or place(row, picks, now):
@@ -39,10 +41,8 @@ class SumQueue:
                 self._stranded.append(item)
             else:
                 passed_over.append(item)
-                if len(passed_over) >= self._rules.most_passed_over:
-                    break
         self.items[:taken] = passed_over
-        return taken == most
+        return taken - len(passed_over)
 
     def recall_stranded(self) -> None:
         if self._stranded:
