@@ -86,3 +86,21 @@ takes twice as long over a short prompt (virtual). One cause is that a GPU's tim
 short calls are mostly round trip, which absorbs a steady error. A second learning step, on whether calls that queue longer than
 usual are also later than usual, found 1.2 to 1.5 ms and gave 0.186 against 0.192. At three times its gain an estimate collapsed to zero, so
 it was not worth its risk.
+
+## Seeds that were never tuned on
+
+Seeds 7101 to 7120, each at both loads, one run each on a VM of 8 cores. No promise was broken, and no jam was logged.
+
+| | Median seed | The rest |
+| --- | --- | --- |
+| Work over the bound, load 1.5 | 0.93 | The worst are 0.58, 0.71 and 0.74; then 0.87 |
+| Share of the uplinks in use, load 1.5 | 0.74 | |
+| Pieces, ten gaps and 10 s after the fault, over before it | 1.00 | The worst is 0.94 |
+| Refused at load 0.5 | None | None |
+| p99 gap over the median, load 0.5 | 1.6 | The worst are 4.8, 4.6 and 3.6; then 2.5 |
+
+The three long tails are all in the half minute when some of a fleet's few very fast GPUs were slowed or paused. The two that did least
+have bounds of 9,800 and 7,000 tokens/s, where the one engine or a dispatcher was near the end of its core.
+
+Fleets outside the family, at load 1.5, as work over the bound: uplinks 15 times slower, 0.96; 16 experts of 700 MB, 1.01; phones alone, 0.86; links
+that stall in order, 0.78; 256 slices of one expert, 0.62, with a dispatcher at 0.91 of its core. With 96 layers it is 0.98 (virtual).

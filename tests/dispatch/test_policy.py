@@ -1,9 +1,12 @@
 """Who gets which work, in what order; and that no jam outlasts its cause."""
 
+import gc
+
 import pytest
 
+from shoal.dispatch.engines.jobs import JobRow
 from shoal.model.experts.work import BOTH, HEADER, PROOFS, SUMS
-from shoal.wire.row_messages import Keep
+from shoal.wire.row_messages import Drop, Keep
 from tests.dispatch.asking import Asker
 from tests.promises.lies import add_to_sums
 from tests.promises.rig import Rig
@@ -205,3 +208,32 @@ def jobs_done_while_lagging(prompt_tokens):
 
 def test_prompts_give_way_while_the_dispatcher_lags_and_rows_of_a_failover_do_not():
     assert 0 < jobs_done_while_lagging(1000) < jobs_done_while_lagging(0) / 2
+
+
+def test_rows_are_freed_without_the_garbage_collector():
+    """It seldom runs in a dispatcher, since it would walk every row in flight."""
+
+    def alive():
+        return sum(isinstance(each, JobRow) for each in gc.get_objects())
+
+    rig = Rig()
+    devices = [rig.device(), *rig.phones(copies=2)]
+    rig.warm_up()
+    asker = Asker(rig)
+    gc.collect()
+    gc.disable()
+    try:
+        before = alive()
+        for turn in range(200):
+            job = asker.ask(asker.row(), asker.row(), prompt_tokens=turn % 2)
+            devices[turn % len(devices)].pause()
+            rig.run(0.02)
+            devices[(turn - 3) % len(devices)].wake()
+            asker.tell([Keep(job, 1), Drop(job), Keep(job, 2)][turn % 3])
+        rig.run(0.1)
+        for device in devices:
+            device.wake()
+        rig.run(3)
+        assert alive() == before
+    finally:
+        gc.enable()
