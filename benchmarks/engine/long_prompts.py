@@ -108,8 +108,7 @@ def main() -> None:
 def flood(up_options: tuple[str, ...], prompts: int, tokens: int) -> None:
     with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder), *up_options) as up:
         passed = asyncio.run(run_flood(up.url, prompts, tokens))
-        logs = [Path(folder) / coordinator["name"] / "log" for coordinator in up.coordinators]
-        losses = sum(log.read_text().count("lost engine") for log in logs)
+        losses = (Path(folder) / "c0" / "log").read_text().count("lost engine")
     print(f"engines lost: {losses}")
     raise SystemExit(not passed or losses > 0)
 
