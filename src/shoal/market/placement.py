@@ -37,7 +37,7 @@ def preferences(holdings: Holdings, device: Device, prices: Prices, rng: np.rand
     """
     book = holdings.book
     need = book.asked / (book.holders_by_size[device.size_class] + 1 + rng.random(len(prices)) / 2)
-    return np.where(prices < 0, UNAVAILABLE, prices + need * (EVENNESS / need.max()))
+    return np.where(prices < 0, UNAVAILABLE, prices + need * (EVENNESS / (need.max() or 1.0)))
 
 
 def best_home(holdings: Holdings, device: Device, values: Prices) -> int:

@@ -6,7 +6,7 @@ from shoal.market.catalogue import Slot
 from shoal.market.holdings import Holdings
 
 TAKEOVER_UTILISATION = 0.25  # Any new slice may be a hot one, and chats lose their cached prefixes.
-TAKEOVER_SHARE = 0.45  # Of what the old and new slices have together: a full fleet has no more to give.
+TAKEOVER_SHARE = 0.4  # Of what the old and new slices have together: a full fleet has no more to give.
 WEAKEST_SHARE = 0.5  # Of what the new slices need on average.
 
 
