@@ -27,7 +27,7 @@ Real runs of the new market, in order. The bound for the lost slices is about 35
 | --- | --- | --- |
 | pauses, and duplicates only for a slow link | 1.76 | Moved phones did not start. A worker kept its old slice for a sum whose verdict waited for the lost slices. |
 | that mended; holders pinged | 1.44 | Idle dead phones got first copies. When the origin eased, stale rates passed for slow links, and 43 copies began again. |
-| both mended | 1.19, 1.18 | |
+| both mended | 1.19, 1.18, 1.17, 1.20 | |
 
 The first guess at the stalls was a lost grant. A line of the market's state every 2 s, and then a trace in the worker, found each cause.
 
@@ -63,4 +63,25 @@ speeds. Devices are spread by counts, and a cell gives one up only if its count 
 
 ## What is still missed
 
-RESULTS
+Seeds 0 to 59 of the drawn cases were tuned on. Each later hundred was fresh when it was run, and the old market ran in the same simulator:
+
+| seeds | old | new | outages | slow holders | cold starts | steady | rollouts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1000 to 1099 | 66 | 78 | 8 | 13 | 19 | 18 | 20 |
+| 2000 to 2099, after the roll call was added | 64 | 79 | 12 | 12 | 19 | 16 | 20 |
+| The same, if losses were noticed at once | | 84 | 13 | 17 | 19 | 16 | 19 |
+| 3000 to 3099 | 71 | 83 | 12 | 16 | 20 | 15 | 20 |
+
+The aim was 90. The bound knows every link and needs no time to notice. The market learns a link only by using it, and a copy on one
+that is a third slower is not worth beginning again. Under steady demand, small thin fleets move holders to slices that churn has left with one.
+
+Four shipped cases are worse than with the old market, within their limits:
+
+| case | old | new | why |
+| --- | --- | --- | --- |
+| `sybils`, covered after | 221 s | 254 s | Volunteers now go in random order, so the stranger's network gets its equal share of the last first copies. |
+| `thin-outage`, downloads | 0 | 44 | Moves for a bottleneck in the ramp are still under way. |
+| `churn`, downloads | 173 | 245 | A wave of moves for load, which ends the overload after 4 minutes and not after 58. |
+| `rollout`, least load carried | 100% | 92% | It serves after 157 s, not 867 s. |
+
+The market's CPU time for a device rose from 70 to about 135 µs, and its code from 2,060 to 2,570 lines.

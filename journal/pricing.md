@@ -1,5 +1,7 @@
 # Pricing slices, and the rules around the price
 
+[Later work](moves-and-first-copies.md) changed the rules for moves, downloads and whole layers.
+
 ## The problem
 
 Giving each volunteer the slice with the fewest live holders fails in a herd. On real sockets (`herd.toml`,
