@@ -1,7 +1,7 @@
 # A GPU trunk that is not in the product
 
 DeepSeek-V3's trunk takes a CPU core 3 to 19 ms a row, so it decides [what a cluster costs](../docs/sizing.md). A GPU backend
-was written for it. No card could be had to run it on, and a backend that has never run is not shipped.
+was written for it. No card could be had to run it on, in tries over an hour and a half, and a backend that has never run is not shipped.
 
 It takes rows of any chats and layers in one batch, in 21 launches a layer, with its products on int8 tensor cores. Weights
 stay in the layout of their files, and a page holds its tokens as an export does.

@@ -1,4 +1,4 @@
-"""The CUDA backend's own code, with a CPU standing in for CuPy and the card. See also benchmarks/gpu.py."""
+"""The CUDA backend's own code, with a CPU standing in for CuPy and the card. See benchmarks/model/gpu.py."""
 
 import contextlib
 import ctypes
