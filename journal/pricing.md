@@ -9,7 +9,7 @@ Giving each volunteer the slice with the fewest live holders fails in a herd. On
 Earlier experiments proposed a posted price, `1000 x risk removed + (2 x demand / capacity)^2`, with eight rules around
 it and untuned constants. The question was which parts earn their place in the real code.
 
-All figures below are from `python benchmarks/market_rules.py`, which runs the real market in virtual time, one seed a
+All figures below are from `python -m benchmarks.market.rules`, which runs the real market in virtual time, one seed a
 case. Times count from the event.
 
 ## Pricing rules

@@ -9,7 +9,10 @@ import pytest
 from shoal.cli.main import main
 
 ROOT = Path(__file__).parents[1]
-MANUAL = sorted([ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("[a-z]*/README.md")])
+READMES = [
+    path for name in ("benchmarks", "checks", "scenarios") for path in (ROOT / name).rglob("README.md")
+]
+MANUAL = sorted([ROOT / "README.md", *ROOT.glob("docs/*.md"), *READMES])
 PAGES = sorted([*MANUAL, ROOT / "CHANGELOG.md", *ROOT.glob("journal/*.md")])
 FENCED = re.compile(r"^```.*?^```", re.DOTALL | re.MULTILINE)
 CODE = re.compile(r"`[^`]+`")

@@ -3,6 +3,14 @@
     unshare -rn python -m benchmarks.worker.download_delay [--mbit 50] [--seconds 40]
 
 Linux only. It shapes the loopback of the network namespace that `unshare` makes, with a queue of 300 ms.
+
+One run of 30 s each, on an AMD EPYC VM:
+
+    link Mbit/s   a call's way down, median and p99 ms   download Mbit/s
+                  unpaced       paced                    unpaced   paced
+    10            279, 828      54, 270                  8.4       5.0
+    50            260, 662      21, 75                   47        37
+    150           131, 172      9, 50                    142       113
 """
 
 import argparse

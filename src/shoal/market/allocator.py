@@ -9,7 +9,7 @@ from shoal.market import placement, review
 from shoal.market.book import FIRST_COPY, is_first_copy
 from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Holding
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
 from shoal.market.volunteers import OriginTurn, Volunteers
 
@@ -21,7 +21,7 @@ MAX_GATHER_S = 4.0
 
 
 class Allocator:
-    def __init__(self, holdings: Holdings, roster: Roster) -> None:
+    def __init__(self, holdings: FleetHoldings, roster: Roster) -> None:
         self.volunteers = Volunteers(holdings)
         self.busy = False  # Whether the last round stopped at its limit.
         self.moves = 0

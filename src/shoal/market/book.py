@@ -5,6 +5,10 @@
 
 A slot with no holder, and none on the way, outranks every price. Next comes one that lacks its
 reserve: the holders that each slot keeps, in a fleet with room to spare, however busy the others are.
+
+On one network the first holder counts 1, the next 1/3, then 1/9. A device's capacity is split evenly between
+its slices, and downloads on the way count as supply. The reserve is three holders, or half the mean if that
+is fewer.
 """
 
 import math

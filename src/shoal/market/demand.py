@@ -2,6 +2,9 @@
 
 Capacities are only estimates, and a device gives its time to whichever of its slices needs it. So a slot
 counts as short only while there is a *bottleneck*: a slot whose work waits far longer than its neighbours'.
+
+A bottleneck slows every chat and so hides the slots that would be next, so all that are much fuller than the
+mean get holders at once. If a whole cell waits, it takes a device from a stronger one.
 """
 
 import math

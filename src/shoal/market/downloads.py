@@ -1,6 +1,12 @@
 """Shares out the origin: first copies get all that they can use, and other downloads what is left.
 
 No link speed is assumed. A download claims what its link was seen to take, or else a guess.
+
+A first copy starts at once, on the largest device that is free or can be spared. It is duplicated when
+another device would finish it sooner, and any download that stalls is replaced. During a rollout, downloads
+that serve neither it nor a thin slice get only the spare share. If several proven devices stall and nobody
+advances, the origin is taken to be down, and nothing starts. A device gets one slice at a time, unless the
+origin could send the whole model in 2 s. A cold start waits a little for devices that fit a layer.
 """
 
 import math

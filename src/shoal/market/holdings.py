@@ -16,7 +16,7 @@ REBOOK_RATIO = 1.25  # A smaller change of speed is noise.
 UNMEASURED_PIECES_PER_S = 30.0  # Until any device has been measured.
 
 
-class Holdings:
+class FleetHoldings:
     def __init__(self, catalogue: Catalogue, rules: Rules) -> None:
         self.rules = rules
         self.downloads = Downloads(rules)

@@ -8,7 +8,7 @@ from shoal.market import recall, rollouts, status
 from shoal.market.allocator import Allocator
 from shoal.market.catalogue import Catalogue, Offering
 from shoal.market.devices import Device
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
 from shoal.market.rules import Rules
 from shoal.model.format import SliceInfo
@@ -21,7 +21,7 @@ ROLLOUT_IDLE_S = 4.0  # Longer than the allocator rests between reviews.
 
 class Market:
     def __init__(self, rules: Rules | None = None) -> None:
-        self.holdings = Holdings(Catalogue(Offering([], {}, None)), rules or Rules())
+        self.holdings = FleetHoldings(Catalogue(Offering([], {}, None)), rules or Rules())
         self.roster = Roster(self.holdings)
         self.allocator = Allocator(self.holdings, self.roster)
         self._caught_up = False

@@ -1,17 +1,23 @@
-"""Which slots a device should take, and which it can best give up."""
+"""Which slots a device should take, and which it can best give up.
+
+A device takes the dearest slots of its home cell. Where prices are close, it takes those with the fewest
+holders of its size for their demand, and ties fall at random, so that holdings overlap in many ways. It goes
+abroad for a first copy, and as a last resort for a slot with under three holders or only one network, which
+it gives up afterwards.
+"""
 
 import numpy as np
 
 from shoal.market.book import FIRST_COPY, RESERVE_WEIGHT, Mask, Prices
 from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Holding
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 
 UNAVAILABLE = -1.0
 EVENNESS = 0.5  # What the thinnest slot for a device's size adds to its price: less than makes it urgent.
 
 
-def offers(holdings: Holdings, device: Device, dropped: Holding | None = None) -> Prices:
+def offers(holdings: FleetHoldings, device: Device, dropped: Holding | None = None) -> Prices:
     """The device's prices for its free room, or for the room of a slice that it would give up."""
     catalogue, book = holdings.catalogue, holdings.book
     room_bytes = device.free_bytes
@@ -30,7 +36,7 @@ def offers(holdings: Holdings, device: Device, dropped: Holding | None = None) -
     return prices
 
 
-def preferences(holdings: Holdings, device: Device, prices: Prices, rng: np.random.Generator) -> Prices:
+def preferences(holdings: FleetHoldings, device: Device, prices: Prices, rng: np.random.Generator) -> Prices:
     """Where prices are close, it prefers the slots with the fewest holders of its size for their demand.
 
     Ties fall at random, so that holdings overlap in many ways, and each row has many ways to be covered.
@@ -40,7 +46,7 @@ def preferences(holdings: Holdings, device: Device, prices: Prices, rng: np.rand
     return np.where(prices < 0, UNAVAILABLE, prices + need * (EVENNESS / (need.max() or 1.0)))
 
 
-def best_home(holdings: Holdings, device: Device, values: Prices) -> int:
+def best_home(holdings: FleetHoldings, device: Device, values: Prices) -> int:
     """The least crowded of the cells that are nearly the dearest."""
     catalogue, rules = holdings.catalogue, holdings.rules
     if device.size_class <= 1:
@@ -55,7 +61,7 @@ def best_home(holdings: Holdings, device: Device, values: Prices) -> int:
     return min(worth, key=lambda cell: (round(crowding[cell], 6), -worth[cell]))
 
 
-def reach(holdings: Holdings, device: Device, prices: Prices, may_span: bool) -> Mask:
+def reach(holdings: FleetHoldings, device: Device, prices: Prices, may_span: bool) -> Mask:
     """The slots that it may take: those of its home, and first copies. As a last resort, scarce ones too."""
     within: Mask = (holdings.catalogue.cells == device.cell) | (prices >= FIRST_COPY / 2)
     if may_span:
@@ -63,7 +69,7 @@ def reach(holdings: Holdings, device: Device, prices: Prices, may_span: bool) ->
     return within & (prices >= 0)
 
 
-def ranked(holdings: Holdings, device: Device, values: Prices, within: Mask) -> list[Slot]:
+def ranked(holdings: FleetHoldings, device: Device, values: Prices, within: Mask) -> list[Slot]:
     """Best first, with a margin for those at home. What the device has already goes before any download."""
     catalogue = holdings.catalogue
     (indices,) = within.nonzero()
@@ -74,7 +80,7 @@ def ranked(holdings: Holdings, device: Device, values: Prices, within: Mask) -> 
     return sorted(slots, key=lambda slot: slot.info.hash not in device.cached)
 
 
-def stands_in(holdings: Holdings, device: Device) -> bool:
+def stands_in(holdings: FleetHoldings, device: Device) -> bool:
     """Whether it holds every slot that is short of holders. Then any other slice that it takes may free
     a device that can help."""
     few = holdings.book.few
@@ -84,7 +90,7 @@ def stands_in(holdings: Holdings, device: Device) -> bool:
     )
 
 
-def spares(holdings: Holdings, device: Device) -> list[tuple[float, Holding]]:
+def spares(holdings: FleetHoldings, device: Device) -> list[tuple[float, Holding]]:
     """What it could give up to make room, with the worth of keeping it: its cheapest slice that a rollout
     takes away, and its cheapest of all. A device that is still downloading can only give up that."""
     needed_bytes = holdings.catalogue.slice_bytes - device.free_bytes

@@ -4,11 +4,11 @@ from collections import Counter
 
 from shoal.market.catalogue import RETIRED, Catalogue, Slot
 from shoal.market.devices import NONE, Device
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 from shoal.wire.cluster_map import layer_of
 
 
-def recall(holdings: Holdings, device: Device, now: float) -> None:
+def recall(holdings: FleetHoldings, device: Device, now: float) -> None:
     """Give a device without a home its last grant, or else what it has."""
     catalogue = holdings.catalogue
     if slots := _inherited(catalogue, device):
@@ -31,7 +31,7 @@ def recall(holdings: Holdings, device: Device, now: float) -> None:
     holdings.recount(device, now)
 
 
-def carry_over(holdings: Holdings, device: Device, now: float) -> None:
+def carry_over(holdings: FleetHoldings, device: Device, now: float) -> None:
     """Take from the device what is no longer on offer, and deal it to the cell of its layer that needs it."""
     catalogue, held = holdings.catalogue, list(device.holdings.values())
     if device.cell is None:
@@ -76,6 +76,6 @@ def _neediest_twin(catalogue: Catalogue, device: Device, home: int) -> int:
     return min(others, key=lambda cell: (others[cell], cell != home), default=home)
 
 
-def _settle_among(holdings: Holdings, device: Device, slots: list[Slot]) -> None:
+def _settle_among(holdings: FleetHoldings, device: Device, slots: list[Slot]) -> None:
     counts = Counter([slot.cell for slot in slots])
     holdings.settle(device, max(slots, key=lambda slot: (counts[slot.cell], -slot.present)).cell)

@@ -5,20 +5,20 @@ from collections.abc import Iterator
 
 from shoal.market import placement
 from shoal.market.devices import LIVE, Device, Network
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 from shoal.market.volunteers import Volunteers
 
 SAMPLED_DEVICES = 5000  # A larger fleet has enough to spare in any sample.
 
 
-def dearest_move(holdings: Holdings, network: Network | None = None) -> float:
+def dearest_move(holdings: FleetHoldings, network: Network | None = None) -> float:
     """The most that any slot offers to a holder of another."""
     if holdings.downloads.late:
         return float("inf")
     return float(holdings.book.moving_prices(network, for_rollout=True).max())
 
 
-def movable(holdings: Holdings, device: Device) -> bool:
+def movable(holdings: FleetHoldings, device: Device) -> bool:
     """It serves all that it was given. For a first copy, a download of less importance is given up too."""
     unproven = [holding for holding in device.holdings.values() if holding.standing is not LIVE]
     if not device.holdings or not device.fit or device.network.falling or len(unproven) > 1:
@@ -27,7 +27,7 @@ def movable(holdings: Holdings, device: Device) -> bool:
 
 
 def find_movers(
-    holdings: Holdings, volunteers: Volunteers, devices: list[Device], rng: random.Random
+    holdings: FleetHoldings, volunteers: Volunteers, devices: list[Device], rng: random.Random
 ) -> None:
     if len(devices) > SAMPLED_DEVICES:
         devices = rng.sample(devices, SAMPLED_DEVICES)
@@ -45,7 +45,7 @@ def find_movers(
                 volunteers.offer_move(device, staying)
 
 
-def bring_home(holdings: Holdings, volunteers: Volunteers, now: float) -> None:
+def bring_home(holdings: FleetHoldings, volunteers: Volunteers, now: float) -> None:
     """Devices give up their slices away from home that are no longer scarce."""
     for device in list(holdings.spanning):
         abroad = [holding for holding in device.holdings.values() if holding.slot.cell != device.cell]
@@ -61,7 +61,7 @@ def bring_home(holdings: Holdings, volunteers: Volunteers, now: float) -> None:
             volunteers.offer(device)
 
 
-def emigrants(holdings: Holdings) -> Iterator[tuple[Device, int]]:
+def emigrants(holdings: FleetHoldings) -> Iterator[tuple[Device, int]]:
     """For each cell that is waited for, the fastest device that the strongest cell can spare.
 
     Prompts queue at the first layer however strong it is, and load makes devices seem slower. So the
@@ -90,7 +90,7 @@ def _steady(device: Device) -> bool:
     return all(holding.standing is LIVE for holding in device.holdings.values())
 
 
-def _spare(holdings: Holdings, device: Device) -> bool:
+def _spare(holdings: FleetHoldings, device: Device) -> bool:
     slots = [holding.slot for holding in device.holdings.values()]
     needed = any(
         holdings.book.scarce_without(device, slot) or holdings.book.demand.waited_s(slot) for slot in slots

@@ -1,16 +1,20 @@
-"""When a new version can take over, and what it is still waiting for."""
+"""When a new version can take over, and what it is still waiting for.
+
+The largest devices take the new slices first, in free room or in place of the old ones. The old version keeps
+its reserve and what its chats need, until it leaves the map.
+"""
 
 from statistics import fmean
 
 from shoal.market.catalogue import Slot
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 
 TAKEOVER_UTILISATION = 0.25  # Any new slice may be a hot one, and chats lose their cached prefixes.
 TAKEOVER_SHARE = 0.4  # Of what the old and new slices have together: a full fleet has no more to give.
 WEAKEST_SHARE = 0.5  # Of what the new slices need on average.
 
 
-def lack(holdings: Holdings, slots: list[Slot]) -> str:
+def lack(holdings: FleetHoldings, slots: list[Slot]) -> str:
     """What these slots of a new version lack before it can serve. Empty if nothing."""
     filling = [slot for slot in slots if slot.filling]
     outgoing = [slot for slot in holdings.catalogue.slots if slot.outgoing]
@@ -30,13 +34,13 @@ def lack(holdings: Holdings, slots: list[Slot]) -> str:
     return f"the new slices have {reached:.0%} of the capacity that the load needs" if reached < 1 else ""
 
 
-def is_idle(holdings: Holdings) -> bool:
+def is_idle(holdings: FleetHoldings) -> bool:
     """Whether the origin has room, and yet no new slice is on its way: the fleet has given what it can."""
     coming = any(slot.filling and slot.present > len(slot.live) for slot in holdings.catalogue.slots)
     return not coming and holdings.downloads.admits(holdings.rules.urgent_price)
 
 
-def explain(holdings: Holdings, idle: bool) -> str:
+def explain(holdings: FleetHoldings, idle: bool) -> str:
     """Why the wanted version does not serve yet, for the operator. Empty if none is waiting."""
     downloads = holdings.downloads
     filling = [slot for slot in holdings.catalogue.slots if slot.filling]

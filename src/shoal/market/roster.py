@@ -1,11 +1,22 @@
-"""Turns the dispatchers' reports into one view of each device, and keeps the books in step with it."""
+"""Turns the dispatchers' reports into one view of each device, and keeps the books in step with it.
+
+A silent holder counts as supply for a moment, unless it was the only one, and then for a grace period if its
+slice has two others. One that is too slow, or says goodbye, keeps its grant and counts for nothing. While a
+network is falling, no move relies on its other devices. While a herd returns, nobody moves, and only first
+copies are urgent. A lost dispatcher's devices count for a while, or go on through the standby.
+
+A new leader adopts the reported grants, and orders no download until every dispatcher has reported or is
+late. It does not know who is away, so for a grace period it moves nobody for the risk of a slice with two
+holders. One that is unsure that it leads only confirms grants and caches. When `cells_per_layer` changes, a
+layer's holders are dealt over its cells without downloads.
+"""
 
 import math
 
 import numpy as np
 
 from shoal.market.devices import Device, Network
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 from shoal.wire.market_messages import DeviceReport, Report
 
 BAR_ECHO_S = 2.0  # A bar that we spread is reported back, a little later; that does not lengthen it.
@@ -17,7 +28,7 @@ FALLING_SHARE, FALLING_DEVICES = 0.02, 2
 
 
 class Roster:
-    def __init__(self, holdings: Holdings) -> None:
+    def __init__(self, holdings: FleetHoldings) -> None:
         self.devices: dict[str, Device] = {}
         self.networks: dict[str, Network] = {}
         self.unread: dict[Device, None] = {}  # Devices with news that `read` has not seen.

@@ -1,4 +1,4 @@
-"""The market's constants. `benchmarks/market_rules.py` shows what each rule is worth."""
+"""The market's constants. `benchmarks/market/rules.py` shows what each rule is worth."""
 
 from dataclasses import dataclass
 

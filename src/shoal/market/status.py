@@ -3,11 +3,11 @@
 from typing import Any
 
 from shoal.market.catalogue import Slot
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
 
 
-def describe(holdings: Holdings, roster: Roster) -> dict[str, Any]:
+def describe(holdings: FleetHoldings, roster: Roster) -> dict[str, Any]:
     catalogue, book, downloads = holdings.catalogue, holdings.book, holdings.downloads
     versions = catalogue.offering.versions
     shown = catalogue.offering.serving or next(iter(versions), "")

@@ -1,4 +1,10 @@
-"""The queues for the origin: devices with free room, and holders that could give a slice up."""
+"""The queues for the origin: devices with free room, and holders that could give a slice up.
+
+A newcomer gets no second download until it has proven a slice, and while the origin is scarce a network's
+newcomers get little more than an equal share. One that fails a check, stalls, vanishes or proves nothing is a
+strike against its network, which fades. Each proven device earns its network more of both. A barred device
+gets an empty grant, which carries the bar to its other dispatchers.
+"""
 
 import heapq
 import itertools
@@ -7,7 +13,7 @@ from collections import Counter, deque
 from typing import NamedTuple
 
 from shoal.market.devices import NONE, Device, Network
-from shoal.market.holdings import Holdings
+from shoal.market.holdings import FleetHoldings
 
 RETRY_S = 2.0
 UNLIMITED = 1000
@@ -31,7 +37,7 @@ class OriginTurn(NamedTuple):
 
 
 class Volunteers:
-    def __init__(self, holdings: Holdings) -> None:
+    def __init__(self, holdings: FleetHoldings) -> None:
         self._holdings = holdings
         self._homeless: list[OriginTurn] = []
         self._growing: list[OriginTurn] = []

@@ -1,4 +1,8 @@
-"""A holder that looks bad gets no work, so it could never show that it has mended. It gets copies."""
+"""A holder that looks bad gets no work, so it could never show that it has mended. It gets copies.
+
+They are not marked as hedges. An idle holder gets some too, and one with no work for two heartbeats is
+measured afresh.
+"""
 
 from shoal.dispatch.engines.jobs import Item, JobRow
 from shoal.dispatch.planning.pool import Holder, Pool

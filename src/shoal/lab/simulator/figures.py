@@ -1,4 +1,28 @@
-"""What a simulation reports."""
+"""What a simulation reports.
+
+`shoal bench` reports the first group too, though it counts a slow holder as covering its slices. No bound
+allows time to notice a loss.
+
+    lost_slices               of the worst loss or a cold start: the slices without a holder
+    covered_bound_s           when origin, links, room and returning caches could have covered them
+    first_covered_at_s        when all were first covered
+    first_copies_s            from that loss until each of its slices had a holder
+    first_copies_over_bound   that time, over its bound
+    covered_over_bound        the same, for the time until all had a holder at once
+    uncovered_over_bound      the same, for uncovered slice-seconds
+    rolled_out_at_s           when the last version served
+    rollout_bound_s           when it could first have been covered
+    rollout_allowed_s         three times the origin's time for three copies of each changed slice, plus two
+                              downloads on the median link; `rollout_over_allowed` is over that
+    moved_share               downloads that displaced a slice, but not for a rollout, over the devices
+
+    overloaded_until_s        when demand last exceeded a slice's capacity
+    overload_over_bound       that, over the time to download what lacks
+    least_carried_share       the lowest share of demand within capacity
+    incomplete_s              time with no complete version
+    falsely_covered_s         time in which the market wrongly said that there was one
+    stranger_origin_share     of what the origin could have sent
+"""
 
 from dataclasses import asdict, dataclass
 

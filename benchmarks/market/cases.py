@@ -1,6 +1,6 @@
 """Plays the market's drawn cases in the simulator, and counts those that keep their limits.
 
-python benchmarks/market_cases.py [--jobs 4] FIRST_SEED LAST_SEED
+python -m benchmarks.market.cases [--jobs 4] FIRST_SEED LAST_SEED
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Holds the simulator against real sockets: plays a scenario, and compares it with the bench's report of it.
 
     shoal bench scenarios/double-outage.toml --report report.json
-    python benchmarks/market_agreement.py scenarios/double-outage.toml report.json
+    python -m benchmarks.market.agreement scenarios/double-outage.toml report.json
 
 Exits with 1 if the time until the lost slices have holders, or the downloads, differ by over a fifth.
 """

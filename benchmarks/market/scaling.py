@@ -1,8 +1,11 @@
 """The market's time and memory as the fleet grows: the collective's fleet, scaled, joins all at once.
 
-    python benchmarks/market.py [DEVICES ...]
+    python -m benchmarks.market.scaling [DEVICES ...]
 
 Only the market's own calls are timed, in CPU time. Memory is the process's growth, simulator included.
+
+At 40,000 devices the market takes 120 to 150 us of CPU and 3 KiB for each, and its longest round 47 ms (two
+runs, on a shared 32-core AMD EPYC VM). On a busy 8-core VM it took 204 us, and 217 at 400,000 devices.
 """
 
 import gc
@@ -21,7 +24,7 @@ from shoal.lab.simulator.simulation import Simulation
 from shoal.market.market import Market
 from shoal.wire.market_messages import Grant, Report
 
-COLLECTIVE = Path(__file__).parents[1] / "scenarios" / "collective.toml"
+COLLECTIVE = Path(__file__).parents[2] / "scenarios" / "collective.toml"
 
 
 class TimedMarket(Market):

@@ -1,6 +1,6 @@
 """What each of the market's rules is worth: plays a case with one rule changed, beside the default.
 
-    python benchmarks/market_rules.py [--jobs 4] [WORD ...]
+    python -m benchmarks.market.rules [--jobs 4] [WORD ...]
 
 Words select the experiments whose names contain them.
 """
@@ -16,7 +16,7 @@ from shoal.lab.simulator.simulation import Simulation
 from shoal.market.market import Market
 from shoal.market.rules import Rules
 
-SCENARIOS = Path(__file__).parents[1] / "scenarios"
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
 PRICED = ["herd", "market/thin-outage", "market/thin-shift", "market/thin-rollout"]
 NEVER = 1e9
 SHOWN = [
