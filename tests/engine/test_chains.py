@@ -137,6 +137,16 @@ def test_chains_shorten_as_the_fleet_fills_down_to_none():
     assert drafts[0] > 4 and 0 < drafts[2] < 2 and drafts[3] == 0
 
 
+def test_a_long_gap_alone_does_not_stop_drafts():
+    fleet = drafted_fleet(acceptance=0.7, chance=0.7)
+    fleet.finish(fleet.start(Reply(max_tokens=50)))
+    fleet.rows_a_turn = 1
+    for seed in range(60):
+        fleet.start(Reply([5], 300, seed))
+    fleet.run(20)
+    assert fleet.metric("stride_seconds") > 1 and fleet.metric("draft_bar") < 0.7
+
+
 def test_a_drafter_that_boasts_is_soon_not_believed():
     fleet = drafted_fleet(acceptance=0.0, split_chats=-1)
     fleet.finish(fleet.start(Reply(max_tokens=300)))

@@ -125,8 +125,15 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
 def test_slow_strides_from_the_start_are_idle_ones_only_if_no_row_is_quick(lucky_row_s, is_overloaded):
     headroom = Headroom(Rules())
     for _ in range(200):
-        headroom.review(FleetUnits(layers=10, row_s=0.01), Strides(1.5, lucky_row_s, 0.0), 60, 0, 0.2)
+        headroom.review(FleetUnits(layers=10, row_s=0.01), Strides(1.5, 1.0, lucky_row_s, 0.0), 60, 0, 0.2)
     assert headroom.is_overloaded == is_overloaded
+
+
+def test_slow_strides_do_not_wreck_a_gap_that_drafts_keep_short():
+    headroom = Headroom(Rules())
+    for _ in range(200):
+        headroom.review(FleetUnits(layers=10, row_s=0.01), Strides(0.9, 3.0, 0.01, 0.0), 60, 0, 0.2)
+    assert not headroom.is_overloaded and headroom.window_share == 1
 
 
 def test_chats_that_come_during_a_slow_spell_wait_and_are_not_refused():

@@ -128,7 +128,8 @@ class Chats:
         trunk_share = ready.trunk_share(gauge.row_s)
         self._drafting.review_splitting(self.door.running, trunk_share)
         ready.company.review(trunk_share, busy.with_replies, self.door.running, stride_s)
-        strides = Strides(stride_s, self.scheduler.jobs.quickest_s, ready.reply_batch_s)
+        quickest_s = self.scheduler.jobs.quickest_s
+        strides = Strides(stride_s, self._cadence.mean_burst, quickest_s, ready.reply_batch_s)
         self.door.review(gauge, strides, elapsed_s, now)
 
     def metrics(self) -> dict[str, float]:

@@ -77,9 +77,8 @@ class Door:
 
     @property
     def is_holding(self) -> bool:
-        """Whether prompts wait for the fleet, or give way to replies."""
-        waits = any(lane.places and not lane.lacks_memory for lane in self._every_lane())
-        return waits or self.headroom.window_share < 1
+        """Whether prompts wait for the fleet."""
+        return any(lane.places and not lane.lacks_memory for lane in self._every_lane())
 
     def refusal_s(self, chat: Chat) -> float | None:
         """If the chat must be refused, when to try again."""

@@ -17,6 +17,7 @@ class Strides(NamedTuple):
     """What replies' passes have lately taken."""
 
     median_s: float
+    burst: float  # The tokens that each yields.
     lucky_row_s: float  # The quickest trip to the experts and back.
     batch_s: float  # The trunk's time at a layer.
 
@@ -53,11 +54,12 @@ class Headroom:
         lucky_s = gauge.layers * (USUAL_OVER_LUCKY * strides.lucky_row_s + strides.batch_s)
         idle_gap_s = max(gauge.layers * gauge.row_s, min(self._quickest_s, lucky_s))
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
-        self.window_share = min(rules.giving_way_at * wrecked_s / stride_s, 1.0) ** GIVING_WAY_POWER
-        if stride_s < wrecked_s / 2:
+        gap_s = stride_s / strides.burst
+        self.window_share = min(rules.giving_way_at * wrecked_s / gap_s, 1.0) ** GIVING_WAY_POWER
+        if gap_s < wrecked_s / 2:
             self.most_chats = math.inf
         else:
-            self.most_chats = max(self._mean_chats * wrecked_s / stride_s, rules.always_room_for)
+            self.most_chats = max(self._mean_chats * wrecked_s / gap_s, rules.always_room_for)
         hiccup_s = rules.hiccup_gaps * wrecked_s
         self._crowded_s += elapsed_s if chats + starting + 1 > self.most_chats else -elapsed_s / 2
         self._crowded_s = min(max(self._crowded_s, 0.0), 2 * hiccup_s)
