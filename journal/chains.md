@@ -79,4 +79,7 @@ We took 5. With chats of real length on the same fleet, which they fill, work wa
 Each chat's and each engine's record of a drafter scale its chances. Taken at face value, the record's noise switched an honest drafter off: at a bar of
 0.62 a chat made 1.27 tokens a second, where one draft gives 1.7. A little bad luck is now forgiven, which gives 1.42.
 
+A long gap at first counted as a full fleet. At full scale the bar then stood at 1 with the uplinks 30% used, so that rule was dropped, and the door now
+judges a stride divided by the tokens that it yields.
+
 Next door, a draft's row costs nearly as much time as the real one. So the engine fits a stride's length to its drafts, and the slope is a floor for the bar.
