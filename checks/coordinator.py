@@ -17,6 +17,7 @@ from typing import Any
 import psutil
 
 from checks.network import Host
+from checks.records import now_ms
 
 SHOAL = [sys.executable, "-m", "shoal"]
 # By a word in each one's command. A module that stands in for the engine has "drafts" in its name.
@@ -29,6 +30,7 @@ ROLES = {
     "store": r"-m shoal\.cluster\.store_role ",
     "mongod": r"^\S*mongod ",
 }
+BOOT_MS = 15_000  # A restarted front may stay away this long.
 STATUS_S, STOP_S = 2, 120
 
 
@@ -37,11 +39,13 @@ class Coordinator:
         self.host, self.folder, self.url = host, folder, f"https://{host.address}:8600"
         self.name, self.config = folder.name, folder / "shoal.toml"
         self.data, self.old_data = folder / "data", folder / "old-data"
+        self.front_due = 0  # When a front that has started again must be listening.
 
     def start(self, *options: str) -> None:
         command = [*self.host.enter, *SHOAL, "coordinator", "--config", str(self.config)]
         with (self.folder / "log").open("ab") as log:
             self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log, process_group=0)
+        self.front_due = now_ms() + BOOT_MS
 
     def signal(self, number: int) -> None:
         os.killpg(self._process.pid, number)
@@ -57,6 +61,8 @@ class Coordinator:
         for process in self.processes(role):
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
+        if role == "front":
+            self.front_due = now_ms() + BOOT_MS
 
     def kill(self) -> None:
         self.signal(signal.SIGKILL)

@@ -11,8 +11,7 @@ from pathlib import Path
 
 from checks import network
 from checks.conduct import owes
-from checks.coordinator import Coordinator
-from checks.harms import BOOT_MS
+from checks.coordinator import BOOT_MS, Coordinator
 from checks.network import Host
 from checks.records import Fault, Journal, now_ms
 
@@ -72,6 +71,9 @@ class Saboteur:
         print(f"{time.strftime('%X')} {what}: {victim.name}, {seconds:.0f} s", flush=True)
         away = self._faults[what](victim, seconds)
         ended = now_ms() + (BOOT_MS if what.startswith("kill") else RECONNECT_MS if "cut" in what else 1000)
+        if what == "pause" and victim.front_due > began:  # A frozen front can't get on with starting.
+            victim.front_due += now_ms() - began
+            ended = max(ended, victim.front_due)
         self._journal.add(Fault(f"{what}: {victim.name}", [each.url for each in away], began, ended))
         time.sleep(self._rng.uniform(2, 7))
 

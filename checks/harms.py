@@ -15,11 +15,10 @@ from typing import Any
 
 import psutil
 
-from checks.coordinator import ROLES, Coordinator
+from checks.coordinator import BOOT_MS, ROLES, Coordinator
 from checks.findings import MENDING_MS
 from checks.records import Fault, Journal, Mending, now_ms
 
-BOOT_MS = 15_000  # A restarted front may stay away this long.
 ROLLING_S = 60  # About what it takes to restart all three in turn.
 HUNG_AT_ONCE = 3
 READERS = ("engine", "dispatcher", "front", "origin")
@@ -133,6 +132,8 @@ class Harms:
                 return bool(running) and old not in running
 
             self._await_mending("mends: hangs", what, began, replaced)
+            if role == "front":
+                victim.front_due = now_ms() + BOOT_MS
             self._journal.add(Fault(what, [victim.url] * (role == "front"), began, now_ms() + BOOT_MS))
 
     def _change_cells(self) -> None:
