@@ -163,7 +163,9 @@ class Dispatcher:
         self._rounds.visit(1 / STEPS_A_ROUND, now)
         for at, (key, policy) in enumerate(self._router.policies.items()):
             pool = policy.pool
-            if at % STEPS_A_REVIEW == turn or (pool.has_changed and (pool.uncovered or policy.replies.items)):
+            if at % STEPS_A_REVIEW == turn or (
+                pool.has_changed and (pool.uncovered or policy.replies.is_blocked)
+            ):
                 if pool.has_changed or pool.asked or pool.uncovered or (review + at) % IDLE_REVIEWS == 0:
                     pool.arrange(now)
                 policy.review(now)

@@ -52,9 +52,14 @@ static inline double batch_s(const Lineup *lineup, const Entry *entry, double no
                 lineup->proof_batch_s);
 }
 
+/* A call is computed whole before any of it is sent, so a row that joins one also puts off its upload. */
+static inline double sent_from(const Entry *entry, int pieces, double now) {
+    if (entry->room_s) return entry->uplink_at + pieces * entry->expert_s;
+    return later(later(entry->cpu_at, now) + pieces * entry->expert_s, entry->uplink_at);
+}
+
 static inline double finish_s(const Entry *entry, int pieces, double now) {
-    double computed_at = later(entry->cpu_at, now) + pieces * entry->expert_s;
-    return later(computed_at, entry->uplink_at) - now + entry->sum_s + entry->trip_s + entry->handicap_s;
+    return sent_from(entry, pieces, now) - now + entry->sum_s + entry->trip_s + entry->handicap_s;
 }
 
 static inline uint64_t held_picks(const Lineup *lineup, Py_ssize_t holder, const Picks *picks) {
@@ -121,12 +126,14 @@ static PyObject *pair(PyObject *first, uint64_t picks) {
 }
 
 /* Books the shares in the table, so that the next row sees them, and lists them. */
-static PyObject *book(const Lineup *lineup, const Share *shares, int count, double now) {
+static PyObject *book(const Lineup *lineup, const Share *shares, const double *rooms_s, int count, double now) {
     PyObject *list = PyList_New(count);
     for (int at = 0; list && at < count; at++) {
         Entry *entry = entry_of(lineup, shares[at].holder);
-        entry->cpu_at = later(entry->cpu_at, now) + count_of(shares[at].picks) * entry->expert_s;
-        entry->uplink_at = later(entry->cpu_at, entry->uplink_at) + entry->sum_s;
+        int pieces = count_of(shares[at].picks);
+        entry->uplink_at = sent_from(entry, pieces, now) + entry->sum_s;
+        entry->cpu_at = later(entry->cpu_at, now) + pieces * entry->expert_s;
+        entry->room_s = rooms_s[at];
         PyObject *share = pair(PyLong_FromSsize_t(shares[at].holder), shares[at].picks);
         if (share) PyList_SET_ITEM(list, at, share);
         else Py_CLEAR(list);
@@ -181,6 +188,7 @@ static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs
     if (isinf(deadline_s)) return PyList_New(0);
 
     Share shares[MAX_PICKS];
+    double rooms_s[MAX_PICKS];
     int count = 0;
     for (uint64_t left = picks.wanted; left;) {
         Share *best = NULL;
@@ -205,8 +213,8 @@ static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs
         count = add_share(shares, count, holder, taken);
         left &= ~taken;
     }
-    for (int at = 0; at < count; at++) entry_of(&lineup, shares[at].holder)->room_s = -1;
-    return book(&lineup, shares, count, now);
+    for (int at = 0; at < count; at++) rooms_s[at] = -1;
+    return book(&lineup, shares, rooms_s, count, now);
 }
 
 static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {
@@ -232,6 +240,7 @@ static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs)
     if (reachable != picks.wanted) return PyList_New(0);
 
     Share shares[MAX_PICKS];
+    double rooms_s[MAX_PICKS];
     int count = 0;
     for (uint64_t left = picks.wanted; left; left &= ~shares[count++].picks) {
         int best = 0;
@@ -246,9 +255,9 @@ static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs)
         Entry *entry = entry_of(&lineup, shares[count].holder);
         double takes_s = later(entry->sum_s, count_of(shares[count].picks) * entry->expert_s);
         double room_s = (entry->room_s ? entry->room_s : batch_s(&lineup, entry, now)) - takes_s;
-        entry->room_s = room_s > takes_s / 2 ? room_s : -1;
+        rooms_s[count] = room_s > takes_s / 2 ? room_s : -1;
     }
-    return book(&lineup, shares, count, now);
+    return book(&lineup, shares, rooms_s, count, now);
 }
 
 static PyObject *first_free(PyObject *module, PyObject *const *args, Py_ssize_t nargs) {

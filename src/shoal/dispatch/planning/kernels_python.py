@@ -85,9 +85,7 @@ def cover(
             holder = earliest[taken.bit_length() - 1][1]
         shares[holder] = shares.get(holder, 0) | taken
         picks &= ~taken
-    for holder in shares:
-        _Entry(lineup, holder, now).write(Column.ROOM_S, -1.0)
-    return _book(lineup, list(shares.items()), now)
+    return _book(lineup, list(shares.items()), [-1.0] * len(shares), now)
 
 
 def fill(lineup: Lineup, slices: list[int], picks: int, now: float, /) -> list[Share]:
@@ -120,12 +118,13 @@ def fill(lineup: Lineup, slices: list[int], picks: int, now: float, /) -> list[S
         holder = abs(max(merits)[-1])
         shares.append((holder, candidates[holder] & picks))
         picks &= ~candidates[holder]
+    rooms_s = []
     for holder, taken in shares:
         entry = entries[holder]
         takes_s = max(entry.sum_s, taken.bit_count() * entry.expert_s)
         room_s = (entry.room_s or entry.batch_s) - takes_s
-        entry.write(Column.ROOM_S, room_s if room_s > takes_s / 2 else -1.0)
-    return _book(lineup, shares, now)
+        rooms_s.append(room_s if room_s > takes_s / 2 else -1.0)
+    return _book(lineup, shares, rooms_s, now)
 
 
 def first_free(lineup: Lineup, slice_at: int, among: int, most_handicap_s: float, now: float, /) -> int:
@@ -201,8 +200,14 @@ class _Entry:
     def computed_at(self, pieces: int) -> float:
         return float(max(self.cpu_at, self._now) + pieces * self.expert_s)
 
+    def sent_from(self, pieces: int) -> float:
+        """A call is computed whole before any of it is sent, so a row that joins one puts off its upload."""
+        if self.room_s:
+            return float(self.uplink_at + pieces * self.expert_s)
+        return float(max(self.computed_at(pieces), self.uplink_at))
+
     def finish_s(self, pieces: int) -> float:
-        wait_s = max(self.computed_at(pieces), self.uplink_at) - self._now
+        wait_s = self.sent_from(pieces) - self._now
         return float(wait_s + self.sum_s + self.trip_s + self.handicap_s)
 
     def write(self, column: Column, value: float) -> None:
@@ -210,13 +215,13 @@ class _Entry:
             values[self.seat * len(Column) + column] = value
 
 
-def _book(lineup: Lineup, shares: list[Share], now: float) -> list[Share]:
+def _book(lineup: Lineup, shares: list[Share], rooms_s: list[float], now: float) -> list[Share]:
     """So that the next row sees them. Sending the calls books them for good."""
-    for holder, picks in shares:
+    for (holder, picks), room_s in zip(shares, rooms_s, strict=True):
         entry = _Entry(lineup, holder, now)
-        computed_at = entry.computed_at(picks.bit_count())
-        entry.write(Column.CPU_AT, computed_at)
-        entry.write(Column.UPLINK_AT, max(computed_at, entry.uplink_at) + entry.sum_s)
+        entry.write(Column.CPU_AT, entry.computed_at(picks.bit_count()))
+        entry.write(Column.UPLINK_AT, entry.sent_from(picks.bit_count()) + entry.sum_s)
+        entry.write(Column.ROOM_S, room_s)
     return shares
 
 

@@ -17,6 +17,7 @@ class SumQueue:
 
     def __init__(self, pool: Pool, rules: Rules) -> None:
         self.items: list[Item] = []
+        self.is_blocked = False  # Some found no holder when it was last served.
         self._pool, self._rules = pool, rules
         self._stranded: list[Item] = []  # They need a slice that nobody serves, and must not block others.
 
@@ -42,6 +43,7 @@ class SumQueue:
             else:
                 passed_over.append(item)
         self.items[:taken] = passed_over
+        self.is_blocked = bool(passed_over)
         return taken - len(passed_over)
 
     def recall_stranded(self) -> None:
