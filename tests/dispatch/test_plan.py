@@ -21,7 +21,7 @@ def holder(slices, trip_s, **columns):
     return {"slices": slices, "trip_s": trip_s, "sum_s": 0.001} | columns
 
 
-def lineup(holders, slices=4):
+def lineup(holders, slices=4, queue_weight=0.0):
     """The holders come nearest first."""
     entries = [ENTRY.pack(*(each.get(column.name.lower(), 0.0) for column in Column)) for each in holders]
     by_size = sorted(range(len(holders)), key=lambda at: len(holders[at]["slices"]))
@@ -36,6 +36,7 @@ def lineup(holders, slices=4):
         long_units=2.0,
         least_unit_s=0.001,
         proof_batch_s=0.06,
+        queue_weight=queue_weight,
     )
 
 
@@ -98,7 +99,7 @@ def test_c_and_python_plan_alike(seed):
     holders = sorted(
         (random_holder(rng, slices) for _ in range(rng.randint(0, 25))), key=lambda h: h["trip_s"]
     )
-    ours, theirs = lineup(holders, slices), lineup(holders, slices)
+    ours, theirs = lineup(holders, slices, seed % 3), lineup(holders, slices, seed % 3)
     for _ in range(20):
         row, picks = rng.choices(range(slices), k=top_k), rng.getrandbits(top_k) | 1
         name, *arguments = rng.choice(
@@ -152,3 +153,10 @@ def test_proofs_queue_in_order_and_prove_each_row_once(kernels):
     assert [used for used, _ in found] == [True] * 3 + [False] * 3
     assert sorted(row.number for _, proved in found for row in proved) == list(range(50))
     assert all(row.terms == [1, 2, 4, 8] for row in rows)
+
+
+@both
+@pytest.mark.parametrize(("queue_weight", "chosen"), [(0.0, 0), (2.0, 1)])
+def test_a_row_goes_a_little_farther_rather_than_lengthen_a_queue(kernels, queue_weight, chosen):
+    two = lineup([holder({0}, 0.01, uplink_at=NOW + 0.002), holder({0}, 0.013)], 1, queue_weight)
+    assert kernels.cover(two, [0], 1, -1, 1.3, 1.0, 0.0, NOW) == [(chosen, 1)]

@@ -237,3 +237,18 @@ def test_rows_are_freed_without_the_garbage_collector():
         assert alive() == before
     finally:
         gc.enable()
+
+
+def test_a_long_prompts_proofs_do_not_stay_behind_replies_while_a_large_device_idles():
+    rig = Rig()
+    throttle(rig.device(), 0.0002)
+    throttle(rig.device(delay_s=0.01), 0.002)
+    for phone in rig.phones(copies=2):
+        throttle(phone, 0.006)
+    rig.warm_up()
+    asker = Asker(rig)
+    asker.chat(10)
+    rig.run(5)
+    job = asker.ask(asker.row(), asker.row(), prompt_tokens=1000)
+    rig.run(1.5)
+    assert job in asker.checked_at

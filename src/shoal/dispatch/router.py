@@ -42,7 +42,10 @@ class Router:
             return inf
         pool, order = policy.pool, now
         if request.sent_at:
-            pool.strain.on_transit(client.transit.queued_s(request.sent_at, now))
+            queued_s = client.transit.queued_s(request.sent_at, now)
+            # From this machine a frame waits only for this process, and platoons would make that worse.
+            if not 0 <= client.transit.quickest_s < rules.next_door_s:
+                pool.strain.on_transit(queued_s)
         if request.prompt_tokens:
             length = min(request.prompt_tokens / rules.long_prompt_tokens, 1.0)
             order += length * rules.long_prompt_units * pool.unit_s

@@ -34,6 +34,7 @@ class Rules:
 
     # A reply's row may take this much longer than it must, to need fewer holders.
     deadline_stretch: float = 1.3
+    queue_weight: float = 2.0  # A wait counts so many times more, for the delay that it passes on to others.
     longest_queue_units: float = 4.0  # Past this, even replies wait at the dispatcher.
 
     # A batch of prompt rows is so many of its device's units long.
@@ -57,12 +58,11 @@ class Rules:
     rank_units: float = 4.0  # And this long, times a device's rank, before it is asked for them.
 
     # Calls cost the dispatcher far more than rows do. Past this share of its CPU it is thrifty: batches and
-    # the wait for them grow, and replies are planned less often. While its timers lag, prompts wait.
+    # the wait for them grow. While its timers lag, prompts are rationed.
     easy_share: float = 0.5
     most_thrift: float = 4.0
     # These are in an idle row's time.
-    call_cost_rows: float = 0.25  # A reply's row waits this much longer, times the thrift, to share a call.
-    plan_pause_rows: float = 0.1  # For each further unit of thrift.
+    call_cost_rows: float = 0.2  # A reply's row waits this much longer, times the thrift, to share a call.
     most_lag_rows: float = 0.5
     # Prompt rows in a unit. The ration shrinks while timers lag by more than that, and grows otherwise.
     least_ration_rows: float = 16.0

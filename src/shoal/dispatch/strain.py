@@ -15,13 +15,13 @@ class Transit:
     """How long one engine's frames queue: their trip, less the quickest. The two clocks need not agree."""
 
     def __init__(self) -> None:
-        self._quickest_s, self._at = inf, 0.0
+        self.quickest_s, self._at = inf, 0.0
 
     def queued_s(self, sent_at: float, now: float) -> float:
         trip_s = now - sent_at
-        self._quickest_s = min(self._quickest_s + CLOCK_DRIFT * (now - self._at), trip_s)
+        self.quickest_s = min(self.quickest_s + CLOCK_DRIFT * (now - self._at), trip_s)
         self._at = now
-        return trip_s - self._quickest_s
+        return trip_s - self.quickest_s
 
 
 class Strain:

@@ -18,7 +18,7 @@ typedef struct {
     const double *idle_s;
     const uint8_t *holds;
     Py_ssize_t count, slices;
-    double short_units, long_units, least_unit_s, proof_batch_s;
+    double short_units, long_units, least_unit_s, proof_batch_s, queue_weight;
 } Lineup;
 
 typedef struct {
@@ -58,8 +58,10 @@ static inline double sent_from(const Entry *entry, int pieces, double now) {
     return later(later(entry->cpu_at, now) + pieces * entry->expert_s, entry->uplink_at);
 }
 
-static inline double finish_s(const Entry *entry, int pieces, double now) {
-    return sent_from(entry, pieces, now) - now + entry->sum_s + entry->trip_s + entry->handicap_s;
+static inline double finish_s(const Lineup *lineup, const Entry *entry, int pieces, double now) {
+    double before_s = sent_from(entry, pieces, now) - now;
+    double passed_on_s = lineup->queue_weight * (before_s - pieces * entry->expert_s);
+    return before_s + passed_on_s + entry->sum_s + entry->trip_s + entry->handicap_s;
 }
 
 static inline uint64_t held_picks(const Lineup *lineup, Py_ssize_t holder, const Picks *picks) {
@@ -76,7 +78,7 @@ static int fail(const char *message) {
 }
 
 static int read_lineup(PyObject *tuple, Lineup *lineup) {
-    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 10) return fail("not a lineup");
+    if (!PyTuple_Check(tuple) || PyTuple_GET_SIZE(tuple) != 11) return fail("not a lineup");
     PyObject **fields = &PyTuple_GET_ITEM(tuple, 0);
     for (int field = 0; field < 5; field++)
         if (!PyByteArray_Check(fields[field])) return fail("a lineup's arrays are bytearrays");
@@ -90,6 +92,7 @@ static int read_lineup(PyObject *tuple, Lineup *lineup) {
     lineup->long_units = PyFloat_AsDouble(fields[7]);
     lineup->least_unit_s = PyFloat_AsDouble(fields[8]);
     lineup->proof_batch_s = PyFloat_AsDouble(fields[9]);
+    lineup->queue_weight = PyFloat_AsDouble(fields[10]);
     Py_ssize_t count = lineup->count = PyByteArray_GET_SIZE(fields[1]) / sizeof(int32_t);
     if (PyErr_Occurred() || PyByteArray_GET_SIZE(fields[2]) != count * (Py_ssize_t)sizeof(double) ||
         PyByteArray_GET_SIZE(fields[3]) != count * lineup->slices ||
@@ -126,7 +129,8 @@ static PyObject *pair(PyObject *first, uint64_t picks) {
 }
 
 /* Books the shares in the table, so that the next row sees them, and lists them. */
-static PyObject *book(const Lineup *lineup, const Share *shares, const double *rooms_s, int count, double now) {
+static PyObject *book(const Lineup *lineup, const Share *shares, const double *rooms_s, int count,
+                      double now) {
     PyObject *list = PyList_New(count);
     for (int at = 0; list && at < count; at++) {
         Entry *entry = entry_of(lineup, shares[at].holder);
@@ -176,7 +180,7 @@ static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs
         int improved = 0;
         for (uint64_t rest = held; rest; rest &= rest - 1) {
             int pick = __builtin_ctzll(rest);
-            double takes_s = finish_s(entry, pieces[pick], now);
+            double takes_s = finish_s(&lineup, entry, pieces[pick], now);
             if (takes_s < earliest_s[pick]) earliest_s[pick] = takes_s, earliest[pick] = holder, improved = 1;
         }
         if (improved) {
@@ -198,8 +202,8 @@ static PyObject *cover(PyObject *module, PyObject *const *args, Py_ssize_t nargs
             int fit = count_of(candidate->picks & left);
             if (!fit || fit < most) continue;
             const Entry *entry = entry_of(&lineup, candidate->holder);
-            while (fit && finish_s(entry, fit, now) > deadline_s) fit--;
-            double takes_s = finish_s(entry, fit, now) + (entry->room_s ? 0 : call_cost_s);
+            while (fit && finish_s(&lineup, entry, fit, now) > deadline_s) fit--;
+            double takes_s = finish_s(&lineup, entry, fit, now) + (entry->room_s ? 0 : call_cost_s);
             if (fit > most || (fit && fit == most && takes_s < best_s))
                 best = candidate, most = fit, best_s = takes_s;
         }
@@ -235,7 +239,8 @@ static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t nargs)
         candidates[found] = (Share){holder, held};
         found += held != 0;
         reachable |= held;
-        if (held == picks.wanted && entry->room_s > 0 && now >= entry->short_until) break; /* None is better. */
+        if (held == picks.wanted && entry->room_s > 0 && now >= entry->short_until)
+            break; /* None is better. */
     }
     if (reachable != picks.wanted) return PyList_New(0);
 

@@ -29,6 +29,7 @@ class Lineup(NamedTuple):
     long_units: float
     least_unit_s: float
     proof_batch_s: float  # No batch is longer, so a holder that is free for prompts is free for proofs.
+    queue_weight: float
 
 
 def cover(
@@ -187,7 +188,7 @@ def add_terms(items: list[Item], terms: list[int], /) -> tuple[bool, list[JobRow
 class _Entry:
     def __init__(self, lineup: Lineup, holder: int, now: float) -> None:
         self.seat = memoryview(lineup.seats).cast("i")[holder]
-        self._table, self._now = lineup.table, now
+        self._table, self._queue_weight, self._now = lineup.table, lineup.queue_weight, now
         values = ENTRY.unpack_from(lineup.table, self.seat * ENTRY.size)
         self.trip_s, self.sum_s, proof_s, self.expert_s = values[: Column.CPU_AT]
         self.cpu_at, self.uplink_at, short_until, self.handicap_s, self.room_s = values[Column.CPU_AT :]
@@ -207,8 +208,10 @@ class _Entry:
         return float(max(self.computed_at(pieces), self.uplink_at))
 
     def finish_s(self, pieces: int) -> float:
-        wait_s = self.sent_from(pieces) - self._now
-        return float(wait_s + self.sum_s + self.trip_s + self.handicap_s)
+        """With the delay that the row passes on to those behind it, which grows with the queue."""
+        before_s = self.sent_from(pieces) - self._now
+        passed_on_s = self._queue_weight * (before_s - pieces * self.expert_s)
+        return float(before_s + passed_on_s + self.sum_s + self.trip_s + self.handicap_s)
 
     def write(self, column: Column, value: float) -> None:
         with memoryview(self._table).cast("d") as values:

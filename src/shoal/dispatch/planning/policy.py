@@ -59,14 +59,13 @@ class Policy:
 
     def serve(self, now: float) -> None:
         """When `due_at` has come. Replies go first, then proofs, then prompts."""
-        pool, rules = self.pool, self.rules
+        rules = self.rules
         if self.replies.items and now >= self._replies_at:
             cut_short = (
                 self.replies.serve(self.plan_reply, rules.most_rows_a_serve, now) == rules.most_rows_a_serve
             )
             self.send_replies(now)
-            pause_s = (pool.strain.thrift - 1) * rules.plan_pause_rows * pool.reply_s
-            self._replies_at = now + (rules.tick_s / 2 if self.replies.items and not cut_short else pause_s)
+            self._replies_at = now + (rules.tick_s / 2 if self.replies.items and not cut_short else 0.0)
         if now >= self._batches_at():
             self.serve_proofs(now)
             cut_short = bool(self.prompts.items) and self._serve_prompts(now)
@@ -74,7 +73,7 @@ class Policy:
         self._set_due()
 
     def serve_proofs(self, now: float) -> None:
-        self.proofs.serve(now)
+        self.proofs.serve(bool(self.prompts.items), now)
 
     def review(self, now: float) -> None:
         """After the pool has been arranged."""

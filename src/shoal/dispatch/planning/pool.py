@@ -131,6 +131,7 @@ class Pool:
             long_units=rules.batch_units * self.strain.thrift,
             least_unit_s=rules.least_unit_s,
             proof_batch_s=proof_batch_s,
+            queue_weight=rules.queue_weight,
         )
         self.has_changed = False
 

@@ -11,6 +11,8 @@ from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import PROOFS
 
+STANDING_WAITS = 3.0  # A queue that has stood for so many times a wait counts as that wait.
+
 
 class SumQueue:
     """Rows that lack sums, in order."""
@@ -60,6 +62,7 @@ class ProofQueues:
         self._pool, self._calls, self._rules = pool, calls, rules
         self._orders = [bytearray() for _ in self.queues]
         self._since: dict[int, float] = {}  # For each that has work: when it was last served, or empty.
+        self._emptied_at: dict[int, float] = {}
         self._hedged = [0] * len(self.queues)  # How many at its front have been asked for before.
         self._last_sizes = [0] * len(self.queues)  # Looking for a holder is dear, so it waits for as many.
 
@@ -96,17 +99,23 @@ class ProofQueues:
         unserved_s = now - self._since.setdefault(slice_at, now)
         return queued_s if queued_s > unserved_s else unserved_s
 
-    def serve(self, now: float) -> None:
+    def serve(self, rows_wait: bool, now: float) -> None:
+        """Large devices leave a standing queue to the small only while they have rows to sum.
+
+        Otherwise a long prompt's proofs would stay at its back, with devices idle.
+        """
         longest = [(-self.wait_s(at, now), at) for at, queue in enumerate(self.queues) if queue]
         heapq.heapify(longest)
         while longest:
             negated_wait_s, slice_at = heapq.heappop(longest)
-            if not self._send_batch(slice_at, -negated_wait_s, now):
+            standing_s = now - self._emptied_at.setdefault(slice_at, now)
+            waited_s = -negated_wait_s if rows_wait else max(-negated_wait_s, standing_s / STANDING_WAITS)
+            if not self._send_batch(slice_at, waited_s, now):
                 continue
             if self.queues[slice_at]:
                 heapq.heappush(longest, (-self.wait_s(slice_at, now), slice_at))
             else:
-                del self._since[slice_at]
+                del self._since[slice_at], self._emptied_at[slice_at]
 
     def forget_unwanted(self, slice_at: int) -> None:
         """Their sums' devices can still claim credit, with proofs of their own."""
@@ -115,6 +124,7 @@ class ProofQueues:
                 kernels.enqueue(self.queues, self._orders, row, row.slices, pick, row.order)
         if not self.queues[slice_at]:
             self._since.pop(slice_at, None)
+            self._emptied_at.pop(slice_at, None)
 
     def _send_batch(self, slice_at: int, waited_s: float, now: float) -> bool:
         pool, queued, hedged = self._pool, len(self.queues[slice_at]), self._hedged[slice_at]
