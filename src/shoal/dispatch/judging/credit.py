@@ -1,7 +1,7 @@
 """Records each judged call in the ledger, and tells devices their fates only once those are durable.
 
 Only work that a chat asked for earns credit. A probe earns none, since a device can provoke probes at
-will, and nor does a call that its device declined or answered wrongly, whatever it claims later.
+will, and nor does a call that its device declined or answered wrongly, once that is stored.
 """
 
 from collections import defaultdict, deque
