@@ -11,7 +11,7 @@ tokens/s and 19,800 pieces per coordinator CPU-second.
 The run before it lost 112 pieces of credit while dispatchers crashed again and again. We suspect a worker's race,
 found later, that put claims on a connection which had just closed and then waited for ever.
 
-[Performance](../docs/performance.md#against-the-first-version) times it against the current code. The baseline has no Makefile:
+[Version 0.1](figures-of-0.1.md#against-the-first-version) was timed against it. The baseline has no Makefile:
 install it with `pip install -e '.[coordinator]'`.
 
 ## Figures before convoys
