@@ -17,7 +17,7 @@ the process 107 µs.
    chats wait for each other's hedges, where the plan had no barrier across chats at all.
 
 A convoy costs latency, since it waits for its slowest call. In virtual time, at 3,700 reply rows a second
-(`benchmarks/one_layer.py --convoy N`), a layer's mean was:
+(`benchmarks/dispatch/one_layer.py --convoy N`), a layer's mean was:
 
 | rows in a convoy | two sums a call | one sum a call |
 | --- | --- | --- |

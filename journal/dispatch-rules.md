@@ -1,6 +1,6 @@
 # One dispatch policy for any fleet
 
-Figures marked *virtual* come from `benchmarks/one_layer.py`: the real dispatcher with emulated devices in virtual time, on
+Figures marked *virtual* come from `benchmarks/dispatch/one_layer.py`: the real dispatcher with emulated devices in virtual time, on
 seeds 1 to 14 of the family, one run each. There, 0.02 of work and 5% of a gap are noise. The others are whole runs of the
 bench on VMs of 8 cores, one run each, and two such VMs can differ by a tenth.
 

@@ -27,7 +27,7 @@ machines, but owning needs 16 connections for each device in the main job, and w
 A call's time is modelled as a round trip, a time for each summed row and a time for each proved piece. Counting
 bytes would have been simpler, but a phone's time is a third computing, and emulated links are charged at full
 width while the dispatcher sees toy frames. A three-state Kalman filter learns all three from whatever calls a
-device gets. On `benchmarks/one_layer.py` it finds a GPU's 1.7 ms a row within 0.3 ms, and hedges 1.1% of pieces
+device gets. On `benchmarks/dispatch/one_layer.py` it finds a GPU's 1.7 ms a row within 0.3 ms, and hedges 1.1% of pieces
 when 1% of calls are slow.
 
 It worked at once in virtual time, and failed three times on real sockets:
@@ -82,7 +82,7 @@ On one machine that also ran the fleet, the same code made only 30,600 pieces a 
 
 The runs of `collective.toml` gave a p99 gap of 3.04, 10.2, 3.55 and then, with the fixes below, 2.07, 2.86 and 5.65 s. We blamed the 10.2 s on machines
 that lost their CPU, which was only the trigger. After a stall every call is late at once, all are hedged, the hedges
-queue on the few fast devices, and so they are late too. In `benchmarks/one_layer.py`, a stall of 0.6 s made a
+queue on the few fast devices, and so they are late too. In `benchmarks/dispatch/one_layer.py`, a stall of 0.6 s made a
 reply's p99.9 5.8 s. Pieces are now hedged only so fast, and no device is given more than 0.25 s of
 queue. The same stall now costs 0.63 s.
 

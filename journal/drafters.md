@@ -4,7 +4,7 @@ A lone chat waits 60 round trips for each token, and only guesses that travel wi
 The engine cuts a chain by the chance that all of it is right, so a drafter must know how sure it is.
 
 All figures here are from 24 tuning prompts, answered by Granite 3.1 1B-A400M at temperature 0.7, up to 128 tokens each.
-A model wrote the prompts. The 40 of `benchmarks/drafts.toml` were kept apart, for the figure in the docs.
+A model wrote the prompts. The 40 of `benchmarks/engine/drafts.toml` were kept apart, for the figure in the docs.
 
 ## Lookup
 

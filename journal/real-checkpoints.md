@@ -65,7 +65,7 @@ other work took from none to 6.7 of the eight cores.
 That is 1.9 and 1.7 times bfloat16 in the same turns, and 1.5 and 1.3 times its best figures above. **The target is
 still missed.** The gain at one chat is within the noise: the old code won one turn of the six.
 
-Toy fleets did not change. `benchmarks/one_layer.py scenarios/fifth.toml` gave the same gaps (0.166 s and 0.196 s) and
+Toy fleets did not change. `benchmarks/dispatch/one_layer.py scenarios/fifth.toml` gave the same gaps (0.166 s and 0.196 s) and
 41 to 64 µs a row before, 47 to 64 after. The smoke scenario's median gap stayed at 0.144 s.
 
 ### What else was tried

@@ -1,6 +1,6 @@
 """A loopback cluster's tokens/s on a real model, beside single-process `transformers` on the same cores.
 
-    taskset -c 0-7 python -m benchmarks.granite ibm-granite/granite-3.1-1b-a400m-instruct MODEL_DIR
+    taskset -c 0-7 python -m benchmarks.engine.granite ibm-granite/granite-3.1-1b-a400m-instruct MODEL_DIR
 
 Both sides get the same prompts, which share no prefix, and each figure includes reading them. Each of the
 cluster's replies must have the reference's text and digest. Options after the two arguments go to `shoal up`.

@@ -2,7 +2,7 @@
 
     python3 -m venv /tmp/hivemind && /tmp/hivemind/bin/pip install torch==2.13.0 hivemind==1.1.12 psutil
     taskset -c 20-23 unshare -rn sh -c \\
-        'ip link set lo up && python -m benchmarks.hivemind_peer /tmp/hivemind/bin/python'
+        'ip link set lo up && python -m benchmarks.dispatch.hivemind_peer /tmp/hivemind/bin/python'
 
 The calling side has the first core. Each other core has a worker or a server, with four experts.
 Shoal's calling side is a whole coordinator and the process that asks it; hivemind's is its client,
@@ -26,7 +26,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import uvloop
 
-from benchmarks.dispatcher_rig import (
+from benchmarks.dispatch.rig import (
     PATIENCE_S,
     Job,
     Load,

@@ -1,7 +1,7 @@
 """One layer of a scenario, in virtual time: the real dispatcher, with no sockets and no engine.
 
-    python benchmarks/one_layer.py scenarios/fifth.toml
-    python benchmarks/one_layer.py 7 --load 1.5 --rule batch_units=1
+    python -m benchmarks.dispatch.one_layer scenarios/fifth.toml
+    python -m benchmarks.dispatch.one_layer 7 --load 1.5 --rule batch_units=1
 
 A number is a seed of the family. The scenario's chats pass through this layer, and take what it recently
 took for each of the others. Its first fault of devices is played in the middle of the timed part. This shows
@@ -20,8 +20,8 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from one_layer_fleet import World, gather_devices, inflict
 
+from benchmarks.dispatch.one_layer_fleet import World, gather_devices, inflict
 from shoal.dispatch.rules import Rules
 from shoal.lab.bench.models import make_versions
 from shoal.lab.bound import bound_tokens_per_s

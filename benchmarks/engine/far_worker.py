@@ -1,4 +1,4 @@
-"""`shoal worker` behind a round trip: `python -m benchmarks.far_worker MILLISECONDS URL OPTIONS...`"""
+"""`shoal worker` behind a round trip: `python -m benchmarks.engine.far_worker MILLISECONDS URL OPTIONS...`"""
 
 import asyncio
 import sys

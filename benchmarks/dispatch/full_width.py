@@ -1,6 +1,6 @@
 """What a busy dispatcher and a busy engine spend on a row of 7168 x 2048 experts, with TLS on.
 
-    taskset -c 19-24 python -m benchmarks.full_width dispatcher|engine
+    taskset -c 19-24 python -m benchmarks.dispatch.full_width dispatcher|engine
 
 The role has the second core, the other roles and the load share the first, and the devices have the rest.
 The same few rows are asked again and again, so the devices can answer from memory; the dispatcher checks each
@@ -38,7 +38,8 @@ import aiohttp
 import psutil
 import uvloop
 
-from benchmarks.dispatcher_rig import (
+from benchmarks.dispatch.replaying_fleet import Profile, run_devices
+from benchmarks.dispatch.rig import (
     Job,
     Load,
     coordinator_of,
@@ -48,7 +49,6 @@ from benchmarks.dispatcher_rig import (
     split_cores,
     wait_until_settled,
 )
-from benchmarks.replaying_fleet import Profile, run_devices
 from shoal.cluster.local import LocalCoordinator
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Model

@@ -1,6 +1,6 @@
 """A lone chat's speed on a real model: without drafts, with lookup, and with a small model as well.
 
-    python -m benchmarks.drafts MODEL_DIR DRAFTER_DIR
+    python -m benchmarks.engine.drafts MODEL_DIR DRAFTER_DIR
 
 Each way has a cluster of its own, whose workers are 10 to 20 ms away. All three start each prompt together,
 and every reply must have the reference's text and digest. Times run from the request to the last token.
@@ -22,7 +22,7 @@ import aiohttp
 import click
 import numpy as np
 
-from benchmarks.granite import load_reference
+from benchmarks.engine.granite import load_reference
 from shoal.cli.loopback import worker_budget_bytes
 from shoal.client import Client
 from shoal.cluster.local import ProcessGroup
@@ -60,7 +60,7 @@ def far_cluster(model_dir: Path, *options, **settings):
         cluster = stack.enter_context(Cluster(Path(name), *options, **settings))
         budget = worker_budget_bytes(Model.open(model_dir), len(ROUND_TRIPS_MS))
         for number, round_trip_ms in enumerate(ROUND_TRIPS_MS):
-            words = ["-m", "benchmarks.far_worker", round_trip_ms, cluster.url, "--budget", budget]
+            words = ["-m", "benchmarks.engine.far_worker", round_trip_ms, cluster.url, "--budget", budget]
             words += ["--dir", f"{name}/worker-{number}", "--cores", WORKER_THREADS]
             worker = ProcessGroup([sys.executable, *map(str, words)], Path(name) / f"worker-{number}.log")
             worker.start()
