@@ -104,3 +104,30 @@ have bounds of 9,800 and 7,000 tokens/s, where the one engine or a dispatcher wa
 
 Fleets outside the family, at load 1.5, as work over the bound: uplinks 15 times slower, 0.96; 16 experts of 700 MB, 1.01; phones alone, 0.86; links
 that stall in order, 0.78; 256 slices of one expert, 0.62, with a dispatcher at 0.91 of its core. With 96 layers it is 0.98 (virtual).
+
+## The earliest finish is selfish
+
+The first run of `fifth.toml` on one machine of 32 cores made 2,429 tokens/s, far under the released version. Four things came of it.
+
+- **A queue is charged for the delay that it passes on.** If each row takes the earliest finish, the nearest GPUs queue until they
+  are as slow as the farthest in use, and everyone gets that time. This was the rest of the first policy's lead, whose cruder queue
+  happened to overcharge. Virtual:
+
+  | A wait counts, besides itself | 0 | 1 | **2** | 4 times |
+  | --- | --- | --- | --- | --- |
+  | `fifth.toml`: tokens/s, p99 gap | 4,596, 0.28 s | 4,953, 0.26 | 5,229, 0.21 | 5,224, 0.20 |
+  | `small-gpus-fifth.toml` | 3,742, 0.36 s | 3,968, 0.33 | 4,115, 0.30 | 4,277, 0.28 |
+  | The family at load 1.5: work, median gap | 0.99, 0.126 s | 0.97, 0.114 | 0.98, 0.113 | 0.97, 0.109 |
+
+- **Rows that share a call were booked as if they overlapped.** Booked as they are run, the p99 gap fell by 14% and the median by 2%.
+- **Platoons held answers for engines on the same machine,** where frames wait only for the dispatcher's own CPU. Without the hold, the median
+  gap fell by a further 5% and the p99 by 8%. These two are from 30 short runs of three layers on 10 VMs, fitted by VM and variant.
+- **A long prompt's proofs stayed at the back of a standing queue** for all of their 240 R, since large devices wait for a queue of some length.
+  Now, while no rows wait, they also step in for one that has long stood. In the test rig such a check took 0.6 s and not 9.7.
+
+## Prompts in a dispatcher that is short of CPU
+
+At first prompts were held while the event loop lagged, but for 128 rows each R. That alone could fill a core, and rows that pass a gate cost
+their CPU only later, with their proofs. A ration that moves slowly replaced it. With real chats on three layers, the median gap was shorter in
+six pairs of six, by 6 to 39%, and work was the same (9,800 against 9,500 tokens/s). With 256 slices of one expert, where replies alone
+nearly fill the core, work fell from 1,757 to 1,340 for the same gap (one run each, on different VMs).

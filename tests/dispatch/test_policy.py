@@ -241,14 +241,14 @@ def test_rows_are_freed_without_the_garbage_collector():
 
 def test_a_long_prompts_proofs_do_not_stay_behind_replies_while_a_large_device_idles():
     rig = Rig()
-    throttle(rig.device(), 0.0002)
+    throttle(rig.device(), 0.001)
     throttle(rig.device(delay_s=0.01), 0.002)
-    for phone in rig.phones(copies=2):
-        throttle(phone, 0.006)
+    for phone in rig.phones(copies=6):
+        throttle(phone, 0.02)
     rig.warm_up()
     asker = Asker(rig)
-    asker.chat(10)
-    rig.run(5)
+    asker.chat(12)
+    rig.run(3)
     job = asker.ask(asker.row(), asker.row(), prompt_tokens=1000)
-    rig.run(1.5)
+    rig.run(2)
     assert job in asker.checked_at
