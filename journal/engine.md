@@ -33,6 +33,9 @@ only in part. Whole pages alone would compute 32 tokens again for each turn on a
 A mirror's copy, a finished turn and a waiting chat's prefix are all one thing, an idle sequence, in one order of eviction.
 The old mirror guessed what its peer had from earlier turns. Now the first copy has only tokens, and the mirror says what it lacks.
 
+A soak of 30 minutes, on a copy of `real-chat-fifth.toml` with a tenth of its devices on 6 layers and `kv_cache_gb = 1`, lost no credit. The coordinator's memory rose to
+1,475 MB in 500 s, as the cache filled, and by 57 MB in the next 1,200 s, at last by 3 MB in 100 s. We did not find what that is.
+
 ## The door
 
 Ordering by size alone would make documents wait several times as long as contexts, when the limit is on the longest wait. So long prompts
