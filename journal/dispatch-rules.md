@@ -131,3 +131,21 @@ At first prompts were held while the event loop lagged, but for 128 rows each R.
 their CPU only later, with their proofs. A ration that moves slowly replaced it. With real chats on three layers, the median gap was shorter in
 six pairs of six, by 6 to 39%, and work was the same (9,800 against 9,500 tokens/s). With 256 slices of one expert, where replies alone
 nearly fill the core, work fell from 1,757 to 1,340 for the same gap (one run each, on different VMs).
+
+## The final rules, on twenty more new seeds
+
+Seeds 7201 to 7220, as above. No promise was broken, and no jam was logged.
+
+| | Median seed | The rest |
+| --- | --- | --- |
+| Work over the bound, load 1.5 | 0.87 | The worst are 0.41 and 0.70. The first has a bound of 10,100 tokens/s, and a dispatcher at 0.9 of its core |
+| Pieces, ten gaps and 10 s after the fault, over before it | 0.98 | The worst are 0.65, 0.74, 0.81 and 0.82; then 0.93 |
+| Refused at load 0.5 | None | None |
+| p99 gap over the median, load 0.5 | 1.8 | The worst are 3.4 and 2.8 |
+
+Why four were slow to come back is not known. One is the fleet above, and in the other three the market had made 55 to 206 downloads.
+
+**Where CPU is short, the released version still wins on its own fleet.** On three layers of `fifth.toml`, on ten VMs that each ran both, its
+median gap was 0.058 s against 0.066, for 3,759 tokens/s against 3,378. Its convoys made 190,000 calls where these rules make 334,000, and its
+busiest dispatcher used 0.58 of a core against 0.80. Charging for queues also keeps rows from sharing a call, even under strain. Letting that
+charge fall as thrift rises is the next thing to try.
