@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import hashlib
 import json
 from collections.abc import AsyncIterator, Callable
@@ -15,7 +14,6 @@ import aiohttp
 
 from shoal.cluster import secrets
 from shoal.cluster.local import plan_coordinator
-from shoal.cluster.ports import PAGE_PORTS, reserve_ports
 from shoal.front.accounts import ANONYMOUS
 from shoal.front.records import request_key
 from shoal.front.sealing import Seal, Sealing
@@ -171,13 +169,6 @@ class FlakyStore:
         """Fronts share it, so the rig closes it."""
 
 
-@functools.cache
-def _ports(coordinator: str) -> dict[str, int]:
-    """A reservation lasts as long as the process, so one for each test would use up the machine's."""
-    first = reserve_ports(PAGE_PORTS)
-    return {"port": first, "first_port": first + 1}
-
-
 class Rig:
     """Three coordinators' engines, and fronts for the first two."""
 
@@ -264,7 +255,7 @@ class Rig:
                 await asyncio.sleep(0.01)
 
     def _role(self, name: str, overrides: dict[str, Any]) -> SimpleNamespace:
-        settings = plan_coordinator(self.folder, name, _ports(name) | overrides)
+        settings = plan_coordinator(self.folder, name, overrides)
         settings.secret_file.parent.mkdir()
         secrets.write_private(settings.secret_file, "s" * 64)
 

@@ -75,7 +75,7 @@ def waiting():
                     for row in job.rows:
                         row.add_sum(row.unsummed, zeros)
                     job.unsummed_rows = job.unproved_rows = 0
-                    self.gatherer._tell_if_due(job)
+                    self.gatherer._tell_if_due(job, now)
         return tick(self, overdue_by, now)
 
     router.Router.tick = skip
