@@ -147,5 +147,18 @@ Why four were slow to come back is not known. One is the fleet above, and in the
 
 **Where CPU is short, the released version still wins on its own fleet.** On three layers of `fifth.toml`, on ten VMs that each ran both, its
 median gap was 0.058 s against 0.066, for 3,759 tokens/s against 3,378. Its convoys made 190,000 calls where these rules make 334,000, and its
-busiest dispatcher used 0.58 of a core against 0.80. Charging for queues also keeps rows from sharing a call, even under strain. Letting that
-charge fall as thrift rises is the next thing to try.
+busiest dispatcher used 0.58 of a core against 0.80. Charging for queues also keeps rows from sharing a call, even under strain.
+
+No setting closes that gap. The same three layers ran on 7, 5 and 4 cores, and the rules changed every 5 s, three or four times each:
+
+| Reply rows a second, on | 7 cores | 5 | 4 |
+| --- | --- | --- | --- |
+| As they are | 3,595 | 3,351 | 3,000 |
+| The charge for a queue falls with the square of thrift | 3,522 | 3,311 | 2,928 |
+| Sharing a call is worth three times as much | 3,730 | 3,392 | 3,073 |
+| Thrift begins at 10% of a core | 3,438 | 3,445 | 2,813 |
+| That, with longer batches of proofs: a fifth fewer calls | 3,580 | 3,208 | 3,098 |
+| The released version, in tokens a second of a run of its own | 3,841 | 3,642 | |
+
+A fifth fewer calls saved only 5% of the CPU, so the cost lies in each row and piece: about 150 µs a row, spread thinly over the
+interpreter. What is left to try is to keep rows and pieces in arrays, and to move a call's whole path into C.

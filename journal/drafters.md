@@ -44,6 +44,19 @@ Two guesses were wrong:
   model was right 129 times and lookup 15, and preferring lookup gave 2.70 to 2.72 tokens a pass against 2.73. So a chat
   has one drafter or the other.
 
+## On the 40 other prompts
+
+Two runs of 20 prompts each, up to 96 tokens, on a busy machine. Times are the sums, from request to last token:
+
+| | No drafts | Lookup | SmolLM2 |
+| --- | --- | --- | --- |
+| First run | 704 s | 610 s | 266 s |
+| Second run | 658 s | 688 s | 291 s |
+
+Each way has a cluster of its own, in which the market deals the layers to near and far workers anew. That probably explains
+most of lookup's 1.15 and 0.96, but it was not isolated. An earlier try measured nothing: its delay was patched into a module
+that no longer made the connection, and a token took 0.12 s where 24 round trips need 0.3.
+
 ## The emulated drafter
 
 A toy's random weights can't be guessed, so the lab's drafter must know the true reply. It runs the reference in a

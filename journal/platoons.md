@@ -33,7 +33,7 @@ One dispatcher of the main job, while all 64 changed their setting every 14 s. O
 
 **Packets were not the main cause.** A third as many changed the throughput by nothing: the hold costs what the shorter queues save.
 We should have run the old code on the same machines first. It gave 1.81 s and 2,510 tokens/s there, against its 1.35 s on
-quiet ones, so most of the loss was the machines. Platoons stay because they cost no throughput, and leave CPU and network for faults and prompts.
+quiet ones, so most of the loss was the machines. The same machines later gave the final rules 2.01 s and 2,331. Platoons stay because they cost no throughput, and leave CPU and network for faults and prompts.
 
 A layer's 32 ms on those machines, at a middling dispatcher:
 
