@@ -158,7 +158,7 @@ No setting closes that gap. The same three layers ran on 7, 5 and 4 cores, and t
 | Sharing a call is worth three times as much | 3,730 | 3,392 | 3,073 |
 | Thrift begins at 10% of a core | 3,438 | 3,445 | 2,813 |
 | That, with longer batches of proofs: a fifth fewer calls | 3,580 | 3,208 | 3,098 |
-| The released version, in tokens a second of a run of its own | 3,841 | 3,642 | |
+| The released version, in tokens a second of a run of its own | 3,841 | 3,642 | 3,576 |
 
 A fifth fewer calls saved only 5% of the CPU, so the cost lies in each row and piece: about 150 µs a row, spread thinly over the
 interpreter. What is left to try is to keep rows and pieces in arrays, and to move a call's whole path into C.

@@ -16,3 +16,5 @@ stay in the layout of their files, and a page holds its tokens as an export does
 One limit is plain without a card. An engine spends 63 to 115 µs on a row besides the trunk, so it can feed a card at most
 9,000 to 16,000 rows a second. A card that is to take 80,000 must be shared by several engines, through one process that holds
 the weights.
+
+The backend is kept beside this page as `gpu-trunk.patch`, for `git apply`. No engine uses it yet, and it has no fallback.
