@@ -5,6 +5,7 @@ import itertools
 import random
 import re
 import secrets
+from collections.abc import Coroutine
 
 import aiohttp
 
@@ -16,7 +17,7 @@ from checks.web import NETWORK_ERRORS
 PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
 SLOW_HEALTH_MS = 150
 TICK_S, STALL_MS = 0.01, 30
-RECOVERY_S = 90.0
+LINGER_S, RECOVERY_S = 5.0, 90.0
 CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
 FIRST_RUSH_S, RUSH_GAP_S = 15.0, 50.0  # Every other one meets a drought, so a quick fleet has a queue too.
 RUSH_PROMPTS, RUSH_DEADLINE_S = 8, 30
@@ -49,8 +50,8 @@ class Clients:
         watchers.append(asyncio.create_task(self._watch_self()))
         async with asyncio.TaskGroup() as group:
             if crowd:
-                group.create_task(self._throng(crowd, until))
-            group.create_task(self._rush(until))
+                group.create_task(_cut_short(self._throng(crowd, until), until))
+            group.create_task(_cut_short(self._rush(until), until))
             for _ in range(users):
                 group.create_task(self._use(until))
             while now_ms() < until:
@@ -69,11 +70,7 @@ class Clients:
         habits += [self._repeat, self._pry]
         while now_ms() < until:
             habit = self._rng.choices(habits, [3, 2, 1, 1, 1, 3, 2, 1])[0]
-            task = asyncio.create_task(habit())
-            await asyncio.wait([task], timeout=max(0, until - now_ms()) / 1000 + 5)
-            if task.done():
-                task.result()
-            task.cancel()
+            await _cut_short(habit(), until)
             await asyncio.sleep(self._rng.uniform(0, 0.3))
 
     async def _throng(self, chats: int, until: int) -> None:
@@ -239,6 +236,15 @@ class Clients:
         self._stalled_ms += max(0, at - self._awake_at - STALL_MS)
         self._awake_at = at
         return self._stalled_ms
+
+
+async def _cut_short(load: Coroutine[None, None, None], until: int) -> None:
+    """Its users hang up soon after the end, so that recovery is tried while the devices are still there."""
+    task = asyncio.create_task(load)
+    await asyncio.wait([task], timeout=max(0, until - now_ms()) / 1000 + LINGER_S)
+    if task.done():
+        task.result()
+    task.cancel()
 
 
 def _total(metrics: str, counter: str) -> int:
