@@ -162,3 +162,15 @@ No setting closes that gap. The same three layers ran on 7, 5 and 4 cores, and t
 
 A fifth fewer calls saved only 5% of the CPU, so the cost lies in each row and piece: about 150 µs a row, spread thinly over the
 interpreter. What is left to try is to keep rows and pieces in arrays, and to move a call's whole path into C.
+
+A last sweep ran all 60 layers of `fifth.toml` on a host that was short of CPU, two or three times each:
+
+| Rules | Reply rows a second |
+| --- | --- |
+| As they are | 1,809 |
+| Rows are held 6 ms for company, and a call costs 0.6 | 1,866 |
+| That, and the charge for a queue falls with the square of thrift | 1,876 |
+| Thrift begins at 10% of a core, batches of proofs are longer, and a call costs 0.3 | 1,910 |
+| All of these | 1,964 |
+
+The best gains 9%, where the released version was 42% ahead on the same host (2,785 tokens/s against 1,965). It was not kept, since it had not run on the family.
