@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from shoal.store import gate
 from shoal.store.gate import Disk, GateReport, Phase, Step, make_plan, next_step, obstacle
 
 ALL = "abc"
@@ -107,3 +108,10 @@ def test_two_bad_disks_or_a_lost_member_need_force():
 
 def test_two_members_survive_one_bad_disk():
     assert make_plan(stopped(a=EMPTY, b=log(1, 1)), "ab").voters == ["b", "a"]
+
+
+def test_a_new_store_stays_shut_while_any_member_would_excuse_empty_disks():
+    reports = {name: gate.GateReport(name) for name in "abc"}
+    assert gate.may_open(reports, "abc")
+    reports["a"].founding = True
+    assert not gate.may_open(reports, "abc")

@@ -42,7 +42,7 @@ class GateReport(msgspec.Struct):
     disk: Disk | None = None
     plan: Plan | None = None
     voters: list[str] = []  # As its running mongod sees them.
-    founding: bool = False  # A new store was asked for, and has not opened yet.
+    founding: bool = False  # A new store was asked for, and is not whole yet.
     forced: bool = False  # An operator said to go on with the members that answer.
     moving_in: bool = False  # It has an embedded store to copy, before the new one may open.
 
@@ -118,8 +118,9 @@ def may_commit(reports: Reports) -> bool:
 
 
 def may_open(reports: Reports, members: Collection[str]) -> bool:
-    """Whether a new store may let clients in."""
-    return all(name in reports and not reports[name].moving_in for name in members)
+    """Whether a new store may let clients in. A founder excuses empty disks, so none may be left by then."""
+    ready = {name for name, report in reports.items() if not report.moving_in and not report.founding}
+    return ready.issuperset(members)
 
 
 def _must_stop(mine: GateReport, reports: Reports, members: Collection[str]) -> bool:

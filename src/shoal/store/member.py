@@ -268,13 +268,18 @@ class Member:
         """A new store opens only once it is whole, and holds the embedded store that it succeeds."""
         if await self._set.is_open():
             self._retire_embedded()
-            self._founding_mark.unlink(missing_ok=True)
-            self._open, self._report.founding = True, False
+            self._end_founding()
+            self._open = True
         elif await self._set.is_whole():
+            self._end_founding()
             if self._embedded:
                 await self._move_in(self._embedded)
             if gate.may_open(reports, self._settings.members):
                 await self._set.open_to_clients()
+
+    def _end_founding(self) -> None:
+        self._founding_mark.unlink(missing_ok=True)
+        self._report.founding = False
 
     async def _move_in(self, embedded: Path) -> None:
         password = self._settings.password("members")
