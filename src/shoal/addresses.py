@@ -1,6 +1,10 @@
-"""What a `listen` address means. `::` is every address, of IPv4 too."""
+"""What a `listen` address means, and which callers are limited as one."""
 
-EVERY_ADDRESS = "::"
+from ipaddress import IPv4Address, IPv6Address
+
+Address = IPv4Address | IPv6Address
+
+EVERY_ADDRESS = "::"  # Of IPv4 too.
 
 
 def bind_host(listen: str) -> str | None:
@@ -11,3 +15,10 @@ def bind_host(listen: str) -> str | None:
 def local_host(listen: str) -> str:
     """Where this machine reaches a server of its own."""
     return {"0.0.0.0": "127.0.0.1", EVERY_ADDRESS: "::1"}.get(listen, listen)
+
+
+def block_of(address: Address) -> Address:
+    """The address, or the start of its /64: one subscriber has all of that. A loopback one stays as it is."""
+    if isinstance(address, IPv4Address) or address.is_loopback:
+        return address
+    return address.ipv4_mapped or IPv6Address(int(address) >> 64 << 64)

@@ -1,9 +1,9 @@
 """A device's address, when proxies or the cluster's own relay stand between."""
 
 import hmac
-from ipaddress import IPv4Address, IPv6Address, ip_address, ip_network
+from ipaddress import IPv6Address, ip_address, ip_network
 
-Address = IPv4Address | IPv6Address
+from shoal.addresses import Address
 
 
 class Forwarding:

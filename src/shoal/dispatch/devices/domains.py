@@ -3,7 +3,8 @@
 from ipaddress import ip_network
 from pathlib import Path
 
-from shoal.cluster.forwarding import Address, Forwarding
+from shoal.addresses import Address
+from shoal.cluster.forwarding import Forwarding
 from shoal.dispatch.devices.prefix_table import PrefixTable
 
 __all__ = ["Address", "Domains"]
