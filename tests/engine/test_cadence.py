@@ -3,10 +3,14 @@ import random
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.rules import Rules
+from tests.engine.drafters import Oracle
+from tests.engine.fleet import Fleet
 from tests.promises.rig import Rig
+from tests.promises.toys import Reply
 
 STRIDE_S = 0.2
 
@@ -42,7 +46,7 @@ def play(cadence, tokens, rng):
 def test_late_tokens_are_evened_out_at_a_bounded_delay():
     sampled, released = play(Cadence(Rules()), 1200, random.Random(0))
     assert np.quantile(np.diff(released), 0.99) < 1.1 * STRIDE_S < np.quantile(np.diff(sampled), 0.99)
-    assert max(released - sampled) < 0.42
+    assert max(released - sampled) < 0.40
 
 
 def test_tokens_that_need_no_check_are_not_held():
@@ -53,6 +57,26 @@ def test_tokens_that_need_no_check_are_not_held():
 def test_a_faults_slow_checks_do_not_set_the_delay():
     cadence = cadence_after([STRIDE_S] * 90 + [30.0] * 10, [0.1] * 90 + [30.0] * 10)
     assert release_at(cadence, 7.0, math.inf) < 8.0
+
+
+def test_the_delay_has_a_limit():
+    assert release_at(cadence_after([30.0], [30.0]), 7.0, math.inf) == 7.0 + Rules().longest_delay_s
+
+
+@pytest.mark.parametrize("drafter", [None, Oracle(0.7)])
+def test_a_freeze_of_every_device_does_not_hold_back_a_later_first_token(drafter):
+    def first_token_s():
+        began, reply = fleet.now, fleet.start(Reply(max_tokens=40, seed=fleet.rng.randrange(1000)))
+        return fleet.finish(reply).heard_at[0] - began
+
+    fleet = Fleet(drafter=drafter)
+    calm_s = max(first_token_s() for _ in range(3))
+    frozen = [fleet.start(Reply([5], 1, seed)) for seed in range(200)]
+    fleet.turn()
+    fleet.pass_time(12)
+    fleet.run_until(lambda: all(reply.done for reply in frozen))
+    fleet.run(1)
+    assert first_token_s() < calm_s + 0.5
 
 
 def split_rig():

@@ -109,6 +109,7 @@ class Chat:
 
 class Pass:
     __slots__ = (
+        "answered_at",
         "chat",
         "end",
         "failed",
@@ -136,6 +137,7 @@ class Pass:
         self.weight = 2 + (end - start) * (1 + start / chat.version.shape.hidden)
         self.layer = 0  # Its next. The head counts as the layer after the last.
         self.mixed: bytes | None = None  # The experts' output for the layer before, once it has come.
+        self.answered_at = 0.0  # When that came.
         self.jobs: set[int] = set()  # Those that are unanswered or unchecked.
         self.finished_at: float | None = None
         self.failed = False  # Its grammar did. That counts only once the logits are checked.

@@ -39,6 +39,7 @@ class Rules:
 
     # Releasing tokens.
     paced: bool = True
+    longest_delay_s: float = 1.0  # From a token's sampling, whatever the fleet has done lately.
     checked_quantile: float = 0.995
     buffer_deviations: float = 5.0
     stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills.

@@ -71,6 +71,7 @@ class CellHealth(msgspec.Struct, array_like=True):
     rows_per_s: float = 0.0  # What the holders could carry, for all engines together.
     backlog_s: float = 0.0  # The rows and proofs that wait here, at that rate.
     fullness: float = 0.0  # The share of it that has been in use lately.
+    busy: float = 0.0  # The dispatcher's own share of a core.
 
 
 class Health(Message):

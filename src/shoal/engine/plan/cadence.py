@@ -20,7 +20,8 @@ from shoal.engine.rules import Rules
 
 MOST_SAMPLES = 1024
 LEAST_SAMPLES = 32
-REMEMBERED_STRIDES = 64
+REMEMBERED_STRIDES = 256
+PAUSE_STRIDES = 4  # A freeze holds up every chat at once, so no median hides it. It counts as only so many.
 RISE = 0.05  # Each review. The buffer hides short slow spells, so gaps follow only longer ones.
 
 
@@ -64,7 +65,9 @@ class Cadence:
         self._bursts = 0
         self._long_stride_s = 0.0
 
-    def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> None:
+    def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> float:
+        """Returns how long it counts as."""
+        stride_s = min(stride_s, PAUSE_STRIDES * self.stride_s or stride_s)
         self.strides.add(stride_s, now)
         chat.last_gap_s = stride_s / burst
         burst = min(burst, self._rules.most_drafts + 1)
@@ -72,6 +75,7 @@ class Cadence:
         chat.mean_burst += max(weight, 1 / (self._bursts + 1)) * (burst - chat.mean_burst)
         self._bursts += 1
         self.mean_burst += max(weight / 8, 1 / self._bursts) * (burst - self.mean_burst)
+        return stride_s
 
     def review(self, now: float) -> None:
         rules = self._rules
@@ -84,7 +88,9 @@ class Cadence:
         lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.stride_s)
         deviation_s = float(strides_s.std())
         # Tokens that need not wait for a check are not held for the buffer's sake.
-        self.delay_s = lag_s + rules.buffer_deviations * deviation_s if lag_s else 0.0
+        self.delay_s = (
+            min(lag_s + rules.buffer_deviations * deviation_s, rules.longest_delay_s) if lag_s else 0.0
+        )
         long_s, last_s = float(strides_s.mean()) + rules.stretch_deviations * deviation_s, self._long_stride_s
         self._long_stride_s = last_s + RISE * (long_s - last_s) if 0 < last_s < long_s else long_s
 
@@ -94,12 +100,14 @@ class Cadence:
         if not rules.paced:
             return -math.inf
         last_at = chat.released_at
-        usual_gap_s = min(self.stride_s / chat.mean_burst, chat.last_gap_s)
+        usual_gap_s = min(self.stride_s / chat.mean_burst, chat.last_gap_s, rules.longest_delay_s)
         soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / 2
         if is_complete:
             return soonest
         burstiness = min(chat.mean_burst - 1, 1)
-        delay_s = self.delay_s + burstiness * rules.burst_buffer_strides * self.stride_s
+        delay_s = self.delay_s + burstiness * rules.burst_buffer_strides * min(
+            self.stride_s, rules.longest_delay_s
+        )
         longest_gap_s = self._long_stride_s * (1 + burstiness * rules.burst_stretch) / chat.mean_burst
         sampled_at = tape.sampled_at[tape.released - tape.prompt_tokens]
         return max(soonest, min(sampled_at + delay_s, last_at + longest_gap_s))

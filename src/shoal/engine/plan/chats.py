@@ -122,7 +122,7 @@ class Chats:
         self.pages.expire(now - self._rules.idle_kept_s)
         self._cadence.review(now)
         stride_s = self._cadence.stride_s
-        fullness = 1.0 if self.door.is_holding else max(gauge.fullness, busy.share)
+        fullness = 1.0 if self.door.is_holding else max(gauge.fullness, gauge.busy, busy.share)
         self._drafting.review(fullness, elapsed_s / (elapsed_s + FULLNESS_STRIDES * stride_s or 1))
         ready = self.scheduler.ready
         trunk_share = ready.trunk_share(gauge.row_s)
@@ -146,6 +146,9 @@ class Chats:
             "work_tokens_total": self.scheduler.work_tokens,
             "recomputed_tokens_total": self.door.recomputed_tokens,
             "rollbacks_total": self.scheduler.rollbacks,
+            "layer_jobs_total": self.scheduler.jobs.reply_jobs,
+            "layer_away_seconds_total": self.scheduler.jobs.away_s,
+            "layer_inside_seconds_total": self.scheduler.jobs.inside_s,
             "drafts_total": self._drafting.drafts,
             "drafts_kept_total": self._drafting.kept_drafts,
             "draft_bar": min(self._drafting.bar, 1.0),

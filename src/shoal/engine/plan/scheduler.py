@@ -198,9 +198,9 @@ class Scheduler:
     def _end_stride(self, chat: Chat, now: float) -> None:
         """The newest real token and its drafts have yielded all that they will."""
         began_at, sampled = chat.stride_start
-        self._cadence.add_stride(chat, now - began_at, chat.tape.sampled - sampled, now)
+        stride_s = self._cadence.add_stride(chat, now - began_at, chat.tape.sampled - sampled, now)
         if usual_s := self._cadence.stride_s:
-            self._drafting.add_stride(chat, (now - began_at) / usual_s)
+            self._drafting.add_stride(chat, stride_s / usual_s)
 
     def _let_follow(self, following: Pass, layer: int) -> None:
         """The pass before it has left this layer."""

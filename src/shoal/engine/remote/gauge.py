@@ -13,6 +13,7 @@ class FleetUnits(NamedTuple):
     tokens_per_s: float = 0.0  # What the weakest layer can compute, for all engines together.
     backlog_s: float = 0.0  # The work that waits at the layer that is furthest behind.
     fullness: float = 0.0  # The share of the devices' time that is booked.
+    busy: float = 0.0  # The share of a core that a dispatcher uses.
 
     @classmethod
     def read(cls, layers: list[list[CellHealth]]) -> Self:
@@ -28,4 +29,5 @@ class FleetUnits(NamedTuple):
             tokens_per_s=min(sum(cell.rows_per_s for cell in layer) for layer in covered),
             backlog_s=max(cell.backlog_s for cell in cells),
             fullness=fmean(cell.fullness for cell in cells),
+            busy=fmean(cell.busy for cell in cells),
         )

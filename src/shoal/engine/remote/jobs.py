@@ -43,6 +43,8 @@ class Jobs:
     def __init__(self, routes: Routes, outcomes: Outcomes) -> None:
         self.layer_s: dict[int, float] = defaultdict(float)  # What a reply's rows have lately taken.
         self.quickest_s = math.inf  # Of those, at any layer.
+        # Of replies' jobs: how many were answered, their time until then, and from then to the next job.
+        self.reply_jobs, self.away_s, self.inside_s = 0, 0.0, 0.0
         self._routes, self._outcomes = routes, outcomes
         self._jobs: dict[int, SentJob] = {}
         self._stuck: set[int] = set()
@@ -52,7 +54,9 @@ class Jobs:
         self._issued = job_id = self._issued + 1
         job = self._jobs[job_id] = SentJob(job_id, pass_, layer, rows, count, now)
         pass_.jobs.add(job_id)
-        self._route(job, now)
+        if layer and pass_.is_reply:
+            self.inside_s += now - pass_.answered_at
+        self._route(job)
 
     def cancel(self, pass_: Pass) -> None:
         for job_id in list(pass_.jobs):
@@ -74,7 +78,9 @@ class Jobs:
                 self._judge(job, peer, answer.totals == job.unchecked, now)
             return
         if job.pass_.is_reply:
-            took_s = now - job.sent_at
+            took_s, job.pass_.answered_at = now - job.sent_at, now
+            self.reply_jobs += 1
+            self.away_s += took_s
             self.layer_s[job.layer] += LAYER_TIME_WEIGHT * (took_s - self.layer_s[job.layer])
             self.quickest_s = min(took_s, self.quickest_s * QUICKEST_FADES)
         if answer.checked:
@@ -133,24 +139,22 @@ class Jobs:
                 if route[0] not in job.peers:
                     self._send(job, route, False)
 
-    def _route(self, job: SentJob, sent_at: float = 0.0) -> None:
+    def _route(self, job: SentJob) -> None:
         route = self._routes.best(job.layer)
         if route and route[0] not in job.peers:
-            self._send(job, route, job.unchecked is None, sent_at)
+            self._send(job, route, job.unchecked is None)
             if not route[0].is_quiet:
                 return
         self._stuck.add(job.id)
 
-    def _send(self, job: SentJob, route: Route, may_run_ahead: bool, sent_at: float = 0.0) -> None:
+    def _send(self, job: SentJob, route: Route, may_run_ahead: bool) -> None:
         peer, job.cell = route
         job.peers.append(peer)
         pass_, chat = job.pass_, job.pass_.chat
         priority = Priority.REPLY if pass_.is_reply and job.unchecked is None else Priority.PROMPT
         # The reader of a reply that is under way waits for it now, however much must be read again.
         prompt_tokens = 0 if pass_.is_reply or chat.tape.picks else chat.new_tokens
-        peer.send(
-            Rows(job.id, chat.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens, sent_at)
-        )
+        peer.send(Rows(job.id, chat.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens))
 
     def _leave(self, job: SentJob, peer: Peer) -> None:
         job.peers.remove(peer)
