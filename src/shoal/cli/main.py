@@ -24,6 +24,7 @@ COMMANDS = {
     "store": "Repair, back up or restore the store.",
     "bench": "Play a scenario against a real cluster.",
     "family": "Print a scenario that is drawn from a seed.",
+    "dilate": "Print a scenario in a slower world, to see what CPU costs it.",
     "simulate": "Play a scenario's fleet against the market, in virtual time.",
 }
 
