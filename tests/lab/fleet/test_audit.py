@@ -29,10 +29,14 @@ class History:
         self.tap.on_control(Welcome(2, 10), 0)
         self.tap.on_control(Leases([(1, HASH), (2, HASH)]), 0)
 
-    def answer(self, call_id: int, now: float = 0, wants: int = BOTH, flags: int = 0) -> None:
+    def answer(
+        self, call_id: int, now: float = 0, wants: int = BOTH, flags: int = 0, lag_s: float = 0
+    ) -> None:
+        """A call that came at time 0."""
         ticket, work = bytes([call_id]) * frames.TICKET_BYTES, HEADER.pack(1, PIECES, 0, wants)
-        call = self.tap.on_call(frames.pack_call(call_id, flags, ticket, frames.pack_lease_ids([1, 2]), work))
-        self.tap.answered[call_id] = call
+        frame = frames.pack_call(call_id, flags, ticket, frames.pack_lease_ids([1, 2]), work)
+        call = self.tap.answered[call_id] = self.tap.on_call(frame, 0)
+        call.due = now - lag_s
         self.tap.on_result_sent(call, now)
 
 
@@ -67,8 +71,16 @@ def test_a_split_proof_and_a_hedge_s_loser_are_not_used_pieces() -> None:
     history.answer(2, wants=PROOFS)
     history.answer(3, flags=frames.HEDGE)
     history.tap.on_control(Fates(used=[1, 2, 1], late=[3]), 1)
-    assert history.tally.second == Second(3, 3 * PIECES, PIECES, PIECES, {"phones": 3 * PIECES})
+    assert history.tally.second == Second(3, 3 * PIECES, PIECES, PIECES, {"phones": 3 * PIECES}, sum_calls=2)
     assert history.book.account == Earnings(sent=3 * PIECES, acknowledged=3 * PIECES)
+
+
+def test_calls_for_sums_are_timed_up_to_a_second_each() -> None:
+    history = History()
+    history.answer(1, 0.25, SUMS, lag_s=0.125)
+    history.answer(2, 5, BOTH)
+    history.answer(3, 0.5, PROOFS, lag_s=0.25)
+    assert report(None, None, {"seconds": [history.tally.second] * 10})["sum_calls"] == (20, 12.5, 1.25)
 
 
 def test_a_right_result_that_was_refused_is_still_owed() -> None:

@@ -1,4 +1,4 @@
-"""What only the engines can see: the gaps before the release buffer, and what became of drafts."""
+"""What only the coordinators can see: the gaps before the release buffer, drafts, and a layer's time."""
 
 import asyncio
 import contextlib
@@ -10,7 +10,8 @@ from statistics import fmean, median
 import aiohttp
 from prometheus_client.parser import text_string_to_metric_families
 
-from shoal.lab.bench.journal import Gauge, Journal
+from shoal.lab.bench.journal import Counters, Gauge, Journal
+from shoal.lab.bench.layer_time import COUNTERS
 from shoal.lab.bench.observer import PATIENCE_S, POLL_S
 from shoal.lab.clock import Clock
 from shoal.lab.load.timing import WINDOW_S
@@ -19,7 +20,7 @@ MEDIAN, P99 = "shoal_unpaced_gap_p50_seconds", "shoal_unpaced_gap_p99_seconds"
 DRAFTS, KEPT = "shoal_drafts_total", "shoal_drafts_kept_total"
 
 
-async def watch_engines(urls: Sequence[str], clock: Clock, journal: Journal) -> None:
+async def watch_metrics(urls: Sequence[str], clock: Clock, journal: Journal) -> None:
     """Reads one coordinator's metrics at a time."""
     for url in itertools.cycle(urls):
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
@@ -27,13 +28,19 @@ async def watch_engines(urls: Sequence[str], clock: Clock, journal: Journal) -> 
             async with aiohttp.request(
                 "GET", f"{url}/metrics", timeout=timeout, raise_for_status=True
             ) as reply:
-                families = text_string_to_metric_families(await reply.text())
-            for sample in (sample for family in families for sample in family.samples):
-                if sample.name in (MEDIAN, P99, DRAFTS, KEPT) and sample.value:
-                    journal.add(
-                        Gauge(round(clock.now_s(), 3), sample.labels["process"], sample.name, sample.value)
-                    )
+                note_metrics(await reply.text(), round(clock.now_s(), 3), journal)
         await asyncio.sleep(2 * POLL_S)
+
+
+def note_metrics(text: str, at_s: float, journal: Journal) -> None:
+    by_process: defaultdict[str, dict[str, float]] = defaultdict(dict)
+    for sample in (sample for family in text_string_to_metric_families(text) for sample in family.samples):
+        if sample.name in (MEDIAN, P99, DRAFTS, KEPT) and sample.value:
+            journal.add(Gauge(at_s, sample.labels["process"], sample.name, sample.value))
+        elif (name := sample.name.removeprefix("shoal_")) in COUNTERS:
+            by_process[sample.labels["process"]][name] = sample.value
+    for process, totals in by_process.items():
+        journal.add(Counters(at_s, process, totals))
 
 
 def gauge_fields(gauges: Sequence[Gauge], duration_s: float) -> dict[str, float | None]:

@@ -62,6 +62,14 @@ class Gauge(Entry):
     value: float
 
 
+class Counters(Entry):
+    """One reading of the counters from which a layer's time is split."""
+
+    at_s: float
+    process: str
+    totals: dict[str, float]
+
+
 class Unreachable(Entry):
     """A front answered no probe between these times."""
 
@@ -70,7 +78,7 @@ class Unreachable(Entry):
     until_s: float
 
 
-AnyEntry = Usage | Struck | Healed | Restarted | Sighting | Gauge | Unreachable
+AnyEntry = Usage | Struck | Healed | Restarted | Sighting | Gauge | Counters | Unreachable
 _decode = msgspec.json.Decoder(AnyEntry).decode
 
 E = TypeVar("E")

@@ -10,7 +10,7 @@ from shoal.cluster.settings import Settings
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
-from shoal.lab.bench.gauges import watch_engines
+from shoal.lab.bench.gauges import watch_metrics
 from shoal.lab.bench.hosts import Hosts, Part
 from shoal.lab.bench.journal import Journal, Restarted, Struck, Usage, only, read_journals
 from shoal.lab.bench.models import make_versions
@@ -133,7 +133,7 @@ async def _run_clients(run: Run, clock: Clock, part: Part, options: BenchOptions
         chores += [
             _publish_all(run, clock),
             watch_status(run.urls, clock, journal),
-            watch_engines(run.urls, clock, journal),
+            watch_metrics(run.urls, clock, journal),
         ]
     with open_pool(processes) as pool:
         clients = Clients(run, pool, processes, part.number, part.of)

@@ -12,7 +12,8 @@ from shoal.errors import BadInput
 from shoal.lab import recovery
 from shoal.lab.bench.faults import Fault, excuses, seen_faults
 from shoal.lab.bench.gauges import gauge_fields
-from shoal.lab.bench.journal import Gauge, Sighting, Usage, only, read_journals
+from shoal.lab.bench.journal import Counters, Gauge, Sighting, Usage, only, read_journals
+from shoal.lab.bench.layer_time import layer_fields
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, load_records
 from shoal.lab.bench.usage import usage_fields
 from shoal.lab.bound import bound_tokens_per_s
@@ -47,6 +48,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
     fleet = _fleet_fields(scenario, folders, serving_spans(only(Sighting, entries), clients[0].slices))
     usage = usage_fields(scenario, only(Usage, entries), fleet["pieces_used"])
     series = fleet.pop("series") | usage.pop("series")
+    layer = layer_fields(only(Counters, entries), fleet.pop("sum_calls"), duration_s)
     timed_faults = [fault for fault in faults if fault.do != "copy_disk"]
     before = [each.settled for each in only(Sighting, entries) if each.at_s < -scenario.ramp_s]
     requests = timing.request_fields(timings, duration_s)
@@ -58,6 +60,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
         "tokens_checked": findings.tokens_checked,
         **timing.gap_fields(gaps, duration_s),
         **gauge_fields(only(Gauge, entries), duration_s),
+        **layer,
         "emulated_acceptance": scenario.drafts and scenario.drafts.acceptance,
         **requests,
         "bound_tokens_per_s": bound,

@@ -12,7 +12,7 @@ from shoal.cluster.settings import Settings
 from shoal.cores import core_numbers, usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
-from shoal.lab.bench.gauges import watch_engines
+from shoal.lab.bench.gauges import watch_metrics
 from shoal.lab.bench.journal import Journal
 from shoal.lab.bench.models import make_versions
 from shoal.lab.bench.observer import Json, watch_status
@@ -114,7 +114,7 @@ async def _play(run: Run, clock: Clock, stage: Stage, fleet: Fleet, clients: Cli
     chores = (
         Meter(run.plan).run(clock, journal),
         watch_status(run.urls, clock, journal),
-        watch_engines(run.urls, clock, journal),
+        watch_metrics(run.urls, clock, journal),
         parts.play_publishing(run, clock),
     )
     async with meanwhile(*chores), asyncio.TaskGroup() as tasks:

@@ -68,6 +68,10 @@ class Meter:
         return "bench"
 
 
+def _role(label: str) -> str:
+    return label.rpartition("/")[2].partition("-")[0]
+
+
 def usage_fields(scenario: Scenario, samples: Sequence[Usage], pieces_used: int) -> dict[str, Any]:
     """Where a coordinator's samples are missing, it is taken to have worked as hard as the others."""
     duration_s, seconds = scenario.duration_s, math.ceil(scenario.duration_s)
@@ -87,13 +91,20 @@ def usage_fields(scenario: Scenario, samples: Sequence[Usage], pieces_used: int)
             cores[second] += timed_s if "/" in label else 0
     by_role: defaultdict[str, list[float]] = defaultdict(list)
     for label, spent_s in sorted(by_process.items()):
-        by_role[label.rpartition("/")[2].partition("-")[0]].append(spent_s)
+        by_role[_role(label)].append(spent_s)
     sampled_share = min(1.0, sampled_s / duration_s / scenario.coordinators)
+    rows = pieces_used / scenario.model.top_k
+    shares = {_role(label): sampled_share for label in by_process if "/" in label}
     total_mb = [round(sum(each.values()) / 1e6) for each in memory_bytes]
     steps = range(0, seconds, MEMORY_STEP_S)
     return {
         "pieces_per_core_s": pieces_used * sampled_share / sum(cores) if any(cores) else None,
         "cpu_s": {role: round(sum(spent_s), 2) for role, spent_s in by_role.items()},
+        "cpu_us_per_row": {
+            role: round(1e6 * sum(spent_s) / rows / shares.get(role, 1.0), 1)
+            for role, spent_s in by_role.items()
+            if rows
+        },
         "busiest_process_cores": {role: round(max(each) / duration_s, 2) for role, each in by_role.items()},
         "coordinator_sampled_share": sampled_share,
         "coordinator_peak_mb": max(total_mb),

@@ -40,7 +40,6 @@ def corrupt(data: bytes, rng: random.Random) -> bytes:
 
 class EmulatedDevice:
     call: TappedCall | None = None  # The one that the worker is reading. It answers before it returns.
-    answer_due: float
 
     def __init__(self, profile: Profile, world: World) -> None:
         self.profile, self._world = profile, world
@@ -104,7 +103,7 @@ class EmulatedDevice:
             sums, proofs = self._cheat(call, slices, work, sums, proofs)
         call.result_bytes = charges.result_bytes(call.rows, call.pieces, call.wants, sums, proofs)
         expert_times = charges.expert_times(work, call.rows, call.pieces)
-        self.answer_due = self.timeline.answer(expert_times, call.result_bytes)
+        call.due = self.timeline.answer(expert_times, call.result_bytes)
         done(sums, proofs)
 
     def go_away(self, *, losing_connections: bool) -> None:

@@ -8,6 +8,7 @@ import msgspec
 
 RECORD_SUFFIX = ".fleet"
 LATENESS_BIN_S = 1e-4
+LONGEST_CALL_S = 1.0  # In `sum_call_s`, as in the dispatchers' counter that it is held against.
 
 Span = tuple[float, float]
 
@@ -22,6 +23,10 @@ class Second(msgspec.Struct):
     pieces_done: dict[str, int] = {}  # By device group.
     intake_bytes: dict[str, float] = {}  # At full size, by the dispatcher's URL.
     devices_online: int = 0
+    # Calls that wanted sums, in the second in which they were answered.
+    sum_calls: int = 0
+    sum_call_s: float = 0.0  # From reading each to writing its result.
+    sum_lag_s: float = 0.0  # From when each result was due until then.
 
 
 class Earnings(msgspec.Struct, array_like=True):

@@ -45,7 +45,7 @@ class EmulatedConnection:
             return
         now, call = monotonic(), None
         if frame[0] == frames.CALL:
-            call = self.tap.on_call(frame)
+            call = self.tap.on_call(frame, now)
         else:
             leased = self.tap.leases.hashes
             self.tap.on_control(messages.decode_to_device(frame), now)
@@ -69,7 +69,7 @@ class EmulatedConnection:
             assert call
             call.result = frame
             self.tap.answered[call.id] = call
-            self._timers.at(self._device.answer_due, self._emit_result, call)
+            self._timers.at(call.due, self._emit_result, call)
         elif frame[0] == frames.CLAIM:
             claim = frames.unpack_claim(frame)
             if (call := self._device.book.claimable.get(claim.ticket)) and call.corrupt:
@@ -100,6 +100,7 @@ class EmulatedConnection:
         unsent, unread, self._unsent, self._unread = self._unsent, self._unread, [], []
         for waiting in unsent:
             if isinstance(waiting, TappedCall):
+                waiting.due = now  # The wait was the device's, and no lag of the emulator.
                 self._emit_result(waiting, now)
             else:
                 self._emit(waiting, now)

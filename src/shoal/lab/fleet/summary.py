@@ -19,6 +19,14 @@ class Serving(NamedTuple):
     slices: frozenset[str]
 
 
+class EmulatedCalls(NamedTuple):
+    """Totals for the calls that wanted sums."""
+
+    calls: int
+    call_s: float
+    lag_s: float
+
+
 def summarize(
     scenario: Scenario,
     records: list[ShardRecord],
@@ -30,8 +38,8 @@ def summarize(
     names the coordinator of each dispatcher's `device_url`.
 
     Besides the report's fields, the result has `corrupt_results_used` (a broken promise if above 0),
-    `pieces_used` and `calls` (in the timed part), `unsettled_devices`, and `series`: lists with
-    a value for each second.
+    `pieces_used` and `calls` (in the timed part), `unsettled_devices`, `sum_calls` (an `EmulatedCalls`)
+    and `series`: lists with a value for each second.
     """
     recorded = sum(len(record.accounts) for record in records)
     if recorded != scenario.device_count:
@@ -90,6 +98,11 @@ def _work(seconds: list[Second]) -> dict[str, Any]:
     return {
         "calls": sum(second.calls for second in seconds),
         "pieces_used": sum(second.pieces_used for second in seconds),
+        "sum_calls": EmulatedCalls(
+            sum(second.sum_calls for second in seconds),
+            sum(second.sum_call_s for second in seconds),
+            sum(second.sum_lag_s for second in seconds),
+        ),
         "hedge_share": sum(second.pieces_hedged for second in seconds) / max(1, asked),
         "work_share": {group: pieces / max(1, done.total()) for group, pieces in done.items()},
     }

@@ -7,7 +7,7 @@ import math
 
 import msgspec
 
-from shoal.lab.fleet.records import Earnings, Second
+from shoal.lab.fleet.records import LONGEST_CALL_S, Earnings, Second
 from shoal.lab.fleet.tally import Tally
 from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire import frames, messages
@@ -24,6 +24,8 @@ class TappedCall(msgspec.Struct, gc=False):
     pieces: int
     wants: int
     second: Second
+    read_at: float
+    due: float = 0.0  # When its result should leave.
     result: bytes = b""  # The frame, until it is sent.
     result_bytes: float = 0.0  # At full size.
     corrupt: bool = False
@@ -99,7 +101,7 @@ class Tap:
         self._book, self._tally = book, tally
         self._claims: dict[int, bytes] = {}
 
-    def on_call(self, frame: bytes) -> TappedCall:
+    def on_call(self, frame: bytes, now: float) -> TappedCall:
         call_id, flags, ticket, lease_ids, work = frames.unpack_call(frame)
         rows, pieces, _, wants = HEADER.unpack_from(work)
         second = self._tally.second
@@ -107,7 +109,7 @@ class Tap:
         second.pieces_asked += pieces
         if flags & frames.HEDGE:
             second.pieces_hedged += pieces
-        return TappedCall(call_id, ticket, lease_ids, rows, pieces, wants, second)
+        return TappedCall(call_id, ticket, lease_ids, rows, pieces, wants, second, now)
 
     def on_control(self, message: messages.ToDevice, now: float) -> None:
         match message:
@@ -127,6 +129,11 @@ class Tap:
     def on_result_sent(self, call: TappedCall, now: float) -> None:
         call.stale = not self.leases.covers(call.lease_ids, now)
         self._book.note_sent(call)
+        if call.wants & SUMS:
+            second, call_s = self._tally.second, now - call.read_at
+            second.sum_calls += 1
+            second.sum_call_s += call_s if call_s < LONGEST_CALL_S else LONGEST_CALL_S
+            second.sum_lag_s += now - call.due
 
     def on_claim_sent(self, claim: frames.Claim) -> None:
         if call := self._book.claimable.get(claim.ticket):

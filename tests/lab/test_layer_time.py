@@ -1,0 +1,73 @@
+import pytest
+
+from shoal.lab.bench.gauges import note_metrics
+from shoal.lab.bench.journal import Counters, Journal, read_journals
+from shoal.lab.bench.layer_time import COUNTERS, FIELDS, layer_fields
+from shoal.lab.fields import BENCH_FIELDS
+from shoal.lab.fleet.summary import EmulatedCalls
+
+# A layer is 1 ms in the engine, 2 to the dispatcher and back, 0.5 queued there, 3 to the devices and back,
+# 0.25 of lag and 13 at the devices. Prompts make the mean call 40 ms at its device.
+ENGINE = {"layer_jobs_total": 100, "layer_away_seconds_total": 1.875, "layer_inside_seconds_total": 0.1}
+DISPATCHER = {
+    "reply_jobs_total": 200,
+    "reply_seconds_total": 3.35,
+    "reply_queued_seconds_total": 0.1,
+    "sum_calls_total": 400,
+    "sum_call_seconds_total": 17.3,
+}
+EMULATED = EmulatedCalls(4000, 161.0, 1.0)
+SPLIT = dict(zip(FIELDS, (19.75, 13, 1.5, 5, 0.25), strict=True))
+
+
+def readings(process, a_second, seconds=range(-3, 14), started_s=-5):
+    return [
+        Counters(at_s, process, {name: value * (at_s - started_s) for name, value in a_second.items()})
+        for at_s in seconds
+    ]
+
+
+def split(*processes):
+    fields = layer_fields([reading for process in processes for reading in process], EMULATED, 10)
+    return {field: fields[field] for field in FIELDS}
+
+
+def test_the_parts_are_found_again():
+    engines = readings("c0/engine-0", ENGINE), readings("c1/engine-0", ENGINE)
+    assert split(*engines, readings("c0/dispatcher-0", DISPATCHER)) == pytest.approx(SPLIT)
+    assert set(FIELDS) <= set(BENCH_FIELDS)
+
+
+def test_only_the_timed_part_counts():
+    engine = readings("c0/engine-0", ENGINE)
+    for reading in engine:
+        reading.totals["layer_inside_seconds_total"] += min(reading.at_s + 3, 3) + max(reading.at_s - 10, 0)
+    assert split(engine, readings("c0/dispatcher-0", DISPATCHER)) == pytest.approx(SPLIT)
+
+
+def test_a_restarted_process_takes_nothing_back():
+    slow = ENGINE | {"layer_inside_seconds_total": 0.4}
+    lives = readings("c0/engine-0", slow, range(4)), readings("c0/engine-0", ENGINE, range(7, 11), 6)
+    fields = split(*lives, readings("c0/dispatcher-0", DISPATCHER))
+    assert fields["layer_coordinators_ms"] == pytest.approx((4 + 1) / 2 + 0.5)
+
+
+@pytest.mark.parametrize("missing", sorted(COUNTERS))
+def test_without_a_counter_there_is_no_split(missing):
+    present = {name: value for name, value in (ENGINE | DISPATCHER).items() if name != missing}
+    assert split(readings("c0/engine-0", present)) == dict.fromkeys(FIELDS)
+
+
+def test_without_replies_there_is_no_split():
+    idle = readings("c0/engine-0", dict.fromkeys(ENGINE, 0))
+    assert split(idle, readings("c0/dispatcher-0", DISPATCHER)) == dict.fromkeys(FIELDS)
+
+
+def test_a_counter_at_zero_is_not_missing(tmp_path):
+    text = (
+        "# TYPE shoal_reply_queued_seconds_total counter\n"
+        'shoal_reply_queued_seconds_total{process="c0/dispatcher-0"} 0.0\n'
+        "shoal_cluster_devices 3.0\n"
+    )
+    note_metrics(text, 2, Journal(tmp_path))
+    assert read_journals([tmp_path]) == [Counters(2, "c0/dispatcher-0", {"reply_queued_seconds_total": 0})]
