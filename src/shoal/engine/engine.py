@@ -31,6 +31,7 @@ from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Stuck
 
 TICK_S = 0.1
 TICKS_A_REVIEW = 2
+PARKED_S = 0.002  # Between looks at the passes that wait for their grammar.
 MOST_ROOM = 1 << 20
 
 Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds
@@ -53,6 +54,7 @@ class Engine:
         self._watchers: set[Link] = set()
         self._gauge = FleetUnits()
         self._ticks = 0
+        self._look_at = 0.0
         self._reviewed_at: float | None = None
         self._busy = Busy()
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
@@ -131,7 +133,11 @@ class Engine:
         """Sends the tokens whose time has come. Returns when there will be more to do unasked."""
         outlet = self._chats.outlet
         outlet.release_due(now)
-        return min(outlet.due_at, self._scheduler.ready.company.go_by)
+        ready = self._scheduler.ready
+        if ready.parked and now >= self._look_at:
+            ready.look_at_parked()
+            self._look_at = now + PARKED_S
+        return min(outlet.due_at, ready.company.go_by, self._look_at if ready.parked else math.inf)
 
     def tick(self, now: float) -> None:
         """Every TICK_S."""

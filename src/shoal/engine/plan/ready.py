@@ -50,6 +50,7 @@ class Ready:
         self.company = Company(rules)
         self.replies: list[Pass] = []
         self.prompts: list[tuple[PromptOrder, int, int, Pass]] = []  # A heap.
+        self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
         self._serial = itertools.count()
         self._costs = {True: Cost(), False: Cost()}
 
@@ -63,12 +64,20 @@ class Ready:
 
     def add(self, pass_: Pass) -> None:
         chat = pass_.chat
-        if not pass_.is_reply:
+        if chat.samples_slowly and pass_.layer == chat.version.shape.layers and not _can_sample(pass_):
+            self.parked.append(pass_)
+        elif not pass_.is_reply:
             heapq.heappush(self.prompts, (chat.turn, pass_.start, next(self._serial), pass_))
         elif chat.samples_slowly and pass_.layer == chat.version.shape.layers:
             heapq.heappush(self.prompts, (PromptOrder(), 0, next(self._serial), pass_))
         else:
             self.replies.append(pass_)
+
+    def look_at_parked(self) -> None:
+        parked, self.parked = self.parked, []
+        for pass_ in parked:
+            if pass_.live:
+                self.add(pass_)
 
     def plan_replies(self, now: float) -> Batch | None:
         """All that are ready, of one version."""
@@ -119,6 +128,11 @@ class Ready:
                 weight += math.inf if chat.samples_slowly else (2 + pass_.scored) * version.head_weight
         expected_s = weight * self._costs[is_urgent].unit_s if weight < math.inf else weight
         return Batch(is_urgent, advancing, sampling, work, weight, expected_s)
+
+
+def _can_sample(pass_: Pass) -> bool:
+    tape = pass_.chat.tape
+    return pass_.chat.sampler.is_ready(tape.tokens, tape.sampled, pass_.scored)
 
 
 def _sampling(pass_: Pass) -> Sampling:

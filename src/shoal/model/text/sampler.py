@@ -58,6 +58,10 @@ class Sampler:
         count = self._options.logprobs
         return Pick(token, digest, b"" if count is None else score(logits, token, count).pack())
 
+    def is_ready(self, tokens: Sequence[int], position: int, count: int) -> bool:
+        """Whether so many picks, from `position` on, would not have to wait. Asking sets the work going."""
+        return True
+
     def ends(self, token: int, position: int) -> bool:
         return position >= self._reply_start and token in self._end_tokens
 
