@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
 
+from shoal.durable import sync
 from shoal.errors import BadInput
 from shoal.model.format import Manifest, Model, read_verified
 
@@ -70,9 +71,9 @@ class Library:
         """Durably: they outlive their slice, for late claims, and cannot be made again then."""
         draft = self.keys_dir / f"{slice_hash}.draft"
         draft.write_bytes(self._seal(slice_hash, keys) + keys)
-        _sync(draft)
+        sync(draft)
         draft.replace(self.keys_dir / slice_hash)
-        _sync(self.keys_dir)
+        sync(self.keys_dir)
 
     def unseal(self, slice_hash: str, stored: bytes) -> bytes | None:
         """The keys in a file of them, unless it is damaged, another slice's, or made with another secret."""
@@ -106,14 +107,6 @@ class Library:
 
     def _seal(self, slice_hash: str, keys: bytes) -> bytes:
         return hmac.digest(self._check_secret, slice_hash.encode() + hashlib.sha256(keys).digest(), "sha256")
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 @lru_cache(CACHED_MODELS)

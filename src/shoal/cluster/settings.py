@@ -146,7 +146,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     @property
     def bootstrap_file(self) -> Path:
-        """While it exists, this member may found a new store."""
+        """It stands for `--bootstrap` at the next start, which removes it."""
         return self.dir / "bootstrap"
 
     def public_url(self, scheme: Literal["http", "ws"], port: int) -> str:

@@ -2,6 +2,9 @@
 
 from shoal.cluster.secrets import derive
 from shoal.cluster.settings import GATE, MONGOD, Settings
+from shoal.durable import sync
+from shoal.errors import BadInput
+from shoal.store import founding
 from shoal.store.base import Store
 from shoal.store.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
@@ -19,6 +22,22 @@ def open_store(settings: Settings) -> Store:
     return MongoStore(settings.store_uri) if settings.store_uri else connect(member_settings(settings))
 
 
+def take_bootstrap(settings: Settings, flag: bool) -> None:
+    """At each start. The file counts as the flag, and for this start alone, whatever becomes of it."""
+    asked = flag or settings.bootstrap_file.exists()
+    settings.bootstrap_file.unlink(missing_ok=True)
+    sync(settings.dir)
+    if asked and settings.count("store"):
+        founding.allow(member_settings(settings))
+    embedded = settings.dir / EMBEDDED_NAME
+    is_lost = not embedded.exists() and any(settings.library_dir.glob("files/*"))
+    if is_lost and not (asked or settings.store_members or settings.store_uri):
+        raise BadInput(
+            f"{embedded} is gone, with the credit, keys and request ids in it. "
+            "Restore a backup, or make a new store with `shoal coordinator --bootstrap`"
+        )
+
+
 def member_settings(settings: Settings) -> MemberSettings:
     tls = None
     if settings.uses_tls and settings.ca_file and settings.cert_file:
@@ -33,7 +52,6 @@ def member_settings(settings: Settings) -> MemberSettings:
         },
         secret=derive(settings.secret_file, "store"),
         tls=tls,
-        bootstrap=settings.bootstrap_file.exists(),
         embedded=settings.dir / EMBEDDED_NAME,
         cache_gb=settings.store_cache_gb,
     )

@@ -21,7 +21,7 @@ from shoal.cluster.process.logs import start_logging
 from shoal.cluster.process.vigil import until_hung
 from shoal.cluster.process.watchdog import pulse_to_systemd
 from shoal.cluster.settings import Kind, Settings, load_settings
-from shoal.cluster.stores import open_store
+from shoal.cluster.stores import open_store, take_bootstrap
 from shoal.cores import check_pinnable
 from shoal.errors import BadInput
 from shoal.store.mongod import find_mongod
@@ -135,8 +135,7 @@ def supervise(config: Path, bootstrap: bool) -> None:
         start_logging(f"{settings.name}/supervisor", settings.log_level)
         _raise_file_limit()
         os.umask(0o077)  # The data includes the check keys and the answers.
-        if bootstrap and settings.count("store"):
-            settings.bootstrap_file.touch()
+        take_bootstrap(settings, bootstrap)
         # The disk may have changed while nothing ran, so the origin checks each version again.
         first_check_secret = secrets.read_secrets(settings.secret_file).unrotated().derive("check")
         library = Library(settings.library_dir, first_check_secret)

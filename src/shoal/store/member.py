@@ -14,7 +14,7 @@ from bson import Timestamp
 from pymongo.errors import OperationFailure, PyMongoError
 
 from shoal import renewal
-from shoal.store import backup, gate
+from shoal.store import backup, founding, gate
 from shoal.store.base import StoreAway
 from shoal.store.gate import Disk, GateReport, Phase, Reports, Step
 from shoal.store.gate_http import Gates, serve_gate
@@ -86,10 +86,9 @@ class Member:
         settings.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._settings, self._name = settings, settings.name
         self._mongod = Mongod(settings)
-        # A first start that is interrupted leaves several empty disks, which may then go on.
-        self._founding_mark = settings.dir / "founding"
-        self._report = GateReport(secrets.token_hex(8), founding=self._founding_mark.exists())
-        self._report.founding |= settings.bootstrap and not self._mongod.has_data
+        if settings.bootstrap:
+            founding.allow(settings)
+        self._report = GateReport(secrets.token_hex(8), founding=founding.is_allowed(settings))
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
         self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
@@ -159,6 +158,8 @@ class Member:
 
     async def _join(self) -> None:
         await self._set.probe()
+        if self._report.founding and await self._set.is_open():
+            self._end_founding()
         await self._set.set_own_vote(False)
         await self._start_behind_others()
         log.info("the others commit without this member, so it joins them without a vote")
@@ -184,8 +185,8 @@ class Member:
         assert plan and disk
         log.info("this member has the highest log, and starts the store with the voters %s", plan.voters)
         if disk.position is None:
-            self._founding_mark.touch()
             self._mongod.set_data_aside()
+            founding.allow(self._settings)
         await self._start_mongod()
         await self._once_started(lambda: self._own.impose(plan))
         self._report.phase, self._report.voters, self._outdated = Phase.RUNNING, plan.voters, False
@@ -278,7 +279,7 @@ class Member:
                 await self._set.open_to_clients()
 
     def _end_founding(self) -> None:
-        self._founding_mark.unlink(missing_ok=True)
+        founding.end(self._settings)
         self._report.founding = False
 
     async def _move_in(self, embedded: Path) -> None:

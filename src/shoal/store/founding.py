@@ -1,0 +1,28 @@
+"""An operator's leave to found a store. Without it, members that are all empty make none.
+
+It is a mark in the member's own folder, so an interrupted first start goes on, and a lost folder takes the
+leave with it. No store lets a client in until every member has durably removed its mark.
+"""
+
+from shoal.durable import sync
+from shoal.store.mongod import Mongod
+from shoal.store.settings import MemberSettings
+
+MARK = "founding"
+
+
+def allow(settings: MemberSettings) -> None:
+    """Does nothing to a member that has data."""
+    settings.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not Mongod(settings).has_data:
+        (settings.dir / MARK).touch()
+        sync(settings.dir)
+
+
+def is_allowed(settings: MemberSettings) -> bool:
+    return (settings.dir / MARK).exists()
+
+
+def end(settings: MemberSettings) -> None:
+    (settings.dir / MARK).unlink(missing_ok=True)
+    sync(settings.dir)
