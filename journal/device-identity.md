@@ -16,7 +16,7 @@ signature therefore names the relay too, and a dispatcher accepts only its own c
 | The first key to name an id holds it | Ids are public |
 | Show the secret once, to bind a random key | Each new cluster learns it, and can bind it first elsewhere |
 | Show it only where the id has credit | A hostile cluster can say that it has, and elsewhere the id would change |
-| **Prove the secret in zero knowledge, and bind a random key once** | Chosen |
+| **Prove the secret in zero knowledge, and bind a random key once** | Chosen at first; see the end |
 
 We knew of no maintained Python library that proves a SHA-256 preimage, so
 `wire/preimage.py` is ZKBoo on NumPy. In the paper each carry depends on the one before, which would take 32 steps for
@@ -36,3 +36,20 @@ Nothing tells the two apart, as both know the same thing. An operator can rebind
 who saved one keeps it: a deed that expired would lock devices out while the store is away. Anyone can also hold up the
 upgrades at one front, by asking for its five invitations a second. And a join page's coordinator serves the code that holds
 the key.
+
+## The proof is gone
+
+`wire/preimage.py` was 273 lines of our own cryptography that nobody had reviewed, on a route without a key. It also made that
+route dear: 400 unfinished uploads held 300 to 860 MB, and each made-up secret left a record for good.
+
+What the proof bought was that a worker could move by itself at any cluster. The table's objection to showing the secret is only to
+showing it to *each* cluster. So now the volunteer names one, with `shoal identity move`, and the body is 64 bytes. The price is a
+step, and that the named cluster learns a secret which, if the device served there, it had already.
+
+For made-up ids we weighed three ways, and measured none:
+
+| option | why not |
+| --- | --- |
+| Move only ids that have credit | An old identity would have another id at each new cluster, and `shoal identity show` no single answer |
+| Seal a deed, and store nothing until the id earns | Two keys could hold deeds to one id |
+| **Store it, at 64 at once and one a minute, and release it after a week without credit** | Chosen. Ids with credit never wait behind these |

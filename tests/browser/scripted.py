@@ -78,8 +78,14 @@ class Script:
         self.mishaps = []  # Each alters the body of one response.
         self._peers, self._orders = asyncio.Queue(), itertools.count()
 
+    async def next_peer(self):
+        return await asyncio.wait_for(self._peers.get(), PATIENCE_S)
+
+    def forget_peers(self):
+        self._peers = asyncio.Queue()
+
     async def welcome(self):
-        peer = await asyncio.wait_for(self._peers.get(), PATIENCE_S)
+        peer = await self.next_peer()
         peer.hello = await peer.hear(messages.Hello)
         peer.say(messages.Welcome(0.5, 30.0))
         return peer

@@ -2,14 +2,15 @@
 
 import json
 
+import pytest
 from playwright.async_api import expect
 
 from shoal.model.experts.expert import compute
 from shoal.model.experts.work import SUMS, encode_work
-from shoal.wire import messages
+from shoal.wire import frames, messages
 from shoal.worker.identity import FILE_NAME, load_identity
 from tests.browser.phone import join, shows
-from tests.browser.scripted import load, make_files, serving
+from tests.browser.scripted import load, make_files, serving, ticket
 from tests.clusters import eventually
 from tests.model.expert_cases import random_work
 
@@ -133,3 +134,49 @@ async def test_a_slice_that_is_damaged_in_memory_is_fetched_again_after_a_refusa
     await eventually(lambda: len(script.fetches) == 3)
     await peer.holds(*files)
     assert script.fetches[-1] == script.fetches[0]
+
+
+@pytest.mark.parametrize("way", ["stop", "reload"])
+async def test_credit_that_an_outage_left_unsettled_is_claimed_in_the_next_spell(phone, script, rng, way):
+    files = make_files(rng, 1)
+    page, peer = await serving(phone, script, files)
+    work = encode_work(random_work(rng, load(files), 1, 3))
+    peer.call(1, [0], work, pieces=3)
+    await peer.result()
+    if way == "stop":
+        peer.renewal_delay_s = 1000  # It has frozen.
+        await page.tap("#stop")
+        await shows(page, "#unsettled-notice", "not yet confirmed 3 of")
+        script.forget_peers()
+        await page.tap("#start")
+    else:
+        peer.connection.close()
+        await shows(page, "#state", "Connecting")
+        await script.next_peer()  # It has dialled again, in vain.
+        await page.reload()
+    peer = await script.welcome()
+    claim = await peer.hear(frames.Claim)
+    assert (claim.ticket, claim.work) == (ticket(3), work)
+    peer.say(messages.Fates(claims_credited=[claim.id]))
+    await shows(page, "#credit", "3")
+    await page.tap("#stop")
+    await shows(page, "#state", "Stopped")
+    await expect(page.locator("#unsettled-notice")).to_be_hidden()
+
+
+async def test_an_imported_identity_keeps_its_own_owner_in_every_tab(phone, script, tmp_path):
+    imported = load_identity(tmp_path)
+    first = await join(phone, script.url, name="mine", owner=" ada ")
+    assert (await script.welcome()).hello.owner == "ada"
+    await first.tap("#stop")
+    await shows(first, "#state", "Stopped")
+    second = await open_page(phone, script)
+    second.on("dialog", lambda question: question.accept())
+    await second.set_input_files("#identity-file", tmp_path / FILE_NAME)
+    for page in first, second, await open_page(phone, script):
+        await shows(page, "#device", imported.id)
+        await page.tap("#start")
+        hello = (await script.welcome()).hello
+        assert (hello.key, hello.name, hello.owner) == (imported.credentials().public_key, None, None)
+        await page.tap("#stop")
+        await shows(page, "#state", "Stopped")

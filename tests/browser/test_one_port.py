@@ -8,8 +8,7 @@ import aiohttp
 import pytest
 
 from shoal.model.experts.expert import compute
-from shoal.wire.credentials import Credentials
-from shoal.wire.preimage import id_of_secret
+from shoal.wire.credentials import Credentials, id_of_secret
 from shoal.worker.core import Worker
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.machine import Machine, Uplink

@@ -10,7 +10,7 @@ import aiohttp
 import pytest
 from cryptography import x509
 
-from shoal.cluster.secrets import ROTATING_PURPOSES, read_secrets, write_private
+from shoal.cluster.secrets import read_secrets, write_private
 from shoal.cluster.site.certificates import make_certificate
 from tests.cluster.sites import HOSTS, Site, shoal
 from tests.clusters import PATIENCE_S, chat_body, eventually, readiness_when, roles_of
@@ -72,8 +72,7 @@ async def test_one_host_grows_to_three_and_then_rotates_its_secrets(site):
     before = read_secrets(site.folder / "secret")
     shoal("rotate", "secret", site.folder)
     after = read_secrets(site.folder / "c2" / "secret")
-    assert all(after.derive(purpose) != before.derive(purpose) for purpose in (*ROTATING_PURPOSES, "admin"))
-    assert after.derive_recent("tickets") == [after.derive("tickets"), before.derive("tickets")]
+    assert after.current != before.current and list(after.for_tickets()) == [after.derive("tickets")]
     await site.start()
     await check_kept(site, key, answer, earned)
     await site.check_new_chat(key, 2)
@@ -195,3 +194,30 @@ async def test_a_device_that_reaches_only_the_fronts_port_works(site):
     await site.start()
     site.run("worker", "worker", site.url, "--budget", "1GB", "--dir", site.root / "w", "--ca", site.ca)
     await site.check_new_chat(site.admin("keys", "create", "ada"), 1)
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+async def test_no_bootstrap_file_outlives_its_start_and_a_lost_store_stays_shut(site, hosts):
+    site.init(*HOSTS[:hosts])
+    await site.found()
+    await site.stop()
+    files = [config.parent / "data" / "bootstrap" for config in site.configs]
+    for file in files:
+        file.touch()
+    # One member alone reaches no store, so it is not the store's answer that removes the file.
+    first = site.run("alone", "coordinator", "--config", site.configs[0])
+    await eventually(lambda: "started" in first.log.read_text())
+    first.kill()
+    assert not files[0].exists()
+    for file in files[1:]:
+        file.unlink()
+
+    for data in site.folder.glob("*/data/store/data"):
+        shutil.rmtree(data)
+    for data in site.folder.glob("*/data/store.sqlite*"):
+        data.unlink()
+    if hosts == 1:
+        assert "store.sqlite is gone" in shoal("coordinator", "--config", site.configs[0], check=False)
+        return
+    again = [site.run(f"again-{at}", "coordinator", "--config", each) for at, each in enumerate(site.configs)]
+    await eventually(lambda: "every member is empty" in again[0].log.read_text())

@@ -245,7 +245,7 @@ class Rig:
             return response.status, await (response.json() if is_json else response.text())
 
     def seal(self, body: Any, id: str) -> Seal:
-        sealing = Sealing(self.roles[0].secret("content"), b"")
+        sealing = Sealing([self.roles[0].secret("content")], b"")
         request = parse_request(json.dumps(body).encode(), "chat")
         return sealing.content(request_key(ANONYMOUS.name, id), request).seal
 
@@ -277,6 +277,7 @@ class Rig:
             uncovered=[],
             library=SimpleNamespace(model=self.library.__getitem__),
             secret=lambda purpose: secrets.derive(settings.secret_file, purpose),
+            secrets=secrets.read_secrets(settings.secret_file),
             open_store=lambda: self.store,
             follow_map=self._followers.append,
             report_metrics=lambda read: setattr(role, "read_metrics", read),

@@ -1,67 +1,87 @@
-"""A fleet of old devices asks for its deeds."""
+"""An id from the first release moves to its key: once, and only when its volunteer says so."""
 
 import asyncio
-import collections
+import contextlib
 import secrets
+import shlex
+import time
 
-import aiohttp
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer as Server
+from click.testing import CliRunner
 
-from shoal.front import deeds, http
-from shoal.wire import preimage
-from shoal.wire.credentials import seal_deed
-from shoal.worker import deed
-from tests.store.fakes import MemoryStore
-
-KEY = "b" * 64
-
-
-@pytest.fixture
-async def front(monkeypatch):
-    """Its URL, and the count of its answers by method and status."""
-    monkeypatch.setattr(preimage, "WORK_BITS", 4)
-    monkeypatch.setattr(deeds, "PROOFS_AT_ONCE", 2)
-    monkeypatch.setattr(deed, "FIRST_WAIT_S", 0.05)
-    answers = collections.Counter()
-
-    @web.middleware
-    async def count(request, handler):
-        try:
-            response = await handler(request)
-        except Exception as failure:
-            response = web.Response(status=http.as_api_error(failure).status)
-        answers[request.method, response.status] += 1
-        return response
-
-    app = web.Application(middlewares=[count])
-    app.add_routes(deeds.Deeds(MemoryStore(), b"secret").routes())
-    async with Server(app) as server:
-        yield str(server.make_url("")), answers
+from shoal.cli.main import main
+from shoal.cluster.local import SHOAL
+from shoal.errors import BadInput
+from shoal.front import deeds
+from shoal.front.credits import Credits
+from shoal.ledger.deeds import PREFIX, UNEARNED, UNEARNED_KEPT_S
+from shoal.ledger.writer import CreditWriter
+from shoal.wire.credentials import id_of_secret, seal_deed
+from shoal.worker.deed import fetch_deed, move_id
+from shoal.worker.identity import FILE_NAME, Identity, load_identity, save_identity
 
 
-async def test_a_crowd_waits_its_turn_and_uploads_each_proof_once(front):
-    url, answers = front
-    crowd = [secrets.token_hex(32) for _ in range(8)]
-    async with aiohttp.ClientSession() as session:
-        got = await asyncio.gather(*(deed.fetch_deed(session, url, secret, KEY) for secret in crowd))
-    assert got == [seal_deed(b"secret", preimage.id_of_secret(secret.encode()), KEY) for secret in crowd]
-    assert answers["GET", 429] and not answers["POST", 429]
-    assert answers["POST", 200] == len(crowd)
+def old_identity():
+    return Identity(secrets.token_hex(32), secrets.token_hex(32))
 
 
-async def test_junk_takes_no_turn_and_a_public_key_is_no_secret(front):
-    url, answers = front
-    public_key, secret = bytes.fromhex(KEY), b"5" * 64
-    async with aiohttp.ClientSession() as session:
+async def earn(rig, identity):
+    writer = CreditWriter(rig.store)
+    await writer.commit()
+    writer.credit(identity.id, *writer.issue(identity.id, 5), 5)
+    await writer.commit()
 
-        async def post(whose, body):
-            async with session.post(f"{url}/v1/deeds/{preimage.id_of_secret(whose)}/{KEY}", data=body):
-                pass
 
-        for body in [b"", bytes(64), public_key] * 100:
-            await post(public_key, body)
-        await post(secret, preimage.prove(secret, KEY))
-        await post(secret, secret)
-    assert answers == {("POST", 400): 300, ("POST", 200): 2}
+async def shoal(*words):
+    return await asyncio.to_thread(CliRunner().invoke, main, [str(word) for word in words])
+
+
+async def test_a_worker_shows_no_secret_and_names_the_step_that_does(rig, tmp_path):
+    folder, url = tmp_path / "old worker", rig.urls[0]
+    save_identity(Identity(secret="5" * 64), folder / FILE_NAME)
+    command = *SHOAL, "worker", url, "--budget", "1MB", "--dir", folder, "--on-battery"
+    worker = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
+    said = (await worker.communicate())[1].decode()
+    assert worker.returncode and await rig.store.scan(PREFIX) == []
+    for _ in range(2):
+        assert (await shoal(*shlex.split(said.partition("Run: shoal")[2]))).exit_code == 0
+    identity = load_identity(folder)
+    assert identity.id == id_of_secret(b"5" * 64)
+    assert await fetch_deed(rig.session, rig.urls[1], identity) == seal_deed(
+        rig.roles[0].secret("cluster id"), identity.id, identity.credentials().public_key
+    )
+
+
+async def test_the_secret_counts_once(rig):
+    identity = old_identity()
+    await move_id(rig.session, rig.urls[0], identity)
+    thief = Identity("2" * 64, identity.secret)
+    url = f"{rig.urls[1]}/v1/deeds/{thief.id}/{thief.credentials().public_key}"
+    assert (await rig.session.post(url, data=thief.secret)).status == 409
+    with pytest.raises(BadInput, match="shoal store rebind"):
+        await fetch_deed(rig.session, rig.urls[0], thief)
+
+
+async def test_junk_and_public_keys_move_nothing(rig):
+    public_key = bytes.fromhex("b" * 64)
+    url = f"{rig.urls[0]}/v1/deeds/{id_of_secret(public_key)}/{'c' * 64}"
+    for body, status in (b"", 400), (bytes(64), 400), (b"5" * 64, 400), (public_key, 400), (bytes(65), 413):
+        assert (await rig.session.post(url, data=body)).status == status
+    assert await rig.store.scan(PREFIX) == []
+
+
+async def test_made_up_ids_are_few_and_pass_and_hold_up_no_id_that_has_earned(rig):
+    earner, late, *made_up = (old_identity() for _ in range(deeds.UNEARNED_AT_ONCE + 20))
+    await earn(rig, earner)
+    for identity in late, *made_up:
+        with contextlib.suppress(ConnectionError):
+            await move_id(rig.session, rig.urls[0], identity)
+    await move_id(rig.session, rig.urls[0], earner)
+    await earn(rig, late)
+
+    sweeper = deeds.Deeds(rig.store, Credits(rig.store), b"")
+    await sweeper.sweep(time.time())
+    assert len(await rig.store.scan(PREFIX)) == deeds.UNEARNED_AT_ONCE + 1
+    await sweeper.sweep(time.time() + UNEARNED_KEPT_S)
+    assert {key for key, _ in await rig.store.scan(PREFIX)} == {PREFIX + earner.id, PREFIX + late.id}
+    assert await rig.store.scan(UNEARNED) == []

@@ -1,6 +1,6 @@
 """Packs a folder that `shoal up` has used, with what it answered, as a fixture for later releases.
 
-    PYTHONPATH=RELEASE/src python tests/upgrade/record.py COORDINATORS OUT.tar.xz
+    PYTHONPATH=RELEASE/src python tests/upgrade/record.py COORDINATORS FIRST_PORT OUT.tar.xz
 
 It imports nothing of Shoal, so that it runs against any release.
 """
@@ -14,7 +14,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-# A replica set keeps its ports. These are below the ones that other tests search.
+# A replica set keeps its ports. Give each fixture its own 96, below the ones that other tests search.
 UP = "from shoal.cluster import ports; ports.SEARCHED_PORTS = range({0}, {0} + 96); import shoal.__main__"
 BODY = {"messages": [{"role": "user", "content": "the deep blue sea"}], "max_tokens": 8}
 LEFT_OUT = "log", "mongod.log", "journal", "slices", "files"
@@ -55,11 +55,11 @@ def keep(entry):
     return None if Path(entry.name).name in LEFT_OUT else entry.replace(uname="", gname="", deep=False)
 
 
-def main(coordinators, out):
+def main(coordinators, first_port, out):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         options = "--dir", name, "--port", "0", "--workers", "3", "--coordinators", coordinators
-        script = UP.format(8600 + 100 * int(coordinators))
+        script = UP.format(first_port)
         with subprocess.Popen([sys.executable, "-c", script, "up", *options]) as up:
             try:
                 while up.poll() is None and not (folder / "cluster.json").exists():

@@ -1,5 +1,9 @@
-"""A folder that an earlier release's `shoal up` used goes on with its answers, ids, keys and credit."""
+"""A folder that an earlier release's `shoal up` used goes on with its answers, ids, keys and credit.
 
+The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` have protocol 2.
+"""
+
+import asyncio
 import json
 import shutil
 import tarfile
@@ -9,7 +13,7 @@ import aiohttp
 import pytest
 
 from shoal.model.toy import make_toy
-from tests.clusters import Cluster, chat, chat_body
+from tests.clusters import PATIENCE_S, Cluster, chat, chat_body
 
 pytestmark = pytest.mark.cluster
 
@@ -26,6 +30,11 @@ def unpack(archive, folder):
     return json.loads((folder / "recorded.json").read_text())
 
 
+async def read_credits(url):
+    async with aiohttp.ClientSession() as session, session.get(f"{url}/v1/credits") as response:
+        return (await response.json())["credits"]
+
+
 @pytest.mark.parametrize(
     "archive", sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name
 )
@@ -33,8 +42,7 @@ async def test_it_resumes(tmp_path, archive):
     recorded = unpack(archive, tmp_path)
     with Cluster(tmp_path) as cluster:
         assert [worker["id"] for worker in cluster.workers] == recorded["workers"]
-        async with aiohttp.ClientSession() as session, session.get(f"{cluster.url}/v1/credits") as response:
-            credits = (await response.json())["credits"]
+        credits = await read_credits(cluster.url)
         assert recorded["credits"] and credits.keys() <= set(recorded["workers"])
         assert all(credits[device] >= pieces for device, pieces in recorded["credits"].items())
         for url in cluster.urls:
@@ -42,3 +50,7 @@ async def test_it_resumes(tmp_path, archive):
             with pytest.raises(AssertionError, match="id_reused"):
                 await chat(url, chat_body(1), recorded["headers"])
             assert await chat(url, chat_body(1)) == cluster.expected(chat_body(1))
+        async with asyncio.timeout(PATIENCE_S):  # The same ids go on earning.
+            while sum((now := await read_credits(cluster.url)).values()) == sum(credits.values()):
+                await asyncio.sleep(0.2)
+        assert now.keys() <= set(recorded["workers"])

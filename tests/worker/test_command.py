@@ -14,6 +14,7 @@ from filelock import FileLock
 from shoal.cli.main import main
 from shoal.cluster.local import SHOAL
 from shoal.worker.identity import load_identity
+from shoal.worker.memory import Memory, load_memory, save_memory
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually
 
 
@@ -73,6 +74,16 @@ def test_an_identity_is_private_moves_and_never_replaces_another(tmp_path):
     kept = load_identity(third)
     assert shoal("identity", "import", exported, "--dir", third).exit_code == 2
     assert load_identity(third) == kept != load_identity(first) == load_identity(second)
+
+
+def test_another_identity_in_a_folder_does_not_inherit_the_owner(tmp_path):
+    save_memory(Memory("attic", "ada", device="first"), tmp_path)
+    assert [load_memory(tmp_path, device).owner for device in ("first", "second")] == ["ada", None]
+    save_memory(Memory("attic", "ada"), tmp_path)  # An earlier release did not note whose they are.
+    other = load_identity(tmp_path / "other")
+    assert load_memory(tmp_path, other.id).owner == "ada"
+    shoal("identity", "import", tmp_path / "other" / "identity.json", "--dir", tmp_path)
+    assert load_memory(tmp_path, other.id).owner is None
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "utf-16-be"])

@@ -26,7 +26,7 @@ async def test_the_days_traffic_counts_across_restarts_until_midnight(tmp_path):
     memory = Memory()
     Rest(memory, 100, on_battery=True).count(60)
     save_memory(memory, tmp_path)
-    memory = load_memory(tmp_path)
+    memory = load_memory(tmp_path, "device")
     rest = Rest(memory, 100, on_battery=True)
     begun = asyncio.create_task(rest.begun())
     await asyncio.sleep(0)

@@ -1,12 +1,16 @@
 """`shoal identity`: move a device's identity, and so its credit, to another device."""
 
+import asyncio
 from pathlib import Path
 
 import click
 import msgspec
 
+from shoal.cli.remote import ca_option, coordinator_url, open_session
 from shoal.errors import BadInput
+from shoal.worker.deed import move_id
 from shoal.worker.identity import FILE_NAME, Identity, load_identity, read_identity, save_identity
+from shoal.worker.memory import forget_labels
 
 folder_option = click.option(
     "--dir",
@@ -20,7 +24,7 @@ folder_option = click.option(
 
 @click.group("identity")
 def command() -> None:
-    """Export or import this device's identity."""
+    """Show, export, import or move this device's identity."""
 
 
 @command.command()
@@ -53,9 +57,37 @@ def import_(file: Path, folder: Path) -> None:
     identity, kept = read_identity(file), folder / FILE_NAME
     if kept.exists() and read_identity(kept).id != identity.id:
         raise BadInput(f"{kept} holds another identity: export and delete it first, or use another --dir")
+    if folder.exists() and not kept.exists():
+        forget_labels(folder)
     if identity.key or not kept.exists():  # An older file of this device must not take its key away.
         save_identity(identity, kept)
     click.echo(identity.id)
+
+
+@command.command()
+@click.argument("url", type=coordinator_url)
+@folder_option
+@ca_option
+def move(url: str, folder: Path, ca: Path | None) -> None:
+    """Move an id from version 0.1, with its credit, to this device's key at the cluster at URL.
+
+    That cluster sees the old secret, as it did under 0.1, and could take the id at any other where it has
+    not moved yet. So begin with the cluster where it has earned.
+    """
+    if _find_identity(folder).secret is None:
+        click.echo("This identity has always had a key, so it has nothing to move.")
+        return
+    identity = load_identity(folder)
+
+    async def ask() -> None:
+        async with open_session(ca) as session:
+            await move_id(session, url, identity)
+
+    try:
+        asyncio.run(ask())
+    except OSError as error:
+        raise click.ClickException(str(error)) from None
+    click.echo(f"At {url} this device's key now holds the id {identity.id}. Export the identity anew.")
 
 
 def _find_identity(folder: Path) -> Identity:

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+import aiohttp
 import msgspec
 
 from shoal.cli.complaints import passing_on_complaints
@@ -32,6 +33,7 @@ from shoal.errors import BadInput
 from shoal.model.format import Damaged, Model
 from shoal.model.toy import make_toy
 from shoal.store.mongod import find_mongod
+from shoal.worker.deed import move_id
 from shoal.worker.identity import load_identity
 
 DEFAULT_PORT = 8600
@@ -90,6 +92,7 @@ class LoopbackCluster:
         else:
             self._say(f"Resuming version {status['wanted']}. If its files are lost, publish it again")
         self._say(f"Starting {len(self.workers)} worker(s)")
+        await self._move_old_ids()
         for worker in self.workers:
             worker.start()
             self._reaper.watch(worker.pgid, turn=1)
@@ -103,6 +106,17 @@ class LoopbackCluster:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repair_forever())
             await self._report_stops()
+
+    async def _move_old_ids(self) -> None:
+        """The workers in this folder have this cluster alone."""
+        async with aiohttp.ClientSession() as session:
+            for identity in map(load_identity, self._worker_dirs):
+                while identity.secret:
+                    with contextlib.suppress(OSError):
+                        await move_id(session, self.coordinators[0].url, identity)
+                        break
+                    self.coordinators[0].check_running()
+                    await asyncio.sleep(1)
 
     async def _repair_forever(self) -> None:
         """A file that no coordinator has whole is sent again from the model's folder."""

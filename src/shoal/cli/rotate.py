@@ -33,12 +33,17 @@ def admin_key(folder: Path) -> None:
 
 @command.command()
 @folder_argument
-def secret(folder: Path) -> None:
-    """Replace all that lets a coordinator in or checks a device, and the admin key."""
+@click.option(
+    "--honour-tickets",
+    is_flag=True,
+    help="Pay claims under the old secret for two more days, to whoever has it. Not after a theft.",
+)
+def secret(folder: Path, honour_tickets: bool) -> None:
+    """Replace all that lets a coordinator in, checks or vouches for a device, or seals an answer."""
     with contextlib.ExitStack() as stopped:  # A role that restarted with the new secret would be shut out.
         for lock in folder.glob("*/data/lock"):
             stopped.enter_context(own_folder(lock.parent))
-        rotate(folder, Secrets.rotated)
+        rotate(folder, lambda secrets: secrets.rotated(honour_tickets))
     click.echo(f"The new admin key is in {folder / 'admin.key'}.")
     click.echo("Stop all coordinators, copy each one's `secret` to it, and start them.")
 

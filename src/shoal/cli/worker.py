@@ -20,6 +20,7 @@ from shoal.worker.backend import Compute, choose_backend
 from shoal.worker.budget import fit_budget
 from shoal.worker.identity import Identity, load_identity
 from shoal.worker.lending import Lending, Terms
+from shoal.worker.receipts import Receipts
 
 BYTES_PER_MBIT = 125_000
 
@@ -76,21 +77,24 @@ def command(
         down_bytes_per_s=down_mbit and down_mbit * BYTES_PER_MBIT,
         daily_bytes=daily_traffic,
         on_battery=on_battery,
+        ca=ca,
     )
     try:
         with FileLock(folder / "lock", blocking=False):
             click.echo(f"Device {identity.id}", err=True)
-            credited = asyncio.run(_lend(terms, identity, compute, ca))
+            receipts = asyncio.run(_lend(terms, identity, compute))
     except Timeout:
         raise BadInput(f"another worker is using {folder}: give this one its own --dir") from None
-    click.echo(f"\nStopped, with {credited:,} pieces credited in this run.", err=True)
+    click.echo(f"\nStopped, with {receipts.credited_pieces:,} pieces credited in this run.", err=True)
+    if receipts.count:
+        click.echo(f"{receipts.count:,} calls are not settled. A run within a day claims them.", err=True)
 
 
-async def _lend(terms: Terms, identity: Identity, compute: Compute, ca: Path | None) -> int:
-    connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)
+async def _lend(terms: Terms, identity: Identity, compute: Compute) -> Receipts:
+    connector = aiohttp.TCPConnector(ssl=client_context(terms.ca), limit=0)
     async with aiohttp.ClientSession(connector=connector) as session:
         lending, loop = Lending(terms, identity, compute, session), asyncio.get_running_loop()
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, lambda *_: loop.call_soon_threadsafe(lending.stop))
         await lending.run()
-    return lending.receipts.credited_pieces
+    return lending.receipts

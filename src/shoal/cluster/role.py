@@ -53,7 +53,7 @@ class Role:
         self.config, self.kind, self.index = config, kind, index
         self.settings = load_settings(config)
         self.name = self.settings.process_name(kind, index)
-        self._secrets = secrets.read_secrets(self.settings.secret_file)
+        self.secrets = secrets.read_secrets(self.settings.secret_file)
         self.security = tls.peer_security(self.settings)
         self.library = Library(self.settings.library_dir, self.secret("check"))
         self.uncovered: list[str] = []
@@ -82,12 +82,8 @@ class Role:
         return tls.public_tls(self.settings)
 
     def secret(self, purpose: str) -> bytes:
-        """The same on every coordinator, and for ever, but for `secrets.ROTATING_PURPOSES`."""
-        return self._secrets.derive(purpose)
-
-    def recent_secrets(self, purpose: str) -> list[bytes]:
-        """The current one, and those from before a recent rotation."""
-        return self._secrets.derive_recent(purpose)
+        """The same on every coordinator. A rotation changes it, but for `secrets.LASTING_PURPOSES`."""
+        return self.secrets.derive(purpose)
 
     def open_store(self) -> Store:
         return UnlessRestoring(open_store(self.settings))

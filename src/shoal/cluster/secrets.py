@@ -4,10 +4,12 @@ The file is one random text until its first rotation, and a JSON `Secrets` after
 """
 
 import hmac
+import math
 import os
 import time
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -16,25 +18,39 @@ from shoal.cluster.settings import Settings
 from shoal.errors import BadInput
 
 MIN_SECRET_CHARS = 32
-# What lets its holder in, or lets a device cheat. All other purposes name things, and never change.
-ROTATING_PURPOSES = {"peers", "files", "store", "relay", "check", "tickets"}
+# The purposes that a rotation leaves alone, since their bytes let nobody do or read anything. One gives a
+# request id its default seed. The other spares the store from looking up API keys that are made up.
+LASTING_PURPOSES = {"seeds", "api keys"}
 GRACE_S = 2 * 86_400  # Devices may claim work for a day.
 
 
-class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     founding: str
     current: str
     admin: str
-    retired: list[tuple[str, float]] = []  # Each with the time of its retirement.
+    retired: list[tuple[str, float]] = []  # The latest first, each with the time of its retirement.
+    honoured: int = 0  # Of how many of those the operator chose to honour the tickets.
+    name: str = ""  # Of the cluster to its devices, once that has changed.
 
     def derive(self, purpose: str) -> bytes:
         if purpose == "admin":
             return _derive(self.admin, purpose)
-        return _derive(self.current if purpose in ROTATING_PURPOSES else self.founding, purpose)
+        return _derive(self.founding if purpose in LASTING_PURPOSES else self.current, purpose)
 
-    def derive_recent(self, purpose: str) -> list[bytes]:
-        """The current bytes, and then those that were current lately."""
-        return [self.derive(purpose), *(_derive(secret, purpose) for secret, _ in self._lately_retired())]
+    def derive_all(self, purpose: str) -> list[bytes]:
+        """The current bytes, and then all earlier ones: to read what was stored under those."""
+        secrets = dict.fromkeys([self.current, *(secret for secret, _ in self.retired), self.founding])
+        return [_derive(secret, purpose) for secret in secrets]
+
+    def for_tickets(self) -> Sequence[bytes]:
+        """The current bytes, and then those that are still honoured whenever it is read."""
+        ends = [(self.current, math.inf), *((old, at + GRACE_S) for old, at in self.retired[: self.honoured])]
+        return _Expiring([(_derive(secret, "tickets"), end_s) for secret, end_s in ends])
+
+    @property
+    def cluster_name(self) -> str:
+        """A device forgets its tickets when this changes, so it is never barred for ones that have ended."""
+        return self.name or hmac.digest(_derive(self.founding, "cluster id"), b"name", "sha256").hex()[:32]
 
     def unrotated(self) -> "Secrets":
         return Secrets(self.founding, self.founding, self.founding)
@@ -42,15 +58,28 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def with_new_admin_key(self) -> Self:
         return replace(self, admin=new_secret())
 
-    def rotated(self) -> Self:
-        retired = [(self.current, time.time()), *self._lately_retired()]
-        return replace(self.with_new_admin_key(), current=new_secret(), retired=retired)
+    def rotated(self, honour_tickets: bool = False) -> Self:
+        return replace(
+            self.with_new_admin_key(),
+            current=new_secret(),
+            retired=[(self.current, time.time()), *self.retired],
+            honoured=self.honoured + 1 if honour_tickets else 0,
+            name=self.name if honour_tickets else os.urandom(16).hex(),
+        )
 
     def text(self) -> str:
         return msgspec.json.encode(self).decode()
 
-    def _lately_retired(self) -> list[tuple[str, float]]:
-        return [(secret, at) for secret, at in self.retired if time.time() - at < GRACE_S]
+
+class _Expiring(Sequence[bytes]):
+    def __init__(self, ends: list[tuple[bytes, float]]) -> None:
+        self._ends = ends
+
+    def __len__(self) -> int:
+        return len(self[:])
+
+    def __getitem__(self, index: Any) -> Any:
+        return [secret for secret, end_s in self._ends if time.time() < end_s][index]
 
 
 def new_secret() -> str:

@@ -3,7 +3,7 @@
 It does no I/O. Whoever drives it calls `tick` when `due_at` has come, and `commit` about once a second.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from math import inf
 
 from shoal.dispatch.devices.device import ConnectedDevice
@@ -44,7 +44,7 @@ class Dispatcher:
         self,
         writer: CreditWriter,
         keyring: Keyring,
-        ticket_secrets: list[bytes],
+        ticket_secrets: Sequence[bytes],
         venue: Venue,
         lease_s: float,
         rules: Rules,

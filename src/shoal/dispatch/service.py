@@ -133,11 +133,12 @@ async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy =
         url=settings.public_url("ws", role.public_port),
         cluster_secret=role.secret("cluster id"),
         fronts=lambda: [each.url for each in role.map.coordinators] if role.map else [],
+        cluster=role.secrets.cluster_name,
     )
     dispatcher = Dispatcher(
         writer,
         keyring,
-        role.recent_secrets("tickets"),
+        role.secrets.for_tickets(),
         venue,
         settings.lease_s,
         rules or Rules(),

@@ -18,7 +18,7 @@ from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompt, Prompts
 from shoal.front.quotas import Quotas
 from shoal.front.records import Binding, Records, patiently
-from shoal.front.sealing import Content, Seal, Sealing
+from shoal.front.sealing import Seal, Sealing
 from shoal.model.text.body import Defaults, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.request import Resolved, choices
@@ -82,7 +82,7 @@ class Admission:
     ) -> None:
         self._role, self._around, self._engines, self._records = role, around, around.engines, records
         self._checkpoints, self._prompts, self._quotas = checkpoints, prompts, quotas
-        self._sealing = Sealing(role.secret("content"), role.secret("seeds"))
+        self._sealing = Sealing(role.secrets.derive_all("content"), role.secret("seeds"))
         self._overload_lookups = Allowance(OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
         self._failover_lookups = Allowance(FAILOVER_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
 
@@ -99,10 +99,9 @@ class Admission:
         return Admitted(bid.binding, bid.seal, chats, [])
 
     async def _admit_retry(self, asked: Asked, binding: Binding, prompt: Prompt | None) -> Admitted:
-        content_hash, seal = self._content(asked, binding.defaults)
-        if binding.content != content_hash or not binding.version.startswith(
-            asked.request.pinned_version or ""
-        ):
+        request = asked.request.with_defaults(binding.defaults)
+        seal = self._sealing.seal_of_retry(asked.key, request, binding.content)
+        if seal is None or not binding.version.startswith(asked.request.pinned_version or ""):
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
         if answers := await self._records.answers(asked.key, binding, seal):
             return Admitted(binding, seal, [], answers)
@@ -113,9 +112,6 @@ class Admission:
         keys = [_chat_key(asked, binding, index) for index in range(count)]
         found = await patiently(lambda: self._checkpoints.find(keys, seal))
         return Admitted(binding, seal, self._chats(asked, binding, prompt, found), [])
-
-    def _content(self, asked: Asked, defaults: Defaults) -> Content:
-        return self._sealing.content(asked.key, asked.request.with_defaults(defaults))
 
     async def _bid(self, asked: Asked) -> _Bid:
         self._quotas.check_tokens(asked.account, time.monotonic())
@@ -128,7 +124,7 @@ class Admission:
         if (engine := choose(ranked, wish)) is None:
             raise self._no_room()
         defaults, mirror = Defaults.of(manifest), mirror_of(engine, ranked)
-        content = self._content(asked, defaults)
+        content = self._sealing.content(asked.key, asked.request.with_defaults(defaults))
         seed = self._sealing.seed(asked.key) if asked.request.seed is None else asked.request.seed
         proposal = Binding(
             content.hash, version, manifest.name, seed, time.time(), engine.name, mirror, defaults

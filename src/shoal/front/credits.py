@@ -12,7 +12,7 @@ from aiohttp import web
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
-from shoal.ledger.balances import Balances
+from shoal.ledger.balances import Balances, DeviceCredit
 from shoal.store.base import Store, StoreAway
 
 CPU_SHARE = 0.1
@@ -35,6 +35,10 @@ class Credits:
             web.get("/v1/credits/{device}", self._one),
             web.get("/v1/volunteers", self._top),
         ]
+
+    async def of(self, device: str, route: str = "own") -> DeviceCredit:
+        async with self._reading(route):
+            return await self._balances.of(device)
 
     @contextlib.asynccontextmanager
     async def _reading(self, route: str) -> AsyncIterator[None]:
@@ -61,8 +65,7 @@ class Credits:
         device = request.match_info["device"]
         if not _DEVICE_ID.fullmatch(device):
             raise BadInput("a device's id is 24 hexadecimal digits")
-        async with self._reading("devices"):
-            credit = await self._balances.of(device)
+        credit = await self.of(device, "devices")
         return json_response({"credits": {device: credit.total}, **msgspec.structs.asdict(credit)})
 
     async def _top(self, request: web.Request) -> web.Response:

@@ -52,20 +52,22 @@ def bearer_key(request: web.Request) -> str:
     return key.strip() if scheme.lower() == "bearer" else ""
 
 
-async def read_body(request: web.Request, timeout_s: float | None = None) -> bytes:
-    timeout_s = timeout_s or BODY_TIMEOUT_S
-    too_large = ApiError(413, "too_large", f"The body is larger than {MAX_BODY_BYTES} bytes.")
-    if (request.content_length or 0) > MAX_BODY_BYTES:
+async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> bytes:
+    too_large = ApiError(413, "too_large", f"The body is larger than {max_bytes} bytes.")
+    if (request.content_length or 0) > max_bytes:
         raise too_large
     if request.headers.get("Content-Encoding", "identity") != "identity":
         raise BadInput("a compressed body is not supported")
+    body = bytearray()
     try:
-        async with asyncio.timeout(timeout_s):
-            return await request.read()
-    except web.HTTPRequestEntityTooLarge:
-        raise too_large from None
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            async for chunk in request.content.iter_any():
+                if len(body) + len(chunk) > max_bytes:
+                    raise too_large
+                body += chunk
+        return bytes(body)
     except TimeoutError:
-        raise ApiError(408, "slow_body", f"The body took over {timeout_s:g} s to arrive.") from None
+        raise ApiError(408, "slow_body", f"The body took over {BODY_TIMEOUT_S:g} s to arrive.") from None
     except (web.RequestPayloadError, HttpProcessingError):
         raise BadInput("the body does not match its Transfer-Encoding") from None
 

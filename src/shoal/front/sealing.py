@@ -5,6 +5,7 @@ someone who has the request already, even if that someone has the secret too.
 """
 
 import hashlib
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -39,16 +40,25 @@ class Content(NamedTuple):
 
 
 class Sealing:
-    def __init__(self, content_secret: bytes, seed_secret: bytes) -> None:
-        self._content_secret, self._seed_secret = content_secret, seed_secret
+    def __init__(self, content_secrets: list[bytes], seed_secret: bytes) -> None:
+        """The first of `content_secrets` is for new requests. The others are from before rotations."""
+        self._content_secrets, self._seed_secret = content_secrets, seed_secret
 
     def content(self, key: str, request: Request) -> Content:
         """Of the request before it is tokenized, so that a publish can't change it."""
+        return next(self._contents(key, request))
+
+    def seal_of_retry(self, key: str, request: Request, bound_hash: bytes) -> Seal | None:
+        """None unless this is the request that was bound."""
+        return next((each.seal for each in self._contents(key, request) if each.hash == bound_hash), None)
+
+    def _contents(self, key: str, request: Request) -> Iterator[Content]:
         # Unlike MessagePack, JSON takes any integer that a client may send.
         packed = msgspec.json.encode([key, *request.content()])
-        content_hash = hashlib.blake2b(packed, key=self._content_secret, digest_size=16)
-        seal_key = hashlib.blake2b(packed, key=self._content_secret, person=b"seal")
-        return Content(content_hash.digest(), Seal(seal_key.digest()))
+        for secret in self._content_secrets:
+            content_hash = hashlib.blake2b(packed, key=secret, digest_size=16)
+            seal_key = hashlib.blake2b(packed, key=secret, person=b"seal")
+            yield Content(content_hash.digest(), Seal(seal_key.digest()))
 
     def seed(self, key: str) -> int:
         """Derived, not drawn, so a retry gets the same one even from a store that has lost its binding."""

@@ -22,13 +22,13 @@ from shoal.front.completions import Completions
 from shoal.front.credits import Credits
 from shoal.front.deeds import Deeds
 from shoal.front.engines import Engines
+from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompts
 from shoal.front.quotas import Quotas
 from shoal.front.records import Records
 from shoal.front.reports import ReadRoutes
 from shoal.front.sites import Sites
 from shoal.front.traffic import Traffic
-from shoal.model.text.fields import MAX_BODY_BYTES
 from shoal.store.base import StoreAway
 from shoal.wire.cluster_map import ClusterMap
 
@@ -57,14 +57,16 @@ class Front:
         around = ChatSurroundings(engines, self._bulletins, traffic)
         admission = Admission(role, around, records, checkpoints, prompts, quotas)
         self._completions = Completions(role, around, accounts, admission, records, checkpoints, quotas)
+        credits = Credits(store)
+        self._deeds = Deeds(store, credits, role.secret("cluster id"))
 
-        app = web.Application(middlewares=[http.openai_errors], client_max_size=MAX_BODY_BYTES + 1)
+        app = web.Application(middlewares=[http.openai_errors])
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.append(http.add_common_headers)
         app.add_routes(self._completions.routes())
         app.add_routes(ReadRoutes(role, around, accounts, prompts, self._completions).routes())
-        app.add_routes(Credits(store).routes())
-        app.add_routes(Deeds(store, role.secret("cluster id")).routes())
+        app.add_routes(credits.routes())
+        app.add_routes(self._deeds.routes())
         app.add_routes(AdminRoutes(accounts, lambda: admin_key(role.settings)).routes())
         app.add_routes(Relay(role).routes())
         app.add_routes(pages.routes())
@@ -109,9 +111,10 @@ class Front:
             await asyncio.sleep(SWEEP_PERIOD_S)
             fronts = [each.name for each in self._role.map.coordinators if each.url] if self._role.map else []
             if min(fronts, default=None) == self._role.settings.name:
-                with contextlib.suppress(StoreAway):
+                with contextlib.suppress(StoreAway, ApiError):
                     await self._records.sweep(time.time())
                     await self._checkpoints.sweep(time.time())
+                    await self._deeds.sweep(time.time())
 
     async def _stop(self) -> None:
         self._completions.draining = True

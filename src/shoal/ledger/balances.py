@@ -15,6 +15,7 @@ import msgspec
 from shoal.ledger import records
 from shoal.ledger.counting import count_run
 from shoal.ledger.folding import for_each, read_run, settled_head, unite_batches
+from shoal.ledger.labels import likeness, tidy
 from shoal.ledger.records import Count, CreditBatch, Head, Label, Pieces, TotalsShard, decode
 from shoal.store.base import Store, StoreAway, scan_all
 from shoal.store.turns import Turns
@@ -79,10 +80,10 @@ class BalanceView:
         return self.recent.labels.get(device, Label()).over(self.folded.labels.get(device, Label()))
 
     def name(self, device: str) -> str:
-        return self.label(device).name or ""
+        return tidy(self.label(device).name)
 
     def owner(self, device: str) -> str:
-        return self.label(device).owner or ""
+        return tidy(self.label(device).owner)
 
     async def recent_counts(self, devices: set[str]) -> dict[str, Count]:
         counts: dict[str, Count] = {}
@@ -170,9 +171,9 @@ class Balances:
             for device, total in totals.most_common(RANKING_LENGTH)
         ]
         owners: dict[str, Owner] = {}
-        for device, total in totals.items():
+        for device, total in totals.most_common():  # An owner is spelt as by its best device.
             if name := view.owner(device):
-                owner = owners.setdefault(name, Owner(name, 0, 0))
+                owner = owners.setdefault(likeness(name), Owner(name, 0, 0))
                 owner.total += total
                 owner.devices += 1
         self._owners = heapq.nlargest(RANKING_LENGTH, owners.values(), key=lambda owner: owner.total)

@@ -33,6 +33,11 @@ def device_id(public_key: str, deed: Deed | None = None) -> str:
     return deed.device if deed else hashlib.sha256(bytes.fromhex(public_key)).hexdigest()[:ID_CHARS]
 
 
+def id_of_secret(secret: bytes) -> str:
+    """An id from protocol 1. Its secret is 64 digits and a key is 32 bytes, so no key's id has one."""
+    return hashlib.sha256(secret).hexdigest()[:ID_CHARS]
+
+
 def is_signed(public_key: str, url: str, challenge: Challenge, signature: Signature) -> bool:
     key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key))
     try:

@@ -7,9 +7,8 @@ from pathlib import Path
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.wire.credentials import Credentials
+from shoal.wire.credentials import Credentials, id_of_secret
 from shoal.wire.messages import Hash
-from shoal.wire.preimage import id_of_secret
 from shoal.worker.files import write_private
 
 FILE_NAME = "identity.json"

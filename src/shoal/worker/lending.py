@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import shlex
 from collections.abc import Coroutine
 from dataclasses import dataclass
 from pathlib import Path
 
 import aiohttp
 
+from shoal.errors import BadInput
 from shoal.worker.backend import Compute
 from shoal.worker.core import Worker
 from shoal.worker.deed import fetch_deed
@@ -38,6 +40,7 @@ class Terms:
     down_bytes_per_s: float | None = None
     daily_bytes: int | None = None
     on_battery: bool = False
+    ca: Path | None = None
 
 
 class Lending:
@@ -46,7 +49,7 @@ class Lending:
     ) -> None:
         self._terms, self._identity, self._session = terms, identity, session
         self._credentials = identity.credentials()
-        memory = self._memory = load_memory(terms.folder)
+        memory = self._memory = load_memory(terms.folder, identity.id)
         memory.name = memory.name if terms.name is None else terms.name
         memory.owner = memory.owner if terms.owner is None else terms.owner
         self._rest = Rest(memory, terms.daily_bytes, on_battery=terms.on_battery)
@@ -96,14 +99,22 @@ class Lending:
 
     async def _enrol(self, url: str) -> None:
         """It asks each time, since the cluster may be a new one. Without the store, the last deed does."""
-        credentials, secret = self._credentials, self._identity.secret
-        if secret is None:
+        if self._identity.secret is None:
             return
+        credentials, terms = self._credentials, self._terms
         try:
-            credentials.deed = await fetch_deed(self._session, url, secret, credentials.public_key)
+            credentials.deed = await fetch_deed(self._session, url, self._identity) or credentials.deed
         except OSError:
             if credentials.deed is None:
                 raise
+        if credentials.deed is None:
+            move = ["shoal", "identity", "move", terms.urls[0], "--dir", str(terms.folder)]
+            move += ["--ca", str(terms.ca)] if terms.ca else []
+            raise BadInput(
+                "this identity is from version 0.1, and its id and credit move to its key once. That shows "
+                "the cluster its old secret, so begin with the one where it has earned. "
+                f"Run: {shlex.join(move)}"
+            )
 
     async def _remember(self) -> None:
         while True:

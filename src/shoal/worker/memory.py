@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.model.experts.expert import Slice
 from shoal.wire.messages import Name
@@ -26,6 +27,7 @@ class Memory(msgspec.Struct):
     owner: Name | None = None
     day: datetime.date | None = None
     traffic_bytes: int = 0  # On that day.
+    device: str = ""  # Whose the name and the owner are.
 
 
 class Unsettled(msgspec.Struct):
@@ -34,8 +36,17 @@ class Unsettled(msgspec.Struct):
     receipts: list[tuple[bytes, bytes, bytes]] = []  # The ticket, the hashes and the work.
 
 
-def load_memory(folder: Path) -> Memory:
-    return _read(folder / MEMORY_FILE, Memory)
+def load_memory(folder: Path, device: str) -> Memory:
+    """An identity that is new to the folder must not give its credit to the last one's owner."""
+    memory = _read(folder / MEMORY_FILE, Memory)
+    if memory.device not in ("", device):
+        memory.name = memory.owner = None
+    memory.device = device
+    return memory
+
+
+def forget_labels(folder: Path) -> None:
+    save_memory(replace(_read(folder / MEMORY_FILE, Memory), name=None, owner=None), folder)
 
 
 def save_memory(memory: Memory, folder: Path) -> None:

@@ -21,12 +21,9 @@ class Venue(NamedTuple):
     """What a device's proof of identity is good for."""
 
     url: str  # Where devices dial this dispatcher.
-    cluster_secret: bytes  # The same for as long as the cluster lasts.
+    cluster_secret: bytes  # It seals the deeds.
     fronts: Callable[[], Collection[str]] = tuple  # The URLs of those that may relay to it.
-
-    @property
-    def cluster(self) -> str:
-        return hmac.digest(self.cluster_secret, b"name", "sha256").hex()[:32]
+    cluster: str = ""  # Its name, which stays for as long as its tickets are honoured.
 
 
 class Greeting(msgspec.Struct):

@@ -8,9 +8,11 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from shoal.model.experts.work import HEADER
 from shoal.wire.frames import AUTHENTICATOR_BYTES, INTERVAL, Claim
 
 _NONCE = bytes(12)
+_MAX_FIRST = 1 << 62  # The ledger stores the end of an interval in 64 bits.
 
 
 class Ticket(NamedTuple):
@@ -47,6 +49,9 @@ def _gmac(secret: bytes) -> AESGCM:
 def verify_ticket(secrets: Iterable[bytes], device: str, claim: Claim) -> Ticket | None:
     """None unless it was issued to this device, for this work, under one of these secrets."""
     run, first, pieces = INTERVAL.unpack_from(claim.ticket)
+    # Whoever has a secret can issue any ticket, but is then still paid only for what it computed.
+    if len(claim.work) < HEADER.size or HEADER.unpack_from(claim.work)[1] != pieces or first > _MAX_FIRST:
+        return None
     for secret in secrets:
         tickets = Tickets(secret, device, claim.hashes)
         for is_probe in (False, True):

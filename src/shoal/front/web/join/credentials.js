@@ -6,7 +6,6 @@ const PKCS8_PREFIX = "302e020100300506032b657004220420";
 const ID_CHARS = 24;
 const NOT_FOUND = 404;
 const CONFLICT = 409;
-const TOO_MANY = 429;
 
 const encode = (text) => new TextEncoder().encode(text);
 const hashToId = async (bytes) =>
@@ -35,14 +34,8 @@ export async function openCredentials({ key, secret }) {
 async function fetchDeed(id, key, secret) {
   const url = `/v1/deeds/${id}/${key}`;
   let response = await fetch(url);
-  // Only proofs have to wait for a turn.
-  if ([NOT_FOUND, TOO_MANY].includes(response.status)) response = await fetch(url, { method: "POST", body: secret });
-  if (response.status === CONFLICT) {
-    throw new IdTaken(
-      "Another copy of this identity was upgraded first. Export it there, and import it here. " +
-        `Otherwise ask an operator for: shoal store rebind ${id} ${key}`,
-    );
-  }
-  if (!response.ok) throw new Error(`it answered ${response.status}`);
-  return response.json();
+  if (response.status === NOT_FOUND) response = await fetch(url, { method: "POST", body: secret });
+  if (response.ok) return response.json();
+  const { message } = (await response.json()).error;
+  throw response.status === CONFLICT ? new IdTaken(message) : new Error(message);
 }

@@ -4,11 +4,12 @@ import { byId, count, getJson } from "../page.js";
 import { openCredentials } from "./credentials.js";
 import { exportIdentity, isPartOf, loadIdentity, readIdentity, saveIdentity } from "./identity.js";
 import { whileNoTabLends } from "./session.js";
-import { canRemember, remember } from "./settings.js";
+import { canRemember, recall, remember } from "./settings.js";
 import { setText, showNotice } from "./view.js";
 
 const ASK_EVERY_MS = 10_000;
 
+let onAnother;
 let shown; // The identity, and its id.
 let earlier = null; // Its credit before this spell, once the cluster has said.
 let credited = null; // In this spell, or null while this tab is not serving.
@@ -16,6 +17,7 @@ let credited = null; // In this spell, or null while this tab is not serving.
 async function showIdentity() {
   const identity = loadIdentity();
   const { id } = await openCredentials(identity);
+  if (![id, null].includes(shown?.id ?? recall("device"))) onAnother();
   shown = { identity, id };
   earlier = null;
   remember("device", id); // For the dashboard.
@@ -72,7 +74,9 @@ async function importIdentity({ target }) {
   target.value = "";
 }
 
-export async function startIdentityCard() {
+/** `onChange` is called when another identity has taken the place of the last. */
+export async function startIdentityCard(onChange) {
+  onAnother = onChange;
   await showIdentity();
   byId("export").onclick = () => exportIdentity(shown.identity);
   byId("import").onclick = () => byId("identity-file").click();

@@ -1,6 +1,6 @@
 // The join page's controls.
 
-import { byId } from "../page.js";
+import { byId, count } from "../page.js";
 import { askToPersist, noteCredit, startIdentityCard } from "./identity-card.js";
 import { loadIdentity } from "./identity.js";
 import { lend, someTabLends } from "./session.js";
@@ -21,10 +21,23 @@ const setLending = (state) => remember("lending", state, "sessionStorage");
 /** An empty field leaves the ledger's label alone, unless it has just been emptied. */
 function takeChoices() {
   const earlier = recall("choices");
-  const choices = Object.fromEntries(new FormData(form));
+  const choices = Object.fromEntries([...new FormData(form)].map(([field, text]) => [field, text.trim()]));
   remember("choices", choices);
   const label = (field) => choices[field] || (earlier?.[field] ? "" : null);
   return { budget_bytes: Number(choices.budget), name: label("name"), owner: label("owner") };
+}
+
+/** Labels belong to an identity. Another must not give its credit to the last one's owner. */
+function forgetLabels() {
+  const choices = recall("choices");
+  if (choices) remember("choices", { ...choices, name: "", owner: "" });
+  form.elements.name.value = form.elements.owner.value = "";
+}
+
+function describeUnsettled({ pieces, kept }) {
+  if (!pieces) return "";
+  const fate = kept ? "Start again within a day, and it is claimed." : "This browser can't store it, so it is lost.";
+  return `The cluster has not yet confirmed ${count(pieces)} of this device's credit. ${fate}`;
 }
 
 async function start() {
@@ -37,11 +50,12 @@ async function start() {
   };
   setLending(RESUMING);
   showNotice("failure", "");
+  showNotice("unsettled-notice", "");
   showLending(true);
   showState("Starting", "warn");
   askToPersist();
   try {
-    await lend(stop.signal, {
+    const end = await lend(stop.signal, {
       onTurn() {
         setLending(SERVING);
         noteCredit(0);
@@ -54,6 +68,8 @@ async function start() {
       onWaiting: () => showState("Waiting", "warn", "Another tab is lending this device. This one is next."),
       onAwake: (held) => showNotice("wake-notice", held ? "" : "Keep the screen on: this browser won't."),
     });
+    showNotice("failure", end.failure ?? "");
+    showNotice("unsettled-notice", describeUnsettled(end));
   } catch (error) {
     showNotice("failure", error.message);
   }
@@ -84,7 +100,7 @@ async function obstacle() {
 async function open() {
   const choices = recall("choices");
   if (choices) for (const field of FIELDS) form.elements[field].value = choices[field];
-  await startIdentityCard();
+  await startIdentityCard(forgetLabels);
   form.onsubmit = (event) => {
     event.preventDefault();
     showNotice("memory-notice", "");

@@ -3,17 +3,21 @@
 import { sleep } from "../page.js";
 import { openCredentials } from "./credentials.js";
 import { choice } from "./random.js";
+import { piecesIn } from "./receipts.js";
+import { loadUnsettled, saveUnsettled } from "./strongbox.js";
 import { answer, startThread, tell } from "./threads.js";
 import { Volunteer } from "./volunteer.js";
 
 const TICK_MS = 250;
 const PROGRESS_EVERY_MS = 2000;
 const TIME_EVERY_MS = 200; // Only while a download and calls share the link.
+const DRAIN_MS = 8000;
 const ASLEEP_MS = 10_000; // After a pause this long, a connection that looks open may well be dead.
 
-const fail = (error) => tell(self, "failure", error.message);
 const queued = []; // Results come in the order of the calls.
 let volunteer;
+let device;
+let keptCount = 0; // The receipts in the strongbox.
 let stock = { slices: [], loading: null, trouble: "" };
 let ready = false;
 let tickedAt = Date.now();
@@ -54,9 +58,31 @@ async function timeRoundTrips() {
   }
 }
 
+/** While no dispatcher settles them, they must outlast a reload. Claiming one twice does no harm. */
+function keepUnsettled() {
+  const { receipts, isHeard } = volunteer;
+  if (isHeard && receipts.unclaimed.length) return;
+  const count = isHeard ? 0 : receipts.count;
+  if (count !== keptCount) saveUnsettled(device, count ? receipts.unsettled : undefined);
+  keptCount = count;
+}
+
+/** Tells the page how many pieces are not settled, and whether the next spell will claim them. */
+async function end(failure) {
+  volunteer?.redial();
+  const unsettled = volunteer?.receipts.unsettled;
+  const kept = unsettled && (await saveUnsettled(device, unsettled));
+  tell(self, "ended", { failure, kept, pieces: piecesIn(unsettled?.receipts ?? []) });
+}
+
+function fail(error) {
+  end(error.message);
+}
+
 function tick() {
   if (Date.now() > tickedAt + ASLEEP_MS) volunteer.redial();
   tickedAt = Date.now();
+  keepUnsettled();
   const { welcomedLines, receipts, assignment, trouble, leaving } = volunteer;
   tell(self, "status", {
     ready,
@@ -74,7 +100,9 @@ function tick() {
 
 answer(self, {
   async start({ identity, ...introduction }) {
-    volunteer = new Volunteer(await openCredentials(identity), introduction, {
+    const credentials = await openCredentials(identity);
+    const unsettled = await loadUnsettled((device = credentials.id));
+    volunteer = new Volunteer(credentials, introduction, {
       holdings,
       compute,
       fail,
@@ -82,14 +110,18 @@ answer(self, {
       follow: (assignment, fronts) => tell(computer, "follow", { ...assignment, fronts }),
       onRefusal: () => tell(computer, "suspect"),
     });
+    if (unsettled) volunteer.receipts.restore(unsettled);
+    keptCount = volunteer.receipts.count;
     tell(computer, "start", introduction.budget_bytes);
     setInterval(tick, TICK_MS);
     timeRoundTrips();
   },
-  redial: () => volunteer.redial(),
+  redial: () => volunteer?.redial(),
   async drain() {
-    await volunteer.drain();
-    tick();
-    tell(self, "drained");
+    if (volunteer) {
+      await Promise.race([volunteer.drain(), sleep(DRAIN_MS)]);
+      tick();
+    }
+    await end();
   },
 }, fail);

@@ -8,6 +8,8 @@ const BOOKKEEPING_BYTES = 1000;
 
 const weightBytes = ({ work, sums, proofs }) => BOOKKEEPING_BYTES + work.length + sums.length + proofs.length;
 
+export const piecesIn = (receipts) => receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
+
 /** Removes the receipts with these ids, and returns them. */
 function take(receipts, ...lists) {
   return lists.flatMap((ids = []) => ids).flatMap((id) => {
@@ -22,7 +24,7 @@ export class Receipts {
   creditedPieces = 0;
   refusedPieces = 0;
   cluster = ""; // The one that issued their tickets.
-  count = 0;
+  #all = new Set();
   #freeBytes = MAX_KEPT_BYTES;
   #lastClaim = 0;
   #onRefusal;
@@ -35,8 +37,23 @@ export class Receipts {
   keep({ calls }, id, receipt) {
     if (calls.has(id) || weightBytes(receipt) > this.#freeBytes) return false;
     calls.set(id, receipt);
-    this.#tally(receipt, 1);
+    this.#add(receipt);
     return true;
+  }
+
+  /** Those that an earlier spell left unsettled. */
+  restore({ cluster, receipts }) {
+    [this.cluster, this.unclaimed] = [cluster, receipts];
+    for (const receipt of receipts) this.#add(receipt);
+  }
+
+  /** All of them, for `restore`. */
+  get unsettled() {
+    return { cluster: this.cluster, receipts: [...this.#all] };
+  }
+
+  get count() {
+    return this.#all.size;
   }
 
   /** Another cluster would take these tickets for forgeries, and bar the device. */
@@ -68,12 +85,15 @@ export class Receipts {
 
   /** Returns their pieces. */
   #forget(receipts) {
-    for (const receipt of receipts) this.#tally(receipt, -1);
-    return receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
+    for (const receipt of receipts) {
+      this.#all.delete(receipt);
+      this.#freeBytes += weightBytes(receipt);
+    }
+    return piecesIn(receipts);
   }
 
-  #tally(receipt, sign) {
-    this.count += sign;
-    this.#freeBytes -= sign * weightBytes(receipt);
+  #add(receipt) {
+    this.#all.add(receipt);
+    this.#freeBytes -= weightBytes(receipt);
   }
 }

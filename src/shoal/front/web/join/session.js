@@ -3,7 +3,7 @@
 import { startThread, tell } from "./threads.js";
 
 const LOCK = "shoal.lending";
-const DRAIN_MS = 8000;
+const HUNG_MS = 20_000; // Well past the time that the thread gives itself to settle.
 
 export async function someTabLends() {
   const { held } = await navigator.locks.query();
@@ -19,32 +19,33 @@ export function whileNoTabLends(action) {
 }
 
 /**
- * Resolves once `stop` has been aborted and the credit is settled. Tabs share an identity and a budget, so
- * they take turns. `listener` has `onWaiting()`, `onStatus(status)`, `onAwake(held)` and `onTurn()`, which
- * returns the introduction.
+ * Resolves after `stop` or a failure, to `{failure, pieces, kept}`: see `end` in network-thread.js. Tabs share
+ * an identity and a budget, so they take turns. `listener` has `onWaiting()`, `onStatus(status)`,
+ * `onAwake(held)` and `onTurn()`, which returns the introduction.
  */
 export async function lend(stop, listener) {
   if (await someTabLends()) listener.onWaiting();
   const ended = new AbortController();
   try {
-    await navigator.locks.request(LOCK, { signal: stop }, () => {
+    return await navigator.locks.request(LOCK, { signal: stop }, () => {
       keepAwake(ended.signal, listener.onAwake);
       return serve(listener.onTurn(), stop, ended.signal, listener.onStatus).finally(() => ended.abort());
     });
   } catch (error) {
     if (error !== stop.reason) throw error;
+    return {};
   }
 }
 
 function serve(introduction, stop, ended, status) {
   return new Promise((resolve, reject) => {
-    const thread = startThread("network-thread.js", { status, drained: resolve }, reject);
+    const thread = startThread("network-thread.js", { status, ended: resolve }, reject);
     tell(thread, "start", introduction);
     addEventListener("online", () => tell(thread, "redial"), { signal: ended });
     ended.addEventListener("abort", () => thread.terminate());
     stop.addEventListener("abort", () => {
       tell(thread, "drain");
-      setTimeout(resolve, DRAIN_MS);
+      setTimeout(reject, HUNG_MS, new Error("It did not stop in order, so its last credit may be lost."));
     });
   });
 }

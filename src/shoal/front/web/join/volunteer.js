@@ -51,6 +51,10 @@ export class Volunteer {
     return [...this.#lines.values()].filter((line) => line.open && line.welcomed);
   }
 
+  get isHeard() {
+    return this.welcomedLines.some((line) => line.unansweredHeartbeats < 2);
+  }
+
   /** With no dispatcher at all, asks a coordinator for any one, which will tell it where to go. */
   async run() {
     for (let failures = 0; ; failures++) {
