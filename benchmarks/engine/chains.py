@@ -62,7 +62,15 @@ class World:
         shape = SimpleNamespace(layers=LAYERS, hidden=HIDDEN, vocab=2, context=1 << 20)
         words = SimpleNamespace(end_tokens=lambda options: [])
         self.engine.add_version(
-            SimpleNamespace(id="", shape=shape, trunk=Trunk(), vocabulary=words, head_weight=1)
+            SimpleNamespace(
+                id="",
+                shape=shape,
+                layers=LAYERS,
+                width=HIDDEN,
+                trunk=Trunk(),
+                vocabulary=words,
+                head_weight=1,
+            )
         )
         self.engine.follow({""}, [Cell(layer, ("d",)) for layer in range(LAYERS)], 1, 0.0)
         self._dispatcher = Link(self._take_rows)

@@ -23,7 +23,7 @@ class Fleet:
         self.owed = {}  # By job: the rows, or the row that was a lie in the answer that went ahead.
         self.asked, self.deferred = [], []
         self.health = {"reply_s": 0.01, "unit_s": 0.01, "rows_per_s": 10_000.0}
-        self.rows_a_turn, self.judges = float("inf"), True
+        self.rows_a_turn, self.judges, self.busy = float("inf"), True, 0.0
         self._lies, self._lie = lies, lie
         self._models = {model.version: model for model in (toy(), toy(1))}
         self._out = {}  # The batches that are running, by whether they are urgent.
@@ -49,7 +49,7 @@ class Fleet:
     def tick(self):
         cells = [CellHealth(layer, 1, **self.health) for layer in range(LAYERS)]
         self.engine.handle(self._link, Health(cells), self.now)
-        self.engine.tick(self.now)
+        self.engine.tick(self.now, self.busy)
 
     def pass_time(self, seconds):
         """While nothing is computed."""
@@ -97,7 +97,7 @@ class Fleet:
             step(engine, self.now)
             return
         for is_urgent in {True, False} - self._out.keys():
-            if batch := engine.plan_replies(self.now) if is_urgent else engine.plan_prompts(self.now):
+            if batch := engine.ready.plan_replies(self.now) if is_urgent else engine.plan_prompts(self.now):
                 self._out[is_urgent] = batch
         engine.release(self.now)
 

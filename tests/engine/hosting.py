@@ -28,13 +28,13 @@ def make_engine(models, kv_bytes=1 << 30, drafter=None, **rules):
 
 
 def commit(engine, batch, now):
-    engine.commit(
-        batch, compute(batch.work), UNIT_S * (batch.weight if math.isfinite(batch.weight) else 100), now
-    )
+    compute(batch)
+    batch.took_s = UNIT_S * (batch.weight if math.isfinite(batch.weight) else 100)
+    engine.commit(batch, now)
 
 
 def step(engine, now):
     """Computes all that can be computed."""
-    while batch := engine.plan_replies(now) or engine.plan_prompts(now):
+    while batch := engine.ready.plan_replies(now) or engine.plan_prompts(now):
         commit(engine, batch, now)
     engine.release(now)

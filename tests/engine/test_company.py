@@ -11,8 +11,8 @@ NEXT_DOOR_S, FAR_S = 0.0002, 0.02
 
 
 def busy_fleet(reply_s, seed=0, **options):
-    fleet = Fleet(seed, company_busy=0.001, **options)
-    fleet.health["reply_s"] = reply_s
+    fleet = Fleet(seed, **options)
+    fleet.health["reply_s"], fleet.busy = reply_s, 0.3
     replies = [fleet.start(Reply([number + 1], 120, number)) for number in range(12)]
     fleet.run(2)
     return fleet, replies

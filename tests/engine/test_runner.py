@@ -4,35 +4,38 @@ import asyncio
 import threading
 from types import SimpleNamespace
 
-from shoal.engine.run.batch import TrunkWork
-from shoal.engine.run.cpu import HUNG_S, CpuRunner
+from shoal.engine.rules import HUNG_S
+from shoal.engine.run.batch import Batch
+from shoal.engine.run.cpu import CpuRunner
+from shoal.engine.service import EngineService
 
 
-def work_of(advance):
-    return TrunkWork(SimpleNamespace(advance=advance), ["a step"], [])
+def batch_of(advance, expected_s=0.01):
+    return Batch(True, SimpleNamespace(advance=advance), [], ["a step"], [], 1.0, expected_s)
 
 
 async def test_only_a_tiny_batch_runs_on_the_event_loop():
-    runner, done = CpuRunner("test", 0.001, None), asyncio.Queue()
+    done = asyncio.Queue()
+    runner = CpuRunner("test", done.put_nowait, None)
+    service = SimpleNamespace(_engine=SimpleNamespace(commit=lambda batch, now: done.put_nowait(batch)))
     for expected_s in 0.0001, 0.01:
-        runner.run(
-            work_of(lambda steps: threading.current_thread()), expected_s, lambda *got: done.put_nowait(got)
+        EngineService._run(
+            service, batch_of(lambda steps: threading.current_thread(), expected_s), runner, 0.001
         )
         assert runner.is_free == (expected_s < 0.001)
-        results, _ = await done.get()
-        assert (results.rows is threading.current_thread()) == (expected_s < 0.001)
+        assert ((await done.get()).rows is threading.current_thread()) == (expected_s < 0.001)
 
 
 async def test_a_batch_that_fails_in_its_thread_is_a_crash():
     crashes = asyncio.Queue()
-    CpuRunner("test", 0, crashes.put_nowait).run(work_of(lambda steps: 1 / 0), 1.0, None)
+    CpuRunner("test", None, crashes.put_nowait).run(batch_of(lambda steps: 1 / 0))
     assert isinstance(await crashes.get(), ZeroDivisionError)
 
 
 async def test_a_batch_that_hangs_is_a_crash():
     crashes, let_go, done = [], threading.Event(), asyncio.Event()
-    runner = CpuRunner("test", 0, crashes.append)
-    runner.run(work_of(lambda steps: let_go.wait()), 0.01, lambda *_: done.set())
+    runner = CpuRunner("test", lambda batch: done.set(), crashes.append)
+    runner.run(batch_of(lambda steps: let_go.wait()))
     runner.tick(HUNG_S)
     assert not crashes
     runner.tick(2)

@@ -5,12 +5,15 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
+import msgspec
+
 from shoal.engine.drafter import Guesser
 from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
+from shoal.engine.version import Version
 from shoal.model.text.options import Options
 from shoal.model.text.sampler import Sampler
-from shoal.model.trunk.forward import Hidden
+from shoal.model.trunk.forward import Hidden, KVCache
 from shoal.wire.chat_messages import Start, Token
 from shoal.wire.peers import Message
 
@@ -107,41 +110,35 @@ class Chat:
             self.listeners[listener] = max(has, released)
 
 
-class Pass:
-    __slots__ = (
-        "answered_at",
-        "chat",
-        "end",
-        "failed",
-        "finished_at",
-        "following",
-        "hidden",
-        "is_reply",
-        "jobs",
-        "layer",
-        "live",
-        "mixed",
-        "previous",
-        "scored",
-        "start",
-        "weight",
-    )
+class Pass(msgspec.Struct, eq=False):
+    """It holds all that a layer needs, since the chat's other objects are cold by then."""
 
-    def __init__(self, chat: Chat, start: int, end: int) -> None:
-        tape = chat.tape
-        self.chat, self.start, self.end = chat, start, end
-        self.hidden: Hidden = chat.version.trunk.embed(tape.tokens[start:end])
-        self.is_reply = start >= chat.read_until
-        self.scored = max(end - max(start, tape.sampled - 1), 0)  # How many of its last rows need logits.
-        # Its work at one layer, in rows without attention. Reading the weights costs about two.
-        self.weight = 2 + (end - start) * (1 + start / chat.version.shape.hidden)
-        self.layer = 0  # Its next. The head counts as the layer after the last.
-        self.mixed: bytes | None = None  # The experts' output for the layer before, once it has come.
-        self.answered_at = 0.0  # When that came.
-        self.jobs: set[int] = set()  # Those that are unanswered or unchecked.
-        self.finished_at: float | None = None
-        self.failed = False  # Its grammar did. That counts only once the logits are checked.
-        self.live = True
-        # A pass may enter a layer only when the one before it has left that layer.
-        self.previous: Pass | None = None
-        self.following: Pass | None = None
+    chat: Chat
+    version: Version
+    cache: KVCache
+    start: int
+    end: int
+    hidden: Hidden
+    is_reply: bool
+    scored: int  # How many of its last rows need logits.
+    weight: float  # Its work at one layer, in rows without attention.
+    layer: int = 0  # Its next. The head counts as the layer after the last.
+    mixed: bytes | None = None  # The experts' output for the layer before, once it has come,
+    answered_at: float = 0.0  # and when that was.
+    jobs: set[int] = set()  # Those that are unanswered or unchecked.
+    finished_at: float | None = None
+    failed: bool = False  # Its grammar did. That counts only once the logits are checked.
+    live: bool = True
+    # A pass may enter a layer only when the one before it has left that layer.
+    previous: "Pass | None" = None
+    following: "Pass | None" = None
+
+    @classmethod
+    def of(cls, chat: Chat, start: int, end: int) -> "Pass":
+        tape, version = chat.tape, chat.version
+        hidden = version.trunk.embed(tape.tokens[start:end])
+        scored = max(end - max(start, tape.sampled - 1), 0)
+        weight = 2 + (end - start) * (1 + start / version.width)  # Reading the weights costs about two rows.
+        return cls(
+            chat, version, chat.sequence.cache, start, end, hidden, start >= chat.read_until, scored, weight
+        )

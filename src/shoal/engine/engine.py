@@ -12,22 +12,21 @@ checked is released, shared or mirrored. A silent dispatcher's jobs go to the st
 
 import math
 from collections.abc import Callable
-from typing import Any
+from functools import partial
+from typing import Any, cast
 
 from shoal.engine.drafter import Drafter
 from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
 from shoal.engine.link import Link
 from shoal.engine.plan.chats import Chats
-from shoal.engine.plan.ready import Batch
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Peer, Routes
 from shoal.engine.rules import Rules
-from shoal.engine.run.batch import Results
-from shoal.engine.run.busy import Busy
+from shoal.engine.run.batch import Batch
 from shoal.engine.version import Version
 from shoal.wire.chat_messages import Bulletin, Load, Mirror, Start, Stop, ToEngine, Watch
 from shoal.wire.cluster_map import Cell
-from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Stuck, Verdict
+from shoal.wire.row_messages import Attach, FromDispatcher
 
 TICK_S = 0.1
 TICKS_A_REVIEW = 2
@@ -56,7 +55,8 @@ class Engine:
         self._ticks = 0
         self._look_at = 0.0
         self._reviewed_at: float | None = None
-        self._busy = Busy()
+        self._busy = 0.0
+        self.ready, self.commit = chats.scheduler.ready, chats.scheduler.commit
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
             Start: chats.start,
             Stop: chats.stop,
@@ -66,8 +66,6 @@ class Engine:
             Holds: lambda link, holds, now: chats.mirrors.on_holds(holds),
             Watch: self._on_watch,
             Bulletin: self._on_bulletin,
-            Health: self._on_health,
-            Stuck: self._on_stuck,
         }
 
     def add_version(self, version: Version) -> None:
@@ -80,10 +78,12 @@ class Engine:
         self._chats.door.window.engines = max(engines, 1)
         self._routes.follow(cells)
 
-    def on_dispatcher(self, name: str, link: Link) -> None:
-        self._peers[link] = self._routes.peers[name] = Peer(link.send)
+    def on_dispatcher(self, name: str, link: Link) -> Callable[[list[FromDispatcher], float], None]:
+        """Returns a quicker way than `handle` to pass in its messages, a frame at a time."""
+        peer = self._peers[link] = self._routes.peers[name] = Peer(link.send)
         self._routes.changed()
         link.send(Attach())
+        return partial(self._jobs.take, peer)
 
     def on_mirror(self, name: str, link: Link) -> None:
         self._chats.mirrors.links[name] = link
@@ -97,50 +97,31 @@ class Engine:
             self._chats.on_close(link, now)
 
     def handle(self, link: Link, message: Incoming, now: float) -> None:
-        if isinstance(message, Mixed):
-            self._jobs.on_mixed(self._peers[link], message, now)
-        elif isinstance(message, Verdict):
-            self._jobs.on_verdict(self._peers[link], message, now)
+        if peer := self._peers.get(link):
+            self._jobs.take(peer, [cast(FromDispatcher, message)], now)
         else:
             self._handlers[type(message)](link, message, now)
 
-    def plan_replies(self, now: float) -> Batch | None:
-        """Only one such batch may be out at a time."""
-        ready = self._scheduler.ready
-        return ready.plan_replies(now) if ready.replies or ready.company.go_by <= now else None
-
     def plan_prompts(self, now: float) -> Batch | None:
-        """Only one such batch may be out at a time. It may run beside a batch of replies."""
-        if self._chats.door.is_due:
-            self._chats.door.admit(now)
-        ready = self._scheduler.ready
-        return ready.plan_prompts(self._rules.prompt_budget_s) if ready.prompts else None
-
-    def commit(self, batch: Batch, results: Results, took_s: float, now: float) -> None:
-        self._busy.add(batch.is_urgent, took_s)
-        self._scheduler.ready.learn(batch, took_s)
-        self._scheduler.commit(batch, results, now)
-
-    @property
-    def has_replies(self) -> bool:
-        return bool(self._scheduler.ready.replies)
-
-    @property
-    def has_prompts(self) -> bool:
-        return bool(self._scheduler.ready.prompts) or self._chats.door.is_due
+        """Only one such batch may be out at a time. It may run beside one of `ready.plan_replies`."""
+        door = self._chats.door
+        if door.due_at <= now or self._scheduler.moved:
+            door.admit(now)
+        return self.ready.plan_prompts() if self.ready.prompts else None
 
     def release(self, now: float) -> float:
         """Sends the tokens whose time has come. Returns when there will be more to do unasked."""
         outlet = self._chats.outlet
-        outlet.release_due(now)
-        ready = self._scheduler.ready
-        if ready.parked and now >= self._look_at:
-            ready.look_at_parked()
-            self._look_at = now + PARKED_S
-        return min(outlet.due_at, ready.company.go_by, self._look_at if ready.parked else math.inf)
+        if outlet.due_at <= now:
+            outlet.release_due(now)
+        return min(outlet.due_at, self.ready.company.go_by)
 
-    def tick(self, now: float) -> None:
-        """Every TICK_S."""
+    def prompts_due_at(self) -> float:
+        return -math.inf if self.ready.prompts or self._scheduler.moved else self._chats.door.due_at
+
+    def tick(self, now: float, busy: float = 0.0) -> None:
+        """Every TICK_S. `busy` is the share of its processors' time that the process has just used."""
+        self._busy += (min(busy, 1.0) - self._busy) * TICK_S
         for peer in self._routes.tick():
             self._jobs.on_quiet(peer)
         self._chats.send_copies()
@@ -162,17 +143,16 @@ class Engine:
             work_tokens=self._scheduler.work_tokens,
             capacity_tokens_per_s=self._gauge.tokens_per_s,
             layer_s=[self._jobs.layer_s[layer] for layer in range(self._gauge.layers)],
-            busy=self._busy.share,
+            busy=self._busy,
         )
 
     def metrics(self) -> dict[str, float]:
-        return self._chats.metrics() | {"busy_share": self._busy.share}
+        return self._chats.metrics() | {"busy_share": self._busy}
 
     def _review(self, now: float) -> None:
         elapsed_s = now - (now if self._reviewed_at is None else self._reviewed_at)
         self._reviewed_at = now
         self._gauge = FleetUnits.read(self._routes.health())
-        self._busy.review(elapsed_s)
         self._jobs.offer_stuck()
         self._chats.review(self._gauge, self._busy, elapsed_s, now)
         self._report()
@@ -190,9 +170,3 @@ class Engine:
     def _on_bulletin(self, link: Link, bulletin: Bulletin, now: float) -> None:
         for watcher in self._watchers:
             watcher.send(bulletin)
-
-    def _on_health(self, link: Link, health: Health, now: float) -> None:
-        self._routes.update(self._peers[link], health.cells)
-
-    def _on_stuck(self, link: Link, stuck: Stuck, now: float) -> None:
-        self._jobs.on_stuck(self._peers[link], stuck)

@@ -63,3 +63,8 @@ class Rules:
     catch_up_bytes: int = 2 << 20  # Each tick, beyond what was computed in it.
     most_unsent_bytes: int = 16 << 20
     most_copies_again: int = 4  # A mirror that is short of memory would lose the chat for ever.
+
+
+COST_MEMORY = 0.95  # Of what batches took, after each.
+QUICKEST_FADES = 1.0001  # With each answer.
+HUNG_S, HUNG_FACTOR = 120.0, 100

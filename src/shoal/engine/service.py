@@ -5,16 +5,15 @@ import logging
 import math
 from collections.abc import Callable
 from functools import partial
-from time import monotonic
+from time import monotonic, process_time
 
 from shoal.cluster.role import Role
 from shoal.engine.drafter import Drafter
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.engine import TICK_S, Engine, Incoming
 from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
-from shoal.engine.plan.ready import Batch
 from shoal.engine.rules import Rules
-from shoal.engine.run.batch import Results
+from shoal.engine.run.batch import Batch, compute
 from shoal.engine.run.cpu import CpuRunner
 from shoal.engine.troubles import Troubles
 from shoal.engine.version import Version
@@ -37,8 +36,9 @@ class EngineService:
         self._engine = Engine(role.settings.kv_cache_bytes, rules, drafter, self._step_soon)
         self._loop = asyncio.get_running_loop()
         self._crash: BaseException | None = None
-        self._replies = CpuRunner("replies", rules.inline_replies_s, self._on_crash)
-        self._prompts = CpuRunner("prompts", rules.inline_prompts_s, self._on_crash)
+        self._rules, self._outgoing = rules, peers.outgoing_of(self._loop)
+        self._replies = CpuRunner("replies", self._commit, self._on_crash)
+        self._prompts = CpuRunner("prompts", self._commit, self._on_crash)
         self._dispatchers: dict[Process, peers.Dialer] = {}
         self._mirrors: dict[Process, peers.Dialer] = {}
         self._troubles = Troubles()
@@ -55,8 +55,10 @@ class EngineService:
             role.settings.listen, role.peer_port, role.security, accepts, self._on_message, self._on_close
         )
         while self._crash is None:
+            began, cpu_s = monotonic(), process_time()
             await asyncio.sleep(TICK_S)
-            self._engine.tick(monotonic())
+            now = monotonic()
+            self._engine.tick(now, (process_time() - cpu_s) / (now - began) / role.settings.engine_threads)
             self._replies.tick(TICK_S)
             self._prompts.tick(TICK_S)
             self._step_soon()
@@ -82,8 +84,7 @@ class EngineService:
 
     def _on_message(self, link: peers.Link, message: Incoming) -> None:
         self._engine.handle(link, message, monotonic())
-        if not self._step_due:
-            self._step_soon()
+        self._step_soon()
 
     def _on_close(self, link: peers.Link) -> None:
         self._engine.on_close(link, monotonic())
@@ -101,7 +102,14 @@ class EngineService:
             log.warning("lost dispatcher %s", process.name)
             self._on_close(link)
 
-        on_open = partial(self._engine.on_dispatcher, process.name)
+        def on_open(link: peers.Link) -> None:
+            def on_frame(messages: list[FromDispatcher]) -> None:
+                take(messages, monotonic())
+                if not self._step_due:
+                    self._step_soon()
+
+            take, link.on_frame = self._engine.on_dispatcher(process.name, link), on_frame
+
         address = process.host, process.port, self._role.security
         return peers.Dialer(
             *address, FromDispatcher, self._on_message, on_open, on_close, DISPATCHER_PATIENCE_S
@@ -110,35 +118,47 @@ class EngineService:
     def _step_soon(self) -> None:
         """After all the messages that have come by now, so that their rows make one batch."""
         if not self._step_due:
-            self._step_due = True
+            self._step_due = self._outgoing.is_due = True
             self._loop.call_soon(self._step)
 
     def _step(self) -> None:
-        engine = self._engine
+        engine, rules, now = self._engine, self._rules, monotonic()
+        self._outgoing.is_due = True
         try:
-            if self._replies.is_free and (batch := engine.plan_replies(monotonic())):
-                self._replies.run(batch.work, batch.expected_s, partial(self._commit, batch))
-            if self._prompts.is_free and (batch := engine.plan_prompts(monotonic())):
-                self._prompts.run(batch.work, batch.expected_s, partial(self._commit, batch))
-            self._release()
+            if self._replies.is_free and (batch := engine.ready.plan_replies(now)):
+                self._run(batch, self._replies, rules.inline_replies_s)
+            if self._prompts.is_free and (batch := engine.plan_prompts(now)):
+                self._outgoing.flush()  # Replies' rows don't wait for it.
+                self._run(batch, self._prompts, rules.inline_prompts_s)
+            due_at = engine.release(now)
         except Exception as error:
             # A batch that is lost would leave its chats hanging. A restart moves them to their mirrors.
             self._on_crash(error)
             return
+        self._outgoing.flush()
         self._step_due = False
-        if (engine.has_replies and self._replies.is_free) or (engine.has_prompts and self._prompts.is_free):
+        if not self._replies.is_free:
+            due_at = max(due_at, now + TIMER_RESOLUTION_S)
+        elif engine.ready.replies:
+            due_at = now
+        if self._prompts.is_free:
+            due_at = min(due_at, engine.prompts_due_at())
+        if due_at <= now:
             self._step_soon()
-
-    def _commit(self, batch: Batch, results: Results, took_s: float) -> None:
-        self._engine.commit(batch, results, took_s, monotonic())
-        self._step_soon()
-
-    def _release(self) -> None:
-        now = monotonic()
-        due_at = self._engine.release(now)
-        if due_at < self._alarm_at:
+        elif due_at < self._alarm_at:
             self._alarm_at = due_at
             self._loop.call_later(due_at - now + TIMER_RESOLUTION_S, self._on_alarm, due_at)
+
+    def _run(self, batch: Batch, runner: CpuRunner, inline_s: float) -> None:
+        if batch.expected_s < inline_s:
+            compute(batch)
+            self._engine.commit(batch, monotonic())
+        else:
+            runner.run(batch)
+
+    def _commit(self, batch: Batch) -> None:
+        self._step_soon()
+        self._engine.commit(batch, monotonic())
 
     def _on_alarm(self, due_at: float) -> None:
         if self._alarm_at == due_at:

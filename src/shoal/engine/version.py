@@ -9,6 +9,7 @@ class Version:
     def __init__(self, model: Model, threads: int = 1) -> None:
         self.id = model.version
         self.shape = model.manifest.architecture
+        self.layers, self.width = self.shape.layers, self.shape.hidden
         self.trunk = Trunk(model, threads)
         self.vocabulary = Vocabulary(model)
         self.head_weight = self.shape.vocab / (3 * self.shape.hidden)  # The head's work, in layers.

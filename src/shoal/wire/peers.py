@@ -14,7 +14,7 @@ import ssl
 import struct
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any, cast
 
 import aiofastnet
@@ -58,8 +58,28 @@ def _ignore(link: "Link") -> None:
 
 
 @cache
-def _decoder(accepts: Any) -> Callable[[memoryview], list[Any]]:
+def _decoder(accepts: Any) -> Callable[[bytes | memoryview], list[Any]]:
     return msgspec.msgpack.Decoder(list[accepts]).decode
+
+
+class Outgoing:
+    """The links of one event loop that have messages to write. One callback writes them all."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.links: list[Link] = []
+        self.is_due = False  # Whoever sets this promises to call `flush` soon, and so saves the callback.
+        self.call_soon = loop.call_soon
+
+    def flush(self) -> None:
+        links, self.links, self.is_due = self.links, [], False
+        for link in links:
+            if link.outbox:
+                link.flush()
+
+
+@lru_cache(1)
+def outgoing_of(loop: asyncio.AbstractEventLoop) -> Outgoing:
+    return Outgoing(loop)
 
 
 class Link(asyncio.Protocol):
@@ -77,26 +97,33 @@ class Link(asyncio.Protocol):
     ) -> None:
         self.open = False
         self.closed = asyncio.Event()
+        self.on_frame: Callable[[list[Any]], None] | None = (
+            None  # If set, it takes all messages, by the frame.
+        )
         self._decode = _decoder(accepts)
         self._on_message, self._on_open, self._on_close = on_message, on_open, on_close
         self._greeting, self._awaited_token = greeting, awaited_token
         self._patience_ticks = round(patience_s / TICK_S)
         self._loop = asyncio.get_running_loop()
         self._inbox = bytearray()
-        self._outbox: list[Message] = []
-        self._flush_due = self._has_written = False
+        self.outbox: list[Message] = []
+        self._outgoing = outgoing_of(self._loop)
+        self._has_written = False
         self._silent_ticks = 0
 
     def send(self, message: Message) -> None:
-        self._outbox.append(message)
-        if not self._flush_due:
-            self._flush_due = True
-            self._loop.call_soon(self.flush)
+        if not self.outbox:
+            outgoing = self._outgoing
+            outgoing.links.append(self)
+            if not outgoing.is_due:
+                outgoing.is_due = True
+                outgoing.call_soon(outgoing.flush)
+        self.outbox.append(message)
 
     def flush(self) -> None:
-        self._flush_due, self._has_written = False, True
-        body = _encode(self._outbox)
-        self._outbox.clear()
+        self._has_written = True
+        body = _encode(self.outbox)
+        self.outbox.clear()
         if not self._transport.is_closing():
             self._transport.write(_LENGTH.pack(len(body)) + body)
 
@@ -122,8 +149,11 @@ class Link(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._silent_ticks = 0
-        if not self._inbox and not self._awaited_token:
-            self._inbox += data[self._read_frames(data) :]
+        if self.open and not self._inbox:
+            if self.on_frame and len(data) - _LENGTH.size == int.from_bytes(data[: _LENGTH.size], "little"):
+                self.on_frame(self._decode(data[_LENGTH.size :]))
+            else:
+                self._inbox += data[self._read_frames(data) :]
             return
         self._inbox += data
         if not self._awaited_token or self._read_token():
@@ -155,8 +185,12 @@ class Link(asyncio.Protocol):
                 if not self.open:
                     self.open = True
                     self._on_open(self)
-                for message in self._decode(view[end - size : end]):
-                    self._on_message(self, message)
+                messages = self._decode(view[end - size : end])
+                if self.on_frame:
+                    self.on_frame(messages)
+                else:
+                    for message in messages:
+                        self._on_message(self, message)
                 start = end
         return start
 
@@ -166,7 +200,7 @@ class Link(asyncio.Protocol):
         if self._silent_ticks > self._patience_ticks or self.unsent_bytes > MAX_UNSENT_BYTES:
             self.close()
             return
-        if self._outbox or not self._has_written:
+        if self.outbox or not self._has_written:
             self.flush()
         self._has_written = False
         self._timer = self._loop.call_later(TICK_S, self._tick)

@@ -18,7 +18,6 @@ from shoal.engine.plan.scheduler import Scheduler
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
-from shoal.engine.run.busy import Busy
 from shoal.engine.version import Version
 from shoal.model.text.sampler import Pick
 from shoal.wire.chat_messages import Failed, Mirror, Queued, Start, Started, Stop
@@ -115,21 +114,21 @@ class Chats:
         self.door.retire(kept)
         self.pages.retire(kept)
 
-    def review(self, gauge: FleetUnits, busy: Busy, elapsed_s: float, now: float) -> None:
+    def review(self, gauge: FleetUnits, busy: float, elapsed_s: float, now: float) -> None:
         for chat in list(self.by_key.values()):
             if chat.unheard_since is not None and now - chat.unheard_since > self._rules.unheard_s:
                 self._end(chat, now)
         self.pages.expire(now - self._rules.idle_kept_s)
         self._cadence.review(now)
         stride_s = self._cadence.stride_s
-        fullness = 1.0 if self.door.is_holding else max(gauge.fullness, gauge.busy, busy.share)
+        fullness = 1.0 if self.door.is_holding else max(gauge.fullness, gauge.busy, busy)
         self._drafting.review(fullness, elapsed_s / (elapsed_s + FULLNESS_STRIDES * stride_s or 1))
         ready = self.scheduler.ready
         trunk_share = ready.trunk_share(gauge.row_s)
         self._drafting.review_splitting(self.door.running, trunk_share)
-        ready.company.review(trunk_share, busy.with_replies, self.door.running, stride_s)
+        ready.company.review(trunk_share, busy, self.door.running, stride_s)
         quickest_s = self.scheduler.jobs.quickest_s
-        strides = Strides(stride_s, self._cadence.mean_burst, quickest_s, ready.reply_batch_s)
+        strides = Strides(stride_s, self._cadence.mean_burst, quickest_s, ready.costs[True].batch_s)
         self.door.review(gauge, strides, elapsed_s, now)
 
     def metrics(self) -> dict[str, float]:

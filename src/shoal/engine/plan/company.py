@@ -22,6 +22,7 @@ class Group:
 class Company:
     def __init__(self, rules: Rules) -> None:
         self.size = 1  # How many passes start together.
+        self.is_on = False
         self.go_by = math.inf
         self._rules = rules
         self._starting = Group(1)
@@ -29,16 +30,12 @@ class Company:
         self._gathering: list[Group] = []
         self._stride_s = 0.0
 
-    @property
-    def is_idle(self) -> bool:
-        return self.size <= 1 and not self._gathering
-
-    def review(self, trunk_share: float, replies_busy: float, chats: int, stride_s: float) -> None:
+    def review(self, trunk_share: float, busy: float, chats: int, stride_s: float) -> None:
         rules = self._rules
         ease = 4 if self.size > 1 else 1  # Company lowers both figures, so it ends at less than it begins.
-        pays = ease * trunk_share > rules.company_trunk_share and ease * replies_busy > rules.company_busy
+        pays = ease * trunk_share > rules.company_trunk_share and ease * busy > rules.company_busy
         self.size = self._starting.size = max(math.ceil(chats / GROUPS), 1) if pays else 1
-        self._stride_s = stride_s
+        self.is_on, self._stride_s = self.size > 1 or bool(self._gathering), stride_s
         self._group_of = {pass_: group for pass_, group in self._group_of.items() if pass_.live and pays}
 
     def gather(self, passes: list[Pass], now: float) -> list[Pass]:
@@ -61,14 +58,14 @@ class Company:
     def _patience_s(self, pass_: Pass) -> float:
         if pass_.layer == 0:
             return self._rules.company_strides * self._stride_s
-        return self._stride_s / pass_.chat.version.shape.layers
+        return self._stride_s / pass_.version.layers
 
     def _send_on(self, group: Group) -> list[Pass]:
         self._gathering.remove(group)
         group.size = 0  # Those that come later go alone.
         if group is self._starting:
             self._starting = Group(self.size)
-        passes = [pass_ for pass_ in group.waiting if pass_.layer < pass_.chat.version.shape.layers]
+        passes = [pass_ for pass_ in group.waiting if pass_.layer < pass_.version.layers]
         self._group_of |= dict.fromkeys(passes, Group(len(passes)))
         return group.waiting
 

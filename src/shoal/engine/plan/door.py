@@ -35,6 +35,7 @@ class Door:
     def __init__(self, rules: Rules, pages: Pages, scheduler: Scheduler) -> None:
         self.headroom = Headroom(rules)
         self.window = PromptWindow(rules)
+        self.due_at = math.inf  # When `admit` may be able to do more.
         self.running = 0
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
         self._rules, self._pages, self._scheduler = rules, pages, scheduler
@@ -43,12 +44,6 @@ class Door:
         self._sharing: list[Place] = []  # They wait, outside their lanes, for a prefix that is being read.
         self._kept: OrderedDict[bytes, KeptPlace] = OrderedDict()
         self._serials = itertools.count(1)
-        self._should_try = False
-
-    @property
-    def is_due(self) -> bool:
-        """Whether `admit` may be able to do more."""
-        return self._should_try or bool(self._scheduler.moved)
 
     @property
     def waiting(self) -> int:
@@ -127,7 +122,7 @@ class Door:
         return self._time_s(place.lane, place.lane.tokens_ahead(place.due) - place.tokens)
 
     def admit(self, now: float) -> None:
-        self._should_try = False
+        self.due_at = math.inf
         moved = self._scheduler.moved
         while moved:
             self._recount(moved.pop())
@@ -241,7 +236,7 @@ class Door:
         self._lanes[chat.version.id][chat.turn.is_long].recount(chat)
 
     def _try_again(self) -> None:
-        self._should_try = True
+        self.due_at = -math.inf
         for lane in self._every_lane():
             lane.lacks_memory = False
 

@@ -12,13 +12,10 @@ from shoal.engine.plan.cadence import Cadence
 class Outlet:
     def __init__(self, cadence: Cadence, on_end: Callable[[Chat, float], None]) -> None:
         self.released_tokens = 0
+        self.due_at = math.inf
         self._cadence, self._on_end = cadence, on_end
         self._alarms: list[tuple[float, int, Chat]] = []  # A heap.
         self._serial = itertools.count()
-
-    @property
-    def due_at(self) -> float:
-        return self._alarms[0][0] if self._alarms else math.inf
 
     def release_due(self, now: float) -> None:
         while self._alarms and self._alarms[0][0] <= now:
@@ -26,6 +23,7 @@ class Outlet:
             if chat.release_at == due_at:
                 self._release_one(chat, now)
                 self.release(chat, now)
+        self.due_at = self._alarms[0][0] if self._alarms else math.inf
 
     def release(self, chat: Chat, now: float) -> None:
         """More of its tokens may be checked. The chat ends with its last."""
@@ -37,6 +35,7 @@ class Outlet:
                 if due_at < chat.release_at:
                     chat.release_at = due_at
                     heapq.heappush(self._alarms, (due_at, next(self._serial), chat))
+                    self.due_at = self._alarms[0][0]
                 return
             self._release_one(chat, now)
         if is_complete:

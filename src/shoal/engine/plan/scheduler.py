@@ -12,12 +12,11 @@ from shoal.engine.drafter import Guess
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.plan.drafting import Drafting
-from shoal.engine.plan.ready import Batch, Ready
+from shoal.engine.plan.ready import Ready
 from shoal.engine.remote.jobs import Jobs
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
-from shoal.engine.run.batch import Results
-from shoal.model.experts.proof import mix_totals
+from shoal.engine.run.batch import Batch
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.wire.chat_messages import Waiting
@@ -40,8 +39,8 @@ class Scheduler:
     def __init__(
         self, rules: Rules, routes: Routes, pages: Pages, cadence: Cadence, drafting: Drafting, events: Events
     ) -> None:
-        self.jobs = Jobs(routes, self)
         self.ready = Ready(rules)
+        self.jobs = Jobs(routes, self, self.ready.add)
         self.moved: set[Chat] = set()  # Their prompts have, so the door may be able to send more.
         self.rollbacks = 0
         self.work_tokens = 0
@@ -70,18 +69,29 @@ class Scheduler:
         self._drafting.close(chat)
         self.moved.discard(chat)
 
-    def commit(self, batch: Batch, results: Results, now: float) -> None:
-        for pass_, rows in zip(batch.advancing, results.rows, strict=True):
-            if pass_.live:
-                self._commit_rows(pass_, rows, now)
-        for pass_, picks in zip(batch.sampling, results.picks, strict=True):
-            if pass_.live:
-                self._commit_picks(pass_, picks, now)
-
-    def on_mixed(self, pass_: Pass, totals: bytes) -> None:
-        pass_.mixed = mix_totals(totals, pass_.chat.version.shape.hidden)
-        if pass_.previous is None or pass_.previous.layer > pass_.layer:
-            self.ready.add(pass_)
+    def commit(self, batch: Batch, now: float) -> None:
+        self.ready.costs[batch.is_urgent].learn(batch)
+        for pass_, rows in zip(batch.advancing, batch.rows):  # noqa: B905  The keyword costs a tenth of this.
+            if not pass_.live:
+                continue
+            layer = pass_.layer
+            pass_.layer, pass_.mixed = layer + 1, None
+            if pass_.following:
+                self._let_follow(pass_.following, layer)
+            if layer == 0 and not pass_.is_reply:
+                self.moved.add(pass_.chat)
+            if pass_.layer < pass_.version.layers:
+                self.jobs.ask(pass_, layer, rows, now)
+            elif pass_.scored:
+                # The last layer's experts feed nothing but the logits.
+                self.jobs.ask(
+                    pass_, layer, rows[-(len(rows) // (pass_.end - pass_.start)) * pass_.scored :], now
+                )
+            else:
+                self._finish(pass_, now)
+        for index, sampling in enumerate(batch.samplings):
+            if sampling.pass_.live:
+                self._commit_picks(sampling.pass_, batch.picks[index], now)
 
     def on_checked(self, pass_: Pass, now: float) -> None:
         if pass_.finished_at is not None:
@@ -147,7 +157,7 @@ class Scheduler:
 
     def _start_pass(self, chat: Chat, end: int) -> Pass:
         self._pages.grow(chat.sequence, end)
-        pass_ = Pass(chat, chat.fed, end)
+        pass_ = Pass.of(chat, chat.fed, end)
         if chat.passes and (previous := chat.passes[-1]).finished_at is None:
             pass_.previous, previous.following = previous, pass_
         if pass_.previous is None or pass_.previous.layer > 0:
@@ -155,21 +165,6 @@ class Scheduler:
         chat.passes.append(pass_)
         chat.fed = end
         return pass_
-
-    def _commit_rows(self, pass_: Pass, rows: bytes, now: float) -> None:
-        layer, count = pass_.layer, pass_.end - pass_.start
-        pass_.layer, pass_.mixed = layer + 1, None
-        if pass_.following:
-            self._let_follow(pass_.following, layer)
-        if layer == 0 and not pass_.is_reply:
-            self.moved.add(pass_.chat)
-        if pass_.layer < pass_.chat.version.shape.layers:
-            self.jobs.ask(pass_, layer, rows, count, now)
-        elif pass_.scored:
-            # The last layer's experts feed nothing but the logits.
-            self.jobs.ask(pass_, layer, rows[-(len(rows) // count) * pass_.scored :], pass_.scored, now)
-        else:
-            self._finish(pass_, now)
 
     def _commit_picks(self, pass_: Pass, picks: list[Pick], now: float) -> None:
         chat, tape = pass_.chat, pass_.chat.tape
@@ -187,7 +182,7 @@ class Scheduler:
             pass_.end -= rejected
             self._cut_back(chat, pass_.end, tape.sampled)
             if rejected:
-                self.jobs.reject(pass_, rejected)
+                self.jobs.keep(pass_, rejected)
             if pass_.is_reply:
                 self._end_stride(chat, now)
         elif pass_.following:

@@ -6,19 +6,21 @@ comes. If its dispatcher is lost first, another computes it again with the check
 
 import math
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from typing import Protocol
+
+import msgspec
 
 from shoal.engine.chat import Pass
 from shoal.engine.remote.routes import Peer, Route, Routes
-from shoal.wire.row_messages import Drop, Keep, Mixed, Priority, Rows, Stuck, Verdict
+from shoal.engine.rules import QUICKEST_FADES
+from shoal.model.experts.proof import mix_totals
+from shoal.wire.row_messages import Drop, FromDispatcher, Keep, Mixed, Priority, Rows, Stuck, Verdict
 
-LAYER_TIME_WEIGHT = 1 / 32
-QUICKEST_FADES = 1.0001  # With each answer.
+REPLY, PROMPT = Priority.REPLY, Priority.PROMPT
 
 
 class Outcomes(Protocol):
-    def on_mixed(self, pass_: Pass, totals: bytes) -> None: ...
-
     def on_checked(self, pass_: Pass, now: float) -> None: ...
 
     def on_wrong(self, pass_: Pass, now: float) -> None: ...
@@ -26,81 +28,90 @@ class Outcomes(Protocol):
     def on_stuck(self, pass_: Pass, slice_name: str) -> None: ...
 
 
-class SentJob:
-    __slots__ = ("cell", "count", "id", "layer", "pass_", "peers", "rows", "sent_at", "source", "unchecked")
-
-    def __init__(self, job: int, pass_: Pass, layer: int, rows: bytes, count: int, now: float) -> None:
-        self.id, self.pass_, self.layer = job, pass_, layer
-        self.rows, self.count = rows, count
-        self.sent_at = now
-        self.cell = 0
-        self.peers: list[Peer] = []  # Those that work on it.
-        self.unchecked: bytes | None = None  # The answer that the engine has gone ahead with.
-        self.source: Peer | None = None  # Whose verdict on that answer counts.
+class SentJob(msgspec.Struct, gc=False):
+    id: int
+    pass_: Pass
+    layer: int
+    rows: bytes
+    sent_at: float
+    peers: list[Peer] = []  # Those that work on it.
+    cell: int = 0
+    unchecked: bytes | None = None  # The answer that the engine has gone ahead with.
+    source: Peer | None = None  # Whose verdict on that answer counts.
 
 
 class Jobs:
-    def __init__(self, routes: Routes, outcomes: Outcomes) -> None:
-        self.layer_s: dict[int, float] = defaultdict(float)  # What a reply's rows have lately taken.
-        self.quickest_s = math.inf  # Of those, at any layer.
+    def __init__(self, routes: Routes, outcomes: Outcomes, on_ready: Callable[[Pass], None]) -> None:
         # Of replies' jobs: how many were answered, their time until then, and from then to the next job.
         self.reply_jobs, self.away_s, self.inside_s = 0, 0.0, 0.0
-        self._routes, self._outcomes = routes, outcomes
+        self.layer_s: dict[int, float] = defaultdict(float)  # What the last few dozen have taken.
+        self.quickest_s = math.inf  # Of those, at any layer.
+        self._routes, self._outcomes, self._on_ready = routes, outcomes, on_ready
         self._jobs: dict[int, SentJob] = {}
         self._stuck: set[int] = set()
         self._issued = 0
 
-    def ask(self, pass_: Pass, layer: int, rows: bytes, count: int, now: float) -> None:
+    def ask(self, pass_: Pass, layer: int, rows: bytes, now: float) -> None:
         self._issued = job_id = self._issued + 1
-        job = self._jobs[job_id] = SentJob(job_id, pass_, layer, rows, count, now)
+        job = self._jobs[job_id] = SentJob(job_id, pass_, layer, rows, now)
         pass_.jobs.add(job_id)
         if layer and pass_.is_reply:
             self.inside_s += now - pass_.answered_at
-        self._route(job)
+        if route := self._routes.sole.get(layer):
+            self._send(job, route, True)
+        else:
+            self._route(job)
+
+    def take(self, peer: Peer, messages: Iterable[FromDispatcher], now: float) -> None:
+        """A dispatcher's frame. Every row comes through here twice, so its usual way has few calls."""
+        jobs = self._jobs
+        for message in messages:
+            if type(message) is Mixed:
+                if (job := jobs.get(message.job)) is None:
+                    continue
+                if job.unchecked is not None:
+                    if message.checked:
+                        self._judge(job, peer, message.totals == job.unchecked, now)
+                    continue
+                if message.checked:
+                    self._close(job, peer)
+                else:
+                    job.unchecked, job.source = message.totals, peer
+                    if len(job.peers) > 1:
+                        self._leave_to(job, peer)
+                pass_ = job.pass_
+                pass_.mixed = mix_totals(message.totals, pass_.version.width)
+                if pass_.previous is None or pass_.previous.layer > pass_.layer:
+                    self._on_ready(pass_)
+                if pass_.is_reply:
+                    took_s, pass_.answered_at = now - job.sent_at, now
+                    self.reply_jobs += 1
+                    self.away_s += took_s
+                    self.layer_s[job.layer] += (took_s - self.layer_s[job.layer]) / 32
+                    self.quickest_s *= QUICKEST_FADES
+                    if took_s < self.quickest_s:
+                        self.quickest_s = took_s
+            elif type(message) is Verdict:
+                if (job := jobs.get(message.job)) and job.source is peer:
+                    self._judge(job, peer, message.right, now)
+            elif type(message) is Stuck:
+                self._on_stuck(peer, message)
+            else:
+                self._routes.update(peer, message.cells)  # type: ignore[union-attr]
 
     def cancel(self, pass_: Pass) -> None:
         for job_id in list(pass_.jobs):
             self._close(self._jobs[job_id], None)
 
-    def reject(self, pass_: Pass, rows: int) -> None:
-        """So many of the pass's last rows were wrong drafts, so no verdict need wait for their proofs."""
+    def keep(self, pass_: Pass, rejected: int) -> None:
+        """So many rows after the pass's end were wrong drafts, so no verdict need wait for their proofs."""
         for job_id in pass_.jobs:
             job = self._jobs[job_id]
             if job.source:
-                job.source.send(Keep(job_id, job.count - rows))
+                is_last = job.layer + 1 == pass_.version.layers
+                job.source.send(Keep(job_id, pass_.scored - rejected if is_last else pass_.end - pass_.start))
 
-    def on_mixed(self, peer: Peer, answer: Mixed, now: float) -> None:
-        job = self._jobs.get(answer.job)
-        if job is None:
-            return
-        if job.unchecked is not None:
-            if answer.checked:
-                self._judge(job, peer, answer.totals == job.unchecked, now)
-            return
-        if job.pass_.is_reply:
-            took_s, job.pass_.answered_at = now - job.sent_at, now
-            self.reply_jobs += 1
-            self.away_s += took_s
-            self.layer_s[job.layer] += LAYER_TIME_WEIGHT * (took_s - self.layer_s[job.layer])
-            self.quickest_s = min(took_s, self.quickest_s * QUICKEST_FADES)
-        if answer.checked:
-            self._close(job, peer)
-        else:
-            job.unchecked, job.source = answer.totals, peer
-            if len(job.peers) > 1:
-                # Another's verdict would be on its own answer.
-                self._drop_elsewhere(job, peer)
-                job.peers = [peer]
-                if peer.is_quiet:
-                    self._stuck.add(job.id)
-        self._outcomes.on_mixed(job.pass_, answer.totals)
-
-    def on_verdict(self, peer: Peer, verdict: Verdict, now: float) -> None:
-        job = self._jobs.get(verdict.job)
-        if job and job.source is peer:
-            self._judge(job, peer, verdict.right, now)
-
-    def on_stuck(self, peer: Peer, stuck: Stuck) -> None:
+    def _on_stuck(self, peer: Peer, stuck: Stuck) -> None:
         job = self._jobs.get(stuck.job)
         if job is None or peer not in job.peers:
             return
@@ -150,11 +161,20 @@ class Jobs:
     def _send(self, job: SentJob, route: Route, may_run_ahead: bool) -> None:
         peer, job.cell = route
         job.peers.append(peer)
-        pass_, chat = job.pass_, job.pass_.chat
-        priority = Priority.REPLY if pass_.is_reply and job.unchecked is None else Priority.PROMPT
+        pass_ = job.pass_
+        priority = REPLY if pass_.is_reply and job.unchecked is None else PROMPT
         # The reader of a reply that is under way waits for it now, however much must be read again.
-        prompt_tokens = 0 if pass_.is_reply or chat.tape.picks else chat.new_tokens
-        peer.send(Rows(job.id, chat.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens))
+        prompt_tokens = 0 if pass_.is_reply or pass_.chat.tape.picks else pass_.chat.new_tokens
+        peer.send(Rows(job.id, pass_.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens))
+
+    def _leave_to(self, job: SentJob, answerer: Peer) -> None:
+        """Another's verdict would be on its own answer."""
+        for peer in job.peers:
+            if peer is not answerer:
+                peer.send(Drop(job.id))
+        job.peers = [answerer]
+        if answerer.is_quiet:
+            self._stuck.add(job.id)
 
     def _leave(self, job: SentJob, peer: Peer) -> None:
         job.peers.remove(peer)
@@ -172,9 +192,6 @@ class Jobs:
         del self._jobs[job.id]
         self._stuck.discard(job.id)
         job.pass_.jobs.remove(job.id)
-        self._drop_elsewhere(job, answerer)
-
-    def _drop_elsewhere(self, job: SentJob, answerer: Peer | None) -> None:
         for peer in job.peers:
             if peer is not answerer:
                 peer.send(Drop(job.id))

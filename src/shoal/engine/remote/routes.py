@@ -36,6 +36,7 @@ class Routes:
     def __init__(self) -> None:
         self.peers: dict[str, Peer] = {}
         self.cells: dict[int, Cell] = {}
+        self.sole: dict[int, Route] = {}  # By layer, where it has one covered route, which is then not quiet.
         self._best: dict[int, list[Route]] = {}
 
     def follow(self, cells: list[Cell]) -> None:
@@ -48,6 +49,7 @@ class Routes:
 
     def changed(self) -> None:
         self._best.clear()
+        self.sole.clear()
 
     def tick(self) -> list[Peer]:
         """Ten times a second. Returns the dispatchers that have just fallen quiet."""
@@ -68,11 +70,10 @@ class Routes:
             was = before[cell].strength if cell in before else 0
             if was != peer.strength(cell):
                 self._best.pop(layer_of(cell), None)
+                self.sole.pop(layer_of(cell), None)
 
     def best(self, layer: int) -> Route | None:
-        routes = self._best.get(layer) or self._of(layer)
-        if len(routes) == 1:
-            return routes[0]
+        routes = self._of(layer)
         return random.choice(routes) if routes else None
 
     def health(self) -> list[list[CellHealth]]:
@@ -87,7 +88,9 @@ class Routes:
 
     def _of(self, layer: int) -> list[Route]:
         if layer not in self._best:
-            self._best[layer] = self._choose(layer)
+            routes = self._best[layer] = self._choose(layer)
+            if len(routes) == 1 and routes[0][0].strength(routes[0][1]):
+                self.sole[layer] = routes[0]
         return self._best[layer]
 
     def _choose(self, layer: int) -> list[Route]:

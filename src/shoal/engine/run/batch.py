@@ -1,10 +1,14 @@
 """A step's work for one trunk. It holds all that it reads, so it can run in any thread."""
 
 import logging
+from time import perf_counter
 from typing import NamedTuple
 
+import msgspec
+
+from shoal.engine.chat import Pass
 from shoal.model.text.grammar import GrammarFailed
-from shoal.model.text.sampler import Pick, Sampler
+from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import Hidden, Step, Trunk
 
 log = logging.getLogger(__name__)
@@ -13,44 +17,44 @@ log = logging.getLogger(__name__)
 class Sampling(NamedTuple):
     """The end of a pass: a token from its first scored row, and another from each draft that is kept."""
 
-    hidden: Hidden
-    mixed: bytes
-    rows: int
-    sampler: Sampler
+    pass_: Pass
     tokens: list[int]  # A copy of the tape's, drafts and all.
-    position: int  # Of the first token to sample.
     digest: bytes
 
 
-class TrunkWork(NamedTuple):
+class Batch(msgspec.Struct, gc=False):
+    is_urgent: bool
     trunk: Trunk
-    steps: list[Step]
+    advancing: list[Pass]
+    steps: list[Step]  # One for each of those.
     samplings: list[Sampling]
+    weight: float
+    expected_s: float
+    # Once it is computed:
+    rows: list[bytes] = []  # For each step, its rows for the experts.
+    picks: list[list[Pick]] = []  # For each sampling. None at all if its sampler failed.
+    took_s: float = 0.0
 
 
-class Results(NamedTuple):
-    rows: list[bytes]  # For each step, its rows for the experts.
-    picks: list[list[Pick]]  # For each sampling. None at all if its sampler failed.
+def compute(batch: Batch) -> None:
+    began = perf_counter()
+    if batch.steps:
+        batch.rows = batch.trunk.advance(batch.steps)
+    if batch.samplings:
+        logits = batch.trunk.logits([(each.pass_.hidden, each.pass_.mixed) for each in batch.samplings])
+        first = 0
+        for sampling in batch.samplings:
+            batch.picks.append(_sample(sampling, logits, first))
+            first += sampling.pass_.scored
+    batch.took_s = perf_counter() - began
 
 
-def compute(work: TrunkWork) -> Results:
-    rows = work.trunk.advance(work.steps) if work.steps else []
-    if not work.samplings:
-        return Results(rows, [])
-    logits = work.trunk.logits([(sampling.hidden, sampling.mixed) for sampling in work.samplings])
-    picks, first = [], 0
-    for sampling in work.samplings:
-        picks.append(_sample(sampling, logits[first : first + sampling.rows]))
-        first += sampling.rows
-    return Results(rows, picks)
-
-
-def _sample(sampling: Sampling, logits: Hidden) -> list[Pick]:
-    sampler, tokens, digest = sampling.sampler, sampling.tokens, sampling.digest
-    picks = []
-    for position, row in enumerate(logits, sampling.position):
+def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
+    pass_, tokens, digest = sampling
+    sampler, picks = pass_.chat.sampler, []
+    for row, position in enumerate(range(pass_.end - pass_.scored + 1, pass_.end + 1), first):
         try:
-            pick = sampler.pick(row, tokens, position, digest)
+            pick = sampler.pick(logits[row], tokens, position, digest)
         except GrammarFailed:
             break
         except Exception:  # These logits may rest on a lie, and one chat's options must not stop the others.
