@@ -60,7 +60,17 @@ def test_a_faults_slow_checks_do_not_set_the_delay():
 
 
 def test_the_delay_has_a_limit():
-    assert release_at(cadence_after([30.0], [30.0]), 7.0, math.inf) == 7.0 + Rules().longest_delay_s
+    cadence = cadence_after([30.0], [30.0])
+    assert (release_at(cadence, 7.0, math.inf), release_at(cadence, 7.0, 6.0)) == (8.0, 9.0)
+
+
+def test_a_first_token_waits_only_for_a_usual_check_and_the_buffer_then_fills():
+    play(cadence := Cadence(Rules()), 300, random.Random(0))
+    released = [math.inf]
+    for token in range(30):
+        released.append(release_at(cadence, token * STRIDE_S, released[-1]))
+    assert released[1] <= 0.3 < 0.35 < released[-1] - 29 * STRIDE_S
+    assert max(np.diff(released[1:])) < 1.1 * STRIDE_S
 
 
 @pytest.mark.parametrize("drafter", [None, Oracle(0.7)])

@@ -39,11 +39,15 @@ class Rules:
 
     # Releasing tokens.
     paced: bool = True
-    longest_delay_s: float = 1.0  # From a token's sampling, whatever the fleet has done lately.
+    longest_first_delay_s: float = (
+        1.0  # From its sampling, whatever the fleet did lately. Twice it for later ones.
+    )
     checked_quantile: float = 0.995
+    first_checked_quantile: float = 0.95
     buffer_deviations: float = 5.0
     stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills.
-    burst_buffer_strides: float = 2.0  # More of both where drafts bring tokens in bursts.
+    first_burst_strides: float = 1.5
+    burst_strides: float = 2.0  # More of both where drafts bring tokens in bursts.
     burst_stretch: float = 0.25
     averaged_bursts: float = 32.0
 

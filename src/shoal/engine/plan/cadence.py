@@ -1,8 +1,9 @@
 """Keeps the uneven timing of proofs, hedges and drafts out of the gaps between tokens.
 
 Each token is held a steady delay after its sampling, long enough for nearly every check. The delay doubles
-as a buffer: a token that was sampled late leaves sooner, and the following ones make that up. A reply pays
-the delay once. A stride is the time of one pass, and a burst the tokens that it yields.
+as a buffer: a token that was sampled late leaves sooner, and the following ones make that up. A first token
+waits only as long as most checks take, and slightly longer gaps then fill the buffer. A stride is the time of
+one pass, and a burst the tokens that it yields.
 
 Once a reply's last token is checked, the rest leave at twice the usual pace.
 """
@@ -59,7 +60,7 @@ class Cadence:
         self.strides = Recent()
         self.unpaced_gaps = Recent()  # Between the checks of a chat's tokens.
         self.stride_s = 0.0  # The median of the latest.
-        self.delay_s = 0.0  # Without drafts.
+        self.delay_s = self.first_delay_s = 0.0  # Without drafts.
         self.mean_burst = 1.0
         self._rules = rules
         self._bursts = 0
@@ -85,12 +86,15 @@ class Cadence:
         self.stride_s = self.strides.median_since(now - 2 * self.stride_s)
         # A fault's pause is no jitter.
         strides_s = strides_s.clip(max=2 * quantile(strides_s, 0.5))
-        lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.stride_s)
-        deviation_s = float(strides_s.std())
+        lags_s = lags_s.clip(max=3 * quantile(lags_s, 0.5) + self.stride_s)
+        lag_s, deviation_s = quantile(lags_s, rules.checked_quantile), float(strides_s.std())
         # Tokens that need not wait for a check are not held for the buffer's sake.
         self.delay_s = (
-            min(lag_s + rules.buffer_deviations * deviation_s, rules.longest_delay_s) if lag_s else 0.0
+            min(lag_s + rules.buffer_deviations * deviation_s, 2 * rules.longest_first_delay_s)
+            if lag_s
+            else 0.0
         )
+        self.first_delay_s = min(quantile(lags_s, rules.first_checked_quantile), rules.longest_first_delay_s)
         long_s, last_s = float(strides_s.mean()) + rules.stretch_deviations * deviation_s, self._long_stride_s
         self._long_stride_s = last_s + RISE * (long_s - last_s) if 0 < last_s < long_s else long_s
 
@@ -100,14 +104,16 @@ class Cadence:
         if not rules.paced:
             return -math.inf
         last_at = chat.released_at
-        usual_gap_s = min(self.stride_s / chat.mean_burst, chat.last_gap_s, rules.longest_delay_s)
+        usual_gap_s = min(self.stride_s / chat.mean_burst, chat.last_gap_s, rules.longest_first_delay_s)
         soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / 2
         if is_complete:
             return soonest
         burstiness = min(chat.mean_burst - 1, 1)
-        delay_s = self.delay_s + burstiness * rules.burst_buffer_strides * min(
-            self.stride_s, rules.longest_delay_s
-        )
+        burst_s = burstiness * min(self.stride_s, 2 * rules.longest_first_delay_s)
+        if last_at == math.inf:
+            delay_s = self.first_delay_s + rules.first_burst_strides * burst_s
+        else:
+            delay_s = self.delay_s + rules.burst_strides * burst_s
         longest_gap_s = self._long_stride_s * (1 + burstiness * rules.burst_stretch) / chat.mean_burst
         sampled_at = tape.sampled_at[tape.released - tape.prompt_tokens]
         return max(soonest, min(sampled_at + delay_s, last_at + longest_gap_s))
