@@ -78,11 +78,13 @@ def test_a_call_is_charged_exactly_its_full_size() -> None:
         for hidden in (SHAPE.hidden, SHAPE.full_hidden)
     )
     assert Charges(SHAPE).call_bytes(len(small), rows=2) == len(real)
+    small, real = (work_for(hidden, *[[1]] * 300) for hidden in (SHAPE.hidden, SHAPE.full_hidden))
+    assert Charges(SHAPE).work_bytes(small) == len(real)
 
 
 @pytest.mark.parametrize(
     ("experts_by_row", "times"),
-    [([[1, 2, 3]], 3), ([[1], [1], [1]], 1.2), ([[1, 2], [2, 3], [257]], 4.1)],
+    [([[1, 2, 3]], 3), ([[1], [1], [1]], 1.2), ([[1], [257], [1]], 2.1), ([[1, 2], [2, 3], [257]], 4.1)],
 )
 def test_further_rows_of_an_expert_cost_a_tenth(experts_by_row: list[list[int]], times: float) -> None:
     work, pieces = work_for(SHAPE.hidden, *experts_by_row), sum(map(len, experts_by_row))

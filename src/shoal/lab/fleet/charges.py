@@ -1,6 +1,7 @@
 """What the toy model's frames would weigh at full size, and how much computing they stand for."""
 
 import math
+from array import array
 from statistics import NormalDist
 
 import numpy as np
@@ -12,6 +13,7 @@ from shoal.wire import frames
 
 FURTHER_ROW_COST = 0.1  # Of an expert's first row.
 RESULT_HEADER_BYTES = len(frames.pack_result(0, b"", b""))
+HEADER_WORDS, COUNT_WORDS, PICK_WORDS = HEADER.size // 2, COUNT.size // 2, PICK.size // 2  # Of 16 bits.
 VECTOR_OVERHEAD_BYTES = packing.HEADER.size + 7 / 16  # And the mean padding of its last byte.
 
 
@@ -45,10 +47,13 @@ class Charges:
         self._sums = Vectors(hidden, full_hidden, intermediate, full_intermediate)
         self._proofs = Vectors(2 * intermediate, 2 * full_intermediate, hidden, full_hidden)
         self._extra_row_bytes = input_bytes(full_hidden) - input_bytes(hidden)
-        self._input_bytes = input_bytes(hidden)
+        self._input_words = input_bytes(hidden) // 2
 
     def call_bytes(self, toy_bytes: int, rows: int) -> int:
         return toy_bytes + rows * self._extra_row_bytes
+
+    def work_bytes(self, work: bytes) -> int:
+        return len(work) + (work[0] | work[1] << 8) * self._extra_row_bytes  # It begins with its rows' count.
 
     def result_bytes(self, rows: int, pieces: int, wants: int, sums: bytes, proofs: bytes) -> float:
         size_bytes = RESULT_HEADER_BYTES + self._sums.full_bytes(rows, len(sums))
@@ -67,11 +72,14 @@ class Charges:
         """How many times `expert_ms` the work takes."""
         if rows == 1:
             return pieces
-        picks, end = [], HEADER.size
-        for _ in range(rows):
-            count_at = end + self._input_bytes
-            start = count_at + COUNT.size
-            end = start + PICK.size * (work[count_at] | work[count_at + 1] << 8)
-            picks.append(work[start:end])
-        experts = len(set(memoryview(b"".join(picks)).cast("H")[:: PICK.size // 2]))
-        return experts + (pieces - experts) * FURTHER_ROW_COST
+        words = array("H", work)
+        at = HEADER_WORDS + self._input_words + COUNT_WORDS  # The first row's first pick.
+        if rows == pieces:  # As in a batch of proofs.
+            experts = set(words[at :: self._input_words + COUNT_WORDS + PICK_WORDS])
+        else:
+            experts = set()
+            for _ in range(rows):
+                end = at + PICK_WORDS * words[at - COUNT_WORDS]
+                experts.update(words[at:end:PICK_WORDS])
+                at = end + self._input_words + COUNT_WORDS
+        return len(experts) + (pieces - len(experts)) * FURTHER_ROW_COST

@@ -16,7 +16,7 @@ from shoal.lab.fleet.tap import Dues, TappedCall
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
 from shoal.model.experts.expert import Slice, compute
-from shoal.model.experts.work import HEADER, PROOFS
+from shoal.model.experts.work import PROOFS
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.credentials import Credentials
 from shoal.wire.messages import MAX_NAME_CHARS, Directory
@@ -39,10 +39,28 @@ def corrupt(data: bytes, rng: random.Random) -> bytes:
 
 
 class EmulatedDevice:
-    call: TappedCall | None = None  # The one that the worker is reading. It answers before it returns.
+    __slots__ = (
+        "_charges",
+        "_faked",
+        "_lies",
+        "_lost_connections",
+        "_started",
+        "_world",
+        "absences",
+        "book",
+        "call",
+        "present",
+        "profile",
+        "replays",
+        "sessions",
+        "shelf",
+        "timeline",
+        "worker",
+    )
 
     def __init__(self, profile: Profile, world: World) -> None:
         self.profile, self._world = profile, world
+        self.call: TappedCall | None = None  # The one that the worker is reading. It answers at once.
         self.book = Dues(profile.group.name)
         self.timeline = Timeline(profile, world.rng)
         self.shelf = EmulatedShelf(world, self.timeline, lambda: self.absences > 0, self._note_holdings)
@@ -50,11 +68,11 @@ class EmulatedDevice:
         self.absences = self.replays = 0  # Counts, since faults may overlap.
         self.present = asyncio.Event()
         self.present.set()
-        self._lies, self._charges = profile.group.lies, world.charges
+        self._lies, self._faked, self._charges = profile.group.lies, self.shelf.faked, world.charges
         self._started = self._lost_connections = False
         budget_bytes = world.scale.budget_bytes(profile.group.budget_gb)
         name = f"{profile.group.name}-{profile.number}"[-MAX_NAME_CHARS:]
-        receipts = Receipts(work_bytes=self._full_work_bytes)
+        receipts = Receipts(work_bytes=world.charges.work_bytes)
         credentials = Credentials(profile.secret)
         self.worker = Worker(self, credentials, budget_bytes, name, rng=world.rng, receipts=receipts)
 
@@ -99,7 +117,7 @@ class EmulatedDevice:
         if call is None:  # For a claim.
             done(sums, proofs)
             return
-        if self._lies or self.shelf.faked:
+        if self._lies or self._faked:
             sums, proofs = self._cheat(call, slices, work, sums, proofs)
         call.result_bytes = charges.result_bytes(call.rows, call.pieces, call.wants, sums, proofs)
         expert_times = charges.expert_times(work, call.rows, call.pieces)
@@ -138,9 +156,6 @@ class EmulatedDevice:
         return place in (
             place_of(held) for slice_hash in leased if (held := self.shelf.slices.get(slice_hash))
         )
-
-    def _full_work_bytes(self, work: bytes) -> int:
-        return self._charges.call_bytes(len(work), rows=HEADER.unpack_from(work)[0])
 
     def _cheat(
         self, call: TappedCall, slices: tuple[Slice, ...], work: bytes, sums: bytes, proofs: bytes

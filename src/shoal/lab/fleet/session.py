@@ -18,6 +18,23 @@ class EmulatedConnection:
     """A `Listener` to the socket and a `Connection` to the worker. While the device is away, the tap
     goes on reading, and the frames wait here."""
 
+    __slots__ = (
+        "_charges",
+        "_device",
+        "_has_queued",
+        "_socket",
+        "_socket_open",
+        "_tally",
+        "_timeline",
+        "_timers",
+        "_unread",
+        "_unsent",
+        "_url",
+        "_worker",
+        "holding",
+        "tap",
+    )
+
     def __init__(self, device: EmulatedDevice, world: World, url: str, worker: Listener) -> None:
         self.tap = Tap(device.book, world.tally)
         self.holding: frozenset[str] = frozenset()

@@ -1,7 +1,6 @@
 """One process of the fleet, from the first join to the record."""
 
 import asyncio
-import gc
 import logging
 import math
 from pathlib import Path
@@ -12,6 +11,7 @@ import aiohttp
 from shoal.lab.clock import Clock
 from shoal.lab.fleet.device import EmulatedDevice
 from shoal.lab.fleet.faults import Faults
+from shoal.lab.fleet.memory import settle_memory
 from shoal.lab.fleet.plan import FleetFolder, FleetPlan
 from shoal.lab.fleet.records import ShardRecord, write_record
 from shoal.lab.fleet.roster import deal, draw_roster
@@ -50,7 +50,7 @@ class Shard:
             running = [tasks.create_task(self._live(time_zero)), tasks.create_task(self._world.origin.run())]
             clock = await time_zero
             await clock.sleep_until(-self._scenario.ramp_s)
-            gc.freeze()  # Scanning what lives for the whole run would stall every device of the shard.
+            settle_memory()
             self._world.origin.throttled = True
             faults = tasks.create_task(self._faults.play(clock))
             lateness = await self._keep_time(clock)

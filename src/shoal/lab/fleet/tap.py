@@ -38,6 +38,8 @@ class LeaseRecord:
     """The leases of one connection. Each message is dated when it arrives, later than the dispatcher
     dates it, so a lease that has ended here has surely ended there."""
 
+    __slots__ = ("_ended", "_expires_at", "_live", "hashes", "term_s")
+
     def __init__(self) -> None:
         self.term_s = 0.0
         self.hashes: dict[int, str] = {}
@@ -71,6 +73,8 @@ class LeaseRecord:
 class Dues:
     """What one device is owed, over all its connections."""
 
+    __slots__ = ("account", "claimable", "group", "has_cheated", "turned_away_until", "welcomed")
+
     def __init__(self, group: str) -> None:
         self.group = group
         self.account = Earnings()
@@ -94,6 +98,8 @@ class Dues:
 
 class Tap:
     """One connection."""
+
+    __slots__ = ("_book", "_claims", "_tally", "answered", "leases")
 
     def __init__(self, book: Dues, tally: Tally) -> None:
         self.leases = LeaseRecord()
