@@ -68,7 +68,7 @@ def test_a_new_leader_still_evens_out_layers_that_lose_most_holders():
         bazaar.run(0.25)
         bazaar.leave(device)
     bazaar.waits = [(0, "a/0/0", 9.0), (0, "a/0/1", 9.0)]
-    bazaar.run(40)
+    bazaar.run(25)
     assert min(bazaar.holders()) >= 5
 
 
@@ -273,7 +273,7 @@ def test_waits_while_a_dispatcher_is_away_move_nobody_but_lasting_ones_do():
         bazaar.run(0.25)
         assert bazaar.downloads == 0
         bazaar.market.doubt_loads(bazaar.now)
-    bazaar.run(35)
+    bazaar.run(30)
     assert bazaar.downloads > 0
 
 

@@ -62,8 +62,7 @@ def test_a_version_may_have_another_shape():
     bazaar.join("worker", 8, slices=3)
     bazaar.run(5)
     run_rollout(bazaar, layers(1, 6, "b"))
-    assert min(bazaar.holders("b")) >= 3
-    assert sum(bazaar.holders("b")) == 24
+    assert set(bazaar.holders("b")) == {4}
 
 
 @pytest.mark.parametrize(("count", "slices"), [(120, 1), (40, 3), (30, 4)])

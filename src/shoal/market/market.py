@@ -1,6 +1,7 @@
 """The market: reports in, grants out."""
 
 import itertools
+import math
 from collections import defaultdict
 from typing import Any
 
@@ -12,6 +13,7 @@ from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
 from shoal.market.rules import Rules
 from shoal.model.format import SliceInfo
+from shoal.store import election
 from shoal.wire.market_messages import Grant, Report
 
 READS_PER_ROUND = 1000
@@ -27,7 +29,8 @@ class Market:
         self._caught_up = False
         self._outdated = 0  # So many of the unread, from the first, may still hold retired slots.
         self._ticked_at: float | None = None
-        self._measuring_since = self._doubted_at = self._rollout_idle_s = 0.0
+        self._measuring_since = self._rollout_idle_s = 0.0
+        self._doubted_at = -math.inf
 
     @property
     def origin_bytes_per_s(self) -> float:
@@ -130,7 +133,9 @@ class Market:
 
     def _tick(self, now: float) -> None:
         if self._ticked_at is None:
-            self._measuring_since = self._ticked_at = self._doubted_at = now
+            self._measuring_since = self._ticked_at = now
+            # Whatever ended the last leader began before the election did.
+            self._doubted_at = max(self._doubted_at, now - election.TAKEOVER_BEATS * election.BEAT_S)
         elapsed_s = now - self._ticked_at
         if elapsed_s < TICK_S:
             return
