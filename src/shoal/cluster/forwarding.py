@@ -18,13 +18,16 @@ class Forwarding:
             return _parse(relayed)
         address = _parse(peer)
         for hop in reversed(forwarded.split(",")):
-            if not any(address in proxy for proxy in self._proxies):
+            if not self.is_proxy(address):
                 break
             try:
                 address = _parse(hop.strip())
             except ValueError:
                 break
         return address
+
+    def is_proxy(self, address: Address) -> bool:
+        return any(address in proxy for proxy in self._proxies)
 
     def vouch(self, address: str) -> str:
         """An X-Forwarded-For that dispatchers believe, whoever brings it."""

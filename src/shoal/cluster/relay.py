@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import ssl
+from collections.abc import Callable
 from functools import lru_cache
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -10,14 +12,18 @@ from urllib.parse import urlsplit
 import aiohttp
 from aiohttp import web
 
+from shoal.addresses import Address, block_of
 from shoal.cluster.forwarding import Forwarding
-from shoal.cluster.origin.slice_routes import FILE, send_file
+from shoal.cluster.origin.slice_routes import FILE, send_to_stranger
 from shoal.cluster.role import Role
+from shoal.cluster.strangers import Visit, has_room
 from shoal.wire.cluster_map import Process
 from shoal.wire.frames import MAX_FRAME_BYTES
 
 # Relayed work shares the front's core with the replies' streams.
-MAX_RELAYED, MAX_RELAYED_AN_ADDRESS = 1024, 64
+MAX_RELAYED = 2048
+FRAMES_A_TURN = 16
+FRAMING_BYTES = 4096  # Enough for a message's headers, and the pings before it.
 DIAL_TIMEOUT = aiohttp.ClientTimeout(5)
 
 Socket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
@@ -27,7 +33,7 @@ class Relay:
     def __init__(self, role: Role) -> None:
         self._role = role
         self._forwarding = Forwarding(role.settings.trusted_proxies, role.secret("relay"))
-        self._relayed: list[str] = []  # Each connection's address.
+        self._relayed: list[Address] = []  # Each connection's block.
         self._tls = _trusting(role.settings.ca_file) if role.settings.uses_tls else None
         self._slices_of = lru_cache(8)(self._read_slices)
 
@@ -37,27 +43,28 @@ class Relay:
     async def _send_slice(self, request: web.Request) -> web.StreamResponse:
         name, versions = request.match_info["file"], self._role.map.versions if self._role.map else []
         is_slice = any(name in self._slices_of(version) for version in versions)
-        return send_file(self._role.library.files / name, allowed=is_slice)
+        return send_to_stranger(request, self._role.library.files / name, allowed=is_slice)
 
     def _read_slices(self, version: str) -> set[str]:
         return {info.hash for layer in self._role.library.model(version).manifest.slices for info in layer}
 
     async def _relay(self, request: web.Request) -> web.StreamResponse:
         dispatcher = self._find(request.match_info["address"])
-        forwarded = ",".join(request.headers.getall("X-Forwarded-For", []))
-        address = str(self._forwarding.observe(request.remote or "", forwarded))
-        if len(self._relayed) >= MAX_RELAYED or self._relayed.count(address) >= MAX_RELAYED_AN_ADDRESS:
+        visit = Visit.of(request)
+        stranger, block = visit.stranger, block_of(visit.address)
+        if not stranger or not has_room(self._relayed.count(block), len(self._relayed), MAX_RELAYED):
             raise web.HTTPTooManyRequests
-        self._relayed.append(address)
+        self._relayed.append(block)
         try:
             async with aiohttp.ClientSession(timeout=DIAL_TIMEOUT) as session:
-                inner = await self._dial(session, dispatcher, address)
+                inner = await self._dial(session, dispatcher, str(visit.address))
                 outer = web.WebSocketResponse(max_msg_size=MAX_FRAME_BYTES + 1, compress=False)
                 await outer.prepare(request)
-                await asyncio.gather(_pump(outer, inner), _pump(inner, outer))
+                pumps = _pump(outer, inner, visit.advance), _pump(inner, outer, lambda _: None)
+                await asyncio.gather(*map(stranger.paced, pumps))
                 return outer
         finally:
-            self._relayed.remove(address)
+            self._relayed.remove(block)
 
     def _find(self, address: str) -> Process:
         """Only what the map names is ever dialled."""
@@ -82,13 +89,16 @@ class Relay:
             raise ConnectionResetError from error
 
 
-async def _pump(source: Socket, sink: Socket) -> None:
+async def _pump(source: Socket, sink: Socket, on_sent: Callable[[int], None]) -> None:
     """Each frame is read only once the last is sent, so a slow side holds the other back."""
     with contextlib.suppress(ConnectionError):
-        async for message in source:
-            if message.type is not aiohttp.WSMsgType.BINARY:
+        for count in itertools.count(1):
+            if (message := await source.receive()).type is not aiohttp.WSMsgType.BINARY:
                 break
             await sink.send_bytes(message.data)
+            on_sent(len(message.data) + FRAMING_BYTES)
+            if not count % FRAMES_A_TURN:
+                await asyncio.sleep(0)
     await sink.close()
 
 

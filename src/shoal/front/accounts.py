@@ -80,16 +80,15 @@ class Accounts:
         self._secret = secret
         self._by_key: Cache[Account | None] = Cache(KEY_TRUSTED_S, MAX_CACHED_KEYS)
 
+    def may_know(self, key: str) -> bool:
+        """False if `authenticate` would surely refuse it."""
+        return self._is_placeholder(key) or self._sealed_name(key) is not None
+
     async def authenticate(self, key: str) -> Account:
-        # OpenAI's clients insist on some key, so where none is needed, any placeholder will do.
-        if not self._needs_keys and not key.startswith(KEY_PREFIX):
+        if self._is_placeholder(key):
             return ANONYMOUS
-        match = _KEY.fullmatch(key)
-        if (
-            match
-            and hmac.compare_digest(match["seal"], self._seal(match["body"]))
-            and (account := await self._by_key.get(lambda: self._look_up(match["name"], key), key))
-        ):
+        name = self._sealed_name(key)
+        if name and (account := await self._by_key.get(lambda: self._look_up(name, key), key)):
             return account
         cause = "The API key is wrong or revoked." if key else "Send an API key: 'Authorization: Bearer KEY'."
         raise ApiError(401, "invalid_api_key", cause)
@@ -113,6 +112,16 @@ class Accounts:
     async def describe_all(self) -> list[dict[str, object]]:
         stored = [_read(record) async for _, record in scan_all(self._store, "account/")]
         return [_describe(each) for each in stored]
+
+    def _is_placeholder(self, key: str) -> bool:
+        """OpenAI's clients insist on some key, so where none is needed, any will do."""
+        return not self._needs_keys and not key.startswith(KEY_PREFIX)
+
+    def _sealed_name(self, key: str) -> str | None:
+        match = _KEY.fullmatch(key)
+        return (
+            match["name"] if match and hmac.compare_digest(match["seal"], self._seal(match["body"])) else None
+        )
 
     def _new_key(self, name: str) -> str:
         body = f"{KEY_PREFIX}{name}_{secrets.token_hex(24)}"

@@ -1,6 +1,7 @@
 """From a valid request to its binding, and to chats or stored answers. Or to a refusal."""
 
 import contextlib
+import functools
 import hashlib
 import time
 from typing import NamedTuple
@@ -19,8 +20,10 @@ from shoal.front.prompts import Prompt, Prompts
 from shoal.front.quotas import Quotas
 from shoal.front.records import Binding, Records, patiently
 from shoal.front.sealing import Seal, Sealing
+from shoal.front.weights import Weight, weigh, weigh_stored
 from shoal.model.text.body import Defaults, Request
 from shoal.model.text.fields import RequestError
+from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved, choices
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.trunk.sampling import FIRST_DIGEST
@@ -47,6 +50,7 @@ class Admitted(NamedTuple):
     seal: Seal
     chats: list[RemoteChat]  # One for each choice,
     answers: list[ChoiceAnswer]  # unless they are all stored.
+    weight: Weight
 
 
 class _Bid(NamedTuple):
@@ -68,6 +72,12 @@ def _most_tokens(prompt: Prompt, resolved: Resolved) -> int:
     """That an engine is to send. Only a default `max_tokens` can be more than fits."""
     wanted = len(resolved.options.dictated) + resolved.max_tokens
     return min(wanted, prompt.context - len(resolved.prompt))
+
+
+def _weigh(asked: Asked, prompt: Prompt) -> Weight:
+    lengths = [len(each.prompt) for each in prompt.batch]
+    tokens = [_most_tokens(prompt, each) for each in prompt.batch]
+    return weigh(lengths, tokens, asked.request.extras.n, prompt.batch[0].options.logprobs)
 
 
 class Admission:
@@ -96,27 +106,35 @@ class Admission:
             return await self._admit_retry(asked, bid.binding, bid.prompt)
         chats = self._chats(asked, bid.binding, bid.prompt, {})
         chats[0].unread_tokens = bid.unread_tokens
-        return Admitted(bid.binding, bid.seal, chats, [])
+        return Admitted(bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt))
 
     async def _admit_retry(self, asked: Asked, binding: Binding, prompt: Prompt | None) -> Admitted:
         request = asked.request.with_defaults(binding.defaults)
         seal = self._sealing.seal_of_retry(asked.key, request, binding.content)
         if seal is None or not binding.version.startswith(asked.request.pinned_version or ""):
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
-        if answers := await self._records.answers(asked.key, binding, seal):
-            return Admitted(binding, seal, [], answers)
+        if answers := await self._stored_answers(asked, binding, seal):
+            return Admitted(binding, seal, [], answers, weigh_stored(answers))
         await self._check_runnable(binding.version)
         if prompt is None or prompt.vocabulary.model.version != binding.version:
             prompt = await self._prepare(asked, binding.version)
         count = len(prompt.batch) * asked.request.extras.n
         keys = [_chat_key(asked, binding, index) for index in range(count)]
         found = await patiently(lambda: self._checkpoints.find(keys, seal))
-        return Admitted(binding, seal, self._chats(asked, binding, prompt, found), [])
+        return Admitted(binding, seal, self._chats(asked, binding, prompt, found), [], _weigh(asked, prompt))
+
+    async def _stored_answers(self, asked: Asked, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
+        extras = asked.request.extras
+        may_be_large = extras.n > 1 or len(asked.request.prompts) > 1 or extras.options.logprobs is not None
+        async with self._quotas.loading(asked.account) if may_be_large else contextlib.nullcontext():
+            return await self._records.answers(asked.key, binding, seal)
 
     async def _bid(self, asked: Asked) -> _Bid:
         self._quotas.check_tokens(asked.account, time.monotonic())
         version = await self._version_to_bind(asked)
         prompt = await self._prepare(asked, version)
+        with self._quotas.holding(asked.account, asked.key, _weigh(asked, prompt)):
+            pass  # A request that has no room binds no id.
         marks, manifest = prompt.marks[0], prompt.vocabulary.model.manifest
         length = len(prompt.batch[0].prompt) + _most_tokens(prompt, prompt.batch[0])
         ranked = [engine for engine in self._engines.ranked(marks.opening) if engine.fits(version, length)]
@@ -191,6 +209,7 @@ class Admission:
         self, asked: Asked, binding: Binding, prompt: Prompt, found: dict[bytes, ReplyProgress]
     ) -> list[RemoteChat]:
         chats, n = [], asked.request.extras.n
+        pack = functools.cache(Options.pack)  # A grammar can be long, and all choices share it.
         for index, resolved in enumerate(choices(prompt.batch, n, binding.seed)):
             assert resolved.seed is not None
             start = Start(
@@ -206,7 +225,7 @@ class Admission:
                 reply=[],
                 digest=FIRST_DIGEST,
                 mirror=None,
-                options=resolved.options.pack(),
+                options=pack(resolved.options),
             )
             copies = (binding.engine, binding.mirror) if index < n else (None, None)
             progress = found.get(start.key) or ReplyProgress([], FIRST_DIGEST, *copies)

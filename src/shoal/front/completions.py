@@ -146,7 +146,10 @@ class Completions:
         charged = sum(chat.prompt_tokens for chat in chats[:: asked.request.extras.n])
         self._quotas.charge(account, charged, time.monotonic())
         try:
-            with self._quotas.lanes(account, min(len(chats), MAX_LANES)) as lanes:
+            with (
+                self._quotas.holding(account, asked.key, admitted.weight),
+                self._quotas.lanes(account, min(len(chats), MAX_LANES)) as lanes,
+            ):
                 return await exchange.reply(asked.request, admitted, lanes)
         finally:
             used = sum(chat.used_tokens for chat in chats)

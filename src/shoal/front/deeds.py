@@ -48,15 +48,15 @@ class Deeds:
             raise BadInput("this is not the id's secret")
         if holder := await deeds.key_of(self._store, device):
             return self._deed(request, holder)
-        if not await self._has_earned(device):
+        if not await self._has_earned(device, request):
             if not self._unearned.spend(1, time.monotonic()):
                 message = "This id has no credit here, and many such are being moved. Try again in a minute."
                 raise ApiError(429, "overloaded", message, retry_after_s=60)
             await deeds.note_unearned(self._store, device, time.time())
         return self._deed(request, await deeds.bind(self._store, device, request.match_info["key"]))
 
-    async def _has_earned(self, device: str) -> bool:
-        return (await self._credits.of(device)).total > 0
+    async def _has_earned(self, device: str, request: web.Request | None = None) -> bool:
+        return (await self._credits.of(device, request)).total > 0
 
     def _deed(self, request: web.Request, holder: str) -> web.Response:
         device, key = request.match_info["device"], request.match_info["key"]

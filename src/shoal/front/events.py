@@ -1,11 +1,12 @@
 """A response that is sent as it comes, straight to the socket.
 
 aiohttp's `write` is a coroutine, which would cost a task switch for every token. This never waits:
-what a slow reader has not taken is buffered up to a limit, and then the reader is dropped.
+what a slow reader has not taken is buffered up to a limit, and then the reader is dropped. What is
+known already, such as a stored answer, is made only as fast as it is read.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Self
 
 import msgspec
@@ -16,6 +17,7 @@ from shoal.model.text.fields import Json
 KEEP_ALIVE_TICKS = 2
 MAX_UNREAD_BYTES = 4 << 20
 LAST_READ_S = 30.0
+TURN_BYTES = 64 << 10  # Made in one turn of the loop.
 
 _HEADERS = {"Cache-Control": "no-cache", "X-Accel-Buffering": "no"}
 _encode = msgspec.json.Encoder().encode
@@ -24,22 +26,38 @@ _encode = msgspec.json.Encoder().encode
 class OpenResponse:
     content_type: str
 
-    def __init__(self, response: web.StreamResponse, transport: asyncio.Transport, chunked: bool) -> None:
+    def __init__(self, response: web.StreamResponse, request: web.Request) -> None:
+        assert request.transport is not None, "`prepare` raises if the client is gone"
         self.response = response
-        self._transport, self._chunked = transport, chunked
-        self._quiet_ticks = 0
+        self._transport, self._chunked = request.transport, request.version >= HttpVersion11
+        self._drain = request.writer.drain
+        self._quiet_ticks = self._turn_bytes = 0
 
     @classmethod
     async def open(cls, request: web.Request, headers: dict[str, str]) -> Self:
         response = web.StreamResponse(headers=_HEADERS | headers | {"Content-Type": cls.content_type})
         await response.prepare(request)
-        assert request.transport is not None, "`prepare` raises if the client is gone"
-        return cls(response, request.transport, chunked=request.version >= HttpVersion11)
+        return cls(response, request)
 
     def write(self, data: bytes) -> None:
         self._quiet_ticks = 0
+        self._turn_bytes += len(data)
         if not self._transport.is_closing():
             self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._chunked else data)
+
+    async def pace(self) -> None:
+        """After a turn's worth of writes, waits for the reader, and lets other replies go on."""
+        if self._turn_bytes < TURN_BYTES:
+            return
+        self._turn_bytes = 0
+        try:
+            async with asyncio.timeout(LAST_READ_S):
+                await self._drain()
+        except TimeoutError:
+            self._transport.abort()
+        await asyncio.sleep(0)
+        if self._transport.is_closing():
+            raise ConnectionResetError
 
     def tick(self, note: Callable[[], str]) -> None:
         """Call once a second."""
@@ -88,17 +106,44 @@ class EventStream(OpenResponse):
 
 
 class PaddedJson(OpenResponse):
-    """A whole reply that takes long. JSON may begin with white space, which keeps every timeout at bay."""
+    """A whole reply that is slow or large. JSON may begin with white space, which keeps timeouts at bay."""
 
     content_type = "application/json"
+    _has_begun = False
 
-    def send(self, whole: Json) -> None:
-        self.write(_encode(whole))
+    async def send(self, whole: Json) -> None:
+        self._has_begun, unsent = True, bytearray()
+        for part in _parts(whole):
+            unsent += part
+            if len(unsent) >= TURN_BYTES:
+                self.write(bytes(unsent))
+                unsent.clear()
+                await self.pace()
+        if unsent:
+            self.write(bytes(unsent))
 
     def keep_alive(self, note: str) -> None:
-        self.write(b"\n")
+        if not self._has_begun:
+            self.write(b"\n")
 
     def fail(self, error: Json) -> None:
         """The status is sent already. So that every client raises, this is no JSON, and it breaks off."""
         self.write(b"error: %b\n" % _encode(error))
         self._transport.close()
+
+
+def _parts(value: object) -> Iterator[bytes]:
+    """JSON in which an iterator stands for a list, and is read only as far as the parts are."""
+    if isinstance(value, Iterator):
+        yield b"["
+        for index, item in enumerate(value):
+            yield b"," if index else b""
+            yield from _parts(item)
+        yield b"]"
+    elif isinstance(value, dict) and any(isinstance(each, dict | Iterator) for each in value.values()):
+        for index, (key, item) in enumerate(value.items()):
+            yield b"%b%b:" % (b"," if index else b"{", _encode(key))
+            yield from _parts(item)
+        yield b"}"
+    else:
+        yield _encode(value)

@@ -26,6 +26,7 @@ from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 MAX_QUEUED_S = 600.0  # A request that could not start within this is refused.
 ENGINE_ANSWER_S = 2.0  # How long the headers wait to hear whether an engine takes the chat.
 SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.
+LARGE_BYTES = 256 << 10  # A whole reply that weighs more is sent as it is made.
 
 _REQUEST_ID = re.compile(r"[ -~]{1,255}")
 
@@ -63,8 +64,8 @@ class _Streamer:
     def __init__(self, events: EventStream, form: Format) -> None:
         self._events, self._format = events, form
 
-    def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> OnPiece:
-        """Sends what the choice has, and returns how to send more."""
+    async def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> OnPiece:
+        """Sends what the choice has, and gets meanwhile, and returns how to send more."""
         events, form = self._events, self._format
         events.send(form.begin(index, so_far.markup))
         send: OnPiece = partial(self._piece, index)
@@ -72,6 +73,7 @@ class _Streamer:
             send = events.text_sender(partial(form.plain_piece, index))
         for at, piece in enumerate(so_far.pieces):
             send(piece, so_far.scores[at] if so_far.scores else None)
+            await events.pace()
         return send
 
     def end(self, index: int, answer: ChoiceAnswer) -> None:
@@ -92,6 +94,7 @@ class Exchange:
         self.outlet: OpenResponse | None = None
         self._checkpoints = checkpoints
         self._format: Format | None = None
+        self._is_large = False
 
     @property
     def waiting_for(self) -> str | None:
@@ -111,6 +114,7 @@ class Exchange:
     async def reply(self, request: Request, admitted: Admitted, lanes: int) -> web.StreamResponse:
         """At most `lanes` choices run at once."""
         binding = admitted.binding
+        self._is_large = not request.stream and admitted.weight.extra_bytes > LARGE_BYTES
         heading = Heading(
             request=request,
             request_id=self.request_id,
@@ -118,6 +122,7 @@ class Exchange:
             model_name=binding.model_name,
             version=binding.version,
             seed=binding.seed,
+            listing=iter if self._is_large else list,
         )
         self._format = format_of(heading)
         headers = {"X-Request-Id": self.request_id, "X-Seed": str(binding.seed)}
@@ -141,11 +146,10 @@ class Exchange:
             answers = await computing
         finally:
             computing.cancel()
-        is_large = answers[0].scores is not None
-        whole = await asyncio.to_thread(form.whole, answers) if is_large else form.whole(answers)
-        if padded is None:
-            return json_response(whole, headers=headers)
-        padded.send(whole)
+        if padded is None and not self._is_large:
+            return json_response(form.whole(answers), headers=headers)
+        padded = self.outlet = padded or await PaddedJson.open(self.request, headers)
+        await padded.send(form.whole(answers))
         return padded.response
 
     async def _stream(
@@ -155,7 +159,7 @@ class Exchange:
         streamer = _Streamer(events, form)
         events.send(form.opening())
         for index, answer in enumerate(admitted.answers):
-            streamer.begin(index, answer)
+            await streamer.begin(index, answer)
             streamer.end(index, answer)
         events.send(form.closing(await self._compute(admitted, lanes, streamer)))
         return events.response
@@ -169,7 +173,7 @@ class Exchange:
         async def run(index: int, chat: RemoteChat) -> None:
             async with free_lanes:
                 if streamer:
-                    chat.on_piece = streamer.begin(index, chat.transcript)
+                    chat.on_piece = await streamer.begin(index, chat.transcript)
                 answers[index] = await self._run(chat, admitted.seal)
                 if streamer and len(answers) < len(admitted.chats):
                     streamer.end(index, answers[index])

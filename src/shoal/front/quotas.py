@@ -1,13 +1,18 @@
 """Each account's limits, as counted by this front. No I/O."""
 
+import asyncio
 import contextlib
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from shoal.front import errors
 from shoal.front.accounts import Account
 from shoal.front.errors import ApiError
+from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
+
+LOADS_AT_ONCE = 2
 
 
 @dataclass
@@ -36,6 +41,8 @@ class _Use:
     tokens: _Debt = field(default_factory=_Debt)
     open_keys: Counter[str] = field(default_factory=Counter)
     extra_lanes: int = 0
+    held_bytes: int = 0
+    loading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(LOADS_AT_ONCE))
 
     @property
     def chats(self) -> int:
@@ -45,6 +52,7 @@ class _Use:
 class Quotas:
     def __init__(self) -> None:
         self._uses: defaultdict[str, _Use] = defaultdict(_Use)
+        self._held_bytes = 0
 
     def enter(self, account: Account, key: str, now_s: float) -> None:
         """Count a request, or refuse it. Attempts at the same request count as one chat."""
@@ -76,6 +84,28 @@ class Quotas:
             yield 1 + extra
         finally:
             use.extra_lanes -= extra
+
+    @contextlib.contextmanager
+    def holding(self, account: Account, key: str, weight: Weight) -> Iterator[None]:
+        """Further attempts at an open request count as no chat, so all of their bytes count."""
+        use = self._uses[account.name]
+        size_bytes = weight.extra_bytes + weight.ordinary_bytes * (use.open_keys[key] > 1)
+        if size_bytes and use.held_bytes + size_bytes > MAX_ACCOUNT_BYTES:
+            message = f"An account may have {MAX_ACCOUNT_BYTES >> 20} MiB of large replies open at once."
+            raise ApiError(429, "rate_limit_exceeded", message)
+        if size_bytes and self._held_bytes + size_bytes > MAX_FRONT_BYTES:
+            raise errors.overloaded(cause="This front holds as many large replies as it can")
+        use.held_bytes += size_bytes
+        self._held_bytes += size_bytes
+        try:
+            yield
+        finally:
+            use.held_bytes -= size_bytes
+            self._held_bytes -= size_bytes
+
+    def loading(self, account: Account) -> asyncio.Semaphore:
+        """Held while an answer that may be large is read, since its size is known only afterwards."""
+        return self._uses[account.name].loading
 
     def check_tokens(self, account: Account, now_s: float) -> None:
         """A request may overdraw the limit, since its length is not known yet. The next one then waits."""

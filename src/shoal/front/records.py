@@ -100,8 +100,9 @@ class Records:
 
     def save_soon(self, key: str, binding: Binding, seal: Seal, answers: list[ChoiceAnswer]) -> None:
         """Nobody waits for this. If it fails, a retry computes the same answers again."""
-        sealed = seal.close(msgspec.msgpack.encode(answers), _PURPOSE)
-        value = msgspec.msgpack.encode(_Kept(time.time(), sealed))
+        if len(plain := msgspec.msgpack.encode(answers)) > MAX_VALUE_BYTES:
+            return
+        value = msgspec.msgpack.encode(_Kept(time.time(), seal.close(plain, _PURPOSE)))
         if len(self._saving) < MAX_UNSAVED and len(value) <= MAX_VALUE_BYTES:
             task = asyncio.create_task(self._save(_answer_key(key, binding), value))
             self._saving.add(task)

@@ -7,7 +7,8 @@ import time
 
 from aiohttp import web
 
-from shoal.addresses import bind_host
+from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.public_port import IDLE_CONNECTION_S, PublicPort
 from shoal.cluster.relay import Relay
 from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
@@ -38,8 +39,6 @@ TICK_S = 1.0
 SWEEP_PERIOD_S = 60.0
 STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients, before the supervisor kills us.
 LAST_WRITES_S = 1.0
-IDLE_CONNECTION_S = 75.0
-BACKLOG = 4096
 
 
 class Front:
@@ -60,10 +59,12 @@ class Front:
         credits = Credits(store)
         self._deeds = Deeds(store, credits, role.secret("cluster id"))
 
-        app = web.Application(middlewares=[http.openai_errors])
+        self._accounts = accounts
+        self._port = PublicPort(Forwarding(role.settings.trusted_proxies, None), self._has_key)
+        app = web.Application(middlewares=[self._port.pace, http.openai_errors])
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.append(http.add_common_headers)
-        app.add_routes(self._completions.routes())
+        self._replying = set(app.add_routes(self._completions.routes()))
         app.add_routes(ReadRoutes(role, around, accounts, prompts, self._completions).routes())
         app.add_routes(credits.routes())
         app.add_routes(self._deeds.routes())
@@ -85,16 +86,22 @@ class Front:
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
         await self._runner.setup()
-        listen = bind_host(role.settings.listen), role.public_port
-        await web.TCPSite(self._runner, *listen, ssl_context=role.public_tls, backlog=BACKLOG).start()
-        try:
+        listen = role.settings.listen, role.public_port, role.public_tls
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self._stop)
+            await stack.enter_async_context(self._port.listening(self._runner, *listen))
+            stack.push_async_callback(self._drain)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._sweep_forever())
                 tasks.create_task(self._checkpoints.write_forever())
                 while True:
                     await self._tick()
-        finally:
-            await self._stop()
+
+    def _has_key(self, request: web.Request) -> bool:
+        """Such a request has its account's limits instead of its address's."""
+        return request.match_info.route in self._replying and self._accounts.may_know(
+            http.bearer_key(request)
+        )
 
     def _follow(self, cluster_map: ClusterMap) -> None:
         self._engines.follow(cluster_map)
@@ -116,12 +123,14 @@ class Front:
                     await self._checkpoints.sweep(time.time())
                     await self._deeds.sweep(time.time())
 
-    async def _stop(self) -> None:
+    async def _drain(self) -> None:
         self._completions.draining = True
         log.info("draining %d requests", len(self._completions.open))
         deadline_s = time.monotonic() + self._role.settings.drain_s - STOPPING_S
         while self._completions.open and time.monotonic() < deadline_s:
             await self._tick()
+
+    async def _stop(self) -> None:
         self._completions.end_all()
         await self._runner.cleanup()
         with contextlib.suppress(StoreAway, TimeoutError):

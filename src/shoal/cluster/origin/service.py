@@ -8,10 +8,12 @@ from aiohttp import web
 from aiohttp.typedefs import Middleware
 
 from shoal.addresses import bind_host
+from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin.depot import Depot
 from shoal.cluster.origin.keeper import Keeper
-from shoal.cluster.origin.slice_routes import CORS, FILE, send_file
+from shoal.cluster.origin.slice_routes import CORS, FILE, send_file, send_to_stranger
 from shoal.cluster.origin.uploads import Uploads, require_key
+from shoal.cluster.public_port import IDLE_CONNECTION_S, PublicPort
 from shoal.cluster.role import Role
 from shoal.cluster.state import Follow
 
@@ -19,17 +21,33 @@ PEER_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=5)
 SHUTDOWN_S = 0.5  # Transfers resume elsewhere.
 
 
-def _file_server(role: Role, may_send: Callable[[str], bool], *guards: Middleware) -> web.Application:
+def _file_server(role: Role, may_send: Callable[[str], bool] | None, guard: Middleware) -> web.Application:
+    """With `may_send` it is for the public."""
+
     async def send(request: web.Request) -> web.StreamResponse:
         name = request.match_info["file"]
-        return send_file(role.library.files / name, may_send(name))
+        path = role.library.files / name
+        return send_to_stranger(request, path, may_send(name)) if may_send else send_file(path, allowed=True)
 
     async def allow(request: web.Request) -> web.Response:
         return web.Response(headers=CORS)
 
-    app = web.Application(middlewares=guards)
+    app = web.Application(middlewares=[guard])
     app.add_routes([web.get(f"/{FILE}", send), web.options(f"/{FILE}", allow)])
     return app
+
+
+async def _set_up(app: web.Application, stack: contextlib.AsyncExitStack) -> web.AppRunner:
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        auto_decompress=False,
+        keepalive_timeout=IDLE_CONNECTION_S,
+        shutdown_timeout=SHUTDOWN_S,
+    )
+    await runner.setup()
+    stack.push_async_callback(runner.cleanup)
+    return runner
 
 
 async def main(role: Role) -> None:
@@ -42,19 +60,15 @@ async def main(role: Role) -> None:
         )
         depot = Depot(role.library)
         keeper = Keeper(role, depot, await stack.enter_async_context(session))
-        public = _file_server(role, keeper.is_slice)
-        public.add_subapp("/publish", Uploads(role, depot, keeper).app)
-        private = _file_server(role, lambda _: True, require_key(lambda: peer_key, "the cluster's secret"))
+        uploads, listen = Uploads(role, depot, keeper), role.settings.listen
+        port = PublicPort(Forwarding(role.settings.trusted_proxies, None), uploads.is_operators)
+        public = _file_server(role, keeper.is_slice, port.pace)
+        public.add_subapp("/publish", uploads.app)
+        runner = await _set_up(public, stack)
+        await stack.enter_async_context(port.listening(runner, listen, role.public_port, role.public_tls))
+        private = _file_server(role, None, require_key(lambda: peer_key, "the cluster's secret"))
         private.add_routes(keeper.retired_keys.routes())
-        for app, port, tls in (
-            (public, role.public_port, role.public_tls),
-            (private, role.peer_port, role.security.server_tls),
-        ):
-            runner = web.AppRunner(app, access_log=None, shutdown_timeout=SHUTDOWN_S)
-            await runner.setup()
-            stack.push_async_callback(runner.cleanup)
-            await web.TCPSite(
-                runner, bind_host(role.settings.listen), port, ssl_context=tls, backlog=1024
-            ).start()
+        runner, tls = await _set_up(private, stack), role.security.server_tls
+        await web.TCPSite(runner, bind_host(listen), role.peer_port, ssl_context=tls, backlog=1024).start()
         stack.callback(role.dial_steward(Follow("state"), keeper.hear).close)
         await keeper.run()

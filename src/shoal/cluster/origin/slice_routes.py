@@ -5,7 +5,9 @@ from pathlib import Path
 from aiohttp import web
 
 from shoal.cluster.origin.depot import CHUNK_BYTES
+from shoal.cluster.strangers import Visit
 
+CHUNKS_OF_AN_ADDRESS_BYTES, LEAST_CHUNK_BYTES = 4 << 20, 16 << 10
 FILE = "{file:[0-9a-f]{64}}"
 CORS = {
     "Access-Control-Allow-Origin": "*",
@@ -14,8 +16,18 @@ CORS = {
 }
 
 
-def send_file(path: Path, allowed: bool) -> web.FileResponse:
+def send_file(path: Path, allowed: bool, chunk_bytes: int = CHUNK_BYTES) -> web.FileResponse:
     if not allowed or not path.exists():
         raise web.HTTPNotFound(headers=CORS)
     headers = CORS | {"Cache-Control": "public, max-age=31536000, immutable"}
-    return web.FileResponse(path, CHUNK_BYTES, headers=headers)
+    return web.FileResponse(path, chunk_bytes, headers=headers)
+
+
+def send_to_stranger(request: web.Request, path: Path, allowed: bool) -> web.FileResponse:
+    """A download that is not read holds a chunk, so an address with many connections gets small ones."""
+    stranger = Visit.of(request).stranger
+    chunk_bytes = CHUNKS_OF_AN_ADDRESS_BYTES // len(stranger.visits) if stranger else CHUNK_BYTES
+    chunk_bytes = min(max(chunk_bytes, LEAST_CHUNK_BYTES), CHUNK_BYTES)
+    assert request.transport
+    request.transport.set_write_buffer_limits(chunk_bytes)
+    return send_file(path, allowed, chunk_bytes)

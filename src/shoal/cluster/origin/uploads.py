@@ -28,15 +28,20 @@ class Uploads:
 
     def __init__(self, role: Role, depot: Depot, keeper: Keeper) -> None:
         self._depot, self._keeper, self._store = depot, keeper, role.open_store()
-        guard = (
-            require_key(lambda: admin_key(role.settings), "the admin key")
-            if role.settings.needs_keys
-            else _refuse_pages
-        )
+        self._settings = role.settings
+        guard = require_key(self._admin_key, "the admin key") if role.settings.needs_keys else _refuse_pages
         self.app = web.Application(middlewares=[guard, _explain])
         self.app.router.add_put(f"/{VERSION}", self._offer)
         self.app.router.add_put(f"/{VERSION}/{FILE}", self._receive)
         self.app.router.add_put(f"/{VERSION}/wanted", self._commit)
+
+    def is_operators(self, request: web.Request) -> bool:
+        if request.method != "PUT":
+            return False
+        return not self._settings.needs_keys or _has_key(request, self._admin_key())
+
+    def _admin_key(self) -> str:
+        return admin_key(self._settings)
 
     async def _offer(self, request: web.Request) -> web.Response:
         """Answers with the files that are missing, and how many bytes of each have arrived."""
@@ -83,11 +88,15 @@ class Uploads:
             raise Interrupted("send the manifest first") from None
 
 
+def _has_key(request: web.Request, key: str) -> bool:
+    given = request.headers.get("Authorization", "")
+    return given.isascii() and hmac.compare_digest(given, f"Bearer {key}")
+
+
 def require_key(key: Callable[[], str], name: str) -> Middleware:
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
-        given = request.headers.get("Authorization", "")
-        if not given.isascii() or not hmac.compare_digest(given, f"Bearer {key()}"):
+        if not _has_key(request, key()):
             raise web.HTTPUnauthorized(text=f"this needs {name}")
         return await handler(request)
 

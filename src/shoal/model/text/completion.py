@@ -2,9 +2,9 @@
 
 import hashlib
 import itertools
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from shoal.model.text.body import Request
 from shoal.model.text.fields import Json
@@ -39,6 +39,7 @@ class Heading:
     model_name: str
     version: str
     seed: int
+    listing: Callable[[Iterator[Any]], Iterable[Any]] = list  # `iter` leaves the long lists to be made later.
 
     def receipt(self, digest: bytes) -> Json:
         return {"request_id": self.request_id, "seed": self.seed, "logits_digest": digest.hex()}
@@ -63,7 +64,7 @@ class Completion:
         receipt = self._heading.receipt(answers[0].digest)
         if len(answers) > 1:
             receipt["logits_digests"] = [answer.digest.hex() for answer in answers]
-        choices = list(itertools.starmap(self._whole_choice, enumerate(answers)))
+        choices = self._heading.listing(itertools.starmap(self._whole_choice, enumerate(answers)))
         return self._object("chat.completion", choices, usage=self._usage(answers), shoal=receipt)
 
     def opening(self) -> list[Json]:
@@ -148,19 +149,20 @@ class Completion:
         return {"index": index, **content, "logprobs": logprobs, "finish_reason": finish_reason}
 
     def _logprobs(self, index: int, scores: list[Scored]) -> Json:
+        listing = self._heading.listing
         if self._is_chat:
-            return {"content": [_chat_logprobs(scored) for scored in scores], "refusal": None}
+            return {"content": listing(map(_chat_logprobs, scores)), "refusal": None}
         tokens = [_token_name(scored.spelling) for scored in scores]
         lengths = (_characters(scored.spelling) for scored in scores)
         *offsets, self._offsets[index] = itertools.accumulate(lengths, initial=self._offsets[index])
         return {
             "tokens": tokens,
             "token_logprobs": [scored.logprob for scored in scores],
-            "top_logprobs": [_plain_likeliest(scored) for scored in scores],
+            "top_logprobs": listing(map(_plain_likeliest, scores)),
             "text_offset": offsets,
         }
 
-    def _object(self, chat_object: str, choices: list[Json], **more: Json | None) -> Json:
+    def _object(self, chat_object: str, choices: Iterable[Json], **more: Json | None) -> Json:
         heading = self._heading
         return {
             "id": f"{'chatcmpl' if self._is_chat else 'cmpl'}-{heading.request_id}",

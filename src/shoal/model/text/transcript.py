@@ -8,11 +8,22 @@ from shoal.model.text.request import Resolved
 from shoal.model.text.scores import Scores
 from shoal.model.text.tokenizer import FinishReason, Reply
 
+_pack = msgspec.msgpack.Encoder().encode
+_unpack = msgspec.msgpack.Decoder(list[tuple[bytes, float]]).decode
+
 
 class Scored(msgspec.Struct, frozen=True, array_like=True):
     spelling: bytes
     logprob: float | None  # None for a prompt's first token.
-    likeliest: list[tuple[bytes, float]]
+    packed_likeliest: msgspec.Raw  # As objects they would take seven times the memory.
+
+    @classmethod
+    def of(cls, spelling: bytes, logprob: float | None, likeliest: list[tuple[bytes, float]]) -> "Scored":
+        return cls(spelling, logprob, msgspec.Raw(_pack(likeliest)))
+
+    @property
+    def likeliest(self) -> list[tuple[bytes, float]]:
+        return _unpack(self.packed_likeliest)
 
 
 class ChoiceAnswer(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -47,7 +58,7 @@ class Transcript:
             self._echoed = 1 + len(resolved.options.dictated)
             self.pieces.append(resolved.echo)
             if self.scores is not None:
-                self.scores.append(Scored(self._text.name(resolved.prompt[0]), None, []))
+                self.scores.append(Scored.of(self._text.name(resolved.prompt[0]), None, []))
 
     @property
     def finish_reason(self) -> FinishReason | None:
@@ -62,7 +73,8 @@ class Transcript:
             return piece, None
         logprob, likeliest = Scores.unpack(packed_scores)
         name = self._text.name
-        self.scores.append(Scored(name(token), logprob, [(name(other), each) for other, each in likeliest]))
+        named = [(name(other), each) for other, each in likeliest]
+        self.scores.append(Scored.of(name(token), logprob, named))
         return piece, self.scores[-1]
 
     def answer(self, digest: bytes, cached_tokens: int) -> ChoiceAnswer:

@@ -1,0 +1,134 @@
+"""A role's public HTTP port: it accepts connections, and holds each stranger to its share."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+import time
+from collections.abc import AsyncIterator, Callable
+from http import HTTPStatus
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from shoal.addresses import EVERY_ADDRESS, Address, block_of
+from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.strangers import MAX_CONNECTIONS, Stranger, Visit
+
+log = logging.getLogger(__name__)
+
+BACKLOG, ACCEPTS_A_TURN = 4096, 256
+HANDSHAKE_S = 10.0
+IDLE_CONNECTION_S = 75.0
+UNREAD_S = 60.0  # The kernel ends a connection whose peer takes nothing for this long.
+SWEEP_S = 1.0
+# What the process spends outside the code that is timed.
+HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.001, 0.00005, 0.00005
+ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
+
+
+class PublicPort:
+    def __init__(self, forwarding: Forwarding, has_key: Callable[[web.Request], bool]) -> None:
+        """`has_key` must be cheap, and may err: a request that then gets 401 is charged after all."""
+        self._forwarding, self._has_key = forwarding, has_key
+        self._strangers: dict[Address, Stranger] = {}
+        self._greetings: set[asyncio.Task[None]] = set()
+        self._opening_cpu_s = CONNECTION_CPU_S
+
+    @web.middleware
+    async def pace(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """The app's first middleware."""
+        visit, forwarded = Visit.of(request), ",".join(request.headers.getall("X-Forwarded-For", []))
+        visit.address = self._forwarding.observe(request.remote or "", forwarded)
+        stranger, was_new = self._stranger(visit.address), visit.is_new
+        visit.is_new = False
+        if self._has_key(request):
+            visit.count_for(None)
+            stranger.charge(-self._opening_cpu_s * was_new)
+            response = await handler(request)
+            if response.status == HTTPStatus.UNAUTHORIZED:
+                stranger = self._stranger(visit.address)
+                stranger.charge(HANDSHAKE_CPU_S)
+                Visit.of(request).count_for(stranger)
+                await stranger.turn()
+            return response
+        if visit.stranger is not stranger:
+            visit.count_for(stranger)
+        visit.active_s = time.monotonic()
+        stranger.charge(RESPONSE_CPU_S)
+        try:
+            return await stranger.paced(handler(request))
+        finally:
+            visit.advance(ORDINARY_REQUEST_BYTES)
+
+    @contextlib.asynccontextmanager
+    async def listening(
+        self, runner: web.AppRunner, host: str, port: int, tls: ssl.SSLContext | None
+    ) -> AsyncIterator[None]:
+        loop, family = asyncio.get_running_loop(), socket.AF_INET6 if ":" in host else socket.AF_INET
+        self._opening_cpu_s = HANDSHAKE_CPU_S if tls else CONNECTION_CPU_S
+        with socket.create_server(
+            (host, port), family=family, backlog=BACKLOG, dualstack_ipv6=host == EVERY_ADDRESS
+        ) as listener:
+            listener.setblocking(False)
+            if hasattr(socket, "TCP_USER_TIMEOUT"):
+                listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(UNREAD_S * 1000))
+            tending = asyncio.create_task(self._tend(listener, lambda: self._accept(listener, runner, tls)))
+            try:
+                yield
+            finally:
+                loop.remove_reader(listener.fileno())
+                for task in tending, *self._greetings:
+                    task.cancel()
+
+    async def _tend(self, listener: socket.socket, accept: Callable[[], None]) -> None:
+        while True:
+            asyncio.get_running_loop().add_reader(listener.fileno(), accept)
+            await asyncio.sleep(SWEEP_S)
+            for block, stranger in list(self._strangers.items()):
+                stranger.drop_idle(time.monotonic())
+                if not stranger.visits and stranger.owed_s <= 0:
+                    del self._strangers[block]
+
+    def _accept(self, listener: socket.socket, runner: web.AppRunner, tls: ssl.SSLContext | None) -> None:
+        """By hand, since asyncio's servers name a peer only after its TLS handshake."""
+        assert runner.server
+        for _ in range(ACCEPTS_A_TURN):
+            try:
+                accepted, (peer, *_) = listener.accept()
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError as error:
+                log.warning("no connection is accepted for a moment: %s", error)
+                asyncio.get_running_loop().remove_reader(listener.fileno())
+                return
+            address = self._forwarding.observe(peer, "")
+            stranger = None if self._forwarding.is_proxy(address) else self._stranger(address)
+            if stranger and len(stranger.visits) >= MAX_CONNECTIONS:
+                accepted.close()
+                continue
+            visit = Visit(runner.server(), address)
+            visit.count_for(stranger)
+            greeting = asyncio.create_task(self._greet(accepted, visit, tls))
+            self._greetings.add(greeting)
+            greeting.add_done_callback(self._greetings.discard)
+
+    async def _greet(self, accepted: socket.socket, visit: Visit, tls: ssl.SSLContext | None) -> None:
+        try:
+            if visit.stranger:
+                if tls:
+                    await visit.stranger.turn()
+                visit.stranger.charge(self._opening_cpu_s)
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: visit, accepted, ssl=tls, ssl_handshake_timeout=HANDSHAKE_S if tls else None
+            )
+        except OSError:
+            visit.count_for(None)
+            accepted.close()
+
+    def _stranger(self, address: Address) -> Stranger:
+        block = block_of(address)
+        if block not in self._strangers:
+            self._strangers[block] = Stranger()
+        return self._strangers[block]

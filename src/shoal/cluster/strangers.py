@@ -1,0 +1,168 @@
+"""What one address, or IPv6 /64, may cost a public HTTP port for as long as it shows no key.
+
+A carrier's NAT has thousands of honest phones, so the limits are on what is used, not on how often. Past its
+share of the core an address waits. Past its share of memory it loses the connections that do the least.
+"""
+
+import asyncio
+import math
+import random
+import time
+import types
+from collections.abc import Awaitable, Generator
+from typing import Any, TypeVar, cast
+
+from aiohttp import web
+
+from shoal.addresses import Address
+
+CORE_SHARE, BURST_S = 1 / 3, 0.06
+RETRY_SPREAD_S = 0.0005  # For each that waits, so that waking them costs little.
+MAX_OWED_S, DEAR_READ_S = 1.0, 0.001  # An address that far behind loses a connection for one such read.
+MAX_CONNECTIONS, MAX_IDLE_CONNECTIONS, IDLE_S = 4096, 512, 5.0
+FIRST_REQUEST_S = 30.0
+MAX_UNFINISHED_BYTES = 16 << 20
+GRACE_S = 0.02  # In which the requests that have a key show it.
+
+T = TypeVar("T")
+
+
+class Stranger:
+    """All connections of one block of addresses that have shown no key."""
+
+    def __init__(self) -> None:
+        self.visits: set[Visit] = set()
+        self.unfinished_bytes = 0
+        self._paid_at = 0.0
+        self._waiting = 0
+        self._trimming = False
+
+    @property
+    def owed_s(self) -> float:
+        return self._paid_at - time.monotonic()
+
+    def charge(self, cpu_s: float) -> None:
+        self._paid_at = max(self._paid_at, time.monotonic() - BURST_S) + cpu_s / CORE_SHARE
+
+    async def turn(self) -> None:
+        self._waiting += 1
+        try:
+            while (owed_s := self.owed_s) > 0:
+                await asyncio.sleep(owed_s + random.random() * self._waiting * RETRY_SPREAD_S)
+        finally:
+            self._waiting -= 1
+
+    @types.coroutine
+    def paced(self, work: Awaitable[T]) -> Generator[Any, None, T]:
+        """Awaits `work`, each step of which waits for its turn and is charged."""
+        steps, awaited = work.__await__(), ()
+        while True:
+            failure = None
+            try:
+                yield from awaited
+                yield from self.turn().__await__()
+            except BaseException as error:
+                failure = error
+            began_s = time.thread_time()
+            try:
+                awaited = (steps.throw(failure) if failure else steps.send(None),)  # type: ignore[assignment]
+            except StopIteration as stop:
+                return cast(T, stop.value)
+            finally:
+                self.charge(time.thread_time() - began_s)
+
+    def hold(self, size_bytes: int) -> None:
+        self.unfinished_bytes += size_bytes
+        if self.unfinished_bytes > MAX_UNFINISHED_BYTES and not self._trimming:
+            self._trimming = True
+            asyncio.get_running_loop().call_later(GRACE_S, self._drop_largest)
+
+    def drop_idle(self, now_s: float) -> None:
+        by_age = sorted(self.visits, key=lambda visit: visit.active_s, reverse=True)
+        for rank, visit in enumerate(by_age):
+            limit_s = FIRST_REQUEST_S if visit.is_new else math.inf
+            if now_s - visit.active_s > (IDLE_S if rank >= MAX_IDLE_CONNECTIONS else limit_s):
+                visit.drop()
+
+    def _drop_largest(self) -> None:
+        self._trimming = False
+        for visit in sorted(self.visits, key=lambda visit: visit.unfinished_bytes, reverse=True):
+            if self.unfinished_bytes <= MAX_UNFINISHED_BYTES / 2:
+                return
+            visit.drop()
+
+
+class Visit(asyncio.Protocol):
+    """One connection. It stands before aiohttp's protocol, to count what that is given."""
+
+    def __init__(self, inner: asyncio.Protocol, address: Address) -> None:
+        self.address = address  # Behind a proxy, that of its last request.
+        self.stranger: Stranger | None = None  # None for one with a key, and for a proxy before its request.
+        self.unfinished_bytes = 0  # Read, and not known to be dealt with.
+        self.active_s = time.monotonic()
+        self.is_new = True
+        self._inner = inner
+        self._transport: asyncio.Transport | None = None
+
+    @staticmethod
+    def of(request: web.Request) -> "Visit":
+        if request.transport is None or not isinstance(visit := request.transport.get_protocol(), Visit):
+            raise web.HTTPBadRequest  # Its client has gone, and never sees this.
+        return visit
+
+    def count_for(self, stranger: Stranger | None) -> None:
+        self.advance(self.unfinished_bytes)
+        if self.stranger:
+            self.stranger.visits.remove(self)
+        self.stranger = stranger
+        if stranger:
+            stranger.visits.add(self)
+
+    def advance(self, size_bytes: int) -> None:
+        """A message of at most this size has been dealt with."""
+        size_bytes = min(size_bytes, self.unfinished_bytes)
+        self.unfinished_bytes -= size_bytes
+        self.active_s = time.monotonic()
+        if self.stranger:
+            self.stranger.hold(-size_bytes)
+
+    def drop(self) -> None:
+        if self._transport:  # One that is still in its TLS handshake has a timeout of its own.
+            self.count_for(None)
+            self._transport.abort()
+
+    def data_received(self, data: bytes) -> None:
+        if (stranger := self.stranger) is None:
+            self._inner.data_received(data)
+            return
+        self.unfinished_bytes += len(data)
+        stranger.hold(len(data))
+        began_s = time.thread_time()
+        self._inner.data_received(data)
+        stranger.charge(cpu_s := time.thread_time() - began_s)
+        if cpu_s > DEAR_READ_S and stranger.owed_s > MAX_OWED_S:
+            self.drop()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._inner.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.count_for(None)
+        self._transport = None
+        self._inner.connection_lost(exc)
+
+    def eof_received(self) -> bool | None:
+        return self._inner.eof_received()
+
+    def pause_writing(self) -> None:
+        self._inner.pause_writing()
+
+    def resume_writing(self) -> None:
+        self.active_s = time.monotonic()
+        self._inner.resume_writing()
+
+
+def has_room(own: int, taken: int, most: int) -> bool:
+    """Of `most` places, one address may hold as many as it leaves free. So the next always finds some."""
+    return own < most - taken

@@ -1,0 +1,127 @@
+"""What an address without a key may cost a public port, and that others still get in."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from shoal.cluster import public_port, strangers
+from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.origin import slice_routes
+from shoal.cluster.ports import reserve_ports
+from shoal.cluster.strangers import Visit, has_room
+from tests.clusters import eventually
+
+GREEDY, OTHER, PROXY = "127.0.0.2", "127.0.0.3", "127.0.0.4"
+
+
+@pytest.fixture
+async def served(tmp_path):
+    port = public_port.PublicPort(Forwarding([PROXY], None), lambda request: "Key" in request.headers)
+    served, writers = SimpleNamespace(port=reserve_ports(1), burnt_s=0.0, chunks=[], met=[]), []
+    (tmp_path / "slice").write_bytes(bytes(8 << 20))
+
+    async def burn(request):
+        await asyncio.sleep(0)
+        until_s = time.thread_time() + 0.005
+        while time.thread_time() < until_s:
+            pass
+        served.burnt_s += 0.005
+        return web.Response()
+
+    async def greet(request):
+        served.met.append(Visit.of(request).stranger)
+        return web.Response()
+
+    async def send(request):
+        response = slice_routes.send_to_stranger(request, tmp_path / "slice", allowed=True)
+        served.chunks.append(request.transport.get_write_buffer_limits()[1])
+        return response
+
+    async def dial(source, data=b""):
+        reader, writer = await asyncio.open_connection("127.0.0.1", served.port, local_addr=(source, 0))
+        writers.append(writer)
+        writer.write(data)
+        return reader
+
+    async def get(source, path="/", **headers):
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(local_addr=(source, 0))) as session:
+            return (await session.get(f"http://127.0.0.1:{served.port}{path}", headers=headers)).status
+
+    app = web.Application(middlewares=[port.pace])
+    app.add_routes([web.get("/", greet), web.get("/burn", burn), web.get("/slice", send)])
+    runner = web.AppRunner(app, shutdown_timeout=0.1)
+    await runner.setup()
+    served.dial, served.get = dial, get
+    async with port.listening(runner, "127.0.0.1", served.port, None):
+        yield served
+    for writer in writers:
+        writer.close()
+    await runner.cleanup()
+
+
+def count_ended(readers):
+    return sum(reader.at_eof() or reader.exception() is not None for reader in readers)
+
+
+async def test_a_flood_gets_its_share_of_the_core_and_waits_alone(served):
+    began_s = time.monotonic()
+    flood = asyncio.gather(*(served.get(GREEDY, "/burn") for _ in range(200)))
+    await eventually(lambda: served.burnt_s > 0.1)
+    assert await served.get(OTHER) == await served.get(GREEDY, Key="k") == 200
+    assert served.burnt_s < 0.5  # They did not wait for the flood.
+    assert set(await flood) == {200}
+    assert served.burnt_s <= strangers.CORE_SHARE * (time.monotonic() - began_s + strangers.BURST_S)
+
+
+async def test_unfinished_requests_hold_few_bytes_and_the_small_ones_beside_them_stay(served):
+    head = b"GET / HTTP/1.1\r\n" + b"X: %b\r\n" % (b"x" * 8000) * 100
+    slow_phone = await served.dial(GREEDY, b"GET / HTTP/1.1\r\n")
+    large = [await served.dial(GREEDY, head) for _ in range(60)]
+    await eventually(lambda: (len(large) - count_ended(large)) * len(head) <= strangers.MAX_UNFINISHED_BYTES)
+    assert not count_ended([slow_phone]) and await served.get(GREEDY) == 200
+
+
+async def test_idle_connections_make_way_for_their_neighbours(served, monkeypatch):
+    monkeypatch.setattr(public_port, "MAX_CONNECTIONS", 20)
+    monkeypatch.setattr(strangers, "MAX_IDLE_CONNECTIONS", 5)
+    monkeypatch.setattr(strangers, "IDLE_S", 1000)
+    keyed = await served.dial(GREEDY, b"GET / HTTP/1.1\r\nHost: a\r\nKey: k\r\n\r\n")
+    await keyed.readuntil(b"\r\n\r\n")
+    idle = [await served.dial(GREEDY) for _ in range(30)]
+    await eventually(lambda: count_ended(idle) == 10)
+    assert await served.get(OTHER) == 200
+    monkeypatch.setattr(strangers, "IDLE_S", 0)
+    await eventually(lambda: count_ended(idle) == 25)
+    assert await served.get(GREEDY) == 200
+    monkeypatch.setattr(strangers, "FIRST_REQUEST_S", 0)
+    await eventually(lambda: count_ended(idle) == 30)
+    assert not count_ended([keyed])
+
+
+async def test_unread_downloads_get_ever_smaller_chunks(served):
+    for source in [GREEDY] * 300 + [OTHER]:
+        await served.dial(source, b"GET /slice HTTP/1.1\r\nHost: a\r\n\r\n")
+    await eventually(lambda: len(served.chunks) == 301)
+    assert sum(served.chunks) < 25 << 20 and max(served.chunks[-200:]) == 1 << 20
+
+
+async def test_a_slash_64_is_one_stranger_and_only_a_trusted_proxy_names_another(served):
+    asked = [(PROXY, "2001:db8::1"), (PROXY, "2001:db8::2"), (PROXY, "2001:db8:0:1::1")]
+    for source, named in [*asked, (GREEDY, "192.0.2.1"), (GREEDY, "192.0.2.2")]:
+        head = f"GET / HTTP/1.1\r\nHost: a\r\nX-Forwarded-For: {named}\r\n\r\n"
+        await (await served.dial(source, head.encode())).readline()
+    assert [served.met.index(each) for each in served.met] == [0, 0, 2, 3, 3]
+
+
+def test_each_address_leaves_places_for_the_next():
+    held = []
+    for _ in range(4):
+        own = 0
+        while has_room(own, sum(held) + own, 2048):
+            own += 1
+        held.append(own)
+    assert held == [1024, 512, 256, 128]

@@ -1,0 +1,81 @@
+"""Large replies: bounded for a request, an account and a front, and made only as fast as they are read."""
+
+import asyncio
+import contextlib
+import json
+import socket
+
+import pytest
+
+from shoal.front import events, exchange, quotas
+from shoal.front.accounts import Account
+from shoal.front.errors import ApiError
+from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
+from shoal.model.text import completion
+from tests.front.scripted import chat, until
+
+SCORED = {"logprobs": True, "top_logprobs": 20, "ignore_eos": True}
+
+
+async def test_a_request_past_the_limit_is_refused_at_once_and_binds_no_id(rig):
+    for body in chat(n=128, max_tokens=2000, **SCORED), {"prompt": ["a"] * 128, "max_tokens": 30_000}:
+        status, refusal = await rig.ask(body, "large")
+        assert status == 400 and "fewer tokens" in refusal["error"]["message"]
+    assert rig.started.empty() and (await rig.ask(chat(), "large"))[0] == 200
+
+
+@pytest.mark.parametrize(
+    "body", [chat(n=3, max_tokens=200, **SCORED), {"prompt": ["a b", "c"], "echo": True, "logprobs": 2}]
+)
+async def test_a_reply_that_is_sent_as_it_is_made_is_the_same(rig, monkeypatch, body):
+    monkeypatch.setattr(exchange, "LARGE_BYTES", 1 << 40)
+    at_once = await (await rig.post(body, "same")).read()
+    await rig.until_answers_kept(1)
+    monkeypatch.setattr(exchange, "LARGE_BYTES", 0)
+    monkeypatch.setattr(events, "TURN_BYTES", 100)
+    response = await rig.post(body, "same", front=1)
+    assert response.content_length is None and await response.read() == at_once
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_unread_retries_are_not_made_and_fill_only_their_accounts_room(rig, monkeypatch, stream):
+    body = chat(n=100, max_tokens=1000, **SCORED)
+    assert (await rig.ask(body, "large"))[0] == 200
+    await rig.until_answers_kept(1)
+    made, spell = [], completion._chat_logprobs
+    padding = {"padding": "x" * 1000}  # What 20 alternatives take, which the scripted engine leaves out.
+    monkeypatch.setattr(
+        completion, "_chat_logprobs", lambda scored: made.append(1) or spell(scored) | padding
+    )
+    monkeypatch.setattr(quotas, "MAX_ACCOUNT_BYTES", 80 << 20)
+    data = json.dumps(body | {"stream": stream}).encode()
+    head = b"POST /v1/chat/completions HTTP/1.0\r\nIdempotency-Key: large\r\nContent-Length: %d\r\n\r\n"
+    with contextlib.ExitStack() as stack:
+        statuses = []
+        for _ in range(4):
+            deaf = stack.enter_context(socket.create_connection(("127.0.0.1", rig.roles[0].public_port)))
+            deaf.sendall(head % len(data) + data)
+            statuses.append((await asyncio.to_thread(deaf.recv, 12))[-3:])
+        assert statuses == [b"200", b"200", b"429", b"429"]
+        assert (await rig.ask(chat()))[0] == 200
+        await asyncio.sleep(1)
+        assert len(made) < 50_000  # Of 200,000. The sockets' buffers take some.
+    await until(lambda: not rig.roles[0].read_metrics()["open_requests"])
+    assert (await rig.post(body, "large")).status == 200
+
+
+def test_accounts_share_a_front_and_ordinary_requests_always_fit():
+    held, large, ordinary = quotas.Quotas(), Weight(0, MAX_ACCOUNT_BYTES), Weight(1 << 20, 0)
+    *heavy, last = (Account(f"a{index}") for index in range(MAX_FRONT_BYTES // MAX_ACCOUNT_BYTES + 1))
+    with contextlib.ExitStack() as stack:
+        for account in heavy:
+            stack.enter_context(held.holding(account, "key", large))
+        with pytest.raises(ApiError, match="This front"):
+            stack.enter_context(held.holding(last, "key", large))
+        held.enter(heavy[0], "other", 0)
+        stack.enter_context(held.holding(heavy[0], "other", ordinary))
+        held.enter(heavy[0], "other", 0)
+        with pytest.raises(ApiError, match="An account"):
+            stack.enter_context(held.holding(heavy[0], "other", ordinary))
+    with held.holding(last, "key", large):
+        pass
