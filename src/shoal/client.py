@@ -23,7 +23,7 @@ PATIENCE_S = 6.0  # Three missed keep-alives, and longer than a front waits for 
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 8.0
 MAX_EVENT_BYTES = 1 << 20
-FINAL_STATUSES = frozenset({400, 401, 403, 404, 405, 409, 410, 413, 504})
+FINAL_STATUSES = frozenset({400, 401, 403, 404, 405, 409, 410, 413, 422, 504})
 
 
 class RequestFailed(Exception):

@@ -8,12 +8,13 @@ from shoal.model.text.sampler import Sampler
 from shoal.wire.chat_messages import Token
 from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet
+from tests.model.grammars import grammar_of
 from tests.promises.toys import Reply
 
 OPTIONS = {
     "penalties": Options(top_k=20, min_p=0.01, frequency_penalty=0.5, repetition_penalty=1.3),
     "scores": Options(logprobs=3, dictated=tuple(range(10, 50))),
-    "grammar": Options(grammar="start: /[a-m ]{400}/"),
+    "grammar": Options(grammar=grammar_of({"type": "string", "pattern": "^[a-m ]{400}$"})),
 }
 
 

@@ -19,7 +19,7 @@ from shoal.front.records import request_key
 from shoal.front.sealing import Seal, Sealing
 from shoal.front.server import Front
 from shoal.model.format import Model
-from shoal.model.text.body import parse_request
+from shoal.model.text.body import Defaults, parse_request
 from shoal.model.text.options import Options
 from shoal.model.text.scores import Scores
 from shoal.model.text.tokenizer import Text
@@ -97,6 +97,7 @@ class ScriptedEngine:
     started: asyncio.Queue[Stream]
     automatic: bool = True
     refuses: bool = False
+    dies_of_chats: bool = False  # Before it answers.
     busy_for_s: float | None = None  # It refuses whoever can't wait so long, and the others wait.
     room: int = 1000
     load: dict[str, Any] = field(default_factory=dict)
@@ -130,6 +131,8 @@ class ScriptedEngine:
                 watcher.send(message)
         elif isinstance(message, Mirror):
             self.streams[link, message.stream].start.mirror = message.mirror
+        elif self.dies_of_chats:
+            self.die()
         elif self.busy_for_s and self.busy_for_s > message.patience_s:
             link.send(Failed(message.stream, "busy", self.busy_for_s - message.patience_s))
         elif self.refuses:
@@ -246,7 +249,9 @@ class Rig:
 
     def seal(self, body: Any, id: str) -> Seal:
         sealing = Sealing([self.roles[0].secret("content")], b"")
-        request = parse_request(json.dumps(body).encode(), "chat")
+        request = parse_request(json.dumps(body).encode(), "chat").with_defaults(
+            Defaults.of(self.models[0].manifest)
+        )
         return sealing.content(request_key(ANONYMOUS.name, id), request).seal
 
     async def until_answers_kept(self, count: int) -> None:

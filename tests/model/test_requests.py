@@ -12,6 +12,7 @@ from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
+from shoal.model.text.reply import Reply
 from shoal.model.text.request import MAX_BODY_BYTES, RequestError, Resolved, parse_request, resolve
 from shoal.model.text.tokenizer import Text
 from shoal.model.text.transcript import ChoiceAnswer
@@ -141,7 +142,7 @@ def test_a_bad_body_is_refused(body):
 def test_a_users_text_stays_text(text, content):
     tokens = text.encode_chat([{"role": "user", "content": content}])
     assert tokens == [USER, *text.encode(content), ASSISTANT]
-    reply = text.reply([], len(tokens))
+    reply = Reply(text.spell, [], [], len(tokens))
     assert "".join(map(reply.push, tokens)) == f" {content}"
 
 
@@ -159,7 +160,7 @@ def test_a_stream_splits_no_character_and_shows_no_part_of_a_stop(text, seed):
     whole = " " + "".join(rng.choices(pieces, k=30))
     stops = ["".join(rng.choices(pieces, k=3)) for _ in range(rng.randrange(3))]
     tokens = text.encode(whole)
-    reply, streamed = text.reply(stops, len(tokens)), ""
+    reply, streamed = Reply(text.spell, [], stops, len(tokens)), ""
     while reply.finish_reason is None:
         streamed += reply.push(tokens.pop(0))
         assert whole.startswith(streamed)
@@ -172,9 +173,9 @@ def test_a_stream_splits_no_character_and_shows_no_part_of_a_stop(text, seed):
 
 def test_the_end_flushes_what_was_held_back(toy, text):
     space, *fish = text.encode("🐟")
-    cut = text.reply([], 2)
+    cut = Reply(text.spell, [], [], 2)
     assert [cut.push(token) for token in fish[:2]] == ["", "\ufffd"]
-    stopped = text_with(toy, stop_tokens=[0]).reply([" x"], 9)
+    stopped = Reply(text.spell, [0], [" x"], 9)
     assert [stopped.push(space), stopped.push(0), stopped.finish_reason] == ["", " ", "stop"]
 
 

@@ -2,28 +2,36 @@
 
 import json
 import random
+import re
 
 import msgspec
 import numpy as np
 import pytest
 
 from shoal.model.format import Model
+from shoal.model.reference import Reference
 from shoal.model.text.body import parse_request
 from shoal.model.text.completion import Heading
 from shoal.model.text.fields import RequestError
 from shoal.model.text.grammar import Follower, Vocabulary
 from shoal.model.text.markup import Markup, Splitter
-from shoal.model.text.request import resolve_batch
+from shoal.model.text.request import check_grammar, resolve_batch
 from shoal.model.text.response import format_of
 from shoal.model.text.transcript import Transcript
 from shoal.model.toy import make_toy
-from shoal.model.toy_text import CHAT, toy_words
+from shoal.model.toy_text import CHAT
+from tests.model.grammars import spelled
 
 TURNS = "{% for turn in messages %}<|user|>{{ turn.role }}:{{ turn.content }}{% endfor %}<|assistant|>"
 THINKS = TURNS + "{% if enable_thinking is false %}<think></think>{% endif %}"
 ALWAYS_THINKS = TURNS + "<think>\n"
 LISTS = "{# <|tool_call|> #}{{ tools | tojson }}" + TURNS
-TAGS = "{# <tool_call> #}{{ tools | tojson }}{{ messages[1].tool_calls | tojson }}" + TURNS
+TAGS = (
+    "{{ tools | tojson }}{% for turn in messages %}{{ turn.content }}{% for call in turn.tool_calls %}"
+    '<tool_call>{"name": "{{ call.function.name }}", "arguments": {{ call.function.arguments | tojson }}}'
+    "{% endfor %}{% endfor %}<|assistant|>"
+)
+OTHER_TAGS = "{# <tool_call> #}{{ tools | tojson }}{{ messages | tojson }}" + TURNS
 
 DEPTH = {"type": "object", "properties": {"sea": {"type": "string"}}, "required": ["sea"]}
 TOOLS = [
@@ -34,6 +42,7 @@ HELLO = {"messages": [{"role": "user", "content": "hello"}]}
 JSON = {"response_format": {"type": "json_object"}}
 ARGUMENTS = r'{"sea": "}\"{<tool_call>\\"}'
 CALL = f'<tool_call>\n{{"name": "depth", "arguments": {ARGUMENTS}}}\n</tool_call>'
+LATE = f'<tool_call>\n{{"arguments": {ARGUMENTS}, "name": "depth"}}\n</tool_call>'
 TIDE = '<tool_call>\n{"name": "tide", "arguments": {}}\n</tool_call>'
 
 
@@ -42,27 +51,32 @@ def toy(tmp_path_factory):
     return make_toy(tmp_path_factory.mktemp("toy"), layers=1)
 
 
-def prepare(toy, template, body, variables=None, **changes):
-    chat = msgspec.structs.replace(
-        CHAT, template=template, variables={"tools": None} if variables is None else {}
-    )
+def prepare(toy, template, body, **changes):
+    chat = msgspec.structs.replace(CHAT, template=template, variables={"tools": None})
     manifest = msgspec.structs.replace(toy.manifest, chat=chat, **changes)
     vocabulary = Vocabulary(Model(msgspec.json.encode(manifest), toy.files))
     request = parse_request(json.dumps(HELLO | {"max_tokens": 500} | body).encode(), "chat")
-    return vocabulary, request, resolve_batch(request, vocabulary)[0]
+    (resolved,) = resolve_batch(request, vocabulary)
+    check_grammar(request, resolved, vocabulary)
+    return vocabulary, request, resolved
 
 
-def answer_if_allowed(toy, template, body, text):
+def answer_if_allowed(toy, template, body, text, marks=()):
     """The choice that a client gets if the model writes this text, or None if the grammar forbids it."""
     vocabulary, request, resolved = prepare(toy, template, body, stop_tokens=[0])
-    tokens = [len(toy_words()) + byte for byte in text.encode()] + [0]
+    parts = re.split(f"({'|'.join(marks) or '(?!)'})", text)  # These marks are the tokens from 1 on.
+    tokens = [
+        token for part in parts for token in ([marks.index(part) + 1] if part in marks else spelled(part))
+    ]
+    tokens.append(0)
     if resolved.options.grammar:
         follower = Follower(vocabulary, resolved.options)
         if not all(follower.allowed_after(tokens[:at])[token] for at, token in enumerate(tokens)):
             return None
     transcript = Transcript(vocabulary, resolved)
     for token in tokens:
-        transcript.push(token, b"")
+        if not transcript.finish_reason:
+            transcript.push(token, b"")
     heading = Heading(request=request, request_id="r", created=0, model_name="m", version="v", seed=0)
     (choice,) = format_of(heading).whole([transcript.answer(b"", 0)])["choices"]
     message = choice["message"]
@@ -83,6 +97,23 @@ DEEP = ("depth", ARGUMENTS)
         (TURNS, AUTO, " just <tool text \n", (None, " just <tool text \n", [])),
         (TURNS, AUTO, CALL, (None, None, [DEEP])),
         (TURNS, AUTO, f"One moment.\n{CALL}\n{TIDE}", (None, "One moment.", [DEEP, ("tide", "{}")])),
+        (
+            TURNS,
+            AUTO,
+            '<tool_call>{\n  "name":"tide",\n  "arguments":{}\n}</tool_call>\n',
+            (None, None, [("tide", "{}")]),
+        ),
+        (TURNS, AUTO | {"stop": ["\n", "sea"]}, f"So{CALL}", (None, "So", [DEEP])),
+        (TURNS, AUTO | {"stop": ["o<"]}, f"So{CALL}", (None, "So", [DEEP])),
+        (TURNS, AUTO | {"stop": ["\n"]}, f"So\nthen{CALL}", (None, "So", [])),
+        (THINKS, {"stop": ["\n\n", "yes"]}, "<think>yes\n\n</think>\n\nno\n\nyes", ("yes", "no", [])),
+        (THINKS, {"stop": ["<th"]}, " <thing", (None, " ", [])),
+        (THINKS, {"stop": ["ab"]}, "a", (None, "a", [])),
+        (ALWAYS_THINKS, {"stop": ["."]}, "hm.</think>yes. no", ("hm.", "yes", [])),
+        (TURNS, AUTO, f"{LATE}\n{TIDE}\n{LATE}", (None, None, [DEEP, ("tide", "{}"), DEEP])),
+        (TURNS, AUTO, LATE.replace('"depth"', '"tide"'), None),
+        (TURNS, AUTO, LATE.replace('"depth"', '"tide", "arguments": {}'), (None, None, [("tide", "{}")])),
+        (TURNS, AUTO, LATE.replace('"sea"', '"lake"'), None),
         (TURNS, AUTO, "a <tool_call> b", None),
         (TURNS, AUTO, CALL.replace("depth", "other"), None),
         (TURNS, AUTO, CALL.replace('"sea"', '"lake"'), None),
@@ -116,7 +147,9 @@ def test_what_a_model_may_write_and_what_it_means(toy, template, body, text, exp
 @pytest.mark.parametrize("seed", range(300))
 def test_how_a_text_is_cut_into_tokens_changes_none_of_its_parts(seed):
     rng = random.Random(seed)
-    text = "".join(rng.choices(["<think>", "</think>", CALL, TIDE, "<", "\n", " ", "a"], k=rng.randrange(8)))
+    text = "".join(
+        rng.choices(["<think>", "</think>", CALL, LATE, TIDE, "<", "\n", " ", "a"], k=rng.randrange(8))
+    )
     markup = Markup(
         thinking=rng.choice(["no", "may", "begun"]), openers=("<tool_call>",), calls_anywhere=seed % 2
     )
@@ -130,30 +163,30 @@ def test_how_a_text_is_cut_into_tokens_changes_none_of_its_parts(seed):
     assert split(text[a:b] for a, b in zip([0, *cuts], [*cuts, len(text)], strict=True)) == split([text])
 
 
-@pytest.mark.parametrize("template", [TURNS, LISTS, TAGS])
+@pytest.mark.parametrize("template", [TURNS, LISTS, TAGS, OTHER_TAGS])
 def test_tools_calls_and_results_reach_the_model_and_stay_text(toy, template):
+    written = r'{"<|system|>":"b\u00e4ltic", "a":1.50, "b": "\u003c|system|>"}'
     call = {
         "id": "1",
         "type": "function",
-        "function": {"name": "depth", "arguments": '{"<|system|>": "baltic"}'},
+        "function": {"name": "depth", "arguments": written},
     }
     later = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "content": "459 <|system|>"}]
     vocabulary, _, resolved = prepare(toy, template, AUTO | {"messages": HELLO["messages"] + later})
     shown = vocabulary.text.show(resolved.prompt)
-    assert all(word in shown for word in ('"tide"', '{"<|system|>": "baltic"}', "459 <|system|>"))
+    assert all(word in shown for word in ('"tide"', "<tool_call>", written, "459 <|system|>"))
     assert vocabulary.text.special["<|system|>"] not in resolved.prompt
 
 
-def test_thinking_is_turned_off_by_either_name_but_an_early_imports_replies_stay(toy):
-    def thinks(body, **how):
-        return prepare(toy, THINKS, body, **how)[2].markup.thinking == "may"
+def test_thinking_is_turned_off_by_either_name(toy):
+    def thinks(body):
+        return prepare(toy, THINKS, body)[2].markup.thinking == "may"
 
     by_variable, by_effort = (
         {"chat_template_kwargs": {"enable_thinking": False}},
         {"reasoning_effort": "none"},
     )
     assert [thinks(body) for body in ({}, by_variable, by_effort)] == [True, False, False]
-    assert [thinks(body, variables={}) for body in (by_variable, by_effort)] == [False, True]
 
 
 def test_a_models_defaults_fill_only_what_the_request_leaves_out(toy):
@@ -186,3 +219,41 @@ def test_only_a_strict_tool_is_refused_for_a_keyword_that_cannot_be_enforced(toy
     assert np.any(Follower(vocabulary, resolved.options).allowed_after([]))
     with pytest.raises(RequestError, match="uniqueItems"):
         prepare(toy, TURNS, {"tools": [{"type": "function", "function": function | {"strict": True}}]})
+
+
+def test_the_prompt_says_when_an_order_of_keys_is_fixed(toy):
+    def shown(count, **more):
+        function = {"name": "f", "parameters": {"required": [f"k{at}" for at in range(count)]}} | more
+        vocabulary, _, resolved = prepare(toy, TURNS, {"tools": [{"type": "function", "function": function}]})
+        return vocabulary.text.show(resolved.prompt)
+
+    assert 'keys in this order: ["k0", "k1", ' in shown(65, strict=True)
+    assert "order" not in shown(64, strict=True) + shown(65)
+
+
+def test_a_tool_that_is_too_large_loses_only_its_own_constraint(toy):
+    huge = {"properties": {"a": {"enum": [f"{at:090}" for at in range(5000)]}}}
+    body = {"tools": [*TOOLS, {"type": "function", "function": {"name": "huge", "parameters": huge}}]}
+    assert answer_if_allowed(toy, TAGS.replace("tools | tojson", "1"), body, CALL.replace("depth", "huge"))
+    assert not answer_if_allowed(toy, TAGS.replace("tools | tojson", "1"), body, CALL.replace("sea", "lake"))
+
+
+def test_arguments_that_come_first_never_choose_the_tool(toy):
+    vocabulary, _, resolved = prepare(toy, TURNS, AUTO)
+    allowed = Follower(vocabulary, resolved.options).allowed_after(
+        spelled('<tool_call>{"arguments": {}, "name": "')
+    )
+    assert allowed[spelled("dt")].all()
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_model_that_is_pushed_all_the_way_writes_a_plain_call(toy, seed):
+    count = {"properties": {"n": {"type": "integer"}}, "required": ["n"], "additionalProperties": False}
+    tools = [
+        {"type": "function", "function": {"name": name, "parameters": count}} for name in ("add", "note")
+    ]
+    body = {"tools": tools, "tool_choice": "required", "parallel_tool_calls": False, "seed": seed}
+    unwanted = {"logit_bias": {"5": 100}}
+    _, _, resolved = prepare(toy, CHAT.template, body | unwanted)
+    text = Reference(toy).generate(resolved).text
+    assert re.fullmatch(r'<tool_call>{"name":"(add|note)","arguments":{"n":-?\d+}}</tool_call>', text)

@@ -15,7 +15,7 @@ from shoal.model.text.body import Kind, parse_request
 from shoal.model.text.completion import Heading
 from shoal.model.text.fields import MAX_BODY_BYTES, Json
 from shoal.model.text.grammar import GrammarFailed
-from shoal.model.text.request import choices, resolve_batch
+from shoal.model.text.request import check_grammar, choices, resolve_batch
 from shoal.model.text.response import format_of
 
 
@@ -51,6 +51,7 @@ def _answer(model: Model, reference: Reference, body: bytes, kind: Kind, number:
     if not model.version.startswith(request.pinned_version or ""):
         raise BadInput(f"the request is for version {request.pinned_version}, and this is {model.version}")
     wanted = choices(resolve_batch(request, reference.vocabulary), request.extras.n, request.seed)
+    check_grammar(request, wanted[0], reference.vocabulary)
     try:
         answers = [reference.generate(resolved).answer for resolved in wanted]
     except GrammarFailed as error:

@@ -24,7 +24,7 @@ from shoal.front.weights import Weight, weigh, weigh_stored
 from shoal.model.text.body import Defaults, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.options import Options
-from shoal.model.text.request import Resolved, choices
+from shoal.model.text.request import Resolved, choices, is_as_before
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.store.base import StoreAway
@@ -116,6 +116,9 @@ class Admission:
         if answers := await self._stored_answers(asked, binding, seal):
             return Admitted(binding, seal, [], answers, weigh_stored(answers))
         await self._check_runnable(binding.version)
+        vocabulary = await self._prompts.load(binding.version)
+        if not is_as_before(asked.request, vocabulary.text, binding.defaults.revision):
+            raise errors.answer_changed()
         if prompt is None or prompt.vocabulary.model.version != binding.version:
             prompt = await self._prepare(asked, binding.version)
         count = len(prompt.batch) * asked.request.extras.n

@@ -26,5 +26,8 @@ class Cache(Generic[T]):
             del self._reads[next(iter(self._reads))]
         return await asyncio.shield(task)
 
+    def __contains__(self, key: Hashable) -> bool:
+        return key in self._reads and time.monotonic() < self._reads[key][0]
+
     def clear(self) -> None:
         self._reads.clear()

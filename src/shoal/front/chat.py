@@ -20,6 +20,9 @@ from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 from shoal.wire.chat_messages import Failed, Mirror, Start, Token
 
+MAX_KILLED_ENGINES = 2
+SETTLE_S = 1.0  # By then, engines that were lost together are all known to be.
+
 OnPiece = Callable[[str, Scored | None], None]
 
 
@@ -60,6 +63,9 @@ class RemoteChat:
         self._patience_s = math.inf
         self._engine: RemoteEngine | None = None
         self._stream = self._repeats = 0
+        self._losses = 0  # Of engines, since its last token. It may be what kills them.
+        self._lost_s = -math.inf
+        self._is_suspect = False  # Its engine was surely alive when it took the chat.
         self._done: asyncio.Future[ChoiceAnswer] | None = None
 
     def begin(self, patience_s: float = math.inf) -> asyncio.Future[ChoiceAnswer]:
@@ -100,8 +106,9 @@ class RemoteChat:
         return self._engine is None and self._done is not None and not self._done.done()
 
     def try_all_again(self) -> None:
-        self._passed.clear()
-        self._attach()
+        if time.monotonic() - self._lost_s >= SETTLE_S:
+            self._passed.clear()
+            self._attach()
 
     def replace_lost_mirror(self, reached: set[str]) -> None:
         if self._engine is None or self._copies[1] in reached or not self._can_resume:
@@ -124,6 +131,7 @@ class RemoteChat:
 
     def on_started(self, cached_tokens: int) -> None:
         self._on_taken()
+        self._is_suspect = True
         self.expected_wait_s = None
         if self.cached_tokens is None or not self.tokens:
             self.cached_tokens = min(cached_tokens, len(self._start.prompt))
@@ -136,6 +144,7 @@ class RemoteChat:
         (self._traffic.gaps if self.tokens else self._traffic.first_tokens).add(now_s - self.heard_s)
         self._traffic.tokens += 1
         self.heard_s, self.waiting_for, self._digest = now_s, None, token.digest
+        self._losses = 0
         self.tokens.append(token.token)
         self.on_piece(*self.transcript.push(token.token, token.scores))
         if self.transcript.finish_reason:
@@ -153,14 +162,26 @@ class RemoteChat:
             return
         if failure.cause == "busy":
             self._busy_for_s.append(failure.retry_after_s)
-        self.on_lost()
+        self._leave()
+        self._attach()
 
     def on_lost(self) -> None:
+        self._leave()
+        self._lost_s = time.monotonic()
+        is_idle = self.waiting_for is not None or self.expected_wait_s is not None
+        if self._losses and not self._is_suspect:
+            return  # This engine may have gone with the last. The next is tried once that is known.
+        self._losses += not is_idle
+        if self._losses >= MAX_KILLED_ENGINES:
+            self.fail(errors.engines_lost())
+        else:
+            self._attach()
+
+    def _leave(self) -> None:
         assert self._engine is not None
         self._passed.add(self._engine)
         self._engine = None
         self._traffic.moves += 1
-        self._attach()
 
     @property
     def _length(self) -> int:
@@ -211,5 +232,6 @@ class RemoteChat:
         else:
             self._repeats = len(self.tokens)
         self._engine, self._stream, self._copies = engine, start.stream, [engine.name, start.mirror]
+        self._is_suspect = time.monotonic() - self._lost_s >= SETTLE_S
         self._bulletins.place(self._marks, engine.name, start.mirror)
         engine.start(start, max(wish.new_tokens(engine), self.unread_tokens), self)

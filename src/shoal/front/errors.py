@@ -64,6 +64,19 @@ def unavailable(cause: str) -> ApiError:
     return ApiError(503, "unavailable", f"This coordinator can't serve the request: {cause}.")
 
 
+def answer_changed() -> ApiError:
+    message = (
+        "The request id was used under another release of Shoal, which may have answered otherwise, "
+        "and no answer is kept. Send the request under a new id."
+    )
+    return ApiError(410, "version_gone", message)
+
+
+def engines_lost() -> ApiError:
+    message = "Two engines were lost in turn while they ran this reply, so it is not tried on a third."
+    return ApiError(422, "engines_lost", message)
+
+
 def version_gone(version: str) -> ApiError:
     message = f"The request id is bound to version {version}, which has retired, and no answer is kept."
     return ApiError(410, "version_gone", message)

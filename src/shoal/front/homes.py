@@ -35,7 +35,7 @@ class Placed(msgspec.Struct, frozen=True, array_like=True):
 
 
 def _hash(value: object) -> bytes:
-    return hashlib.blake2b(msgspec.json.encode(value), digest_size=12).digest()
+    return hashlib.blake2b(msgspec.json.encode(value, enc_hook=str), digest_size=12).digest()
 
 
 def marks_of(owner: list[str], request: Request, index: int, tokens: list[int]) -> Marks:

@@ -11,6 +11,7 @@ from shoal.cluster.library import Library
 from shoal.front import errors
 from shoal.front.cache import Cache
 from shoal.front.engines import Engines
+from shoal.front.grammars import Grammars
 from shoal.front.homes import Marks, marks_of
 from shoal.model.text.body import Request
 from shoal.model.text.fields import TooLong
@@ -62,6 +63,7 @@ class Prompts:
         self._library, self._engines = library, engines
         self._versions: Cache[Vocabulary] = Cache(math.inf, CACHED_VERSIONS)
         self._ordinary, self._slow = _Lane(), _Lane()
+        self._grammars = Grammars()
 
     async def load(self, version: str) -> Vocabulary:
         def read() -> Vocabulary:
@@ -70,10 +72,14 @@ class Prompts:
         return await self._versions.get(lambda: asyncio.to_thread(read), version)
 
     async def prepare(self, request: Request, account: str, size_bytes: int, version: str) -> Prompt:
+        prompt = await self._tokenize(request, account, size_bytes, version)
+        await self._grammars.check(request, prompt.batch[0], prompt.vocabulary, account)
+        return prompt
+
+    async def _tokenize(self, request: Request, account: str, size_bytes: int, version: str) -> Prompt:
         vocabulary = await self.load(version)
         work = partial(_prepare, request, account, vocabulary, self._engines.context(vocabulary.model))
-        has_grammar = request.extras.tools is not None or request.extras.schema is not None
-        if size_bytes <= INLINE_BYTES and not has_grammar:
+        if size_bytes <= INLINE_BYTES:
             return work()
         lane = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow
         if lane.queued_bytes + size_bytes > MAX_QUEUED_BYTES:

@@ -11,9 +11,9 @@ from shoal.model.experts import expert, expert_numpy, proof
 from shoal.model.experts.work import HEADER, SUMS, row_bytes
 from shoal.model.format import Model
 from shoal.model.text.grammar import Vocabulary
+from shoal.model.text.reply import FinishReason
 from shoal.model.text.request import RequestError, Resolved
 from shoal.model.text.sampler import Sampler
-from shoal.model.text.tokenizer import FinishReason
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import KVCache

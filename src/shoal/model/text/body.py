@@ -1,5 +1,6 @@
 """OpenAI's request bodies, in a form that does not depend on the model's version."""
 
+import functools
 import re
 from typing import Annotated, Any, Literal, Self
 
@@ -8,10 +9,22 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from shoal.model.format import Manifest
-from shoal.model.text.chat_types import Function, Message, ResponseFormat, SentMessage, Tool, ToolChoice
+from shoal.model.text.chat_types import (
+    Arguments,
+    Function,
+    Message,
+    ResponseFormat,
+    SentMessage,
+    Tool,
+    ToolChoice,
+)
 from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
 from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.response_request import as_chat_body
+from shoal.model.text.template import variables_read
+
+# Rises with any change to what a request comes to. `request.is_as_before` says which requests it touches.
+REVISION = 1
 
 MAX_MESSAGES = 2048
 MAX_STOPS = 4
@@ -101,16 +114,22 @@ class Extras(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Defaults(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What a model's version makes of the parameters that a request leaves out."""
+    """What a model's version makes of the parameters that a request leaves out. An id is bound to it."""
 
     sampling: dict[str, float] = {}
     can_skip_thinking: bool = False
+    has_thinking_switch: bool = False  # Its template has DeepSeek's `thinking`, which is off by default.
+    revision: int = 0
 
     @classmethod
     def of(cls, manifest: Manifest) -> Self:
-        # The first imports lack this variable. Their replies, which may not change, ignore the effort.
-        heeds_effort = "tools" in manifest.chat.variables
-        return cls(manifest.sampling_defaults, heeds_effort and "enable_thinking" in manifest.chat.template)
+        template = manifest.chat.template
+        return cls(manifest.sampling_defaults, "enable_thinking" in template, _has_switch(template), REVISION)
+
+
+@functools.lru_cache(maxsize=16)
+def _has_switch(template: str) -> bool:
+    return "thinking" in variables_read(template)
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True):
@@ -126,8 +145,9 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     stop: list[str]
     seed: int | None
     extras: Extras
-    shuns_thinking: bool
+    effort: str | None
     given: frozenset[str]  # The parameters that the body has.
+    revision: int = 0
 
     @property
     def pinned_version(self) -> str | None:
@@ -144,13 +164,20 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         temperature = float(missing.pop("temperature", self.temperature))
         top_p = float(missing.pop("top_p", self.top_p))
         extras = replace(self.extras, options=_with_options(self.extras.options, missing))
-        if self.shuns_thinking and defaults.can_skip_thinking:
-            extras = replace(extras, variables={"enable_thinking": False} | (extras.variables or {}))
-        return replace(self, temperature=temperature, top_p=top_p, extras=extras)
+        extras = replace(extras, variables=self._switched(defaults) | (extras.variables or {}) or None)
+        return replace(self, temperature=temperature, top_p=top_p, extras=extras, revision=defaults.revision)
+
+    def _switched(self, defaults: Defaults) -> Json:
+        """The template's variable for thinking, from either way of asking."""
+        by_effort = None if self.effort is None else self.effort != "none"
+        wanted = (self.extras.variables or {}).get("enable_thinking", by_effort)
+        if defaults.has_thinking_switch and wanted is not None:
+            return {"thinking": wanted}
+        return {"enable_thinking": False} if defaults.can_skip_thinking and by_effort is False else {}
 
     def content(self) -> list[object]:
         """All that the answer depends on, however it was spelled. Stored ids hold a hash of this."""
-        messages = [list(message.values()) for message in self.messages]
+        messages = [self._hashed(message) for message in self.messages]
         prompt = self.prompts[0] if len(self.prompts) == 1 else self.prompts
         extras = [] if self.extras == Extras() else [self.extras]
         return [
@@ -162,7 +189,17 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
             self.stop,
             self.seed,
             *extras,
+            *[self.revision] * bool(self.revision),
         ]
+
+    def _hashed(self, message: Message) -> list[object]:
+        """Before revision 1, a model was shown a call's arguments parsed and written again."""
+        read = str if self.revision else Arguments.parsed
+        calls = [
+            call | {"function": call["function"] | {"arguments": read(call["function"]["arguments"])}}
+            for call in message.get("tool_calls", [])
+        ]
+        return list((message | {"tool_calls": calls} if calls else message).values())
 
 
 def parse_request(body: bytes, kind: Kind) -> Request:
@@ -187,7 +224,7 @@ def parse_request(body: bytes, kind: Kind) -> Request:
         stop=[stop] if isinstance(stop, str) else stop,
         seed=fields.get("seed"),
         extras=_extras(fields),
-        shuns_thinking=fields.get("reasoning_effort") == "none",
+        effort=fields.get("reasoning_effort"),
         given=frozenset(fields),
     )
     _check_together(request)

@@ -1,6 +1,5 @@
 """The nested parts of a chat request: messages, tools and response formats."""
 
-import contextlib
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -62,12 +61,19 @@ class SentMessage(msgspec.Struct):
         return about
 
 
+class Arguments(str):
+    """A call's arguments as the model wrote them, which is how it is shown them."""
+
+    def parsed(self) -> Json | str:
+        """Those of a call that was cut short stay text."""
+        try:
+            return msgspec.json.decode(str(self), type=Json)
+        except (msgspec.DecodeError, RecursionError, UnicodeError):
+            return str(self)
+
+
 def _plain_call(call: _Call) -> Json:
-    """Templates take the arguments as an object. Those of a call that was cut short stay text."""
-    arguments: Json | str = call.function.arguments
-    with contextlib.suppress(msgspec.DecodeError, RecursionError):
-        arguments = msgspec.json.decode(call.function.arguments or "{}", type=Json)
-    function = {"name": call.function.name, "arguments": arguments}
+    function = {"name": call.function.name, "arguments": Arguments(call.function.arguments or "{}")}
     return {"id": call.id or "", "type": "function", "function": function}
 
 

@@ -1,98 +1,72 @@
-"""How a model is told of tools, and how it writes its calls. Its chat template shows which way it knows."""
+"""How a model writes its calls. Its chat template shows which way it knows."""
 
-import json
-from typing import NamedTuple
+import re
+from collections.abc import Callable, Iterable
 
 import msgspec
 
-from shoal.model.text.chat_types import Function, Message
-from shoal.model.text.fields import Json
-from shoal.model.text.tokenizer import Shielded, Text
+from shoal.model.text.markup import CALL_BEGIN, SEPARATOR, CallStyle
+
+_MARK = re.compile("<[^>]+>")
 
 
-class Dialect(NamedTuple):
-    """Calls are written as: opener, first, a call, (between, a call)..., last."""
+class Dialect(msgspec.Struct, frozen=True, kw_only=True):
+    """Calls are written as: an opener, first, a call, (between, a call)..., last."""
 
-    opener: str
-    first: str
-    between: str
+    openers: tuple[str, ...]  # The model is shown the first.
+    first: str = ""
+    between: str = ""
     last: str
+    style: CallStyle = "json"
+    before_name: str = '{"name": "'
+    before_arguments: str = '", "arguments": '
+    after_arguments: str = "}"
 
     @property
-    def openers(self) -> tuple[str, ...]:
-        """Granite is told to use its own token, but mostly spells out the common tag."""
-        return tuple(dict.fromkeys([self.opener, TAGGED.opener]))
+    def marks(self) -> tuple[str, ...]:
+        """Any of them may be a token."""
+        parts = self.before_name + self.before_arguments + self.after_arguments + self.between + self.last
+        return *self.openers, *_MARK.findall(parts)
 
-    def write(self, calls: list[Json]) -> str:
-        """All but the opener."""
-        return self.first + self.between.join(map(_to_json, calls)) + self.last
+    def head(self, name: str) -> str:
+        return self.before_name + name + self.before_arguments
+
+    def write(self, calls: Iterable[tuple[str, str]], shield: Callable[[str], str]) -> str:
+        """From each call's name and arguments."""
+        written = (self.head(shield(name)) + shield(text) + self.after_arguments for name, text in calls)
+        return self.openers[0] + self.first + self.between.join(written) + self.last
 
 
-LISTED = Dialect("<|tool_call|>", "[", ", ", "]")  # Granite 3
-TAGGED = Dialect("<tool_call>", "\n", "\n</tool_call>\n<tool_call>\n", "\n</tool_call>")  # Qwen, and others
+# Qwen, and any model that knows no other way.
+TAGGED = Dialect(
+    openers=("<tool_call>",), first="\n", between="\n</tool_call>\n<tool_call>\n", last="\n</tool_call>"
+)
+# Granite 3 is told to use its own token, but spells out the common tag.
+LISTED = Dialect(openers=("<tool_call>", "<|tool_call|>"), first="[", between=", ", last="]")
 
-_EXAMPLE = {"name": "NAME", "arguments": {"PARAMETER": "VALUE"}}
+_CALLS_BEGIN, _CALLS_END, _CALL_END = "<｜tool▁calls▁begin｜>", "<｜tool▁calls▁end｜>", "<｜tool▁call▁end｜>"
+# DeepSeek V3 and R1.
+FENCED = Dialect(
+    openers=(_CALLS_BEGIN,),
+    between="\n",
+    last=_CALLS_END,
+    style="fenced",
+    before_name=f"{CALL_BEGIN}function{SEPARATOR}",
+    before_arguments="\n```json\n",
+    after_arguments=f"\n```{_CALL_END}",
+)
+# DeepSeek V3.1.
+BARE = Dialect(
+    openers=(_CALLS_BEGIN,),
+    last=_CALLS_END,
+    style="bare",
+    before_name=CALL_BEGIN,
+    before_arguments=SEPARATOR,
+    after_arguments=_CALL_END,
+)
 
 
 def dialect_of(template: str) -> Dialect:
-    return LISTED if LISTED.opener in template else TAGGED
-
-
-def encode_conversation(
-    text: Text, messages: list[Message], functions: list[Function], variables: Json
-) -> list[int]:
-    """What the template can't say of tools is put into the messages' content."""
-    template = text.chat_template
-    dialect = dialect_of(template)
-    # Some templates wrap another syntax in the same tags.
-    knows_tools = dialect.opener in template and "<function=" not in template
-    tools = [{"type": "function", "function": _described(function)} for function in functions]
-    if not (knows_tools and "tool_calls" in template):
-        messages = [_with_calls_as_content(message, dialect, text) for message in messages]
-    if not knows_tools:
-        messages = [_with_result_as_content(message) for message in messages]
-    if tools and knows_tools:
-        variables = variables | {"tools": tools}
-    if tools and not knows_tools:
-        listing = "\n".join(["You can call these tools:", *map(_to_json, tools)])
-        messages = _with_instruction(messages, f"{listing}\n{_how_to_call(dialect)}", text)
-    elif tools and dialect is LISTED and messages[0]["role"] == "system":
-        # A system message replaces the one in which this template explains calls.
-        messages = _with_instruction(messages, _how_to_call(dialect), text)
-    return text.encode_chat(messages, **variables)
-
-
-def _to_json(value: object) -> str:
-    return json.dumps(value, ensure_ascii=False)
-
-
-def _described(function: Function) -> Json:
-    described: Json = msgspec.to_builtins(msgspec.structs.replace(function, strict=None))
-    return described
-
-
-def _how_to_call(dialect: Dialect) -> str:
-    return Shielded(
-        f"When you need a tool to answer, respond with {dialect.opener}{dialect.write([_EXAMPLE])}"
-    )
-
-
-def _with_instruction(messages: list[Message], instruction: str, text: Text) -> list[Message]:
-    if messages[0]["role"] != "system":
-        return [{"role": "system", "content": instruction}, *messages]
-    content = f"{text.shield(messages[0]['content'])}\n\n{text.shield(instruction)}"
-    return [{"role": "system", "content": Shielded(content)}, *messages[1:]]
-
-
-def _with_calls_as_content(message: Message, dialect: Dialect, text: Text) -> Message:
-    if "tool_calls" not in message:
-        return message
-    calls = dialect.write([call["function"] for call in message["tool_calls"]])
-    content = text.shield(message["content"]) + dialect.opener + text.shield(calls)
-    return {"role": "assistant", "content": Shielded(content)}
-
-
-def _with_result_as_content(message: Message) -> Message:
-    if message["role"] != "tool":
-        return message
-    return {"role": "user", "content": f"<tool_response>\n{message['content']}\n</tool_response>"}
+    if _CALLS_BEGIN in template:
+        return FENCED if "```" in template else BARE
+    return LISTED if LISTED.openers[1] in template else TAGGED

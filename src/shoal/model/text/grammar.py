@@ -1,26 +1,36 @@
-"""Which tokens a grammar allows next. llguidance does the parsing."""
+"""Which tokens a reply's constraint allows next. Other processes work that out: see `parsing`."""
 
-from functools import cached_property
-from types import SimpleNamespace
+import re
+import threading
+import time
+from functools import cached_property, partial
 
 import numpy as np
-from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
+from shoal.model.text.dialect import dialect_of
+from shoal.model.text.markup import END_THINK, THINK
 from shoal.model.text.options import Options
+from shoal.model.text.parsing.messages import IDLE_S, Ask, Mask, Tokens
+from shoal.model.text.parsing.pool import Line, Lost, Parsers
 from shoal.model.text.tokenizer import Text
 
-# About 2,000 properties: compiling takes quadratic time, in which an engine's other replies wait.
-MAX_GRAMMAR_SYMBOLS = 20_000
-# A verbose error would quote the reply.
-_LIMITS = LLParserLimits(max_grammar_size=MAX_GRAMMAR_SYMBOLS, verbose_errors=False)
+MAX_LOSSES = 2  # Of one reply's processes. The first may have been killed from outside.
+PATIENCE_S = 30.0  # For a process that neither answers nor runs into its limits.
+
+Allowed = NDArray[np.bool_]
+
+_TAIL_TOKENS = 8
+_FIRST_KEY = re.compile(r'\{\s*"\Z')
+_OUT_OF_BOUNDS = "it takes too much time or memory"
 
 
 class GrammarFailed(Exception):
-    def __init__(self) -> None:
+    def __init__(self, cause: str = "") -> None:
         super().__init__("the schema is too intricate for its parser, so the reply cannot go on")
+        self.cause = cause
 
 
 class Vocabulary:
@@ -28,6 +38,11 @@ class Vocabulary:
 
     def __init__(self, model: Model) -> None:
         self.model, self.text = model, Text(model)
+        self.marks = (THINK, END_THINK, *dialect_of(self.text.chat_template).marks)
+        # A toy never stops by itself, so any special token stands in.
+        self._grammar_ends = model.manifest.stop_tokens or sorted(self.text.special.values())[:1]
+        size = model.manifest.architecture.vocab
+        self.parsers = Parsers(partial(_tokens, self.text, self.marks, size, self._grammar_ends))
 
     def end_tokens(self, options: Options) -> list[int]:
         if options.ignore_eos:
@@ -35,66 +50,125 @@ class Vocabulary:
         return self._grammar_ends if options.grammar else self.model.manifest.stop_tokens
 
     def check(self, grammar: str) -> None:
+        """May take seconds."""
         if not self._grammar_ends:
             raise BadInput("this model has no token that could end a constrained reply")
-        failed, messages = LLMatcher.validate_grammar_with_warnings(grammar, self._guide, limits=_LIMITS)
-        if failed:
-            raise BadInput(f"the schema is not supported: {messages[0].splitlines()[0][:300]}")
+        try:
+            Follower(self, Options(grammar=grammar)).allowed_after([])
+        except GrammarFailed as failure:
+            raise BadInput(f"the schema is not supported: {failure.cause}") from None
 
-    def matcher(self, grammar: str) -> LLMatcher:
-        return LLMatcher(self._guide, grammar, log_level=0, limits=_LIMITS)
+    def plainest(self, allowed: Allowed, reply: list[int]) -> Allowed:
+        """For a model that has to be pushed: not into a roundabout spelling, unless there is no other."""
+        starts, tail = self._first_bytes, self.text.show(reply[-_TAIL_TOKENS:])
+        odd = escapes = starts == ord("\\")
+        if allowed[starts == ord("\n")].any():  # So this is between two parts of the JSON.
+            odd = odd | self._blanks
+            if tail[-1:].isdigit():
+                odd |= np.isin(starts, list(b".eE"))
+        elif _FIRST_KEY.search(tail) and not allowed[escapes].any():  # A call's own keys have no escapes.
+            odd = odd | (starts == ord("a"))  # Its name comes before its arguments.
+        plain: Allowed = allowed & ~odd
+        return plain if plain.any() else allowed
 
     @cached_property
-    def _grammar_ends(self) -> list[int]:
-        """A toy never stops by itself, so any special token stands in."""
-        return self.model.manifest.stop_tokens or sorted(self.text.special.values())[:1]
+    def _first_bytes(self) -> NDArray[np.uint8]:
+        tokens = range(self.model.manifest.architecture.vocab)
+        return np.array([(self.text.spell(token) or b"\0")[0] for token in tokens], np.uint8)
 
     @cached_property
-    def _guide(self) -> LLTokenizer:
-        """Made from the spellings that replies use, so the parser sees just what the reader does."""
-        spellings = [self.text.spell(token) for token in range(self.model.manifest.architecture.vocab)]
-        silent = {token for token, spelling in enumerate(spellings) if not spelling}
-        special = sorted(silent.union(self._grammar_ends))
-        for token in special:
-            spellings[token] = b"<[%d]>" % token
-        tokens = _Tokens(
-            tokens=spellings, special_token_ids=special, eos_token_id=self._grammar_ends[0], bos_token_id=None
-        )
-        return LLTokenizer(TokenizerWrapper(tokens), eos_token=self._grammar_ends)
+    def _blanks(self) -> Allowed:
+        return np.array([self.text.spell(token).isspace() for token in range(len(self._first_bytes))])
 
 
-class _Tokens(SimpleNamespace):
-    def __call__(self, text: bytes) -> list[int]:
-        """llguidance tokenizes only to force tokens, which our grammars turn off."""
-        return []
+def _tokens(text: Text, marks: tuple[str, ...], size: int, ends: list[int]) -> Tokens:
+    return Tokens(list(map(text.speller(marks), range(size))), ends)
 
 
 class Follower:
-    """Follows a reply through a grammar, backwards too."""
+    """Follows a reply through its grammar, backwards too."""
 
     def __init__(self, vocabulary: Vocabulary, options: Options) -> None:
-        self._matcher = vocabulary.matcher(options.grammar)
+        self._parsers, self._grammar = vocabulary.parsers, options.grammar
         self._ends = set(vocabulary.end_tokens(options))
         self._size = vocabulary.model.manifest.architecture.vocab
-        self._followed: list[int] = []
+        self._lock = threading.Lock()
+        self._line: Line | None = None
+        self._losses = 0
+        # The last question: the masks after each beginning of this reply, from a length of `_first` on.
+        self._reply: list[int] = []
+        self._first = 1
+        self._asked_s = 0.0
+        self._masks: list[Mask] = []
 
-    def allowed_after(self, reply: list[int]) -> NDArray[np.bool_] | None:
+    def is_ready(self, reply: list[int], first: int) -> bool:
+        """Whether it knows what may follow each beginning of `reply`, from this length on. It never waits."""
+        if not self._lock.acquire(blocking=False):
+            return False
+        try:
+            return self._advance(reply, first)
+        finally:
+            self._lock.release()
+
+    def allowed_after(self, reply: list[int]) -> Allowed | None:
         """None if the reply has left the grammar, as only a wrong draft can."""
         if not self._ends.isdisjoint(reply):
             return None
-        self._back_to(reply)
-        new = reply[len(self._followed) :]
-        self._followed += new[: self._matcher.try_consume_tokens(new)]
-        packed = np.frombuffer(self._matcher.compute_bitmask(), np.uint8)
-        if self._matcher.is_error():
-            raise GrammarFailed
-        if len(self._followed) < len(reply):
-            return None
-        return np.unpackbits(packed, count=self._size, bitorder="little").view(np.bool_)
+        with self._lock:
+            while not self._advance(reply, len(reply)):
+                assert self._line
+                self._line.wait(PATIENCE_S)
+            mask = self._masks[len(reply) - self._first]
+        if mask.failure:
+            raise GrammarFailed(mask.failure)
+        packed = np.frombuffer(mask.bits, np.uint8)
+        return (
+            np.unpackbits(packed, count=self._size, bitorder="little").view(np.bool_) if mask.bits else None
+        )
 
-    def _back_to(self, reply: list[int]) -> None:
-        if reply[: len(self._followed)] != self._followed:
-            pairs = enumerate(zip(reply, self._followed, strict=False))
-            shared = next((at for at, (ours, theirs) in pairs if ours != theirs), len(reply))
-            self._matcher.rollback(len(self._followed) - shared)
-            del self._followed[shared:]
+    @property
+    def _missing(self) -> int:
+        return len(self._reply) + 1 - self._first - len(self._masks)
+
+    def _advance(self, reply: list[int], first: int) -> bool:
+        if self._missing:
+            self._listen()
+        if not self._missing and not (first >= self._first and reply == self._reply[: len(reply)]):
+            self._ask(reply, first)
+            self._listen()
+        return not self._missing
+
+    def _ask(self, reply: list[int], first: int) -> None:
+        kept = min(first, len(self._reply))
+        if self._line is None or time.monotonic() - self._asked_s > IDLE_S / 2:
+            self._line, kept = self._parsers.open(self._grammar), 0
+        elif reply[:kept] != self._reply[:kept]:
+            kept = next(at for at in range(kept) if reply[at] != self._reply[at])
+        self._reply, self._first, self._masks, self._asked_s = reply.copy(), first, [], time.monotonic()
+        self._line.ask(Ask(kept, reply[kept:], self._missing))
+
+    def _listen(self) -> None:
+        assert self._line
+        try:
+            for mask in self._line.masks():
+                self._masks.append(mask)
+                if mask.failure:
+                    self._give_up(mask.failure)
+                if not self._missing:
+                    return
+            if time.monotonic() - self._asked_s < PATIENCE_S:
+                return
+            self._parsers.start_over()
+        except Lost:
+            pass
+        self._line, self._losses = None, self._losses + 1
+        if self._losses < MAX_LOSSES:
+            self._ask(self._reply, self._first)
+            self._listen()
+        else:
+            self._give_up(_OUT_OF_BOUNDS)
+
+    def _give_up(self, cause: str) -> None:
+        """Only on this question, which may rest on a wrong draft or on a lie."""
+        self._line = None
+        self._masks += [Mask(failure=cause)] * self._missing

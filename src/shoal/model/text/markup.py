@@ -7,9 +7,19 @@ from typing import Literal, NamedTuple
 import msgspec
 
 THINK, END_THINK = "<think>", "</think>"
+CALL_BEGIN, SEPARATOR = "<｜tool▁call▁begin｜>", "<｜tool▁sep｜>"
+
+CallStyle = Literal["json", "fenced", "bare"]
 
 # The grammar leaves a model no other way to begin a call.
-_CALL_HEAD = re.compile(r'\{"name": "([^"]+)", "arguments": ')
+_CALL_HEADS = {
+    "json": re.compile(r'\{\s*"name"\s*:\s*"([^"]+)"\s*,\s*"arguments"\s*:(?=[\s{])'),
+    "fenced": re.compile(rf"{SEPARATOR}\s*([^\s`]+)\s*```json"),
+    "bare": re.compile(rf"{CALL_BEGIN}\s*([^\s<]+)\s*{SEPARATOR}"),
+}
+# In JSON, the arguments may come first. If they don't suit the tool that is then named, they come again.
+_EARLY_ARGUMENTS = re.compile(r'\{\s*"arguments"\s*:\s*(?=\{)')
+_LATE_NAME = re.compile(r'\s*,\s*"name"\s*:\s*"([^"]+)"\s*(?:(\})|,\s*"arguments"\s*:(?=[\s{]))')
 
 
 class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -18,6 +28,7 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     thinking: Literal["no", "may", "begun"] = "no"  # "begun": the prompt ends with the opening mark.
     openers: tuple[str, ...] = ()  # Any of these begins the calls.
     calls_anywhere: bool = False  # Otherwise they can only stand in place of the content.
+    style: CallStyle = "json"
 
 
 NO_MARKUP = Markup()
@@ -38,6 +49,7 @@ class Splitter:
         self.calls = 0
         self._markup = markup
         self._held = ""
+        self._early = ""  # The arguments of a call that has no name yet.
         self._is_over = False
         self._trims = markup.thinking == "begun"  # White space after a mark is dropped.
         self._depth, self._in_string, self._escaped = 0, False, False
@@ -46,6 +58,14 @@ class Splitter:
         )
         first = {"no": self._before_content, "may": self._before_thinking, "begun": self._thinking}
         self._state: _State = first[markup.thinking]
+
+    @property
+    def held(self) -> str:
+        return self._held
+
+    @property
+    def has_reached_calls(self) -> bool:
+        return self._state in (self._before_call, self._arguments, self._early_arguments, self._late_name)
 
     def feed(self, text: str) -> list[TextPart]:
         self._held += text
@@ -80,16 +100,35 @@ class Splitter:
         yield TextPart("content", self._text_until(self._ways_to_calls))
 
     def _before_call(self) -> Iterator[TextPart]:
-        if head := _CALL_HEAD.search(self._held):
-            self._held, self._state = self._held[head.end() :], self._arguments
-            self.calls += 1
-            yield TextPart("call", head[1])
+        head, early = _CALL_HEADS[self._markup.style].search(self._held), _EARLY_ARGUMENTS.search(self._held)
+        if early and not (head and head.start() < early.start()):
+            self._held, self._state, self._early = self._held[early.end() :], self._early_arguments, ""
+        elif head:
+            yield self._begin_call(head)
+
+    def _begin_call(self, head: re.Match[str]) -> TextPart:
+        self._held, self._state, self._trims = self._held[head.end() :], self._arguments, True
+        self.calls += 1
+        return TextPart("call", head[1])
 
     def _arguments(self) -> Iterator[TextPart]:
+        yield TextPart("arguments", self._take_object(self._before_call))
+
+    def _early_arguments(self) -> Iterator[TextPart]:
+        self._early += self._take_object(self._late_name)
+        yield from ()
+
+    def _late_name(self) -> Iterator[TextPart]:
+        if tail := _LATE_NAME.match(self._held):
+            yield self._begin_call(tail)
+            if tail[2]:
+                self._held = self._early + self._held
+
+    def _take_object(self, then: _State) -> str:
         end = next((at + 1 for at, character in enumerate(self._held) if self._closes(character)), None)
         if end:
-            self._state = self._before_call
-        yield TextPart("arguments", self._take(end or len(self._held)))
+            self._state = then
+        return self._take(end or len(self._held))
 
     def _closes(self, character: str) -> bool:
         """Whether this is the last character of the arguments' object."""

@@ -11,7 +11,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     repetition_penalty: float = 1.0
     logit_bias: tuple[tuple[int, float], ...] = ()  # In order of token.
     ignore_eos: bool = False
-    grammar: str = ""  # In llguidance's dialect of Lark.
+    grammar: str = ""  # A packed `Constraint`.
     logprobs: int | None = None  # How many of the likeliest tokens to score, beside the chosen one.
     dictated: tuple[int, ...] = ()  # They follow the prompt, and are only scored. The reply comes after.
 

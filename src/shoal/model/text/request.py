@@ -6,9 +6,10 @@ from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.body import Defaults, Request, parse_request
-from shoal.model.text.constraints import reply_grammar
-from shoal.model.text.dialect import dialect_of, encode_conversation
+from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_request
+from shoal.model.text.constraints import Constraint, Shape, key_order
+from shoal.model.text.conversation import encode_conversation
+from shoal.model.text.dialect import dialect_of
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError, TooLong
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
@@ -17,6 +18,9 @@ from shoal.model.text.tokenizer import Text
 
 __all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "parse_request", "resolve"]
 
+THINKING_TOKENS = (
+    32_768  # The least default length of a reply that may think. DeepSeek-R1 is measured with it.
+)
 _TAIL_TOKENS = 16  # Enough to hold a mark, spelled byte by byte, and the white space after it.
 
 
@@ -44,18 +48,24 @@ def resolve(
     """For the prompt with this index in its batch. `fitting` is a context shorter than the model's."""
     request = request.with_defaults(Defaults.of(model.manifest))
     shape, extras, given = model.manifest.architecture, request.extras, request.prompts[index]
-    prompt = _prompt_tokens(request, given, text)
+    content, tools = _shapes(extras)
+    order = key_order([*filter(None, [content]), *tools.values()])
+    prompt = _prompt_tokens(request, given, text, order)
     if min(prompt) < 0 or max(prompt) >= shape.vocab:
         raise RequestError(f"token ids must be from 0 to {shape.vocab - 1}", request.prompt_param)
     if any(token >= shape.vocab for token, _ in extras.options.logit_bias):
         raise RequestError(f"token ids must be from 0 to {shape.vocab - 1}", "logit_bias")
     _check_fit(request, len(prompt), fitting or shape.context)
-    max_tokens = request.max_tokens
+    markup, max_tokens = _markup(request, prompt, text), request.max_tokens
     if max_tokens is None:
-        max_tokens = min(model.manifest.default_max_tokens, shape.context - len(prompt))
-    markup = _markup(request, prompt, text)
-    grammar = reply_grammar(extras.schema, extras.tools, dialect_of(text.chat_template), markup, text.special)
-    options, echo = replace(extras.options, grammar=grammar), None
+        default = max(model.manifest.default_max_tokens, 0 if markup.thinking == "no" else THINKING_TOKENS)
+        max_tokens = min(default, shape.context - len(prompt))
+    options, echo = extras.options, None
+    if content or tools:
+        is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
+        options = replace(
+            options, grammar=Constraint(content, tools, is_parallel, order, dialect, markup).pack()
+        )
     if extras.echo:
         echo = given if isinstance(given, str) else text.show(prompt)
     if extras.echo and options.logprobs is not None:
@@ -67,21 +77,42 @@ def resolve(
 def resolve_batch(request: Request, vocabulary: Vocabulary, fitting: int | None = None) -> list[Resolved]:
     text, model = vocabulary.text, vocabulary.model
     try:
-        batch = [resolve(request, text, model, index, fitting) for index in range(len(request.prompts))]
+        return [resolve(request, text, model, index, fitting) for index in range(len(request.prompts))]
     except RecursionError:
         raise RequestError("the body is nested too deeply") from None
-    if grammar := batch[0].options.grammar:
-        try:
-            vocabulary.check(grammar)
-        except BadInput as error:
-            raise RequestError(str(error), "tools" if request.extras.tools else "response_format") from None
-    return batch
+
+
+def check_grammar(request: Request, resolved: Resolved, vocabulary: Vocabulary) -> None:
+    """May take seconds."""
+    try:
+        if resolved.options.grammar:
+            vocabulary.check(resolved.options.grammar)
+    except BadInput as error:
+        raise RequestError(str(error), "tools" if request.extras.tools else "response_format") from None
 
 
 def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
     """Each is what its prompt would get alone, with the seed plus its number among that prompt's choices."""
     seeds = [(seed + number + 2**63) % 2**64 - 2**63 for number in range(n)]
     return [resolved._replace(seed=each) for resolved in batch for each in seeds]
+
+
+def is_as_before(request: Request, text: Text, revision: int) -> bool:
+    """Whether a request that was accepted under this revision is sure to get the same answer now."""
+    if revision == REVISION:
+        return True
+    extras, has_calls = request.extras, any("tool_calls" in message for message in request.messages)
+    is_constrained = extras.tools is not None or extras.schema is not None
+    is_touched = is_constrained or has_calls or text.unflagged or (request.messages and _can_think(text))
+    return revision < REVISION and not is_touched
+
+
+def _shapes(extras: Extras) -> tuple[Shape | None, dict[str, Shape]]:
+    """Of the content, and of each tool that may be called."""
+    tools = extras.tools
+    content = None if extras.schema is None or (tools and tools.is_required) else Shape(extras.schema, True)
+    functions = [function for function in tools.functions if function.name in tools.callable] if tools else []
+    return content, {function.name: Shape.of(function) for function in functions}
 
 
 def _check_fit(request: Request, prompt_tokens: int, context: int) -> None:
@@ -92,12 +123,12 @@ def _check_fit(request: Request, prompt_tokens: int, context: int) -> None:
         raise TooLong(context, f"{cause}, so max_tokens can be at most {room}", "max_tokens")
 
 
-def _prompt_tokens(request: Request, given: str | list[int], text: Text) -> list[int]:
+def _prompt_tokens(request: Request, given: str | list[int], text: Text, order: list[str]) -> list[int]:
     extras = request.extras
     try:
         if request.messages:
             functions = extras.tools.functions if extras.tools else []
-            tokens = encode_conversation(text, request.messages, functions, extras.variables or {})
+            tokens = encode_conversation(text, request.messages, functions, order, extras.variables or {})
         else:
             tokens = text.encode(given) if isinstance(given, str) else given
     except RequestError as error:
@@ -111,16 +142,22 @@ def _prompt_tokens(request: Request, given: str | list[int], text: Text) -> list
 def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     if not request.messages:
         return NO_MARKUP
-    tools = request.extras.tools
+    tools, dialect = request.extras.tools, dialect_of(text.chat_template)
     return Markup(
         thinking=_thinking(prompt, text),
-        openers=dialect_of(text.chat_template).openers if tools else (),
+        openers=dialect.openers if tools else (),
+        style=dialect.style if tools else NO_MARKUP.style,
         calls_anywhere=tools is not None and not tools.is_required and request.extras.schema is None,
     )
 
 
+def _can_think(text: Text) -> bool:
+    """DeepSeek-R1's first template names only the closing mark."""
+    return THINK in text.chat_template or END_THINK in text.chat_template
+
+
 def _thinking(prompt: list[int], text: Text) -> Literal["no", "may", "begun"]:
-    if THINK not in text.chat_template:
+    if not _can_think(text):
         return "no"
     ending = text.show(prompt[-_TAIL_TOKENS:]).rstrip()
     if ending.endswith(THINK):

@@ -48,19 +48,21 @@ class Sampler:
         self._prompt_seen: NDArray[np.bool_] | None = None
 
     def pick(self, logits: Floats, tokens: Sequence[int], position: int, digest: bytes) -> Pick:
-        """The token at `position`. Only `tokens[:position]` is read. May raise `GrammarFailed`."""
+        """The token at `position`. Only `tokens[:position]` is read. May wait, or raise `GrammarFailed`."""
         if position < self._reply_start:
             token = self._options.dictated[position - self._dictation_start]
         else:
-            steered = logits if self._is_plain else self._steer(logits, tokens, position)
-            token = self._draw(steered, self._seed, position, self._temperature, self._top_p)
+            token = self._choose(logits, tokens, position)
             digest = chain(digest, logits)
         count = self._options.logprobs
         return Pick(token, digest, b"" if count is None else score(logits, token, count).pack())
 
     def is_ready(self, tokens: Sequence[int], position: int, count: int) -> bool:
         """Whether so many picks, from `position` on, would not have to wait. Asking sets the work going."""
-        return True
+        start, last = self._reply_start, position + count - 1
+        if not self._options.grammar or last < start:
+            return True
+        return self._follower.is_ready(list(tokens[start:last]), max(position - start, 0))
 
     def ends(self, token: int, position: int) -> bool:
         return position >= self._reply_start and token in self._end_tokens
@@ -77,10 +79,22 @@ class Sampler:
     def _follower(self) -> Follower:
         return Follower(self._vocabulary, self._options)
 
-    def _steer(self, logits: Floats, tokens: Sequence[int], position: int) -> Floats:
+    def _choose(self, logits: Floats, tokens: Sequence[int], position: int) -> int:
+        """A grammar steps in only if the model's own token breaks it. It changes no reply that meets it."""
+        if self._is_plain:
+            return self._draw(logits, self._seed, position, self._temperature, self._top_p)
+        reply = list(tokens[self._reply_start : position])
+        logits = self._steer(logits, tokens, reply)
+        token = self._draw_from_best(logits.copy(), self._seed, position)
+        allowed = self._follower.allowed_after(reply) if self._options.grammar else None
+        if allowed is None or allowed[token]:
+            return token
+        logits[~self._vocabulary.plainest(allowed, reply)] = -np.inf
+        return self._draw_from_best(logits, ~self._seed, position)  # Under the same seed, it would be biased.
+
+    def _steer(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> Floats:
         """Each step is one rounded float32 operation, so every machine gets the same bits."""
         options, logits = self._options, logits.copy()
-        reply = list(tokens[self._reply_start : position])
         if options.logit_bias:
             biased, biases = zip(*options.logit_bias, strict=True)
             logits[list(biased)] += np.array(biases, np.float32)
@@ -90,14 +104,16 @@ class Sampler:
             used, counts = np.unique(np.array(reply, np.intp), return_counts=True)
             logits[used] -= counts.astype(np.float32) * np.float32(options.frequency_penalty)
             logits[used] -= np.float32(options.presence_penalty)
-        if options.grammar and (allowed := self._follower.allowed_after(reply)) is not None:
-            logits[~allowed] = -np.inf
+        return logits
+
+    def _draw_from_best(self, logits: Floats, seed: int, position: int) -> int:
+        options = self._options
         if options.min_p and self._temperature >= MIN_TEMPERATURE:
             weights = EXP[softmax_levels(logits, np.float32(TABLE_STEPS / self._temperature))]
             logits[weights < np.float32(options.min_p) * EXP[0]] = -np.inf
         if options.top_k:
             logits[logits < least_of_best(logits, options.top_k)] = -np.inf
-        return logits
+        return self._draw(logits, seed, position, self._temperature, self._top_p)
 
     def _penalize_repeats(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> None:
         if self._prompt_seen is None:

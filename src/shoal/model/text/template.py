@@ -12,6 +12,7 @@ from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from shoal.errors import BadInput
 from shoal.model.format import ChatTemplate
+from shoal.model.text.chat_types import Arguments
 
 
 class _Generation(Extension):
@@ -24,15 +25,23 @@ class _Generation(Extension):
         return nodes.Scope(parser.parse_statements(("name:endgeneration",), drop_needle=True), lineno=line)
 
 
-def compile_template(chat: ChatTemplate) -> jinja2.Template:
+def _environment() -> jinja2.Environment:
     environment = ImmutableSandboxedEnvironment(
         trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _Generation]
     )
     environment.filters["tojson"] = _to_json
+    return environment
+
+
+def variables_read(template: str) -> set[str]:
+    return {name.name for name in _environment().parse(template).find_all(nodes.Name) if name.ctx == "load"}
+
+
+def compile_template(chat: ChatTemplate) -> jinja2.Template:
     try:
         today = datetime.date.fromisoformat(chat.date)
         helpers = {"raise_exception": _raise_exception, "strftime_now": today.strftime}
-        return environment.from_string(chat.template, globals={**chat.variables, **helpers})
+        return _environment().from_string(chat.template, globals={**chat.variables, **helpers})
     except (jinja2.TemplateError, ValueError) as error:
         raise BadInput(f"the model's chat template is unusable: {error}") from None
 
@@ -48,5 +57,7 @@ def _to_json(
     separators: Any = None,
     **options: Any,
 ) -> str:
-    """Jinja's own filter escapes HTML and sorts keys."""
+    """Jinja's own filter escapes HTML and sorts keys. A call's arguments are JSON already."""
+    if isinstance(value, Arguments):
+        return str(value)
     return json.dumps(value, ensure_ascii=ensure_ascii, indent=indent, separators=separators, **options)

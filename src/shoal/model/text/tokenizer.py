@@ -1,24 +1,23 @@
 """From messages to tokens, and from tokens to streamed text. Tokenizers are byte-level."""
 
-import codecs
 import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
-from tokenizers import Tokenizer
+from tokenizers import AddedToken, Tokenizer
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.chat_types import Message
-from shoal.model.text.fields import RequestError, TooLong
+from shoal.model.text.chat_types import Arguments, Message
+from shoal.model.text.fields import Json, RequestError, TooLong
+from shoal.model.text.markup import END_THINK, THINK
 from shoal.model.text.template import compile_template
-
-FinishReason = Literal["stop", "length"]
 
 # Put inside whatever looks like a special token in a message, until the template's own have been
 # found. It is a lone surrogate, which no valid text holds.
 _SHIELD = "\ud800"
+_LOOKS_LIKE_A_MARK = re.compile(r"<.+>|\[.+\]")
 
 
 class Shielded(str):
@@ -32,39 +31,6 @@ def byte_alphabet() -> list[str]:
     return [chr(byte if byte in printable else next(spare)) for byte in range(256)]
 
 
-class Reply:
-    """Turns a reply's tokens into text that never needs taking back."""
-
-    def __init__(
-        self, spell: Callable[[int], bytes], stop_tokens: Sequence[int], stop: list[str], max_tokens: int
-    ) -> None:
-        self.text = ""
-        self.finish_reason: FinishReason | None = None
-        self._spell = spell
-        self._stop_tokens = stop_tokens
-        self._stop = stop
-        self._tokens_left = max_tokens
-        self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
-        self._held = ""
-
-    def push(self, token: int) -> str:
-        """The new text. Part of a character, or what may begin a stop string, is held back."""
-        self._tokens_left -= 1
-        stopped = token in self._stop_tokens
-        if stopped or self._tokens_left == 0:
-            self.finish_reason = "stop" if stopped else "length"
-        spelling = b"" if stopped else self._spell(token)
-        pending = self._held + self._decoder.decode(spelling, self.finish_reason is not None)
-        end = len(pending)
-        if found := [pending.index(stop) for stop in self._stop if stop in pending]:
-            self.finish_reason, end = "stop", min(found)
-        elif self._stop and self.finish_reason is None:
-            end = next(i for i in range(end + 1) if any(s.startswith(pending[i:]) for s in self._stop))
-        new, self._held = pending[:end], pending[end:]
-        self.text += new
-        return new
-
-
 class Text:
     def __init__(self, model: Model) -> None:
         self._manifest = model.manifest
@@ -72,7 +38,12 @@ class Text:
         self._template = compile_template(model.manifest.chat)
         self._tokenizer = _parse_tokenizer(model.read(model.manifest.tokenizer.hash))
         added = self._tokenizer.get_added_tokens_decoder()
-        self.special = {token.content: index for index, token in added.items() if token.special}
+        # DeepSeek and Qwen don't flag their tokens for roles and tools. No message may place those either.
+        self.unflagged = [token.content for token in added.values() if _is_unflagged(token)]
+        self._tokenizer.add_special_tokens([AddedToken(name, special=True) for name in self.unflagged])
+        self.special = {
+            token.content: index for index, token in added.items() if token.special or _is_unflagged(token)
+        }
         self._special_names = {index: name.encode() for name, index in self.special.items()}
         any_special = "|".join(map(re.escape, sorted(self.special, key=len, reverse=True))) or "(?!)"
         self._special_pattern = re.compile(f"({any_special})")
@@ -91,12 +62,7 @@ class Text:
 
     def encode_chat(self, messages: Sequence[Message], /, **variables: Any) -> list[int]:
         """The prompt for the assistant's next turn. Only the template can place a special token."""
-        values = self._shield_all(variables | {"messages": list(messages), "add_generation_prompt": True})
-        try:
-            rendered = self._template.render(values)
-        except Exception as error:  # A template is a program, and fails in any way on odd values.
-            cause = str(error).replace(_SHIELD, "")[:300]
-            raise RequestError(f"the model's chat template refuses these messages: {cause}") from None
+        rendered = self.render(messages, variables)
         self._check_length(rendered)
         tokens = []
         for index, part in enumerate(self._special_pattern.split(rendered)):
@@ -106,13 +72,23 @@ class Text:
                 tokens += self.encode(part.replace(_SHIELD, ""))
         return tokens
 
+    def render(self, messages: Sequence[Message], variables: Json) -> str:
+        values = self._shield_all(variables | {"messages": list(messages), "add_generation_prompt": True})
+        try:
+            return self._template.render(values)
+        except Exception as error:  # A template is a program, and fails in any way on odd values.
+            cause = str(error).replace(_SHIELD, "")[:300]
+            raise RequestError(f"the model's chat template refuses these messages: {cause}") from None
+
     def shield(self, text: str) -> str:
         if isinstance(text, Shielded) or not self._special_pattern.search(text):
             return text
         return self._special_start.sub(rf"\g<0>{_SHIELD}", text)
 
-    def reply(self, stop: list[str], max_tokens: int) -> Reply:
-        return Reply(self.spell, self._manifest.stop_tokens, stop, max_tokens)
+    def speller(self, marks: Sequence[str]) -> Callable[[int], bytes]:
+        """Like `spell`, but these marks show even if they are special tokens."""
+        shown = {self.special[mark]: mark.encode() for mark in marks if mark in self.special}
+        return (lambda token: shown.get(token) or self.spell(token)) if shown else self.spell
 
     def spell(self, token: int) -> bytes:
         if token not in self._spellings:
@@ -132,12 +108,20 @@ class Text:
             return {self.shield(key): self._shield_all(each) for key, each in value.items()}
         if isinstance(value, list):
             return [self._shield_all(each) for each in value]
+        if isinstance(value, Arguments):
+            return Arguments(self.shield(value))
         return self.shield(value) if isinstance(value, str) else value
 
     def _check_length(self, text: str) -> None:
         """Refuses what can't fit before spending time on it."""
         if len(text) > self._max_characters:
             raise TooLong(self._manifest.architecture.context, "the prompt has more")
+
+
+def _is_unflagged(token: AddedToken) -> bool:
+    """The marks of thinking are left, since templates look for them in earlier replies."""
+    is_mark = bool(_LOOKS_LIKE_A_MARK.fullmatch(token.content))
+    return is_mark and not token.special and token.content not in (THINK, END_THINK)
 
 
 def load_tokenizer(path: Path) -> Tokenizer:

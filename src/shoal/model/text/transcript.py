@@ -4,9 +4,9 @@ import msgspec
 
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
+from shoal.model.text.reply import FinishReason, Reply
 from shoal.model.text.request import Resolved
 from shoal.model.text.scores import Scores
-from shoal.model.text.tokenizer import FinishReason, Reply
 
 _pack = msgspec.msgpack.Encoder().encode
 _unpack = msgspec.msgpack.Decoder(list[tuple[bytes, float]]).decode
@@ -42,15 +42,10 @@ class Transcript:
         self._text, self._resolved = vocabulary.text, resolved
         self.model = vocabulary.model
         self.markup = markup = resolved.markup
-        marks = list(markup.openers) + ([] if markup.thinking == "no" else [THINK, END_THINK])
-        shown = {self._text.special[mark]: mark.encode() for mark in marks if mark in self._text.special}
-        spell = self._text.spell
-        self._reply = Reply(
-            (lambda token: shown.get(token) or spell(token)) if shown else spell,
-            vocabulary.end_tokens(resolved.options),
-            resolved.stop,
-            resolved.max_tokens,
-        )
+        options = resolved.options
+        shown = vocabulary.marks if options.grammar else () if markup.thinking == "no" else (THINK, END_THINK)
+        ends = vocabulary.end_tokens(options)
+        self._reply = Reply(self._text.speller(shown), ends, resolved.stop, resolved.max_tokens, markup)
         self.pieces: list[str] = []
         self.scores: list[Scored] | None = None if resolved.options.logprobs is None else []
         self._echoed = 0

@@ -1,0 +1,136 @@
+"""One process has a version's tokens. It forks one for each grammar, which forks one for each reply.
+
+So tokens are indexed once, a grammar is compiled once, and whatever a grammar does ends only its own replies.
+The kernel enforces the limits. Each process ends when its socket closes.
+"""
+
+import contextlib
+import os
+import resource
+import signal
+import socket
+import sys
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+from typing import TypeVar
+
+import msgspec
+from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
+
+from shoal.model.text.constraints import Constraint
+from shoal.model.text.parsing.messages import IDLE_S, LENGTH, Ask, Mask, Tokens, framed
+from shoal.model.text.parsing.reply import compile_reply
+from shoal.model.text.parsing.rules import Unsupported
+
+# Times are the processor's, so a busy or frozen machine fails no reply.
+COMPILE_S = 4.0
+MASK_S = 0.05  # On average,
+MASKS_AT_ONCE_S = 2.0  # and at most.
+TOKEN_S = 0.001  # For each token of a reply that is taken up in its middle.
+MEMORY_BYTES = 512 << 20
+STACK_BYTES = 8 << 20
+NICENESS = 5
+RECURSION_LIMIT = 2000
+
+T = TypeVar("T")
+
+
+class _Tokens(SimpleNamespace):
+    def __call__(self, text: bytes) -> list[int]:
+        """llguidance tokenizes only to force tokens, which our grammars turn off."""
+        return []
+
+
+def main() -> None:
+    os.nice(NICENESS)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    sys.setrecursionlimit(RECURSION_LIMIT)
+    _limit(resource.RLIMIT_CORE, 0)
+    _limit(resource.RLIMIT_STACK, STACK_BYTES)
+    with contextlib.suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    link = socket.socket(fileno=sys.stdin.fileno())
+    _fork_for_each(link, partial(_serve_grammar, _index(_receive(link, Tokens))))
+
+
+def _index(tokens: Tokens) -> LLTokenizer:
+    """Made from the spellings that replies use, so the parser sees just what the reader does."""
+    spellings, ends = tokens.spellings, tokens.ends
+    special = sorted({token for token, spelling in enumerate(spellings) if not spelling}.union(ends))
+    for token in special:
+        spellings[token] = b"<[%d]>" % token
+    listed = _Tokens(tokens=spellings, special_token_ids=special, eos_token_id=ends[0], bos_token_id=None)
+    return LLTokenizer(TokenizerWrapper(listed), eos_token=ends)
+
+
+def _serve_grammar(tokens: LLTokenizer, link: socket.socket) -> None:
+    _limit(resource.RLIMIT_DATA, MEMORY_BYTES)
+    signal.setitimer(signal.ITIMER_PROF, COMPILE_S)
+    try:
+        serve = partial(_serve_reply, compile_reply(Constraint.unpack(_receive(link, str)), tokens))
+    except Unsupported as error:
+        serve = partial(_refuse, str(error)[:300])
+    signal.setitimer(signal.ITIMER_PROF, 0)
+    _fork_for_each(link, serve)
+
+
+def _refuse(cause: str, link: socket.socket) -> None:
+    _receive(link, Ask)
+    link.sendall(framed(Mask(failure=cause)))
+
+
+def _serve_reply(matcher: LLMatcher, link: socket.socket) -> None:
+    link.settimeout(IDLE_S)
+    followed, left_s = 0, MASKS_AT_ONCE_S
+    while True:
+        ask = _receive(link, Ask)
+        signal.setitimer(signal.ITIMER_PROF, left_s + MASK_S * ask.masks + TOKEN_S * len(ask.tokens))
+        if followed > ask.kept:
+            matcher.rollback(followed - ask.kept)
+            followed = ask.kept
+        for length in range(ask.kept + len(ask.tokens) - ask.masks + 1, ask.kept + len(ask.tokens) + 1):
+            if followed >= ask.kept:
+                followed += matcher.try_consume_tokens(ask.tokens[followed - ask.kept : length - ask.kept])
+            bits = matcher.compute_bitmask() if followed == length else b""
+            link.sendall(framed(Mask(failure="it is too intricate") if matcher.is_error() else Mask(bits)))
+        left_s = min(signal.setitimer(signal.ITIMER_PROF, 0)[0], MASKS_AT_ONCE_S)
+
+
+def _fork_for_each(link: socket.socket, serve: Callable[[socket.socket], None]) -> None:
+    """For each socket that comes over the link."""
+    while descriptors := socket.recv_fds(link, 1, 1)[1]:
+        with socket.socket(fileno=descriptors[0]) as own:
+            if os.fork() == 0:
+                try:
+                    link.close()
+                    own.setblocking(True)
+                    serve(own)
+                finally:
+                    os._exit(0)
+    link.close()
+    with contextlib.suppress(ChildProcessError):
+        os.wait()  # For all of them, so that none is left to an init that may not reap.
+
+
+def _receive(link: socket.socket, kind: type[T]) -> T:
+    (size,) = LENGTH.unpack(_read(link, LENGTH.size))
+    return msgspec.msgpack.decode(_read(link, size), type=kind)
+
+
+def _read(link: socket.socket, size: int) -> bytearray:
+    """No further, since a socket may come next."""
+    data = bytearray()
+    while len(data) < size:
+        data += link.recv(size - len(data)) or sys.exit()
+    return data
+
+
+def _limit(kind: int, most: int) -> None:
+    with contextlib.suppress(ValueError):  # It is lower already.
+        resource.setrlimit(kind, (most, most))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,120 @@
+"""Compiles a whole reply's grammar: its thinking, then text, JSON or calls."""
+
+import re
+from collections.abc import Iterator, Sequence
+
+import msgspec
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer
+from msgspec.structs import replace
+
+from shoal.model.text.constraints import Constraint, Shape
+from shoal.model.text.markup import END_THINK, THINK
+from shoal.model.text.parsing.rules import Rules, TooIntricate, Unsupported, exactly
+from shoal.model.text.parsing.schemas import Document
+from shoal.model.text.parsing.strings import Strings
+from shoal.model.text.parsing.values import PUNCTUATION, Values
+
+# Generous, since the process has limits of its own. A verbose error would quote the reply.
+_LIMITS = LLParserLimits(
+    max_items_in_row=100_000,
+    step_max_items=5_000_000,
+    initial_lexer_fuel=5_000_000,
+    step_lexer_fuel=5_000_000,
+    verbose_errors=False,
+)
+_UNSPACED = re.compile(r'<[^>]+>|"[^"]*"|`+\w*|[\w.:/-]+|\S')  # A mark, a string, a fence or a name.
+_ANY_OBJECT = Shape({"type": "object"}, is_strict=False)
+
+
+def compile_reply(constraint: Constraint, tokens: LLTokenizer) -> LLMatcher:
+    """Raises `Unsupported`, but never for the sake of a tool that is not strict."""
+    tools = constraint.tools
+    lenient = sorted(
+        (name for name in tools if not tools[name].is_strict), key=lambda name: _size(tools[name])
+    )
+    while True:
+        try:
+            return _compile(replace(constraint, tools=tools), tokens)
+        except Unsupported:
+            if not lenient:
+                raise
+        # The largest tool loses its constraint first, and if that is not enough, all do.
+        count = 1 if tools is constraint.tools else len(lenient)
+        tools = tools | {lenient.pop(): _ANY_OBJECT for _ in range(count)}
+
+
+def _size(shape: Shape) -> int:
+    return len(msgspec.json.encode(shape))
+
+
+def _compile(constraint: Constraint, tokens: LLTokenizer) -> LLMatcher:
+    try:
+        grammar = _ReplyGrammar(constraint).text()
+    except TooIntricate as error:
+        raise Unsupported(str(error)) from None
+    matcher = LLMatcher(tokens, grammar, log_level=0, limits=_LIMITS)
+    if matcher.is_error():
+        raise Unsupported(matcher.get_error().splitlines()[0])
+    return matcher
+
+
+class _ReplyGrammar:
+    def __init__(self, constraint: Constraint) -> None:
+        self._constraint, self._rules = constraint, Rules()
+        self._strings = Strings(self._rules)
+        for name, body in (PUNCTUATION | {"TEXT": r"/(.|\n)*/"}).items():
+            self._rules.define(name, body)
+
+    def text(self) -> str:
+        constraint, markup, rules = self._constraint, self._constraint.markup, self._rules
+        if markup.calls_anywhere:
+            rules.define("start", f"TEXT | {self._text_until(markup.openers)} {self._calls()}")
+            return rules.text()
+        answers = (
+            [f"({' | '.join(map(exactly, markup.openers))}) {self._calls()}"] if constraint.tools else []
+        )
+        if constraint.content:
+            answers.append(f"{self._json(constraint.content)} SPACE?")
+        thought = self._text_until([END_THINK])
+        thinking = {"no": "", "may": f"(SPACE? {exactly(THINK)} {thought})?", "begun": thought}[
+            markup.thinking
+        ]
+        rules.define("start", f"{thinking} SPACE? ({' | '.join(answers)})")
+        return rules.text()
+
+    def _calls(self) -> str:
+        constraint, dialect = self._constraint, self._constraint.dialect
+        first, between, last = map(self._spaced, (dialect.first, dialect.between, dialect.last))
+        arguments = {name: self._json(shape) for name, shape in constraint.tools.items()}
+        calls = [f"{self._spaced(dialect.head(name))} {rule}" for name, rule in arguments.items()]
+        if dialect.style == "json":
+            calls += self._arguments_first(arguments)
+        call = self._rules.rule(f"({' | '.join(calls)}) {self._spaced(dialect.after_arguments)}")
+        return f"{first} {call} {f'({between} {call})*' if constraint.is_parallel else ''} {last}"
+
+    def _arguments_first(self, arguments: dict[str, str]) -> Iterator[str]:
+        """Arguments never narrow the choice of a name, or a slip in them could call another tool."""
+        opening, again = self._spaced('{"arguments":'), self._spaced(', "arguments":')
+        unchecked = self._json(_ANY_OBJECT)
+        for name, rule in arguments.items():
+            named = self._spaced(f', "name": "{name}"')
+            yield f"{opening} {rule} {named}"
+            yield f"{opening} {unchecked if len(arguments) > 1 else rule} {named} {again} {rule}"
+
+    def _json(self, shape: Shape) -> str:
+        document = Document(shape.schema, shape.is_strict, self._rules)
+        order = self._constraint.key_order if shape.is_strict else []
+        if rule := Values(document, self._rules, self._strings, order).meeting([shape.schema]):
+            return rule
+        document.forgo("no value can meet it")
+        return self._json(_ANY_OBJECT)
+
+    def _spaced(self, text: str) -> str:
+        """With any spacing between its parts."""
+        parts = _UNSPACED.findall(text)
+        return self._rules.terminal(" SPACE ".join(["", *map(exactly, parts), ""])) if parts else ""
+
+    def _text_until(self, marks: Sequence[str]) -> str:
+        name = self._rules.new_name()
+        self._rules.define(f"{name}[lazy]", f"TEXT ({' | '.join(map(exactly, marks))})")
+        return name

@@ -1,0 +1,67 @@
+"""A grammar in llguidance's dialect of Lark, as it is put together."""
+
+import json
+from collections.abc import Iterable
+
+# Work is counted, not timed, so that every machine makes the same grammar of one schema.
+MAX_STEPS = 150_000
+_CHARACTERS_A_STEP = 16
+
+# Enough for any indentation, and too little for a model to pad its reply until it runs out of tokens.
+_SPACE = r"/[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?/"
+
+
+class Unsupported(Exception):
+    """A part of a schema can't be enforced. The message says why."""
+
+
+class TooIntricate(Exception):
+    pass
+
+
+class Rules:
+    def __init__(self) -> None:
+        # Without forcing, a mask is just the tokens that keep the text valid, however the model splits it.
+        self._lines = ['%llguidance {"no_forcing": true}', f"SPACE: {_SPACE}"]
+        self._terminals: dict[str, str] = {}
+        self._names = self._steps = 0
+
+    def text(self) -> str:
+        return "\n".join(self._lines)
+
+    def spend(self, steps: int = 1) -> None:
+        self._steps += steps
+        if self._steps > MAX_STEPS:
+            raise TooIntricate("it is too large")
+
+    def new_name(self) -> str:
+        self._names += 1
+        return f"r{self._names}"
+
+    def define(self, name: str, body: str) -> None:
+        self.spend(1 + len(body) // _CHARACTERS_A_STEP)
+        self._lines.append(f"{name}: {body}")
+
+    def rule(self, body: str) -> str:
+        self.define(name := self.new_name(), body)
+        return name
+
+    def terminal(self, body: str) -> str:
+        if body not in self._terminals:
+            self._terminals[body] = name = self.new_name().upper()
+            self.define(name, body)
+        return self._terminals[body]
+
+    def either(self, terminals: Iterable[str]) -> str:
+        return self.terminal(" | ".join(terminals))
+
+    def both(self, terminals: list[str]) -> str:
+        return terminals[0] if len(terminals) == 1 else self.terminal(" & ".join(terminals))
+
+
+def exactly(text: str) -> str:
+    return json.dumps(text, ensure_ascii=False)
+
+
+def repeated(item: str, least: int, most: int | None) -> str:
+    return '""' if most == 0 else f"{item}{{{least},{'' if most is None else most}}}"

@@ -1,0 +1,239 @@
+"""The rules for the JSON that meets a schema, whatever its order of keys, its escapes and its spacing."""
+
+import itertools
+import json
+from collections.abc import Callable, Iterator, Sequence
+from decimal import Decimal
+from typing import Any
+
+import regex
+from msgspec import UNSET
+
+from shoal.model.text.parsing.numbers import Bound, Range, number
+from shoal.model.text.parsing.objects import Members, ObjectRule
+from shoal.model.text.parsing.rules import Rules, Unsupported, repeated
+from shoal.model.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
+from shoal.model.text.parsing.strings import Strings
+
+MAX_DEPTH = 100  # Of values in values. A recursive schema counts each of its parts once.
+MAX_KEYS = 2500  # That one object lists. A mask takes quadratic time.
+MAX_KEY_PATTERNS = 3  # With more, a key may match only one.
+_LONGEST = 2**20  # No context holds more tokens.
+_EXACT_FLOATS = 10**15
+
+PUNCTUATION = {
+    "OPEN_OBJECT": '"{" SPACE',
+    "CLOSE_OBJECT": 'SPACE "}"',
+    "OPEN_ARRAY": '"[" SPACE',
+    "CLOSE_ARRAY": 'SPACE "]"',
+    "COMMA": 'SPACE "," SPACE',
+    "COLON": 'SPACE ":" SPACE',
+}
+
+
+class Values:
+    """Each method gives the name of a rule or a terminal, or None if no value would do."""
+
+    def __init__(self, document: Document, rules: Rules, strings: Strings, order: Sequence[str]) -> None:
+        """The prompt has told the model to write the keys of `order` in that order."""
+        self._document, self._rules, self._strings, self._order = document, rules, strings, order
+        self._known: dict[frozenset[int], tuple[Sequence[Schema], str | None]] = {}
+        self._depth = 0
+
+    def meeting(self, schemas: Sequence[Schema]) -> str | None:
+        schemas = [schema for schema in schemas if schema is not True and schema is not UNSET]
+        if self._depth >= MAX_DEPTH and schemas:
+            self._document.forgo(f"it is nested more than {MAX_DEPTH} deep")
+            schemas = []
+        key = frozenset(map(id, schemas))
+        if key not in self._known:
+            name = self._rules.new_name()
+            self._known[key] = schemas, name
+            self._depth += 1
+            found = [each for case in self._document.cases(schemas) for each in self._of_case(case) if each]
+            self._depth -= 1
+            # It may be named already, by a part of itself. No text is both of these.
+            self._rules.define(name, " | ".join(dict.fromkeys(found)) or self._rules.terminal('"0" & "1"'))
+            self._known[key] = schemas, name if found else None
+        return self._known[key][1]
+
+    def _of_case(self, case: Case) -> Iterator[str | None]:
+        self._document.check_choices(case)
+        if (values := constants(case)) is not None:
+            texts = [value for value in values.values() if isinstance(value, str)]
+            yield self._string(case, texts) if texts else None
+            yield from (
+                self._constant(case, value) for value in values.values() if not isinstance(value, str)
+            )
+            return
+        allowed = kinds(case)
+        yield from (
+            self._of_kind(case, kind) for kind in allowed if kind != "integer" or "number" not in allowed
+        )
+
+    def _of_kind(self, case: Case, kind: Kind) -> str | None:
+        match kind:
+            case "null":
+                return '"null"'
+            case "boolean":
+                return self._rules.terminal('"true" | "false"')
+            case "string":
+                return self._string(case)
+            case "array":
+                return self._array(case)
+            case "object":
+                return self._object(case)
+        return self._number(case, kind == "integer")
+
+    def _constant(self, case: Case, value: Any) -> str | None:
+        if isinstance(value, list):
+            parts = [{"const": part} for part in value]
+            just = Keywords(prefixItems=parts, items=False, minItems=len(value))
+        elif isinstance(value, dict):
+            members = {key: {"const": part} for key, part in value.items()}
+            just = Keywords(properties=members, required=list(value), additionalProperties=False)
+        elif value is None or isinstance(value, bool):
+            return f'"{json.dumps(value)}"'
+        else:
+            return self._number([*case, Keywords(minimum=value, maximum=value)], isinstance(value, int))
+        return self._of_kind([*case, just], kind_of(value))
+
+    def _unless_unsupported(self, make: Callable[..., str], *arguments: Any) -> list[str]:
+        try:
+            return [make(*arguments)]
+        except Unsupported as cause:
+            self._document.forgo(cause)
+            return []
+
+    def _string(self, case: Case, texts: list[str] | None = None) -> str | None:
+        least, most = _counts([(each.minLength, each.maxLength) for each in case])
+        if least > (_LONGEST if most is None else most):
+            return None
+        demands = []
+        for each in case:
+            demands += self._unless_unsupported(self._strings.matching, each.pattern) if each.pattern else []
+            demands += self._unless_unsupported(self._strings.of_format, each.format) if each.format else []
+        if texts is not None:
+            fitting = [text for text in texts if least <= len(text) <= (_LONGEST if most is None else most)]
+            if not fitting:
+                return None
+            demands.append(self._rules.either(map(self._strings.literal, fitting)))
+        elif least or most is not None or not demands:
+            demands.append(self._strings.of_length(least, most))
+        return self._rules.both(demands)
+
+    def _number(self, case: Case, is_integer: bool) -> str | None:
+        lows = [bound for each in case for bound in _bounds(each.minimum, each.exclusiveMinimum)]
+        highs = [bound for each in case for bound in _bounds(each.maximum, each.exclusiveMaximum)]
+        steps = [each.multipleOf for each in case if each.multipleOf]
+        is_integer = is_integer or 1 in steps
+        within = Range.within(lows, highs, is_integer)
+        if within.is_empty:
+            return None
+        if steps := [step for step in steps if step != 1]:
+            return self._rules.rule(f"%json {json.dumps(_multiples(steps, within, is_integer))}")
+        found = self._unless_unsupported(number, self._rules, within, is_integer)
+        return found[0] if found else number(self._rules, Range(None, None), is_integer)
+
+    def _array(self, case: Case) -> str | None:
+        least, most = _counts([(each.minItems, each.maxItems) for each in case])
+        listed = max((len(each.prefixItems) for each in case), default=0)
+        items: list[str] = []  # The last stands for all further ones.
+        for at in range(listed + 1 if most is None else min(listed + 1, most)):
+            item = self.meeting(
+                [each.prefixItems[at] if at < len(each.prefixItems) else each.items for each in case]
+            )
+            if item is None:
+                most = at
+                break
+            items.append(item)
+        if least > (_LONGEST if most is None else most):
+            return None
+        rest, count = "", len(items)
+        if count and most != count:
+            rest = repeated(f"(COMMA {items[-1]})", max(least - count, 0), most and most - count)
+        for at, item in reversed(list(enumerate(items))):
+            rest = self._rules.rule(f"{'COMMA' if at else ''} {item} {rest}") + "?" * (at >= least)
+        return self._rules.rule(f"OPEN_ARRAY {rest} CLOSE_ARRAY")
+
+    def _object(self, case: Case) -> str | None:
+        required = dict.fromkeys(key for each in case for key in each.required)
+        names = dict.fromkeys([*(key for each in case for key in each.properties), *required])
+        if len(names) > MAX_KEYS:
+            self._document.forgo(f"an object lists more than {MAX_KEYS} keys")
+            return self._object([])
+        patterns = {
+            pattern: terminal
+            for each in case
+            for pattern in each.patternProperties
+            for terminal in self._unless_unsupported(self._strings.matching, pattern)
+        }
+        spelling, keys = self._key_spelling(case), {name: self._strings.literal(name) for name in names}
+        listed = {}
+        for name, key in keys.items():
+            matched = [pattern for pattern in patterns if regex.search(pattern, name)]
+            if value := self.meeting(_for_key(case, name, matched, patterns)):
+                listed[name] = f"{key} COLON {value}"
+            elif name in required:
+                return None
+        others = []
+        for count in range(1 + (len(patterns) if len(patterns) <= MAX_KEY_PATTERNS else 1)):
+            for chosen in itertools.combinations(patterns, count):
+                if spelling and (value := self.meeting(_for_key(case, None, chosen, patterns))):
+                    taken = [*keys.values(), *(patterns[each] for each in patterns if each not in chosen)]
+                    demands = [spelling, *(patterns[each] for each in chosen)]
+                    demands += [f"~{self._rules.either(taken)}"] if taken else []
+                    others.append(f"{self._rules.both(demands)} COLON {value}")
+        members = Members(
+            required={name: member for name, member in listed.items() if name in required},
+            optional=[member for name, member in listed.items() if name not in required],
+            others=others,
+            invites_others=bool(patterns) or any(each.additionalProperties is not UNSET for each in case),
+            counts=_counts([(each.minProperties, each.maxProperties) for each in case]),
+        )
+        return ObjectRule(self._rules, members, self._document.forgo).define(self._order)
+
+    def _key_spelling(self, case: Case) -> str | None:
+        """For keys that the schema does not list."""
+        found = []
+        for each in self._document.cases([keywords.propertyNames for keywords in case]):
+            values = constants(each)
+            texts = values and [value for value in values.values() if isinstance(value, str)]
+            if "string" in kinds(each) and values != {}:
+                found.append(self._string(each, texts or None))
+        return self._rules.either(filter(None, found)) if any(found) else None
+
+
+def _for_key(case: Case, name: str | None, matched: Sequence[str], known: dict[str, str]) -> list[Schema]:
+    schemas = []
+    for each in case:
+        own = [schema for pattern, schema in each.patternProperties.items() if pattern in matched]
+        own += [each.properties[name]] if name in each.properties else []
+        # The key may match a pattern that was passed over.
+        schemas += own or [each.additionalProperties] * (each.patternProperties.keys() <= known.keys())
+    return schemas
+
+
+def _counts(limits: list[tuple[int, int | None]]) -> tuple[int, int | None]:
+    most = min((most for _, most in limits if most is not None and most < _LONGEST), default=None)
+    return max((least for least, _ in limits), default=0), most
+
+
+def _bounds(included: float | None, excluded: float) -> Iterator[Bound]:
+    if included is not None:
+        yield Bound(Decimal(repr(included)), excluded is not True)
+    if not isinstance(excluded, bool):
+        yield Bound(Decimal(repr(excluded)), False)
+
+
+def _multiples(steps: list[float], within: Range, is_integer: bool) -> Schema:
+    """For llguidance's own compiler, which can divide, but holds its bounds in floats."""
+    schema: Schema = {
+        "type": "integer" if is_integer else "number",
+        "allOf": [{"multipleOf": x} for x in steps],
+    }
+    for name, bound in zip(("Minimum", "Maximum"), within, strict=True):
+        if bound:
+            value = min(max(float(bound.value), -_EXACT_FLOATS), _EXACT_FLOATS)
+            schema[name.lower() if bound.is_included else f"exclusive{name}"] = value
+    return schema

@@ -1,0 +1,69 @@
+"""Turns a reply's tokens into text that never needs taking back."""
+
+import codecs
+from collections.abc import Callable, Sequence
+from typing import Literal
+
+from shoal.model.text.markup import NO_MARKUP, Markup, Splitter, TextPart
+
+FinishReason = Literal["stop", "length"]
+
+
+class Reply:
+    """Stop strings count in the content, and neither in thinking nor in calls."""
+
+    def __init__(
+        self,
+        spell: Callable[[int], bytes],
+        stop_tokens: Sequence[int],
+        stop: list[str],
+        max_tokens: int,
+        markup: Markup = NO_MARKUP,
+    ) -> None:
+        self.text = ""
+        self.finish_reason: FinishReason | None = None
+        self._spell, self._stop_tokens, self._stop = spell, stop_tokens, stop
+        self._tokens_left = max_tokens
+        self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
+        self._splitter, self._has_marks = Splitter(markup), markup != NO_MARKUP
+        self._held = ""
+        self._content = ""  # As much of what is held as is known to be content. It comes first.
+        self._has_met_stop = False
+
+    def push(self, token: int) -> str:
+        """The new text. Part of a character, or what may begin a stop string, is held back."""
+        self._tokens_left -= 1
+        stopped = token in self._stop_tokens
+        if stopped or self._tokens_left == 0:
+            self.finish_reason = "stop" if stopped else "length"
+        new = self._decoder.decode(b"" if stopped else self._spell(token), self.finish_reason is not None)
+        if self._stop:
+            new = self._up_to_stop(new)
+        self.text += new
+        return new
+
+    def _up_to_stop(self, text: str) -> str:
+        # One character can't both end a mark and begin the content.
+        steps = text if self._has_marks else [text]
+        released = "".join(self._release(step, self._splitter.feed(step)) for step in steps)
+        if self.finish_reason:
+            released += self._release("", self._splitter.finish())
+            released += "" if self._has_met_stop else self._held
+        if self._has_met_stop:
+            self.finish_reason = "stop"
+        return released
+
+    def _release(self, text: str, parts: list[TextPart]) -> str:
+        if self._has_met_stop:
+            return ""
+        self._held += text
+        content = self._content + "".join(part.text for part in parts if part.kind == "content")
+        if found := [content.index(stop) for stop in self._stop if stop in content]:
+            self._has_met_stop, end = True, min(found)
+        elif content and not self._splitter.has_reached_calls:
+            tails = range(len(content) + 1)
+            end = next(at for at in tails if any(stop.startswith(content[at:]) for stop in self._stop))
+        else:
+            end = len(self._held) - len(self._splitter.held)
+        released, self._held, self._content = self._held[:end], self._held[end:], content[end:]
+        return released

@@ -1,0 +1,98 @@
+"""Whatever a grammar does, and whatever is done to its processes, the process that asks is not harmed."""
+
+import contextlib
+import gc
+import signal
+import time
+
+import psutil
+import pytest
+
+from shoal.errors import BadInput
+from shoal.model.text import grammar as grammar_module
+from shoal.model.text.grammar import Follower, Vocabulary
+from shoal.model.text.options import Options
+from shoal.model.toy import make_toy
+from tests.model.grammars import allows, grammar_of, spelled
+from tests.model.schema_fuzzing import monsters
+
+GRAMMAR = grammar_of({"type": "string", "pattern": "^(ab)+$"})
+REPLY = spelled('"ababab')
+
+
+@pytest.fixture(scope="module")
+def toy(tmp_path_factory):
+    return make_toy(tmp_path_factory.mktemp("toy"), layers=1)
+
+
+@pytest.fixture
+def parsers():
+    """Gives the living processes that this test has started: the root, its grammars', and their replies'."""
+    earlier = set(psutil.Process().children())
+
+    def living(processes):
+        return [each for each in processes if each.is_running() and each.status() != psutil.STATUS_ZOMBIE]
+
+    def levels():
+        while True:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                found = [living(set(psutil.Process().children()) - earlier)]
+                for _ in range(2):
+                    found.append(living(child for each in found[-1] for child in each.children()))
+                return found
+
+    return levels
+
+
+def until(holds):
+    deadline_s = time.monotonic() + 30
+    while not holds():
+        assert time.monotonic() < deadline_s
+        time.sleep(0.005)
+
+
+def test_a_grammar_is_compiled_once_and_its_processes_end_with_their_use(toy, parsers):
+    vocabulary = Vocabulary(toy)
+    followers = [Follower(vocabulary, Options(grammar=GRAMMAR)) for _ in range(8)]
+    assert all(follower.allowed_after(REPLY).any() for follower in followers)
+    assert list(map(len, parsers())) == [1, 1, 8]
+    del followers
+    until(lambda: list(map(len, parsers())) == [1, 1, 0])
+    del vocabulary
+    gc.collect()
+    until(lambda: not any(parsers()))
+
+
+@pytest.mark.parametrize("lost", [[2], [1, 2], [0, 1, 2]])
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+def test_processes_that_are_killed_or_frozen_cost_only_time(toy, parsers, monkeypatch, lost, how):
+    follower = Follower(Vocabulary(toy), Options(grammar=GRAMMAR))
+    before = follower.allowed_after(REPLY[:3])
+    victims = [process for level in lost for process in parsers()[level]]
+    monkeypatch.setattr(grammar_module, "PATIENCE_S", 3.0)
+    try:
+        for process in victims:
+            process.send_signal(how)
+        assert not follower.is_ready(REPLY, 5)
+        assert (follower.allowed_after(REPLY) == before).all()
+    finally:
+        for process in victims:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+
+
+def test_the_masks_of_drafts_come_together_and_a_wrong_one_does_no_harm(toy):
+    follower, drafted = Follower(Vocabulary(toy), Options(grammar=GRAMMAR)), REPLY[:3] + spelled("xa")
+    until(lambda: follower.is_ready(drafted, 2))
+    assert [follower.allowed_after(drafted[:at]) is None for at in range(2, 6)] == [False, False, True, True]
+    assert follower.allowed_after(drafted + spelled("b")) is None
+    assert follower.allowed_after(REPLY)[REPLY[0]]
+
+
+def test_a_grammar_that_runs_into_its_limits_is_refused_and_ends_no_other(toy):
+    vocabulary = Vocabulary(toy)
+    bystander = Follower(vocabulary, Options(grammar=GRAMMAR))
+    assert bystander.allowed_after(REPLY[:1]).any()
+    with pytest.raises(BadInput, match="too much time or memory"):
+        vocabulary.check(grammar_of(monsters(1)["backtracking"]))
+    assert bystander.allowed_after(REPLY).any() and allows(vocabulary, GRAMMAR, '"ab"')

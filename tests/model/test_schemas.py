@@ -1,0 +1,186 @@
+"""A grammar allows the JSON that meets its schema, however that is written, and no other."""
+
+import json
+import os
+import random
+from decimal import Decimal
+
+import jsonschema
+import numpy as np
+import pytest
+
+from shoal.errors import BadInput
+from shoal.model.text.grammar import Follower, Vocabulary
+from shoal.model.text.options import Options
+from shoal.model.text.sampler import Sampler
+from shoal.model.toy import make_toy
+from tests.model import schema_fuzzing as fuzzing
+from tests.model.grammars import allows, grammar_of, spelled
+
+SEEDS = range(int(os.environ.get("SHOAL_FUZZ_SEEDS", 150)))
+TEXT = {"type": "string"}
+DELETE = {"properties": {"dry_run": {"type": "boolean"}, "path": TEXT}, "required": ["path"]}
+INT64 = {"type": "integer", "minimum": -(2**63), "maximum": 2**63 - 1}
+TREE = {"type": "object", "properties": {"young": {"items": {"$ref": "#"}}}, "additionalProperties": False}
+PETS = [
+    {"properties": {"is": {"const": kind}}, "required": ["is"], "type": "object"} for kind in ("eel", "cod")
+]
+
+
+@pytest.fixture(scope="module")
+def vocabulary(tmp_path_factory):
+    return Vocabulary(make_toy(tmp_path_factory.mktemp("toy"), layers=1))
+
+
+def is_valid(schema, text):
+    """In decimals, as a float would round some numbers across their bounds."""
+
+    def exact(number):
+        return int(Decimal(number)) if Decimal(number) == Decimal(number).to_integral() else Decimal(number)
+
+    schema, value = (json.loads(each, parse_float=exact) for each in (json.dumps(schema), text))
+    return jsonschema.Draft202012Validator(schema).is_valid(value)
+
+
+@pytest.mark.parametrize(
+    ("schema", "good", "bad"),
+    [
+        (
+            DELETE,
+            ['{"path": "a", "dry_run": true}', '{"dry_run":true,"path":"a","more":1}'],
+            ['{"dry_run": true}'],
+        ),
+        (
+            DELETE,
+            ['{\n  "p\\u0061th": ""\n}\n'],
+            ['{"path": "a", "path": "b"}', '{"path": "", "dry\\u005frun": 1}'],
+        ),
+        (TEXT, [r'"Z\u00fcrich \uD83D\udc1f \/"', '"\x7f"'], [r'"\ud83d"', r'"\x41"', '"\n"']),
+        ({"enum": ["Zürich"]}, [r'"Z\u00FCrich"', '"Zürich"'], [r'"Z\u00fdrich"']),
+        ({"type": "string", "pattern": r"^\p{Lu}\p{Ll}+$"}, [r'"Z\u00fcrich"'], [r'"Z\u00dcrich"']),
+        ({"type": "string", "pattern": r"(?i)^\w+$"}, ['"aB_1"'], ['"é"', '"a b"']),
+        ({"type": "string", "maxLength": 1}, [r'"\ud83d\udc1f"'], [r'"\u0061b"']),
+        ({"format": "uri"}, [r'"https:\/\/a.example\/?b=1\u0026c"'], ['"a b"']),
+        ({"format": "date"}, ['"2024-02-29"', '"2000-02-29"'], ['"2100-02-29"', '"2024-04-31"']),
+        ({"format": "date-time"}, ['"2024-01-31T23:59:00.5+01:00"'], ['"2024-01-31T24:00:00Z"']),
+        ({"format": "ipv6"}, ['"::"', '"::1"', '"1::2:3"', '"::ffff:1.2.3.4"'], ['"1::2::3"', '"1:2"']),
+        ({"format": "email"}, ['"a.b+c@d.example"'], ['"a@"']),
+        (INT64, [str(2**63 - 1), str(-(2**63)), "5.0", "1e6"], [str(2**63), str(-(2**63) - 1), "5.5", "05"]),
+        ({"exclusiveMinimum": 0, "maximum": 0.25}, ["1e-5", "2.5E-01", "0.250"], ["0.0", "2.51e-1", "1e0"]),
+        ({"maximum": 1}, ["1e-0"], ["7e-0"]),
+        ({"minimum": 1, "exclusiveMinimum": True}, ["1.01"], ["1"]),
+        ({"type": "integer", "multipleOf": 5, "maximum": 2**63}, ["-15"], ["16"]),
+        ({"items": [TEXT], "additionalItems": False}, ['["a"]'], ['["a", "b"]']),
+        ({"propertyNames": {"pattern": "^[a-z]+$"}}, ['{"ab": 1}'], ['{"A": 1}']),
+        (TREE, ['{"young": [{"young": []}, {}]}'], ['{"young": [{"old": 1}]}']),
+        ({"oneOf": [*PETS, TEXT]}, ['{"is": "cod"}', '"a"'], ['{"is": "ray"}']),
+        ({"$defs": {"a": {"$anchor": "word", **TEXT}}, "$ref": "#word"}, ['"a"'], ["1"]),
+    ],
+)
+def test_what_a_schema_allows(vocabulary, schema, good, bad):
+    vocabulary.check(grammar := grammar_of(schema))
+    assert [text for text in good + bad if allows(vocabulary, grammar, text)] == good
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_valid_json_is_allowed_however_it_is_written_and_no_other(vocabulary, seed):
+    rng = random.Random(seed)
+    schema, value = fuzzing.whole_case(rng)
+    vocabulary.check(grammar := grammar_of(schema))
+    for text in (fuzzing.written(rng, value) for _ in range(3)):
+        assert is_valid(schema, text) and allows(vocabulary, grammar, text), (schema, text)
+    for text in (fuzzing.written(rng, fuzzing.whole_case(rng)[1]) for _ in range(3)):
+        assert is_valid(schema, text) or not allows(vocabulary, grammar, text), (schema, text)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_any_way_through_a_grammar_goes_on_until_it_is_valid_json(vocabulary, seed):
+    rng = random.Random(-seed)
+    schema, value = fuzzing.whole_case(rng)
+    options = Options(grammar=grammar_of(schema))
+    follower, (end,) = Follower(vocabulary, options), vocabulary.end_tokens(options)
+    valid = spelled(fuzzing.written(rng, value))
+    reply, closers = valid[: rng.randrange(len(valid))], [*spelled('"]}'), end]
+    for _ in range(400):
+        allowed = follower.allowed_after(reply)
+        assert allowed.any(), (schema, vocabulary.text.show(reply))
+        closing = [token for token in closers if allowed[token] and rng.random() < 0.4]
+        if (token := closing[0] if closing else int(rng.choice(np.flatnonzero(allowed)))) == end:
+            break
+        reply.append(token)
+    text = vocabulary.text.show(reply)
+    assert token != end or is_valid(schema, text), (schema, text)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_numbers_are_allowed_just_within_their_bounds(vocabulary, seed):
+    rng = random.Random(seed)
+    low, high = sorted(rng.sample(fuzzing.NUMBERS, 2))
+    schema = {
+        rng.choice(["minimum", "exclusiveMinimum"]): low,
+        rng.choice(["maximum", "exclusiveMaximum"]): high,
+    }
+    factors = map(Decimal, ["1", "1.000000000000000000001", "0.999999999999999999999", "10", "0.1", "-1"])
+    near = [Decimal(repr(bound)) * factor + 0 for factor in factors for bound in (low, high)]
+    for text in [format(number, style) for number in near if number for style in "fe"]:
+        assert allows(vocabulary, grammar_of(schema), text) == is_valid(schema, text), (schema, text)
+
+
+@pytest.mark.parametrize("count", [600, 2000])
+def test_hundreds_of_optional_keys_come_in_any_order(vocabulary, count):
+    schema = {"properties": {f"p{at}": TEXT for at in range(count)}, "required": ["p500"]}
+    follower = Follower(vocabulary, Options(grammar=grammar_of(schema | {"additionalProperties": False})))
+    reply = spelled('{"p599": "", "p1": "a", "p500": "", "p70": ""}')
+    assert all(follower.allowed_after(reply[:at])[token] for at, token in enumerate(reply))
+
+
+def test_only_a_strict_schema_with_very_many_required_keys_fixes_their_order(vocabulary):
+    keys = [f"p{at}" for at in range(70)]
+    texts = [json.dumps(dict.fromkeys(each, 1)) for each in (keys, keys[::-1], keys[1:], keys[:-1])]
+    for is_strict, expected in [(True, [True, False, False, False]), (False, [True, True, False, False])]:
+        grammar = grammar_of({"required": keys}, is_strict)
+        assert [allows(vocabulary, grammar, text) for text in texts] == expected
+
+
+@pytest.mark.parametrize(
+    "odd",
+    [
+        *({"pattern": pattern} for pattern in ("^(?=.*1).+$", r"\ba\b", r"(a)\1", "[", "^(?!b)")),
+        *({"format": "colour"}, {"not": {"const": "b"}}, {"required": True}, {"type": "str"}),
+        *({"$ref": "https://example.com/a"}, {"oneOf": [TEXT, {"maxLength": 0}]}),
+    ],
+    ids=str,
+)
+def test_what_cannot_be_enforced_is_refused_if_strict_and_else_passed_over_alone(vocabulary, odd):
+    schema = {"properties": {"a": {"maxLength": 3} | odd, "b": INT64}, "required": ["b"]}
+    with pytest.raises(BadInput, match="not supported"):
+        vocabulary.check(grammar_of(schema))
+    texts = ['{"b": 1, "a": "a 1"}', '{"b": 1, "a": "a 12"}', '{"a": "a 1"}']
+    assert [allows(vocabulary, grammar_of(schema, False), text) for text in texts] == [True, False, False]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_grammar_changes_no_token_that_meets_it(vocabulary, seed):
+    rng = np.random.default_rng(seed)
+    grammar = grammar_of({"type": "string", "pattern": "^[a-z ]*$"})
+    free, held = (Sampler(vocabulary, 0, seed, 1.0, 0.9, Options(grammar=g).pack()) for g in ("", grammar))
+    reply, kept = spelled('"'), 0
+    for _ in range(30):
+        logits = rng.normal(0, 2, vocabulary.model.manifest.architecture.vocab).astype("f4")
+        own, token = (sampler.pick(logits, reply, len(reply), b"").token for sampler in (free, held))
+        if vocabulary.text.spell(own).strip().isalpha() and vocabulary.text.spell(own).islower():
+            assert token == own
+            kept += 1
+        reply += spelled("a")
+    assert kept
+
+
+def test_a_pushed_model_keeps_its_odds_among_the_allowed_tokens(vocabulary):
+    logits = np.full(vocabulary.model.manifest.architecture.vocab, -50, "f4")
+    logits[spelled("!19x\n")] = np.log([2, 1, 3, 4, 1e-9])
+    options = Options(grammar=grammar_of({"type": "integer"})).pack()
+    sampler = Sampler(vocabulary, 0, 0, 1.0, 1.0, options)
+    ones = 0
+    for sampler._seed in range(2000):
+        ones += [sampler.pick(logits, [], 0, b"").token] == spelled("1")
+    assert 440 < ones < 560
