@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import shutil
 import signal
 import subprocess
@@ -11,7 +10,6 @@ from shoal.cli.loopback import worker_budget_bytes
 from shoal.cluster.local import SHOAL
 from shoal.cluster.ports import reserve_ports
 from shoal.cluster.supervisor import own_folder
-from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, members_of, status_when
 
@@ -80,11 +78,6 @@ def test_it_makes_no_new_secret_for_old_data(tmp_path):
     )
 
 
-def is_free(folder):
-    with contextlib.suppress(BadInput), own_folder(folder):
-        return True
-
-
 @pytest.mark.cluster
 async def test_when_it_is_killed_its_parts_stop_and_those_of_a_script_stay(up):
     cluster = up("--workers", 3)
@@ -99,9 +92,21 @@ async def test_when_it_is_killed_its_parts_stop_and_those_of_a_script_stay(up):
     finally:
         for part in [part for part in own if members_of(part["pgid"])]:
             await cluster.kill(part)
-    await eventually(lambda: is_free(cluster.folder))
+    with own_folder(cluster.folder):
+        pass
     assert members_of(restarted["pgid"])
     assert not (cluster.folder / "cluster.json").exists()
+
+
+@pytest.mark.cluster
+async def test_it_can_be_started_again_as_soon_as_it_was_killed(up):
+    killed = up("--workers", 2)
+    killed.up.kill()
+    (killed.folder / "cluster.json").unlink(
+        missing_ok=True
+    )  # Or the harness would take it for the new one's.
+    again = up()
+    assert await chat(again.url, chat_body(1)) == again.expected(chat_body(1))
 
 
 @pytest.mark.parametrize(("workers", "slices"), [(1, 16), (2, 8), (4, 8), (8, 6), (48, 1), (100, 1)])

@@ -39,6 +39,7 @@ MODULES: dict[Kind, str] = {
 # Dispatchers commit their last credit while the store is still up.
 STOP_ORDER: tuple[tuple[Kind, ...], ...] = (("engine", "dispatcher", "origin", "steward"), ("store",))
 STOP_GRACE_S = 20.0
+ORPHANS_PATIENCE_S = 60.0
 FIRST_BACKOFF_S, MAX_BACKOFF_S = 0.1, 10.0
 HEALTHY_AFTER_S = 30.0
 MAX_OPEN_FILES = 1 << 20
@@ -173,17 +174,27 @@ async def _run(config: Path, settings: Settings) -> None:
 
 @contextlib.contextmanager
 def own_folder(folder: Path) -> Iterator[IO[str]]:
+    """Gives a lock that children can inherit. Those of an owner that was killed are waited for."""
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        lock = (folder / "lock").open("w")
+        owner, lock = (folder / "owner.lock").open("w"), (folder / "lock").open("w")
     except OSError as error:
         raise BadInput(f"cannot use the folder {folder}: {error.strerror}") from None
-    with lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise BadInput(f"{folder} is in use: Shoal is already running on it") from None
+    with owner, lock:
+        if not (_take(owner, 0) and _take(lock, ORPHANS_PATIENCE_S)):
+            raise BadInput(f"{folder} is in use: Shoal is already running on it")
         yield lock
+
+
+def _take(lock: IO[str], patience_s: float) -> bool:
+    deadline_s = time.monotonic() + patience_s
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        if time.monotonic() >= deadline_s:
+            return False
+        time.sleep(0.05)
 
 
 def _raise_file_limit() -> None:
