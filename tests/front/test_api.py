@@ -10,6 +10,7 @@ import re
 import warnings
 from collections import Counter
 
+import msgspec
 import openai
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -18,6 +19,7 @@ from shoal.front import credits
 from shoal.front.pages import WEB
 from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter
+from shoal.model.format import Model
 from shoal.model.text.request import MAX_BODY_BYTES
 from tests.front.fuzzing import send_any_request, send_spoiled_app_request
 from tests.front.openai_types import check_chunks
@@ -168,3 +170,12 @@ async def test_chunks_have_nulls_only_where_openai_sends_them(rig: Rig, body, in
         stream = await response.text()
     check_chunks(stream)
     assert ('"usage"' in stream) == include_usage
+
+
+async def test_the_model_has_a_name_without_a_slash(rig: Rig):
+    toy = rig.models[0]
+    named = Model(msgspec.json.encode(msgspec.structs.replace(toy.manifest, name="maker/fish")), toy.files)
+    rig.library[named.version] = named
+    rig.serve(named)
+    assert [model["id"] for model in (await rig.get("/v1/models"))[1]["data"]] == ["fish", "maker/fish"]
+    assert [(await rig.get(f"/v1/models/{name}"))[0] for name in ("fish", "maker/fish")] == [200, 200]

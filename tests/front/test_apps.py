@@ -145,6 +145,38 @@ def test_a_response_is_the_chat_that_means_the_same(cluster):
             client.responses.create(model="toy", input="and?", previous_response_id=cut.id)
 
 
+def test_functions_are_served_beside_hosted_tools_and_in_namespaces(client):
+    function = {"type": "function", "name": "log", "parameters": {"additionalProperties": False}}
+    spaces = [
+        {"type": "namespace", "name": name, "description": "Logs", "tools": [function]} for name in "ab"
+    ]
+    asked = {"model": "toy", "tools": [{"type": "web_search"}, *spaces, {"type": "custom", "name": "c"}]}
+    forced = asked | {"parallel_tool_calls": False, "max_output_tokens": 300, "tool_choice": "required"}
+    (call,) = client.responses.create(input="hello", **forced).output
+    assert (call.name, call.namespace in ("a", "b"), json.loads(call.arguments)) == ("log", True, {})
+    result = {"type": "function_call_output", "call_id": call.call_id, "output": "done"}
+    chosen = {"tool_choice": {"type": "function", "name": "log", "namespace": "b"}}
+    assert client.responses.create(input=[call, result], **forced | chosen).output[0].namespace == "b"
+    with pytest.raises(openai.BadRequestError, match="tool_choice"):
+        client.responses.create(input="hello", **asked, tool_choice={"type": "web_search"})
+
+
+def test_a_final_message_is_continued(client):
+    whole = client.chat.completions.create(**HELLO, max_tokens=6).choices[0].message.content
+    begun = client.chat.completions.create(**HELLO, max_tokens=2).choices[0].message.content
+    asked = HELLO | {
+        "messages": [*HELLO["messages"], {"role": "assistant", "content": begun}],
+        "max_tokens": 4,
+    }
+    going_on = {"continue_final_message": True, "add_generation_prompt": False}
+    assert (
+        begun + client.chat.completions.create(**asked, extra_body=going_on).choices[0].message.content
+        == whole
+    )
+    with pytest.raises(openai.BadRequestError, match="the assistant's"):
+        client.chat.completions.create(**HELLO, extra_body=going_on)
+
+
 def test_the_javascript_client_streams_responses_and_calls(cluster, client):
     command = "node", Path(__file__).parent.parent / "js" / "apps.js", cluster.url, json.dumps([TOOL])
     got = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)

@@ -257,3 +257,16 @@ def test_a_model_that_is_pushed_all_the_way_writes_a_plain_call(toy, seed):
     _, _, resolved = prepare(toy, CHAT.template, body | unwanted)
     text = Reference(toy).generate(resolved).text
     assert re.fullmatch(r'<tool_call>{"name":"(add|note)","arguments":{"n":-?\d+}}</tool_call>', text)
+
+
+@pytest.mark.parametrize(
+    ("begun", "thinking"), [("So <|user|> ", "no"), ("<think>hm", "begun"), ("<think>hm</think>So", "no")]
+)
+def test_a_message_that_is_continued_ends_the_prompt(toy, begun, thinking):
+    body = {"messages": [*HELLO["messages"], {"role": "assistant", "content": begun}]}
+    vocabulary, _, resolved = prepare(toy, ALWAYS_THINKS, body | {"continue_final_message": True})
+    assert vocabulary.text.show(resolved.prompt).endswith(f"assistant:{begun}")
+    assert (resolved.markup.thinking, resolved.prompt.count(vocabulary.text.special["<|user|>"])) == (
+        thinking,
+        2,
+    )

@@ -62,7 +62,9 @@ class ReadRoutes:
         model = (await self._prompts.load(version)).model
         context = self._engines.context(model)
         about = {"version": version, "context_length": context, "max_model_len": context}
-        return [{"id": model.manifest.name, "object": "model", "created": 0, "owned_by": "shoal", **about}]
+        # Some clients take what stands before a slash for the name of a provider.
+        names = dict.fromkeys(filter(None, [model.manifest.name.rpartition("/")[2], model.manifest.name]))
+        return [{"id": name, "object": "model", "created": 0, "owned_by": "shoal", **about} for name in names]
 
     async def _models(self, request: web.Request) -> web.Response:
         return json_response({"object": "list", "data": await self._served_models(request)})

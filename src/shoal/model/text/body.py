@@ -85,6 +85,8 @@ _CHAT_TYPES: dict[str, Any] = {
     "parallel_tool_calls": Any,
     "reasoning_effort": Annotated[str, Meta(max_length=16)],
     "chat_template_kwargs": Json,
+    "continue_final_message": bool,
+    "add_generation_prompt": bool,
 }
 _COMPLETION_TYPES: dict[str, Any] = {
     **_COMMON_TYPES,
@@ -111,6 +113,7 @@ class Extras(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     tools: Tools | None = None
     schema: Json | None = None
     variables: Json | None = None  # For the chat template.
+    continues: bool = False  # The reply goes on from the last message.
 
 
 class Defaults(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -228,6 +231,9 @@ def parse_request(body: bytes, kind: Kind) -> Request:
         given=frozenset(fields),
     )
     _check_together(request)
+    if fields.get("add_generation_prompt") is request.extras.continues:
+        message = "'add_generation_prompt' is false with 'continue_final_message', and true otherwise"
+        raise RequestError(message, "add_generation_prompt")
     return request
 
 
@@ -239,6 +245,12 @@ def _check_together(request: Request) -> None:
         raise RequestError("'max_tokens' can be 0 only with 'echo'", "max_tokens")
     if extras.options.ignore_eos and (extras.tools or extras.schema is not None):
         raise RequestError("'ignore_eos' does not go with tools or a response format", "ignore_eos")
+    if extras.continues:
+        last, name = request.messages[-1], "continue_final_message"
+        if last["role"] != "assistant" or "tool_calls" in last:
+            raise RequestError(f"'{name}' needs the last message to be the assistant's, without calls", name)
+        if extras.schema is not None:
+            raise RequestError(f"'{name}' does not go with a response format", name)
     if taken := _OUR_VARIABLES.intersection(extras.variables or {}):
         raise RequestError(f"'chat_template_kwargs' may not set '{min(taken)}'", "chat_template_kwargs")
 
@@ -261,6 +273,7 @@ def _extras(fields: Json) -> Extras:
         tools=_tools(fields),
         schema=fields.get("response_format", ResponseFormat("text")).schema(),
         variables=dict(sorted(fields.get("chat_template_kwargs", {}).items())) or None,
+        continues=fields.get("continue_final_message", False),
     )
 
 

@@ -82,6 +82,11 @@ class Function(msgspec.Struct, frozen=True, omit_defaults=True):
     description: str | None = None
     parameters: Json | None = None
     strict: bool | None = None
+    namespace: str | None = None  # Then `name` begins with it, and a dot.
+
+    @property
+    def own_name(self) -> str:
+        return self.name.removeprefix(f"{self.namespace}.") if self.namespace else self.name
 
 
 class Tool(msgspec.Struct):

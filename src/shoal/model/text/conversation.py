@@ -4,6 +4,7 @@ import json
 
 import msgspec
 
+from shoal.model.text.body import Extras
 from shoal.model.text.chat_types import Arguments, Function, Message
 from shoal.model.text.dialect import LISTED, TAGGED, Dialect, dialect_of
 from shoal.model.text.fields import Json, RequestError
@@ -14,8 +15,9 @@ _OTHER_SYNTAXES = ("<function=", "<arg_key>")  # Some templates wrap these in th
 
 
 def encode_conversation(
-    text: Text, messages: list[Message], functions: list[Function], key_order: list[str], variables: Json
+    text: Text, messages: list[Message], extras: Extras, key_order: list[str]
 ) -> list[int]:
+    functions, variables = extras.tools.functions if extras.tools else [], extras.variables or {}
     template = text.chat_template
     dialect = dialect_of(template)
     is_tagged = dialect is TAGGED and TAGGED.openers[0] in template
@@ -35,7 +37,8 @@ def encode_conversation(
     elif tools and dialect is LISTED and (instructions or messages[0]["role"] == "system"):
         # A system message replaces the one in which this template explains calls.
         instructions.append(_how_to_call(dialect))
-    return text.encode_chat(_with_instructions(messages, instructions, text), **variables)
+    encode = text.encode_unfinished if extras.continues else text.encode_chat
+    return encode(_with_instructions(messages, instructions, text), **variables)
 
 
 def _writes_calls(text: Text) -> bool:
@@ -57,7 +60,7 @@ def _to_json(value: object) -> str:
 
 
 def _described(function: Function) -> Json:
-    described: Json = msgspec.to_builtins(msgspec.structs.replace(function, strict=None))
+    described: Json = msgspec.to_builtins(msgspec.structs.replace(function, strict=None, namespace=None))
     return described
 
 

@@ -13,6 +13,7 @@ Json = dict[str, Any]
 
 # Whatever their values, these leave the answer as it is.
 _IGNORED = {
+    "client_metadata",
     "metadata",
     "prediction",
     "prompt_cache_key",

@@ -127,8 +127,7 @@ def _prompt_tokens(request: Request, given: str | list[int], text: Text, order: 
     extras = request.extras
     try:
         if request.messages:
-            functions = extras.tools.functions if extras.tools else []
-            tokens = encode_conversation(text, request.messages, functions, order, extras.variables or {})
+            tokens = encode_conversation(text, request.messages, extras, order)
         else:
             tokens = text.encode(given) if isinstance(given, str) else given
     except RequestError as error:
@@ -144,7 +143,7 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
         return NO_MARKUP
     tools, dialect = request.extras.tools, dialect_of(text.chat_template)
     return Markup(
-        thinking=_thinking(prompt, text),
+        thinking=_thinking(request, prompt, text),
         openers=dialect.openers if tools else (),
         style=dialect.style if tools else NO_MARKUP.style,
         calls_anywhere=tools is not None and not tools.is_required and request.extras.schema is None,
@@ -156,9 +155,11 @@ def _can_think(text: Text) -> bool:
     return THINK in text.chat_template or END_THINK in text.chat_template
 
 
-def _thinking(prompt: list[int], text: Text) -> Literal["no", "may", "begun"]:
+def _thinking(request: Request, prompt: list[int], text: Text) -> Literal["no", "may", "begun"]:
     if not _can_think(text):
         return "no"
+    if request.extras.continues and (begun := request.messages[-1]["content"].strip()):
+        return "begun" if begun.startswith(THINK) and END_THINK not in begun else "no"
     ending = text.show(prompt[-_TAIL_TOKENS:]).rstrip()
     if ending.endswith(THINK):
         return "begun"

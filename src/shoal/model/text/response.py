@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from shoal.model.text.chat_types import Function
 from shoal.model.text.completion import Completion, Heading, TokenUsage
 from shoal.model.text.fields import Json
 from shoal.model.text.markup import NO_MARKUP, Markup, Splitter, TextPart
@@ -18,7 +19,7 @@ _ID_PREFIXES = {"reasoning": "rs", "content": "msg", "call": "fc"}
 class _Item:
     kind: str
     id: str
-    name: str  # Of a call's function.
+    names: Json  # Of a call's function.
     texts: list[str] = field(default_factory=list)
     status: str = "in_progress"
 
@@ -29,7 +30,7 @@ class _Item:
     def to_json(self) -> Json:
         common = {"id": self.id, "status": self.status}
         if self.kind == "call":
-            call = {"call_id": self.id.replace("fc", "call", 1), "name": self.name}
+            call = {"call_id": self.id.replace("fc", "call", 1), **self.names}
             return common | {"type": "function_call", **call, "arguments": "".join(self.texts)}
         content = [] if self.status == "in_progress" else [self.part()]
         if self.kind == "reasoning":
@@ -69,7 +70,7 @@ class Response:
     def end(self, index: int, answer: ChoiceAnswer) -> list[Json]:
         events = [event for part in self._splitter.finish() for event in self._add(part)]
         if not self._items:
-            events += self._open("content", "")
+            events += self._open("content", {})
         return events + self._close(_status(answer))
 
     def closing(self, answers: list[ChoiceAnswer]) -> list[Json | str]:
@@ -81,15 +82,22 @@ class Response:
 
     def _add(self, part: TextPart) -> list[Json]:
         if part.kind == "call":
-            return self._open("call", part.text)
+            return self._open("call", self._names(part.text))
         goes_on = part.kind == "arguments" or (self._items and self._items[-1].kind == part.kind)
-        events = [] if goes_on else self._open(part.kind, "")
+        events = [] if goes_on else self._open(part.kind, {})
         self._items[-1].texts.append(part.text)
         return [*events, self._text_event("delta", delta=part.text)]
 
-    def _open(self, kind: str, name: str) -> list[Json]:
+    def _names(self, name: str) -> Json:
+        tools = self._heading.request.extras.tools
+        for function in tools.functions if tools else []:
+            if function.name == name and function.namespace:
+                return {"name": function.own_name, "namespace": function.namespace}
+        return {"name": name}
+
+    def _open(self, kind: str, names: Json) -> list[Json]:
         events = self._close("completed") if self._items else []
-        item = _Item(kind, self._heading.item_id(_ID_PREFIXES[kind], len(self._items)), name)
+        item = _Item(kind, self._heading.item_id(_ID_PREFIXES[kind], len(self._items)), names)
         self._items.append(item)
         events.append(self._item_event("added"))
         if kind != "call":
@@ -100,7 +108,10 @@ class Response:
         item = self._items[-1]
         item.status, text = status, "".join(item.texts)
         if item.kind == "call":
-            return [self._text_event("done", name=item.name, arguments=text), self._item_event("done")]
+            return [
+                self._text_event("done", name=item.names["name"], arguments=text),
+                self._item_event("done"),
+            ]
         return [
             self._text_event("done", text=text),
             self._event("content_part.done", **self._place(), part=item.part()),
@@ -141,7 +152,6 @@ class Response:
 
     def _object(self, status: str) -> Json:
         heading, tools = self._heading, self._heading.request.extras.tools
-        functions = [msgspec.structs.asdict(function) for function in tools.functions] if tools else []
         return {
             "id": f"resp_{heading.request_id}",
             "object": "response",
@@ -152,7 +162,7 @@ class Response:
             "error": None,
             "incomplete_details": None,
             "output": [item.to_json() for item in self._items],
-            "tools": [{"type": "function", **function} for function in functions],
+            "tools": list(map(_listed, tools.functions)) if tools else [],
             "tool_choice": "required" if tools and tools.is_required else "auto",
             "parallel_tool_calls": tools is None or tools.is_parallel,
             "store": False,
@@ -164,6 +174,13 @@ Format = Completion | Response
 
 def format_of(heading: Heading) -> Format:
     return Response(heading) if heading.request.kind == "response" else Completion(heading)
+
+
+def _listed(function: Function) -> Json:
+    listed = {"type": "function", **msgspec.structs.asdict(function), "name": function.own_name}
+    if namespace := listed.pop("namespace"):
+        return {"type": "namespace", "name": namespace, "description": "", "tools": [listed]}
+    return listed
 
 
 def _status(answer: ChoiceAnswer) -> str:

@@ -1,5 +1,6 @@
 """A body for /v1/responses, as the chat request that means the same. Nothing is kept between requests."""
 
+from collections.abc import Iterator
 from typing import Any, Literal
 
 import msgspec
@@ -24,6 +25,7 @@ class _Call(msgspec.Struct, tag="function_call"):
     call_id: str
     name: str
     arguments: str
+    namespace: str | None = None
 
 
 class _Output(msgspec.Struct, tag="function_call_output"):
@@ -33,6 +35,12 @@ class _Output(msgspec.Struct, tag="function_call_output"):
 
 class _Reasoning(msgspec.Struct, tag="reasoning"):
     content: list[_Part] | None = None
+
+
+class _Namespace(msgspec.Struct):
+    name: str
+    tools: list[Json]
+    description: str | None = None
 
 
 class _Text(msgspec.Struct):
@@ -56,9 +64,10 @@ def as_chat_body(given: Json) -> Json:
     body["messages"] += _messages(_take(body, "input", str | list[Json], ""))
     body["max_completion_tokens"] = _take(body, "max_output_tokens", int, None)
     body["reasoning_effort"] = _take(body, "reasoning", Json, {}).get("effort")
-    body["tools"] = [_nested(tool, "function") for tool in _take(body, "tools", list[Json], [])]
-    if isinstance(body.get("tool_choice"), dict):
-        body["tool_choice"] = _nested(body["tool_choice"], "function")
+    body["tools"] = [_nested(tool, "function") for tool in _functions(_take(body, "tools", list[Json], []))]
+    if isinstance(choice := body.get("tool_choice"), dict):
+        chosen = _qualified(choice.get("namespace"), choice.get("name"))
+        body["tool_choice"] = _nested(choice | {"name": chosen}, "function")
     if text_format := _take(body, "text", _Text, _Text()).format:
         body["response_format"] = _nested(text_format, "json_schema")
     return body
@@ -70,6 +79,33 @@ def _take(body: Json, name: str, kind: Any, default: Any) -> Any:
 
 def _nested(flat: Json, name: str) -> Json:
     return {"type": flat.get("type"), name: flat}
+
+
+def _qualified(namespace: object, name: object) -> object:
+    return f"{namespace}.{name}" if namespace and isinstance(name, str) else name
+
+
+def _functions(tools: list[Json]) -> Iterator[Json]:
+    """Other tools, such as web search, are only offers. The model is not told of them."""
+    for tool in tools:
+        if tool.get("type") == "namespace":
+            namespace: _Namespace = convert("tools", tool, _Namespace)
+            about = [namespace.description]  # Said once, with its first function.
+            for function in filter(_is_function, namespace.tools):
+                description = convert("tools", function.get("description"), str | None)
+                yield function | {
+                    "name": _qualified(namespace.name, function.get("name")),
+                    "namespace": namespace.name,
+                    "description": "\n".join(filter(None, [*about, description])) or None,
+                }
+                about = []
+        elif _is_function(tool):
+            yield tool
+
+
+def _is_function(tool: Json) -> bool:
+    """One without a type is kept, to be refused."""
+    return tool.get("type") == "function" or not isinstance(tool.get("type"), str)
 
 
 def _messages(items: str | list[Json]) -> list[Json]:
@@ -89,10 +125,13 @@ def _messages(items: str | list[Json]) -> list[Json]:
                 thought = None
             case _Reasoning(parts):
                 thought = _joined(parts or [])
-            case _Call(call_id, name, arguments):
+            case _Call(call_id, name, arguments, namespace):
                 if not messages or messages[-1]["role"] != "assistant":
                     messages.append({"role": "assistant"})
-                call = {"id": call_id, "function": {"name": name, "arguments": arguments}}
+                call = {
+                    "id": call_id,
+                    "function": {"name": _qualified(namespace, name), "arguments": arguments},
+                }
                 messages[-1].setdefault("tool_calls", []).append(call)
                 messages[-1]["reasoning_content"] = thought
     return messages

@@ -17,6 +17,7 @@ from shoal.model.text.template import compile_template
 # Put inside whatever looks like a special token in a message, until the template's own have been
 # found. It is a lone surrogate, which no valid text holds.
 _SHIELD = "\ud800"
+_END = "\ud801"  # Of an unfinished message.
 _LOOKS_LIKE_A_MARK = re.compile(r"<.+>|\[.+\]")
 
 
@@ -62,7 +63,17 @@ class Text:
 
     def encode_chat(self, messages: Sequence[Message], /, **variables: Any) -> list[int]:
         """The prompt for the assistant's next turn. Only the template can place a special token."""
-        rendered = self.render(messages, variables)
+        return self._encode_rendered(self.render(messages, variables))
+
+    def encode_unfinished(self, messages: Sequence[Message], /, **variables: Any) -> list[int]:
+        """The prompt that ends where the last message's content does."""
+        last = messages[-1] | {"content": messages[-1]["content"] + _END}
+        rendered, end, _ = self.render([*messages[:-1], last], variables).partition(_END)
+        if not end:
+            raise RequestError("the model's chat template does not show the last message")
+        return self._encode_rendered(rendered)
+
+    def _encode_rendered(self, rendered: str) -> list[int]:
         self._check_length(rendered)
         tokens = []
         for index, part in enumerate(self._special_pattern.split(rendered)):
@@ -77,7 +88,7 @@ class Text:
         try:
             return self._template.render(values)
         except Exception as error:  # A template is a program, and fails in any way on odd values.
-            cause = str(error).replace(_SHIELD, "")[:300]
+            cause = str(error).replace(_SHIELD, "").replace(_END, "")[:300]
             raise RequestError(f"the model's chat template refuses these messages: {cause}") from None
 
     def shield(self, text: str) -> str:
