@@ -2,6 +2,7 @@
 
     python -m benchmarks.engine.long_prompts flood             # the toy: 64 prompts of 8,000 tokens at once
     python -m benchmarks.engine.long_prompts needle MODEL_DIR  # a fact in the middle of 30,000 tokens
+    python -m benchmarks.engine.long_prompts burst MODEL_DIR   # a running chat meets 12 prompts of 1,900
 
 Each exits 1 if it misses its limit. Further options go to `shoal up`.
 """
@@ -18,6 +19,7 @@ from statistics import median
 
 import aiohttp
 import click
+import numpy as np
 
 from shoal.model.format import Model
 from shoal.model.text.tokenizer import Text
@@ -96,6 +98,34 @@ async def run_needle(url: str, document: str) -> bool:
     return ANSWER in text and max(beside) <= 3 * alone_s
 
 
+async def run_burst(url: str, documents: list[list[int]]) -> bool:
+    async def gaps_s() -> list[float]:
+        body = {
+            "prompt": f"The story of number {random.randrange(10**6)}:",
+            "max_tokens": 200,
+            "ignore_eos": True,
+        }
+        _, times = await stream(session, body)
+        return [later - earlier for earlier, later in itertools.pairwise(times[1:])]
+
+    async def read() -> list[float]:
+        await asyncio.sleep(1)
+        replies = await asyncio.gather(
+            *(stream(session, {"prompt": each, "max_tokens": 4}) for each in documents)
+        )
+        return sorted(times[-1] - times[0] for _, times in replies)
+
+    async with connect(url) as session:
+        await gaps_s()
+        alone, beside, reading = await gaps_s(), [], asyncio.create_task(read())
+        while not reading.done():
+            beside += await gaps_s()
+    print(f"documents: first {reading.result()[0]:.1f} s, last {reading.result()[-1]:.1f}")
+    for name, gaps in ("alone", alone), ("beside them", beside):
+        print(f"gap {name}: median, p99 and longest", np.quantile(gaps, [0.5, 0.99, 1]).round(3))
+    return np.quantile(beside, 0.99) <= 3 * np.quantile(alone, 0.99)
+
+
 @click.group()
 def main() -> None:
     pass
@@ -127,6 +157,21 @@ def needle(model_dir: Path, up_options: tuple[str, ...], tokens: int) -> None:
         Cluster(Path(folder), "--model", model_dir, *up_options) as up,
     ):
         raise SystemExit(not asyncio.run(run_needle(up.url, document)))
+
+
+@main.command(context_settings=PASSES_ON)
+@click.argument("model_dir", type=click.Path(path_type=Path))
+@click.argument("up_options", nargs=-1)
+@click.option("--prompts", default=12)
+@click.option("--tokens", default=1900)
+def burst(model_dir: Path, up_options: tuple[str, ...], prompts: int, tokens: int) -> None:
+    manual = Text(Model.open(model_dir)).encode("\n".join(dict.fromkeys(topics.values())))
+    documents = [manual[start : start + tokens] for start in range(0, prompts * tokens, tokens)]
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        Cluster(Path(folder), "--model", model_dir, *up_options) as up,
+    ):
+        raise SystemExit(not asyncio.run(run_burst(up.url, documents)))
 
 
 if __name__ == "__main__":

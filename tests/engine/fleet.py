@@ -9,6 +9,7 @@ from shoal.engine.engine import TICK_S
 from shoal.model.experts.expert import compute
 from shoal.model.experts.packing import SUM_BITS, pack, split, unpack
 from shoal.model.experts.work import SUMS, Work, encode_work, read_rows
+from shoal.wire.chat_messages import Watch
 from shoal.wire.cluster_map import Cell, layer_of
 from shoal.wire.row_messages import CellHealth, Drop, Health, Keep, Mixed, Rows, Verdict
 from tests.engine.hosting import Link, commit, make_engine, step
@@ -135,7 +136,7 @@ class Pair:
         self.fleet, self.heir = fleet or Fleet(), heir or Fleet()
         self.sent, self.in_flight, self._answers = [], [], []
         self.link, self._back = Link(self._send), Link(self._answers.append)
-        self.fleet.engine.on_mirror("heir", self.link)
+        self.fleet.engine.on_engine("heir", self.link)
 
     def start(self, reply):
         reply.mirror = "heir"
@@ -163,5 +164,5 @@ class Pair:
         return self.heir.metric("recomputed_tokens_total")
 
     def _send(self, copy):
-        self.sent.append(copy)
+        self.sent += [copy] * (not isinstance(copy, Watch))
         self.in_flight.append(copy)

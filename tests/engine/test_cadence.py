@@ -59,6 +59,21 @@ def test_a_faults_slow_checks_do_not_set_the_delay():
     assert release_at(cadence, 7.0, math.inf) < 8.0
 
 
+def test_gaps_stretch_while_many_are_late_and_hardly_after_one_stall():
+    def gap_after(late_shares):
+        cadence = cadence_after([STRIDE_S] * 100, [0.5] * 100)
+        for share in late_shares:
+            for gap in range(100):
+                cadence.add_gap(SimpleNamespace(released_at=0.0, mean_burst=1.0), gap >= 100 * share, 1.0)
+            cadence.review(0)
+        return release_at(cadence, 7.0, 7.0) - 7.0
+
+    assert gap_after([0.01] * 50) == pytest.approx(STRIDE_S)
+    assert gap_after([1.0]) < 1.05 * STRIDE_S
+    assert gap_after([0.1] * 10) > 1.3 * STRIDE_S
+    assert gap_after([0.1] * 10 + [0.0] * 100) == pytest.approx(STRIDE_S)
+
+
 def test_the_delay_has_a_limit():
     cadence = cadence_after([30.0], [30.0])
     assert (release_at(cadence, 7.0, math.inf), release_at(cadence, 7.0, 6.0)) == (8.0, 9.0)

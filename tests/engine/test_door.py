@@ -133,7 +133,7 @@ def test_slow_strides_do_not_wreck_a_gap_that_drafts_keep_short():
     headroom = Headroom(Rules())
     for _ in range(200):
         headroom.review(FleetUnits(layers=10, row_s=0.01), Strides(0.9, 3.0, 0.01, 0.0), 60, 0, 0.2)
-    assert not headroom.is_overloaded and headroom.window_share == 1
+    assert not headroom.is_overloaded
 
 
 def test_chats_that_come_during_a_slow_spell_wait_and_are_not_refused():
@@ -151,7 +151,9 @@ def test_chats_that_come_during_a_slow_spell_wait_and_are_not_refused():
 
 def test_a_batch_of_prompts_keeps_to_its_budget_and_replies_do_not_wait_for_it():
     fleet = Fleet()
+    fleet.health["rows_per_s"] = 1e6
     reply = ask(fleet, 5, max_tokens=30)
+    fleet.pass_time(0.2)
     fleet.run_until(lambda: reply.tokens and not fleet._out)
     for _ in range(40):
         ask(fleet, 90)
@@ -175,14 +177,32 @@ def test_a_jam_a_backlog_and_their_end_are_logged():
     }
 
 
-def test_long_prompts_are_held_back_while_the_fleet_is_far_behind_and_short_ones_are_not():
-    def first_rows(backlog_s, tokens):
-        fleet = narrow_fleet()
-        fleet.health["backlog_s"], fleet.rows_a_turn = backlog_s, 0
-        fleet.pass_time(0.2)
-        ask(fleet, tokens)
-        fleet.run(0.3)
-        return len(fleet.asked)
+def test_a_prompt_does_not_wait_out_another_accounts_much_longer_one():
+    fleet = narrow_fleet()
+    book = ask(fleet, 1000)
+    fleet.run(0.3)
+    page = ask(fleet, 150, account="bob")
+    run_out(fleet, [page])
+    assert fleet.metric("work_tokens_total") < 700
+    fleet.finish(book, page)
 
-    assert first_rows(5.0, LONG) == 1 < first_rows(0.0, LONG)
-    assert first_rows(5.0, 90) == first_rows(0.0, 90) == 3
+
+def test_prompts_of_many_accounts_cannot_starve_a_longer_one():
+    fleet = narrow_fleet()
+    book, pages = ask(fleet, 1000), []
+    while not book.done:
+        if sum(not page.done for page in pages) < 3:
+            pages.append(ask(fleet, 150, account=str(len(pages))))
+        fleet.turn()
+    assert len(pages) < 40
+
+
+def test_a_chat_that_has_waited_at_a_lost_engine_keeps_its_place():
+    fleet, documents = narrow_fleet(), []
+    for _ in range(20):
+        documents.append(ask(fleet, LONG))
+        fleet.run(0.02)
+    moved = Reply(range(LONG), 1)
+    moved.waited_s = 0.31
+    run_out(fleet, [fleet.start(moved)])
+    assert documents[3].done and not documents[8].done

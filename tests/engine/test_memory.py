@@ -87,8 +87,11 @@ def test_those_who_wait_for_a_prefix_read_it_themselves_if_its_reader_leaves():
 
 def test_another_account_does_not_wait_for_a_prefix():
     fleet = Fleet()
+    fleet.rows_a_turn = 0
     fleet.start(Reply(range(100)))
-    assert fleet.start(Reply(range(100), account="bob")).cached_tokens == 0
+    other = fleet.start(Reply(range(100), account="bob"))
+    fleet.run(0.1)
+    assert other.cached_tokens == 0
 
 
 def test_a_finished_turn_is_kept_while_there_is_room_and_the_oldest_goes_first():

@@ -92,7 +92,7 @@ def test_a_chat_whose_mirror_is_lost_is_copied_to_its_new_one():
     pair.run_to(reply, 10)
     pair.fleet.engine.on_close(pair.link, pair.fleet.now)
     renewed = Pair(pair.fleet)
-    pair.fleet.engine.on_mirror("other", renewed.link)
+    pair.fleet.engine.on_engine("other", renewed.link)
     pair.fleet.engine.handle(reply, Mirror(1, "other"), pair.fleet.now)
     renewed.run_to(reply, 20)
     assert renewed.take_over(reply) < FEW

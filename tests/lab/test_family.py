@@ -13,9 +13,9 @@ from shoal.lab.scenario import load_scenario
 COLLECTIVE = load_scenario(Path(__file__).parents[2] / "scenarios" / "collective.toml")
 
 
-def drawn(folder, seed, load):
+def drawn(folder, seed, load, *options):
     path = folder / "drawn.toml"
-    path.write_text(CliRunner().invoke(main, ["family", str(seed), "--load", str(load)]).output)
+    path.write_text(CliRunner().invoke(main, ["family", str(seed), "--load", str(load), *options]).output)
     return load_scenario(path)
 
 
@@ -36,6 +36,14 @@ def test_the_load_changes_the_chats_and_not_the_fleet(tmp_path, seed):
     light, heavy = drawn(tmp_path, seed, 0.5), drawn(tmp_path, seed, 1.5)
     assert (light.model, light.devices, light.events) == (heavy.model, heavy.devices, heavy.events)
     assert heavy.chats[0].sessions == pytest.approx(3 * light.chats[0].sessions, abs=2)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_bursts_leave_the_first_window_calm_and_the_fleet_as_it_was(tmp_path, seed):
+    plain, burst = drawn(tmp_path, seed, 0.3), drawn(tmp_path, seed, 0.3, "--bursts")
+    assert (plain.devices, plain.chats) == (burst.devices, burst.chats[:2])
+    assert 30 < burst.chats[2].start_s < 60 < burst.chats[3].start_s
+    assert all(event.at_s > 60 for event in burst.events)
 
 
 def test_the_unpaced_gap_is_that_of_the_worst_timed_window():

@@ -42,7 +42,7 @@ class Reply:
         self.model = model or toy()
         self.tokens, self.digest = [], FIRST_DIGEST
         self.cached_tokens = self.failure = self.waiting_for = None
-        self.clock, self.heard_at, self.waits_s = clock, [], []
+        self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
 
     @property
@@ -60,6 +60,7 @@ class Reply:
             self.mirror,
             self.options,
             self.patience_s,
+            self.waited_s,
         )
         engine.handle(self, request, now)
         return self

@@ -23,11 +23,12 @@ class Recipient(NamedTuple):
     stream: int
 
 
-class PromptOrder(NamedTuple):
+class Turn(NamedTuple):
     """Prompts are computed in this order."""
 
     is_long: bool = False
-    serial: int = 0
+    due: float = 0.0  # On its lane's clock.
+    since: float = 0.0  # When it began to wait, at any engine.
 
 
 class GuessRecord:
@@ -64,8 +65,8 @@ class Chat:
         self.listeners: dict[Recipient, int] = {}  # Each with the number of reply tokens that it has.
         self.unheard_since: float | None = None
 
-        self.turn = PromptOrder()
-        self.new_tokens = 0  # Those that had no KV when it was let in.
+        self.turn = Turn()
+        self.new_tokens = 0  # Those that had no KV when it joined its lane, or was let in.
         self.cached_tokens = 0
         self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.
         self.fed = 0  # How many tokens have KV or a pass.

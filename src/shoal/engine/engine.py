@@ -33,7 +33,7 @@ TICKS_A_REVIEW = 2
 PARKED_S = 0.002  # Between looks at the passes that wait for their grammar.
 MOST_ROOM = 1 << 20
 
-Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds
+Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds | Load
 
 
 class Engine:
@@ -50,7 +50,8 @@ class Engine:
         self._chats = chats = Chats(kv_bytes, rules, self._routes, drafter, wake)
         self._scheduler, self._jobs = chats.scheduler, chats.scheduler.jobs
         self._peers: dict[Link, Peer] = {}
-        self._watchers: set[Link] = set()
+        self._watchers: dict[Link, Watch] = {}
+        self._others: dict[Link, Load] = {}  # The other engines' last reports.
         self._gauge = FleetUnits()
         self._ticks = 0
         self._look_at = 0.0
@@ -65,6 +66,7 @@ class Engine:
             NextCopy: chats.take_copy,
             Holds: lambda link, holds, now: chats.mirrors.on_holds(holds),
             Watch: self._on_watch,
+            Load: lambda link, load, now: self._others.update({link: load}),
             Bulletin: self._on_bulletin,
         }
 
@@ -85,15 +87,17 @@ class Engine:
         link.send(Attach())
         return partial(self._jobs.take, peer)
 
-    def on_mirror(self, name: str, link: Link) -> None:
+    def on_engine(self, name: str, link: Link) -> None:
         self._chats.mirrors.links[name] = link
+        link.send(Watch(bulletins=False))
 
     def on_close(self, link: Link, now: float) -> None:
         if peer := self._peers.pop(link, None):
             self._routes.remove(peer)
             self._jobs.on_lost(peer)
         else:
-            self._watchers.discard(link)
+            self._watchers.pop(link, None)
+            self._others.pop(link, None)
             self._chats.on_close(link, now)
 
     def handle(self, link: Link, message: Incoming, now: float) -> None:
@@ -136,14 +140,16 @@ class Engine:
             room=math.floor(max(min(door.room, MOST_ROOM), 0)) if chats.versions else 0,
             versions=sorted({chat.version.id for chat in chats.by_key.values()}),
             context={version.id: chats.pages.context(version) for version in chats.versions.values()},
-            waiting=door.waiting,
+            waiting=len(door.waiting),
             backlog_tokens=door.backlog_tokens,
             wait_s=door.longest_wait_s,
-            retry_after_s=door.room_in_s,
+            retry_after_s=door.headroom.wait_s(door.room),
             work_tokens=self._scheduler.work_tokens,
             capacity_tokens_per_s=self._gauge.tokens_per_s,
             layer_s=[self._jobs.layer_s[layer] for layer in range(self._gauge.layers)],
             busy=self._busy,
+            slowdown=door.window.slowdown,
+            is_holding=door.window.is_holding,
         )
 
     def metrics(self) -> dict[str, float]:
@@ -154,7 +160,7 @@ class Engine:
         self._reviewed_at = now
         self._gauge = FleetUnits.read(self._routes.health())
         self._jobs.offer_stuck()
-        self._chats.review(self._gauge, self._busy, elapsed_s, now)
+        self._chats.review(self._gauge, self._busy, self._others.values(), elapsed_s, now)
         self._report()
 
     def _report(self) -> None:
@@ -164,9 +170,10 @@ class Engine:
                 link.send(load)
 
     def _on_watch(self, link: Link, watch: Watch, now: float) -> None:
-        self._watchers.add(link)
+        self._watchers[link] = watch
         link.send(self.load())
 
     def _on_bulletin(self, link: Link, bulletin: Bulletin, now: float) -> None:
-        for watcher in self._watchers:
-            watcher.send(bulletin)
+        for watcher, watch in self._watchers.items():
+            if watch.bulletins and link not in self._others:
+                watcher.send(bulletin)

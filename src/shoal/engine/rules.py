@@ -20,16 +20,27 @@ class Rules:
     # The door.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
     long_share: float = 0.25  # Of the work on prompts, what short ones can never take from long ones.
-    window_units: float = 5.0  # Prompts in flight, as the fleet's work in so many units at every layer,
-    check_units: float = 10.0  # and in so many more for their last check.
-    most_backlog_units: float = 15.0  # While more waits at any layer, no more of long prompts is sent.
     promised_tokens: int = 1024  # How much of a reply's memory is set aside at a time.
     longest_wait_s: float = 600.0
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.5  # unless it is still easy to read along with.
-    giving_way_at: float = 0.6  # Of a wrecked gap. Beyond it, the long prompts' window shrinks.
     hiccup_gaps: float = 8.0  # For so many wrecked gaps, new chats wait for room and are not refused.
     always_room_for: int = 8
+
+    # The window.
+    usual_share: float = 0.4  # Of the fleet's capacity, what prompts may take at once.
+    first_share: float = 0.0125  # Beside replies, until they have borne more.
+    most_share: float = 1.2  # Dispatchers may misjudge that capacity.
+    most_slowdown: float = 1.25  # Of replies. Beyond it, the share shrinks,
+    most_backlog_units: float = 15.0  # and it does while more than this waits at any layer.
+    lasting_slowdown: float = 1.6
+    lasting_s: float = 60.0
+    least_of_replies: float = 0.5  # Prompts may always take so many tokens for each of a reply,
+    least_short_passes: int = 2  # and have so many passes of short ones in flight, and one of a long one.
+    window_units: float = 5.0  # A prompt's time in flight: so many units at every layer,
+    check_units: float = 10.0  # and so many more for its last check.
+    calm_slowdown: float = 1.08
+    calm_memory_s: float = 5.0  # Of what replies take without prompts.
 
     # Waiting for others.
     unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
@@ -43,9 +54,11 @@ class Rules:
         1.0  # From its sampling, whatever the fleet did lately. Twice it for later ones.
     )
     checked_quantile: float = 0.995
-    first_checked_quantile: float = 0.95
+    first_checked_quantile: float = 0.98
     buffer_deviations: float = 5.0
     stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills.
+    stretch_gain: float = 0.4
+    most_stretch: float = 1.4
     first_burst_strides: float = 1.5
     burst_strides: float = 2.0  # More of both where drafts bring tokens in bursts.
     burst_stretch: float = 0.25
@@ -72,3 +85,6 @@ class Rules:
 COST_MEMORY = 0.95  # Of what batches took, after each.
 QUICKEST_FADES = 1.0001  # With each answer.
 HUNG_S, HUNG_FACTOR = 120.0, 100
+REMEMBERED_S = 30.0
+USUAL_OVER_LUCKY = 1.5
+PAUSE_STRIDES = 4  # A freeze holds up every chat at once, so no median hides it. It counts as only so many.

@@ -18,7 +18,7 @@ from shoal.engine.run.cpu import CpuRunner
 from shoal.engine.troubles import Troubles
 from shoal.engine.version import Version
 from shoal.wire import peers
-from shoal.wire.chat_messages import ToEngine
+from shoal.wire.chat_messages import Bulletin, Load, ToEngine
 from shoal.wire.cluster_map import ClusterMap, Process
 from shoal.wire.row_messages import FromDispatcher
 
@@ -93,9 +93,11 @@ class EngineService:
         self._crash = error
 
     def _dial_mirror(self, process: Process) -> peers.Dialer:
-        on_open = partial(self._engine.on_mirror, process.name)
+        on_open = partial(self._engine.on_engine, process.name)
         address = process.host, process.port, self._role.security
-        return peers.Dialer(*address, Holds, self._on_message, on_open, self._on_close, MIRROR_PATIENCE_S)
+        return peers.Dialer(
+            *address, Holds | Load | Bulletin, self._on_message, on_open, self._on_close, MIRROR_PATIENCE_S
+        )
 
     def _dial_dispatcher(self, process: Process) -> peers.Dialer:
         def on_close(link: peers.Link) -> None:

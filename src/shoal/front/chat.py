@@ -227,6 +227,8 @@ class RemoteChat:
         engine = copies[0] if copies else choose(untried, wish) or untried[0]
         mirror = copies[1].name if len(copies) > 1 else mirror_of(engine, untried)
         start = replace(self._start, stream=engine.new_stream(), patience_s=self._patience_s)
+        if self.expected_wait_s is not None:
+            start.waited_s = time.monotonic() - self.heard_s
         if self._can_resume:
             start = replace(start, reply=self.tokens.copy(), digest=self._digest, mirror=mirror)
         else:

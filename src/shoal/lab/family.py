@@ -20,8 +20,11 @@ THINK_S = [2, 6]
 Table = dict[str, Any]
 
 
-def draw_scenario(seed: int, load: float) -> Table:
-    """The tables of its file. Its chats ask for about `load` times the fleet's bound."""
+def draw_scenario(seed: int, load: float, bursts: bool = False) -> Table:
+    """The tables of its file. Its chats ask for about `load` times the fleet's bound.
+
+    With `bursts`, the first 30 s are calm, the next bring long prompts, and the last a wave of new chats.
+    """
     rng = random.Random(seed)
     model = _draw_model(rng)
     devices = _draw_devices(rng, model)
@@ -33,7 +36,11 @@ def draw_scenario(seed: int, load: float) -> Table:
         {"do": "slow", "group": best.name, "share": 0.5, "factor": 8},
         {"do": "pause", "group": best.name, "share": 0.3},
     ]
-    event = rng.choice(events)
+    event = {"at_s": 35, "for_s": 20, **rng.choice(events)}
+    bound = bound_tokens_per_s(shape, groups)
+    chats = _draw_chats(rng, load * bound, gap_s)
+    if bursts:
+        chats += _draw_bursts(rng, bound, chats[0])
     return {
         "seed": seed,
         "coordinators": 1,
@@ -43,8 +50,8 @@ def draw_scenario(seed: int, load: float) -> Table:
         "download_speedup": 8,
         "model": model,
         "devices": devices,
-        "chats": _draw_chats(rng, load * bound_tokens_per_s(shape, groups), gap_s),
-        "events": [{"at_s": 35, "for_s": 20, **event}],
+        "chats": chats,
+        "events": [event | {"at_s": 62}] * (event["do"] == "outage") if bursts else [event],
     }
 
 
@@ -133,6 +140,18 @@ def _draw_chats(rng: random.Random, tokens_per_s: float, gap_s: float) -> list[T
         kind("chat", 1 - long_share, [20, 90], [40, 120], rng.choice([0, 100, 400])),
         kind("documents", long_share, [500, 1500], [30, 80], 0),
     ]
+
+
+def _draw_bursts(rng: random.Random, bound: float, usual: Table) -> list[Table]:
+    """Long prompts that would fill the fleet for 3 to 10 s, and then up to twice as many chats as usual."""
+    length = round(between(rng, 1500, 5000))
+    once = {"turns": [1, 1], "system_tokens": 0, "start_s": 32, "stop_s": 33}
+    documents = {
+        "sessions": math.ceil(between(rng, 3, 10) * bound / length),
+        "prompt_tokens": [length, length],
+    }
+    wave = {"sessions": math.ceil(between(rng, 0.5, 1) * usual["sessions"]), "start_s": 64, "stop_s": 75}
+    return [usual | {"name": "long-burst"} | once | documents, usual | {"name": "wave"} | wave]
 
 
 def between(rng: random.Random, low: float, high: float) -> float:

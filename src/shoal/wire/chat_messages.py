@@ -9,7 +9,9 @@ from shoal.wire.peers import Message
 
 
 class Watch(Message):
-    """Asks for a `Load` now, and a few times a second from then on."""
+    """Asks for a `Load` now, and a few times a second from then on. Engines ask each other too."""
+
+    bulletins: bool = True
 
 
 class Start(Message):
@@ -32,6 +34,7 @@ class Start(Message):
     mirror: str | None  # The engine that should hold a copy, to take over if this one dies.
     options: bytes = b""  # The sampler's other settings, which only it reads.
     patience_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
+    waited_s: float = 0.0  # In line at an engine that was lost.
 
 
 class Mirror(Message):
@@ -60,7 +63,9 @@ class Load(Message):
     work_tokens: int = 0  # Of prompts and replies, computed since the engine started.
     capacity_tokens_per_s: float = 0.0  # What the whole fleet can compute.
     layer_s: list[float] = msgspec.field(default_factory=list)  # A reply's row at each layer, lately.
-    busy: float = 0.0  # The share of its time that the engine computes.
+    busy: float = 0.0  # The share of its processors' time that the engine uses.
+    slowdown: float = 0.0  # What its replies, if any, take at a layer, over what they take without prompts.
+    is_holding: bool = False  # Prompts wait for its window.
 
 
 class Queued(Message):

@@ -17,12 +17,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.engine.chat import Chat
-from shoal.engine.rules import Rules
+from shoal.engine.rules import PAUSE_STRIDES, Rules
 
 MOST_SAMPLES = 1024
 LEAST_SAMPLES = 32
 REMEMBERED_STRIDES = 256
-PAUSE_STRIDES = 4  # A freeze holds up every chat at once, so no median hides it. It counts as only so many.
 RISE = 0.05  # Each review. The buffer hides short slow spells, so gaps follow only longer ones.
 
 
@@ -65,6 +64,8 @@ class Cadence:
         self._rules = rules
         self._bursts = 0
         self._long_stride_s = 0.0
+        self._stretch = 1.0  # More, while the buffer is too small for the checks.
+        self._gaps = self._late_gaps = 0
 
     def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> float:
         """Returns how long it counts as."""
@@ -77,6 +78,10 @@ class Cadence:
         self._bursts += 1
         self.mean_burst += max(weight / 8, 1 / self._bursts) * (burst - self.mean_burst)
         return stride_s
+
+    def add_gap(self, chat: Chat, was_held: bool, now: float) -> None:
+        self._gaps += 1
+        self._late_gaps += not was_held and now - chat.released_at > self._longest_gap_s(chat)
 
     def review(self, now: float) -> None:
         rules = self._rules
@@ -97,6 +102,10 @@ class Cadence:
         self.first_delay_s = min(quantile(lags_s, rules.first_checked_quantile), rules.longest_first_delay_s)
         long_s, last_s = float(strides_s.mean()) + rules.stretch_deviations * deviation_s, self._long_stride_s
         self._long_stride_s = last_s + RISE * (long_s - last_s) if 0 < last_s < long_s else long_s
+        # Where over 1% of gaps are late, a slower pace has the shorter p99. One stall moves it little.
+        excess = min((self._late_gaps - self._gaps / 100) / max(self._gaps, LEAST_SAMPLES), 0.1)
+        self._stretch = min(max(self._stretch * (1 + rules.stretch_gain * excess), 1.0), rules.most_stretch)
+        self._gaps = self._late_gaps = 0
 
     def release_at(self, chat: Chat, is_complete: bool) -> float:
         """When its next token should leave. `is_complete`: all of its tokens are checked."""
@@ -114,6 +123,9 @@ class Cadence:
             delay_s = self.first_delay_s + rules.first_burst_strides * burst_s
         else:
             delay_s = self.delay_s + rules.burst_strides * burst_s
-        longest_gap_s = self._long_stride_s * (1 + burstiness * rules.burst_stretch) / chat.mean_burst
         sampled_at = tape.sampled_at[tape.released - tape.prompt_tokens]
-        return max(soonest, min(sampled_at + delay_s, last_at + longest_gap_s))
+        return max(soonest, min(sampled_at + delay_s, last_at + self._longest_gap_s(chat)))
+
+    def _longest_gap_s(self, chat: Chat) -> float:
+        stretch = max(self._stretch, 1 + min(chat.mean_burst - 1, 1) * self._rules.burst_stretch)
+        return self._long_stride_s * stretch / chat.mean_burst

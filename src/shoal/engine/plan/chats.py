@@ -1,6 +1,6 @@
 """An engine's chats, from their start to their end: joining, resuming, refusing and stopping them."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Literal
 
 from shoal.engine.chat import Chat, Recipient
@@ -15,12 +15,13 @@ from shoal.engine.plan.drafting import Drafting
 from shoal.engine.plan.headroom import Strides
 from shoal.engine.plan.outlet import Outlet
 from shoal.engine.plan.scheduler import Scheduler
+from shoal.engine.plan.window import Replies
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
 from shoal.engine.version import Version
 from shoal.model.text.sampler import Pick
-from shoal.wire.chat_messages import Failed, Mirror, Queued, Start, Started, Stop
+from shoal.wire.chat_messages import Failed, Load, Mirror, Queued, Start, Started, Stop
 
 FULLNESS_STRIDES = 2  # A change of the bar shows in the fleet's load a stride later.
 
@@ -58,7 +59,7 @@ class Chats:
             return
         is_new = request.key not in self.pages.by_key
         chat = self._open(request, version, now)
-        if (retry_after_s := self.door.refusal_s(chat)) is not None:
+        if (retry_after_s := self.door.refusal_s(chat, now)) is not None:
             self._refusals += 1
             if is_new:
                 self.pages.forget(chat.sequence)
@@ -114,31 +115,37 @@ class Chats:
         self.door.retire(kept)
         self.pages.retire(kept)
 
-    def review(self, gauge: FleetUnits, busy: float, elapsed_s: float, now: float) -> None:
+    def review(
+        self, gauge: FleetUnits, busy: float, others: Collection[Load], elapsed_s: float, now: float
+    ) -> None:
         for chat in list(self.by_key.values()):
             if chat.unheard_since is not None and now - chat.unheard_since > self._rules.unheard_s:
                 self._end(chat, now)
         self.pages.expire(now - self._rules.idle_kept_s)
         self._cadence.review(now)
         stride_s = self._cadence.stride_s
-        fullness = 1.0 if self.door.is_holding else max(gauge.fullness, gauge.busy, busy)
+        fullness = 1.0 if self.door.window.is_holding else max(gauge.fullness, gauge.busy, busy)
         self._drafting.review(fullness, elapsed_s / (elapsed_s + FULLNESS_STRIDES * stride_s or 1))
         ready = self.scheduler.ready
         trunk_share = ready.trunk_share(gauge.row_s)
         self._drafting.review_splitting(self.door.running, trunk_share)
         ready.company.review(trunk_share, busy, self.door.running, stride_s)
-        quickest_s = self.scheduler.jobs.quickest_s
-        strides = Strides(stride_s, self._cadence.mean_burst, quickest_s, ready.costs[True].batch_s)
-        self.door.review(gauge, strides, elapsed_s, now)
+        door, jobs = self.door, self.scheduler.jobs
+        strides = Strides(stride_s, self._cadence.mean_burst, jobs.quickest_s, ready.costs[True].batch_s)
+        door.headroom.review(gauge, strides, door.running, door.starting, elapsed_s)
+        door.window.review(gauge, Replies(jobs.reply_jobs, jobs.away_s + jobs.inside_s), others, elapsed_s)
+        door.review(elapsed_s, now)
 
     def metrics(self) -> dict[str, float]:
         unpaced_gaps_s = self._cadence.unpaced_gaps.sorted()
         return {
             "chats": len(self.by_key),
-            "waiting_chats": self.door.waiting,
+            "waiting_chats": len(self.door.waiting),
             "refusals_total": self._refusals,
             "door_wait_seconds": self.door.longest_wait_s,
             "window_tokens": self.door.window.tokens,
+            "window_share": self.door.window.share,
+            "reply_slowdown": self.door.window.slowdown,
             "kv_bytes": self.pages.used_bytes,
             "kv_promised_bytes": self.pages.promised_bytes,
             "tokens_total": self.outlet.released_tokens,

@@ -4,18 +4,15 @@ Only a window of prompt tokens is in flight, so prompts finish in order, and not
 Short ones have their own lane, and leave long ones a share.
 """
 
-import itertools
 import math
-from collections import OrderedDict
 from typing import NamedTuple
 
-from shoal.engine.chat import Chat, PromptOrder
+from shoal.engine.chat import Chat, Turn
 from shoal.engine.kv.pages import Pages
-from shoal.engine.plan.headroom import Headroom, Strides
-from shoal.engine.plan.lane import Lane, Place
+from shoal.engine.plan.headroom import Headroom
+from shoal.engine.plan.lane import Lane
 from shoal.engine.plan.scheduler import Scheduler
 from shoal.engine.plan.window import PromptWindow
-from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Queued, Started
 
@@ -25,39 +22,30 @@ class Lanes(NamedTuple):
     long: Lane
 
 
-class KeptPlace(NamedTuple):
-    until: float
-    lane: Lane
-    due: float
-
-
 class Door:
     def __init__(self, rules: Rules, pages: Pages, scheduler: Scheduler) -> None:
         self.headroom = Headroom(rules)
         self.window = PromptWindow(rules)
         self.due_at = math.inf  # When `admit` may be able to do more.
         self.running = 0
+        self.waiting: dict[Chat, float] = {}  # With when each was last told.
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
         self._rules, self._pages, self._scheduler = rules, pages, scheduler
         self._lanes: dict[str, Lanes] = {}  # By version, so that one without holders holds up no other.
-        self._places: dict[Chat, Place] = {}
-        self._sharing: list[Place] = []  # They wait, outside their lanes, for a prefix that is being read.
-        self._kept: OrderedDict[bytes, KeptPlace] = OrderedDict()
-        self._serials = itertools.count(1)
+        self._sharing: list[Chat] = []  # They wait, outside their lanes, for a prefix that is being read.
+        self._kept: dict[bytes, tuple[float, Turn]] = {}  # For a retry, each with its expiry.
+        self._owed_tokens = 0.0  # To long prompts.
 
     @property
-    def waiting(self) -> int:
-        return len(self._places)
+    def starting(self) -> int:
+        """Those that wait for little but room."""
+        return sum(len(lanes.short.waiting) for lanes in self._lanes.values())
 
     @property
     def room(self) -> float:
         """How many more chats it would not refuse."""
         headroom = self.headroom
-        return headroom.most_chats - self.running - self._starting() if headroom.is_overloaded else math.inf
-
-    @property
-    def room_in_s(self) -> float:
-        return self.headroom.wait_s(self.room)
+        return headroom.most_chats - self.running - self.starting if headroom.is_overloaded else math.inf
 
     @property
     def backlog_tokens(self) -> int:
@@ -70,107 +58,114 @@ class Door:
             (self._time_s(lane, lane.tokens_ahead(math.inf)) for lane in self._every_lane()), default=0
         )
 
-    @property
-    def is_holding(self) -> bool:
-        """Whether prompts wait for the fleet."""
-        return any(lane.places and not lane.lacks_memory for lane in self._every_lane())
-
-    def refusal_s(self, chat: Chat) -> float | None:
+    def refusal_s(self, chat: Chat, now: float) -> float | None:
         """If the chat must be refused, when to try again."""
         patience_s = chat.request.patience_s
         if patience_s == math.inf or chat.tape.picks:
             return None
         if self.room < 1:
-            return self.room_in_s
-        lane = self._lane_of(chat)
-        wait_s = self._time_s(lane, lane.tokens_ahead(self._due(lane, chat)))
+            return self.headroom.wait_s(self.room)
+        chat.turn = self._turn(chat, now)
+        lane = self._lane(chat)
+        wait_s = self._time_s(lane, lane.tokens_ahead(chat.turn.due))
         excess_s = wait_s - max(min(patience_s, self._rules.longest_wait_s), 0)
         return excess_s if excess_s > 0 else None
 
     def enter(self, chat: Chat, now: float) -> None:
         """Lets it in, or gives it a place. Either way its listeners are told."""
-        lane = self._lane_of(chat)
+        chat.turn = self._turn(chat, now)
         is_moving = chat.tape.picks and chat.unread_tokens <= self._rules.pass_tokens
-        if is_moving and self._let_in(chat, lane, now):
+        if is_moving and self._let_in(chat, now):
             return
-        place = self._places[chat] = Place(chat, lane, self._due(lane, chat))
         self._kept.pop(chat.request.key, None)
-        self._join(place)
+        self.waiting[chat] = now
+        self._join(chat, now)
         self.admit(now)
         if not chat.sequence.running:
-            self._tell(place, self.wait_s(chat), now)
+            self._tell(chat, self.wait_s(chat), now)
 
     def leave(self, chat: Chat, now: float) -> None:
-        if place := self._places.pop(chat, None):
-            self._kept[chat.request.key] = KeptPlace(now + self._rules.place_kept_s, place.lane, place.due)
-            if place in self._sharing:
-                self._sharing.remove(place)
+        if self.waiting.pop(chat, None) is not None:
+            self._kept[chat.request.key] = now + self._rules.place_kept_s, chat.turn
+            if chat in self._sharing:
+                self._sharing.remove(chat)
             else:
-                place.lane.leave(place)
+                self._lane(chat).leave(chat)
         elif chat.sequence.running:
             self._scheduler.stop(chat)
             self._pages.rest(chat.sequence, now)
-            self._recount(chat)
+            self._lane(chat).recount(chat)
             self.running -= 1
             self.headroom.on_end()
         self._try_again()
 
     def wait_s(self, chat: Chat) -> float:
-        place = self._places[chat]
-        if place in self._sharing:
-            return self._time_s(place.lane, chat.unread_tokens)
-        return self._time_s(place.lane, place.lane.tokens_ahead(place.due) - place.tokens)
+        lane = self._lane(chat)
+        if chat in self._sharing:
+            return self._time_s(lane, chat.unread_tokens)
+        return self._time_s(lane, lane.tokens_ahead(chat.turn.due) - chat.new_tokens)
 
     def admit(self, now: float) -> None:
-        self.due_at = math.inf
-        moved = self._scheduler.moved
+        self.due_at, moved = math.inf, self._scheduler.moved
         while moved:
-            self._recount(moved.pop())
-        self._end_sharing(now)
-        for short, long in self._lanes.values():
-            self._fill(long, self.window.long_tokens(short.flying_tokens, self.headroom.window_share), now)
-            self._fill(short, self.window.tokens, now)
+            chat = moved.pop()
+            self._lane(chat).recount(chat)
+        sharing, self._sharing = self._sharing, []
+        for chat in sharing:
+            self._pages.reuse(chat.sequence, now)
+            self._join(chat, now)
+        if not sum(self._fill(lanes, now) for lanes in self._lanes.values()):
+            self.window.on_free()
 
-    def review(self, gauge: FleetUnits, strides: Strides, elapsed_s: float, now: float) -> None:
-        self.headroom.review(gauge, strides, self.running, self._starting(), elapsed_s)
-        self.window.review(gauge, any(lane.places or lane.unfed for lane in self._every_lane()), elapsed_s)
-        while self._kept and next(iter(self._kept.values())).until < now:
-            self._kept.popitem(last=False)
+    def review(self, elapsed_s: float, now: float) -> None:
+        self._kept = {key: kept for key, kept in self._kept.items() if kept[0] >= now}
         stale_at = now - self._rules.notice_period_s
         for lane in self._every_lane():
             lane.review(elapsed_s, self.window.tokens)
-            for place, ahead in lane.with_tokens_ahead():
-                if place.told_at <= stale_at:
-                    self._tell(place, self._time_s(lane, ahead), now)
-                    self._look_again(place, now)
-        for place in self._sharing:
-            if place.told_at <= stale_at:
-                self._tell(place, self._time_s(place.lane, place.chat.unread_tokens), now)
+            for chat, ahead in lane.with_tokens_ahead():
+                if self.waiting[chat] <= stale_at:
+                    self._tell(chat, self._time_s(lane, ahead), now)
+                    # This keeps its prefix from being let go. If more is known by now, it may be short.
+                    self._pages.reuse(chat.sequence, now)
+                    if chat.unread_tokens < chat.new_tokens:
+                        lane.leave(chat)
+                        self._join(chat, now)
+        for chat in self._sharing:
+            if self.waiting[chat] <= stale_at:
+                self._tell(chat, self.wait_s(chat), now)
         self._try_again()
 
     def retire(self, versions: set[str]) -> None:
         self._lanes = {version: lanes for version, lanes in self._lanes.items() if version in versions}
 
-    def _fill(self, lane: Lane, window: float, now: float) -> None:
-        """Feeds the prompts that are in, in order, and lets the next in when all are fed."""
-        waiting = 0  # Tokens of prompts that are in, but whose last passes still wait for the trunk.
-        chats = lane.unfed.copy()
-        while lane.flying_tokens + waiting < window:
-            chat = chats.pop(0) if chats else self._let_first_in(lane, now)
-            if chat is None:
-                return
-            while chat.fed < chat.read_until and lane.flying_tokens < window:
-                if not (fed := self._scheduler.read(chat)):
-                    break
-                lane.count_fed(fed)
-                lane.recount(chat)
-            waiting += max(chat.read_until - chat.fed, 0)
-            if waiting and lane.is_long:
-                return
+    def _fill(self, lanes: Lanes, now: float) -> bool:
+        """Starts passes while the window allows. Returns whether it holds any back."""
+        rules, is_held = self._rules, False
+        wanting = [lane for lane in lanes if lane.waiting or lane.unfed]
+        while wanting:
+            lane = wanting[-1 if self._owed_tokens > 0 else 0]
+            opens_at = self.window.opens_at(lanes.short.flying_tokens + lane.is_long * lane.flying_tokens)
+            least_tokens = rules.pass_tokens * (1 if lane.is_long else rules.least_short_passes)
+            if opens_at > now and lane.flying_tokens >= least_tokens:
+                self.due_at, is_held = min(self.due_at, opens_at), True
+            elif chat := self._next_to_read(lane, now):
+                fed = self._scheduler.read(chat)
+                lane.on_fed(chat, fed)
+                self.window.spend(fed, now)
+                if all(each.waiting or each.unfed for each in lanes):
+                    self._owed_tokens += fed * (rules.long_share - lane.is_long)
+                    self._owed_tokens = min(max(self._owed_tokens, -rules.pass_tokens), rules.pass_tokens)
+                if lane.waiting or lane.unfed:
+                    continue
+            wanting.remove(lane)
+        return is_held
 
-    def _let_first_in(self, lane: Lane, now: float) -> Chat | None:
-        while lane.places and not lane.lacks_memory:
-            place, chat = lane.places[0], lane.places[0].chat
+    def _next_to_read(self, lane: Lane, now: float) -> Chat | None:
+        """A long prompt that waits for the trunk is not passed, since that would not be any quicker."""
+        can_read = self._scheduler.can_read
+        first = next((chat for chat in lane.unfed if lane.is_long or can_read(chat)), None)
+        while lane.waiting and not lane.lacks_memory and not (first and first.turn <= lane.waiting[0].turn):
+            chat = lane.waiting[0]
             long = self._lanes[chat.version.id].long
             if self.running + 1 > self.headroom.most_chats and not chat.tape.picks:
                 break
@@ -178,86 +173,68 @@ class Door:
                 break
             self._pages.reuse(chat.sequence, now)
             if self._pages.prefixes.is_being_read(chat.sequence):
-                lane.leave(place)
-                self._sharing.append(place)
-            elif self._let_in(chat, lane, now):
-                lane.serve(self._places.pop(chat))
-                if long.lacks_memory:
-                    long.passed_tokens += self._tokens_to_promise(chat)
+                lane.leave(chat)
+                self._sharing.append(chat)
+            elif self._let_in(chat, now):
+                lane.leave(chat)
+                del self.waiting[chat]
+                lane.passed_tokens = 0
+                long.passed_tokens += long.lacks_memory * self._tokens_to_promise(chat)
                 return chat
             else:
                 lane.lacks_memory = True
-        return None
+        return first if first and can_read(first) else None
 
     def _is_starving(self, long: Lane) -> bool:
         """Whether short chats must stop taking the memory that the first long one waits for."""
-        if not (long.lacks_memory and long.places):
+        if not (long.lacks_memory and long.waiting):
             return False
-        return long.passed_tokens * self._rules.long_share > self._tokens_to_promise(long.places[0].chat)
+        return long.passed_tokens * self._rules.long_share > self._tokens_to_promise(long.waiting[0])
 
-    def _let_in(self, chat: Chat, lane: Lane, now: float) -> bool:
+    def _let_in(self, chat: Chat, now: float) -> bool:
         sequence, tape = chat.sequence, chat.tape
         if not self._pages.run(sequence, self._tokens_to_promise(chat)):
             return False
         self.running += 1
         chat.cached_tokens = min(sequence.settled, tape.prompt_tokens)
-        chat.turn = PromptOrder(lane.is_long, next(self._serials))
         if tape.picks:
             self.recomputed_tokens += chat.unread_tokens - 1
         chat.say(lambda stream: Started(stream, chat.cached_tokens))
         self._scheduler.begin(chat, now)
-        lane.recount(chat)
+        self._lane(chat).recount(chat)
         return True
 
-    def _join(self, place: Place) -> None:
+    def _join(self, chat: Chat, now: float) -> None:
         """The lane that suits what it still lacks, unless another chat is reading that."""
-        if self._pages.prefixes.is_being_read(place.chat.sequence):
-            self._sharing.append(place)
+        if self._pages.prefixes.is_being_read(chat.sequence):
+            self._sharing.append(chat)
             return
-        lane = self._lane_of(place.chat)
-        if lane is not place.lane:
-            place.lane, place.due = lane, self._due(lane, place.chat)
-        lane.join(place)
+        if chat.turn.is_long != (chat.unread_tokens > self._rules.short_prompt_tokens):
+            chat.turn = self._turn(chat, now)
+        self._lane(chat).join(chat)
 
-    def _end_sharing(self, now: float) -> None:
-        sharing, self._sharing = self._sharing, []
-        for place in sharing:
-            self._pages.reuse(place.chat.sequence, now)
-            self._join(place)
+    def _turn(self, chat: Chat, now: float) -> Turn:
+        is_long, request = chat.unread_tokens > self._rules.short_prompt_tokens, chat.request
+        if chat.version.id not in self._lanes:
+            self._lanes[chat.version.id] = Lanes(Lane(is_long=False), Lane(is_long=True))
+        if chat.tape.picks:
+            return Turn(is_long, 0.0, now)
+        if (kept := self._kept.get(request.key)) and kept[1].is_long == is_long:
+            return kept[1]
+        lane, since = self._lanes[chat.version.id][is_long], now - request.waited_s
+        due = lane.next_due(request.account, self._tokens_to_promise(chat) - chat.sequence.settled)
+        return Turn(is_long, min(due, lane.due_of_later(since)) if request.waited_s else due, since)
 
-    def _look_again(self, place: Place, now: float) -> None:
-        """Keeps its prefix from being let go. If more of that is known by now, it may have become short."""
-        self._pages.reuse(place.chat.sequence, now)
-        if place.chat.unread_tokens < place.tokens:
-            place.lane.leave(place)
-            self._join(place)
+    def _lane(self, chat: Chat) -> Lane:
+        return self._lanes[chat.version.id][chat.turn.is_long]
 
-    def _recount(self, chat: Chat) -> None:
-        self._lanes[chat.version.id][chat.turn.is_long].recount(chat)
+    def _every_lane(self) -> list[Lane]:
+        return [lane for lanes in self._lanes.values() for lane in lanes]
 
     def _try_again(self) -> None:
         self.due_at = -math.inf
         for lane in self._every_lane():
             lane.lacks_memory = False
-
-    def _starting(self) -> int:
-        return sum(len(lanes.short.places) for lanes in self._lanes.values())
-
-    def _every_lane(self) -> list[Lane]:
-        return [lane for lanes in self._lanes.values() for lane in lanes]
-
-    def _lane_of(self, chat: Chat) -> Lane:
-        if chat.version.id not in self._lanes:
-            self._lanes[chat.version.id] = Lanes(Lane(is_long=False), Lane(is_long=True))
-        return self._lanes[chat.version.id][chat.unread_tokens > self._rules.short_prompt_tokens]
-
-    def _due(self, lane: Lane, chat: Chat) -> float:
-        if chat.tape.picks:
-            return 0.0
-        kept = self._kept.get(chat.request.key)
-        if kept and kept.lane is lane:
-            return kept.due
-        return lane.next_due(chat.request.account, self._tokens_to_promise(chat) - chat.sequence.settled)
 
     def _tokens_to_promise(self, chat: Chat) -> int:
         return min(chat.most_tokens, chat.tape.checked + self._rules.promised_tokens)
@@ -266,6 +243,6 @@ class Door:
         tokens_per_s = self.window.gauge.tokens_per_s
         return tokens * max(lane.token_s, 1 / tokens_per_s if tokens_per_s else 0.0)
 
-    def _tell(self, place: Place, wait_s: float, now: float) -> None:
-        place.told_at = now
-        place.chat.say(lambda stream: Queued(stream, wait_s))
+    def _tell(self, chat: Chat, wait_s: float, now: float) -> None:
+        self.waiting[chat] = now
+        chat.say(lambda stream: Queued(stream, wait_s))

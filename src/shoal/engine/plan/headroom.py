@@ -1,16 +1,10 @@
-"""How many chats may run, and how much of prompts be in flight, before more would wreck the gap."""
+"""How many chats may run before more would wreck the gap."""
 
 import math
 from typing import NamedTuple
 
 from shoal.engine.remote.gauge import FleetUnits
-from shoal.engine.rules import Rules
-
-AVERAGED_STRIDES = 4
-GIVING_WAY_POWER = 4
-USUAL_OVER_LUCKY = 1.5
-REMEMBERED_S = 30.0
-LONGEST_RETRY_S = 60.0
+from shoal.engine.rules import REMEMBERED_S, USUAL_OVER_LUCKY, Rules
 
 
 class Strides(NamedTuple):
@@ -25,7 +19,6 @@ class Strides(NamedTuple):
 class Headroom:
     def __init__(self, rules: Rules) -> None:
         self.most_chats = math.inf
-        self.window_share = 1.0  # How much of their window long prompts may use.
         self.is_overloaded = False  # There has been no room for too long to call it a hiccup.
         self._rules = rules
         self._crowded_s = 0.0
@@ -45,7 +38,7 @@ class Headroom:
         if not stride_s:
             self._mean_chats = chats
             return
-        self._mean_chats += (chats - self._mean_chats) * min(elapsed_s / (AVERAGED_STRIDES * stride_s), 1)
+        self._mean_chats += (chats - self._mean_chats) * min(elapsed_s / (4 * stride_s), 1)
         # Dispatchers know nothing of the trunk's time, nor of the way to them.
         self._quickest_s = min(self._quickest_s, stride_s)
         if chats <= rules.always_room_for:
@@ -55,7 +48,6 @@ class Headroom:
         idle_gap_s = max(gauge.layers * gauge.row_s, min(self._quickest_s, lucky_s))
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
         gap_s = stride_s / strides.burst
-        self.window_share = min(rules.giving_way_at * wrecked_s / gap_s, 1.0) ** GIVING_WAY_POWER
         if gap_s < wrecked_s / 2:
             self.most_chats = math.inf
         else:
@@ -73,4 +65,4 @@ class Headroom:
         excess = 1 - room
         if excess <= 0:
             return 0.0
-        return min(excess * REMEMBERED_S / (self._ends + 1), LONGEST_RETRY_S)
+        return min(excess * REMEMBERED_S / (self._ends + 1), 2 * REMEMBERED_S)

@@ -1,41 +1,31 @@
 """One queue at the door, and the prompts that it has let in.
 
-Accounts share it by tokens, and each account's chats keep their order.
+Accounts share it by tokens, and each account's chats keep their order. A prompt is due when its account would
+have been served that much, were all served side by side. The first to be due is read, even if one that is
+due later has begun.
 """
 
 import math
-from bisect import bisect_left, bisect_right, insort
+from bisect import bisect_left, insort
 from collections.abc import Iterator
-from dataclasses import dataclass
 from operator import attrgetter
 
 from shoal.engine.chat import Chat
+from shoal.engine.rules import REMEMBERED_S
 
-PACE_REMEMBERED_S = 60.0
-
-_due_of = attrgetter("due")
-
-
-@dataclass(slots=True, eq=False)
-class Place:
-    chat: Chat
-    lane: "Lane"
-    due: float  # On the lane's clock, which counts tokens.
-    tokens: int = 0  # Those that were unread when it joined.
-    told_at: float = -math.inf
+_turn_of = attrgetter("turn")
 
 
 class Lane:
     def __init__(self, is_long: bool) -> None:
         self.is_long = is_long
-        self.places: list[Place] = []  # By `due`.
-        self.unfed: list[Chat] = []  # Those that were let in, until their last pass has started.
+        self.waiting: list[Chat] = []  # By their turns.
+        self.unfed: list[Chat] = []  # The same for those that were let in, until their last pass has started.
         self.flying_tokens = 0  # Fed, and not yet settled.
         self.passed_tokens = 0  # Of the other lane, let in while its first has lacked memory.
         self.lacks_memory = False
-        self._waiting_tokens = 0
         self._flying: dict[Chat, int] = {}
-        self._clock = 0.0
+        self._clock = 0.0  # It counts tokens.
         self._last_dues: dict[str, float] = {}  # By account.
         self._fed_tokens = 0.0
         self._busy_s = 0.0
@@ -46,39 +36,31 @@ class Lane:
         return self._busy_s / (self._fed_tokens + 1)
 
     def next_due(self, account: str, tokens: int) -> float:
-        """Self-clocked fair queueing: a chat is due when its account would have been served that much."""
         return max(self._clock, self._last_dues.get(account, 0.0)) + tokens
 
-    def join(self, place: Place) -> None:
-        account = place.chat.request.account
-        self._last_dues[account] = max(place.due, self._last_dues.get(account, 0.0))
-        place.tokens = place.chat.unread_tokens
-        self._waiting_tokens += place.tokens
-        insort(self.places, place, key=_due_of)
+    def due_of_later(self, since: float) -> float:
+        """That of the first chat in line that came after this time."""
+        return next((chat.turn.due for chat in self.waiting if chat.turn.since > since), math.inf)
 
-    def leave(self, place: Place) -> None:
-        del self.places[self.places.index(place, bisect_left(self.places, place.due, key=_due_of))]
-        self._waiting_tokens -= place.tokens
+    def join(self, chat: Chat) -> None:
+        account = chat.request.account
+        self._last_dues[account] = max(chat.turn.due, self._last_dues.get(account, 0.0))
+        chat.new_tokens = chat.unread_tokens
+        insort(self.waiting, chat, key=_turn_of)
 
-    def serve(self, place: Place) -> None:
-        self.leave(place)
-        self._clock = max(self._clock, place.due)
-        self.passed_tokens = 0
+    def leave(self, chat: Chat) -> None:
+        del self.waiting[self.waiting.index(chat, bisect_left(self.waiting, chat.turn, key=_turn_of))]
 
     def tokens_ahead(self, due: float) -> int:
         """Those that would be fed before a chat that joined with this."""
-        count = bisect_right(self.places, due, key=_due_of)
-        if count < len(self.places) / 2:
-            return self._unfed_tokens() + sum(place.tokens for place in self.places[:count])
-        return (
-            self._unfed_tokens() + self._waiting_tokens - sum(place.tokens for place in self.places[count:])
-        )
+        ahead = sum(chat.read_until - chat.fed for chat in self.unfed if chat.turn.due <= due)
+        return ahead + sum(chat.new_tokens for chat in self.waiting if chat.turn.due <= due)
 
-    def with_tokens_ahead(self) -> Iterator[tuple[Place, int]]:
-        ahead = self._unfed_tokens()
-        for place in self.places.copy():
-            yield place, ahead
-            ahead += place.tokens
+    def with_tokens_ahead(self) -> Iterator[tuple[Chat, int]]:
+        ahead = sum(chat.read_until - chat.fed for chat in self.unfed)
+        for chat in self.waiting.copy():
+            yield chat, ahead
+            ahead += chat.new_tokens
 
     def recount(self, chat: Chat) -> None:
         """A chat that it has let in has been fed, has settled, has been cut back, or has stopped."""
@@ -89,21 +71,20 @@ class Lane:
             self._flying[chat] = flying
         is_unfed = is_reading and chat.fed < chat.read_until
         if is_unfed and chat not in self.unfed:
-            insort(self.unfed, chat, key=attrgetter("turn"))
+            insort(self.unfed, chat, key=_turn_of)
         elif not is_unfed and chat in self.unfed:
             self.unfed.remove(chat)
 
-    def count_fed(self, tokens: int) -> None:
+    def on_fed(self, chat: Chat, tokens: int) -> None:
         self._fed_tokens += tokens
+        self._clock = max(self._clock, chat.turn.due - max(chat.read_until - chat.fed, 0))
+        self.recount(chat)
 
     def review(self, elapsed_s: float, window_tokens: float) -> None:
         """A lane that uses half of its window could read twice as fast, so it counts as half busy."""
-        left = math.exp(-elapsed_s / PACE_REMEMBERED_S)
-        busy = 1.0 if self.places or self.unfed else min(self.flying_tokens / window_tokens, 1.0)
+        left = math.exp(-elapsed_s / REMEMBERED_S)
+        busy = 1.0 if self.waiting or self.unfed else min(self.flying_tokens / (window_tokens + 1), 1.0)
         self._fed_tokens *= left
         self._busy_s = left * self._busy_s + busy * elapsed_s
         # No account is charged for chats that have left.
-        self._last_dues = {place.chat.request.account: place.due for place in self.places}
-
-    def _unfed_tokens(self) -> int:
-        return sum(max(chat.read_until - chat.fed, 0) for chat in self.unfed)
+        self._last_dues = {chat.request.account: chat.turn.due for chat in self.unfed + self.waiting}

@@ -21,7 +21,7 @@ class Outlet:
         while self._alarms and self._alarms[0][0] <= now:
             due_at, _, chat = heapq.heappop(self._alarms)
             if chat.release_at == due_at:
-                self._release_one(chat, now)
+                self._release_one(chat, True, now)
                 self.release(chat, now)
         self.due_at = self._alarms[0][0] if self._alarms else math.inf
 
@@ -37,14 +37,15 @@ class Outlet:
                     heapq.heappush(self._alarms, (due_at, next(self._serial), chat))
                     self.due_at = self._alarms[0][0]
                 return
-            self._release_one(chat, now)
+            self._release_one(chat, False, now)
         if is_complete:
             self._on_end(chat, now)
 
     def stop(self, chat: Chat) -> None:
         chat.release_at = math.inf
 
-    def _release_one(self, chat: Chat, now: float) -> None:
+    def _release_one(self, chat: Chat, was_held: bool, now: float) -> None:
+        self._cadence.add_gap(chat, was_held, now)
         chat.tape.released += 1
         chat.released_at, chat.release_at = now, math.inf
         self.released_tokens += 1

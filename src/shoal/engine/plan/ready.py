@@ -4,7 +4,7 @@ import heapq
 import itertools
 import math
 
-from shoal.engine.chat import Pass, PromptOrder
+from shoal.engine.chat import Pass, Turn
 from shoal.engine.plan.company import Company
 from shoal.engine.rules import COST_MEMORY, Rules
 from shoal.engine.run.batch import Batch, Sampling
@@ -37,7 +37,7 @@ class Ready:
     def __init__(self, rules: Rules) -> None:
         self.company = Company(rules)
         self.replies: list[Pass] = []
-        self.prompts: list[tuple[PromptOrder, int, int, Pass]] = []  # A heap.
+        self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
         self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
         self._serial = itertools.count()
         self.costs = {True: Cost(), False: Cost()}  # By urgency.
@@ -51,7 +51,7 @@ class Ready:
         if not pass_.is_reply:
             heapq.heappush(self.prompts, (pass_.chat.turn, pass_.start, next(self._serial), pass_))
         elif pass_.layer == pass_.version.layers and pass_.chat.samples_slowly:
-            heapq.heappush(self.prompts, (PromptOrder(), 0, next(self._serial), pass_))
+            heapq.heappush(self.prompts, (Turn(), 0, next(self._serial), pass_))
         else:
             self.replies.append(pass_)
 

@@ -57,9 +57,13 @@ class Scheduler:
         self._drafting.open(chat)
         self._reply(chat, now)
 
+    def can_read(self, chat: Chat) -> bool:
+        """Not while two of its passes still wait for the trunk."""
+        return len(chat.passes) < 2 or chat.passes[-2].layer > 0
+
     def read(self, chat: Chat) -> int:
-        """Starts the prompt's next pass, unless two still wait for the trunk. Returns its tokens."""
-        if len(chat.passes) > 1 and chat.passes[-2].layer == 0:
+        """Starts the prompt's next pass, if it has one. Returns its tokens."""
+        if chat.fed >= chat.read_until:
             return 0
         pass_ = self._start_pass(chat, min(chat.fed + self._rules.pass_tokens, chat.read_until))
         return pass_.end - pass_.start

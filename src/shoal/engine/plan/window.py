@@ -1,39 +1,117 @@
-"""How many tokens of prompts an engine keeps in flight: enough to keep the fleet busy, in its own units."""
+"""The one throttle on prompts: a share of the fleet, which shrinks when replies are measured to slow down.
+
+The share sets a pace, so that a long prompt reaches each layer evenly and not as one lump, and it sets how
+much may be in flight. Engines hear each other's loads, since one's prompts slow another's replies.
+"""
+
+import math
+from collections.abc import Collection
+from typing import NamedTuple
 
 from shoal.engine.remote.gauge import FleetUnits
-from shoal.engine.rules import Rules
+from shoal.engine.rules import PAUSE_STRIDES, Rules
+from shoal.wire.chat_messages import Load
 
-LEAST_PASSES = 8
-SPARE_UNITS = 2.0  # With less than this waiting at any layer, the fleet has time to spare.
+
+class Replies(NamedTuple):
+    """An engine's totals so far."""
+
+    jobs: int = 0
+    layers_s: float = 0.0  # What those took, away and inside.
 
 
 class PromptWindow:
     def __init__(self, rules: Rules) -> None:
         self.engines = 1  # Those that share the fleet.
         self.gauge = FleetUnits()
+        self.share = rules.usual_share  # Of the fleet's capacity, for all engines' prompts.
+        self.tokens = 0.0  # That this engine may have in flight.
+        self.slowdown = (
+            0.0  # What its replies take at a layer, over what they take without prompts. 0 without any.
+        )
+        self.is_holding = False  # Prompts waited for it from one review to the next.
         self._rules = rules
-        self._shares = 1.0  # How many engines' shares this one uses.
+        self._tokens_per_s = 0.0
+        self._opens_at = -math.inf
+        self._was_free = True
+        self._replies = Replies()
+        self._calm_s = 0.0
+        self._most_slowdown = rules.most_slowdown
+        self._borne_share = rules.first_share  # The last that prompts had beside replies.
+        self._is_starting = True  # The share doubles with each review, until replies feel it.
+        self._is_probing = False  # The share stays at its least, until what is left counts as calm.
 
-    @property
-    def tokens(self) -> float:
-        gauge, rules = self.gauge, self._rules
+    def opens_at(self, flying_tokens: int) -> float:
+        """When the next pass may start, if nothing settles before."""
+        return self._opens_at if flying_tokens < self.tokens else math.inf
+
+    def spend(self, tokens: int, now: float) -> None:
+        if self._tokens_per_s:
+            # It may save up for two passes, or for the time that a timer may be late.
+            saved_s = max(2 * self._rules.pass_tokens / self._tokens_per_s, self._rules.prompt_budget_s)
+            self._opens_at = min(max(self._opens_at, now - saved_s), now) + tokens / self._tokens_per_s
+
+    def on_free(self) -> None:
+        """No prompt waits for it."""
+        self._was_free = True
+
+    def review(self, gauge: FleetUnits, replies: Replies, others: Collection[Load], elapsed_s: float) -> None:
+        rules, self.gauge = self._rules, gauge
+        jobs, layers_s = replies.jobs - self._replies.jobs, replies.layers_s - self._replies.layers_s
+        self._replies, self.is_holding, self._was_free = replies, not self._was_free, False
+        if not (gauge.unit_s and gauge.tokens_per_s):
+            self._tokens_per_s = self.tokens = 0.0
+            return
+        holding = sum(load.is_holding for load in others)
+        whole_tokens_per_s = gauge.tokens_per_s / (1 + holding if self.is_holding else self.engines)
         flight_s = (gauge.layers * rules.window_units + rules.check_units) * gauge.unit_s
-        fleets = max(gauge.tokens_per_s * flight_s, gauge.layers * rules.pass_tokens)
-        return max(fleets * self._shares / self.engines, LEAST_PASSES * rules.pass_tokens)
+        replies_per_s = jobs / gauge.layers / elapsed_s if elapsed_s else 0.0
+        least_tokens_per_s = max(rules.least_of_replies * replies_per_s, rules.pass_tokens / flight_s)
+        least_share = min(least_tokens_per_s / whole_tokens_per_s, rules.usual_share / 2)
+        is_quiet = not (holding or self.is_holding)
+        # What replies take while prompts have next to nothing is not the prompts' doing.
+        self._measure(jobs, layers_s, is_quiet or self._is_probing, elapsed_s)
+        slowdown = max([self.slowdown, *(load.slowdown for load in others)])
+        # A queue that stays is no burst, and is worth a little more of the replies' pace.
+        aim = rules.most_slowdown if is_quiet else rules.lasting_slowdown
+        self._most_slowdown += (aim - self._most_slowdown) * min(elapsed_s / rules.lasting_s, 1)
+        if is_quiet:
+            # A burst starts from what the fleet is seen to carry, since it may report far more.
+            seen_share = max(2 * replies_per_s / whole_tokens_per_s, self._borne_share)
+            self.share = min(seen_share, rules.usual_share) if slowdown else rules.usual_share
+            self._is_starting = True
+        else:
+            self._borne_share = self.share if slowdown else self._borne_share
+            self._steer(slowdown, elapsed_s)
+        self._is_probing = (self._is_probing or self.share < least_share) and slowdown > rules.calm_slowdown
+        self.share = least_share if self._is_probing else max(self.share, least_share)
+        self._tokens_per_s = max(self.share * whole_tokens_per_s, least_tokens_per_s)
+        self.tokens = self._tokens_per_s * flight_s
 
-    def long_tokens(self, short_tokens: int, share: float) -> float:
-        """What is left for long prompts beside so many of short ones, if they may use this share of it."""
-        gauge, rules = self.gauge, self._rules
-        if gauge.backlog_s > rules.most_backlog_units * gauge.unit_s:
-            return rules.pass_tokens
-        left = max(self.tokens - short_tokens, self.tokens * rules.long_share)
-        return max(left * share, rules.pass_tokens)
+    def _measure(self, jobs: int, layers_s: float, is_calm: bool, elapsed_s: float) -> None:
+        if not jobs:
+            self.slowdown *= 0.5 * (self.slowdown > 0.2)
+            return
+        self._calm_s = self._calm_s or layers_s / jobs or math.ulp(1)
+        slowdown = min(layers_s / jobs / self._calm_s, PAUSE_STRIDES)
+        self.slowdown = max(self.slowdown, 1.0)
+        self.slowdown += (
+            (slowdown - self.slowdown) * jobs / (jobs + self.gauge.layers) / (1 if self._is_starting else 3)
+        )
+        if is_calm or slowdown < 1:
+            self._calm_s *= 1 + (slowdown - 1) * min(elapsed_s / self._rules.calm_memory_s, 1)
 
-    def review(self, gauge: FleetUnits, is_binding: bool, elapsed_s: float) -> None:
-        """An engine takes more than its share while its prompts wait and the fleet has time to spare."""
-        self.gauge = gauge
-        if gauge.unit_s:
-            is_spare = gauge.backlog_s < SPARE_UNITS * gauge.unit_s
-            step = min(elapsed_s / (gauge.layers * gauge.unit_s), 1)
-            self._shares += step if is_binding and is_spare else -step
-            self._shares = min(max(self._shares, 1), self.engines)
+    def _steer(self, slowdown: float, elapsed_s: float) -> None:
+        """It halves within a stride. Beside replies it takes four to double, as its effect is late."""
+        rules, gauge = self._rules, self.gauge
+        spare = min(
+            (self._most_slowdown - slowdown) / (self._most_slowdown - 1),
+            4 * (1 - gauge.backlog_s / (rules.most_backlog_units * gauge.unit_s)),
+        )
+        strides = min(elapsed_s / (gauge.layers * gauge.unit_s), 1.0)
+        self._is_starting &= spare > 0 and self.share < rules.usual_share
+        if self._is_starting:
+            self.share = min(2 * self.share, rules.usual_share)
+        else:
+            growth = spare / 4 if spare > 0 else max(spare / 2, -1)
+            self.share = min(self.share * 2 ** (growth * strides), rules.most_share)

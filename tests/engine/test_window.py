@@ -1,0 +1,96 @@
+"""How much of the fleet prompts get, by what replies lose to them."""
+
+import pytest
+
+from shoal.engine.plan.window import PromptWindow, Replies
+from shoal.engine.remote.gauge import FleetUnits
+from shoal.engine.rules import Rules
+from shoal.wire.chat_messages import Load
+from tests.engine.fleet import Fleet, Pair
+from tests.engine.test_door import ask
+
+LAYERS, CALM_S, REVIEW_S, CAPACITY = 10, 0.01, 0.2, 10_000
+
+
+class Crowd:
+    """Replies whose time at a layer is `slowdown` of the prompts' share, times the calm one."""
+
+    def __init__(self):
+        self.window, self._totals = PromptWindow(Rules()), Replies()
+        self.run(5, lambda share: 1, has_prompts=False)
+
+    def run(self, seconds, slowdown, has_prompts=True, backlog_s=0.0, others=()):
+        gauge, slowdowns = FleetUnits(LAYERS, 2 * CALM_S, CALM_S, CAPACITY, backlog_s), []
+        for _ in range(round(seconds / REVIEW_S)):
+            slowdowns.append(slowdown(self.window.share))
+            self._totals = Replies(
+                self._totals.jobs + 200, self._totals.layers_s + 200 * CALM_S * slowdowns[-1]
+            )
+            if not has_prompts:
+                self.window.on_free()
+            self.window.review(gauge, self._totals, others, REVIEW_S)
+        return slowdowns
+
+
+@pytest.mark.parametrize("true_share", [0.2, 0.7, 1.5])
+def test_prompts_get_what_slows_replies_by_a_quarter_whatever_capacity_is_reported(true_share):
+    slowdowns = Crowd().run(20, lambda share: 1 + (share / true_share) ** 2)
+    assert min(slowdowns[50:]) > 1.15 and max(slowdowns[50:]) < 1.45
+
+
+def test_a_burst_starts_gently_though_the_fleet_reports_twenty_times_its_capacity():
+    assert max(Crowd().run(10, lambda share: 1 + 20 * share)) < 3
+
+
+def test_prompts_are_not_blamed_for_a_fleet_that_has_become_slower():
+    crowd = Crowd()
+    crowd.run(3, lambda share: 2)
+    assert crowd.window.share < 0.1
+    crowd.run(30, lambda share: 2)
+    assert crowd.window.share > 1
+
+
+@pytest.mark.parametrize("trouble", [{"backlog_s": 1.0}, {"others": [Load(1, 1, [], slowdown=2.0)]}])
+def test_a_backlog_or_another_engines_slow_replies_shrink_the_window(trouble):
+    crowd = Crowd()
+    crowd.run(2, lambda share: 1)
+    calm_tokens = crowd.window.tokens
+    crowd.run(1, lambda share: 1, **trouble)
+    assert crowd.window.tokens < calm_tokens / 10
+
+
+def test_an_engine_takes_the_shares_of_those_whose_prompts_do_not_wait():
+    def tokens(is_holding):
+        crowd = Crowd()
+        crowd.window.engines = 4
+        crowd.run(1, lambda share: 1, others=[Load(1, 1, [], is_holding=is_holding)] * 3)
+        return crowd.window.tokens
+
+    assert tokens(False) == pytest.approx(4 * tokens(True))
+
+
+def test_engines_hear_each_others_loads():
+    pair = Pair()
+    pair.deliver()
+    pair.heir.finish(ask(pair.heir, 1, max_tokens=20))
+    pair.heir.pass_time(0.1)
+    pair.deliver()
+    assert [load.slowdown for load in pair.fleet.engine._others.values()] == [
+        pair.heir.metric("reply_slowdown")
+    ]
+
+
+def test_a_long_prompt_reaches_the_first_layer_at_an_even_pace():
+    fleet = Fleet()
+    fleet.rows_a_turn = 0
+    ask(fleet, 1000)
+    fleet.run(0.1)
+    assert 0 < len(fleet.asked) * Rules().pass_tokens <= 0.1 * Rules().usual_share * CAPACITY + 100
+
+
+def test_a_short_prompt_starts_though_a_long_one_fills_the_window():
+    fleet = Fleet()
+    fleet.rows_a_turn, fleet.health["backlog_s"] = 0, 5.0
+    ask(fleet, 1000)
+    fleet.run(2)
+    assert ask(fleet, 20).cached_tokens == 0
