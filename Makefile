@@ -7,7 +7,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH):$(CURDIR)/.tools/mongo/bin
 UV := .venv/bin/uv
 INSTALL := $(UV) pip install --quiet --python .venv/bin/python
 COMPILE := $(UV) pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate pyproject.toml
-KERNELS := $(wildcard src/shoal/model/native/*.[ch])
+KERNELS := $(wildcard src/shoal/*/native/*.[ch])
 
 .PHONY: run test lint tools lock wasm
 

@@ -1,11 +1,11 @@
-"""Builds the C kernels. They are optional: without a compiler, NumPy gives the same bits more slowly."""
+"""Builds the C kernels. A worker can do without them, as NumPy gives the same bits. A coordinator cannot."""
 
 from pathlib import Path
 
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
-NATIVE = Path("src/shoal/model/native")
+NATIVE, DISPATCH = Path("src/shoal/model/native"), Path("src/shoal/dispatch/native")
 # Contraction into fused multiply-adds would change the bits. The kernels pick their instructions at run
 # time, so there is no -march.
 GNU_FLAGS = ["-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math", "-fvisibility=hidden"]
@@ -22,8 +22,8 @@ class BuildKernels(build_ext):
         super().build_extensions()
 
 
-def files(pattern: str) -> list[str]:
-    return sorted(path.as_posix() for path in NATIVE.glob(pattern))
+def files(pattern: str, folder: Path = NATIVE) -> list[str]:
+    return sorted(path.as_posix() for path in folder.glob(pattern))
 
 
 setup(
@@ -38,5 +38,9 @@ setup(
         for part in ("expert", "trunk")
         if files(f"{part}_*.c")
     ]
-    + [Extension("shoal.dispatch._plan_kernels", ["src/shoal/dispatch/native/plan.c"], optional=True)],
+    + [
+        Extension(
+            "shoal.dispatch._kernels", files("*.c", DISPATCH), depends=files("*.h", DISPATCH), optional=True
+        )
+    ],
 )

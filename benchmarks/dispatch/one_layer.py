@@ -174,6 +174,7 @@ def main():
     )
     parser.add_argument("scenario", help="a file, or a seed of the family")
     parser.add_argument("--load", type=float, default=0.5, help="for a seed: demand, as a share of the bound")
+    parser.add_argument("--seed", type=int, help="for a file: in place of its own")
     parser.add_argument("--seconds", type=float, default=24)
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=NUMBER")
     parser.add_argument("--even", action="store_true", help="place slices as if nothing were known of demand")
@@ -183,6 +184,7 @@ def main():
         scenario = msgspec.convert(draw_scenario(int(options.scenario), options.load), Scenario)
     else:
         scenario = load_scenario(Path(options.scenario))
+        scenario = msgspec.structs.replace(scenario, seed=options.seed or scenario.seed)
     rules = Rules(**{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)})
     print(
         json.dumps(run(scenario, rules, pkgutil.resolve_name(options.policy), options.seconds, options.even))

@@ -3,12 +3,11 @@
 import pytest
 
 from shoal.lab.baselines.random_dispatch import RandomPolicy
-from shoal.lab.baselines.whole_layer_dispatch import WholeLayerPolicy
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from tests.promises.rig import Rig
 
 
-@pytest.mark.parametrize("policy", [RandomPolicy, WholeLayerPolicy, WholeProofPolicy])
+@pytest.mark.parametrize("policy", [RandomPolicy, WholeProofPolicy])
 def test_a_baseline_serves_with_and_without_a_holder_of_the_whole_layer(policy):
     rig = Rig(policy=policy)
     whole, _ = rig.device(), rig.phones(copies=2)

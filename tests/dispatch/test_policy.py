@@ -1,10 +1,8 @@
 """Who gets which work, in what order; and that no jam outlasts its cause."""
 
-import gc
-
 import pytest
 
-from shoal.dispatch.engines.jobs import JobRow
+from shoal.dispatch.tables import LEAST_SLOTS
 from shoal.model.experts.work import BOTH, HEADER, PROOFS, SUMS
 from shoal.wire.row_messages import Drop, Keep
 from tests.dispatch.asking import Asker
@@ -32,16 +30,19 @@ def throttle(device, piece_s):
     return device
 
 
-def test_small_devices_prove_and_large_ones_sum_though_none_holds_the_layer():
+def test_large_devices_sum_though_none_holds_the_layer_and_the_quickest_others_prove():
     rig = Rig()
-    large, phones = [rig.device([0, 1, 2]), rig.device([1, 2, 3])], rig.phones(copies=2)
+    large = [throttle(rig.device(slices), 0.0005) for slices in ([0, 1, 2], [1, 2, 3])]
+    laptops = [throttle(rig.device(slices, 0.008), 0.0005) for slices in ([0, 1], [2, 3]) * 3]
+    phones = [throttle(phone, 0.002) for phone in rig.phones(copies=2)]
     rig.warm_up()
+    Asker(rig).chat(10)
+    rig.run(1)
     for device in rig.devices:
         device.works.clear()
-    Asker(rig).chat(10)
     rig.run(5)
-    assert pieces(large, SUMS) > 20 * pieces(phones, SUMS)
-    assert pieces(phones, PROOFS) > 20 * pieces(large, PROOFS)
+    assert pieces(large, SUMS) > 20 * pieces(laptops + phones, SUMS)
+    assert pieces(laptops, PROOFS) > 20 * pieces(large + phones, PROOFS)
 
 
 def test_large_devices_prove_what_the_small_cannot_keep_up_with():
@@ -133,7 +134,7 @@ def test_a_star_is_not_flooded_and_is_back_soon_after_its_fault(fault):
         device.pause()
     for _ in range(40):
         rig.run(0.1)
-        most_owed = max(most_owed, len(star.wire.session.device.pace._bookings))
+        most_owed = max(most_owed, len(star.wire.session.device.owed))
     star.piece_s = 0.00005
     for device in rig.devices:
         device.wake()
@@ -168,75 +169,32 @@ def test_holders_next_door_get_rows_together_and_bring_their_proofs():
     asker = Asker(rig)
     jobs = [asker.ask(asker.row()) for _ in range(20)]
     rig.run(0.001)
-    assert list(asker.checked_at) == jobs
+    assert list(asker.answered_at) == jobs
+    rig.run(0.015)
+    assert sorted(asker.checked_at) == jobs
     (work,) = (work for worker in workers for work in worker.works)
     assert HEADER.unpack_from(work)[::3] == (20, BOTH)
 
 
-def test_a_strained_dispatcher_makes_fewer_calls_for_the_same_rows():
-    calls = []
-    for cpu_share in 0.2, 0.9:
-        rig = Rig()
-        rig.station.cpu_share = cpu_share
-        for _ in range(6):
-            throttle(rig.device(delay_s=0.01), 0.0002)
-        rig.warm_up()
-        asker = Asker(rig)
-        asker.chat(40)
-        rows = 3 * asker.rate(3)
-        calls.append(sum(len(device.works) for device in rig.devices) / rows)
-        assert asker.health.fullness > 0.95 * cpu_share
-    assert calls[1] < 0.7 * calls[0]
-
-
-def jobs_done_while_lagging(prompt_tokens):
-    rig = Rig()
-    for delay_s in [0.001] + [0.1] * 30:
-        rig.device(delay_s=delay_s)
-    rig.warm_up()
-    asker = Asker(rig)
-    for _ in range(700):
-        asker.ask(*(asker.row() for _ in range(32)), prompt_tokens=prompt_tokens, is_reply=False)
-    for turn in range(150):
-        if turn == 100:
-            asker.answered_at.clear()
-        rig.station.pause()
-        rig.run(0.03)
-        rig.station.wake()
-    return len(asker.answered_at)
-
-
-def test_prompts_give_way_while_the_dispatcher_lags_and_rows_of_a_failover_do_not():
-    assert 0 < jobs_done_while_lagging(1000) < jobs_done_while_lagging(0) / 2
-
-
-def test_rows_are_freed_without_the_garbage_collector():
-    """It seldom runs in a dispatcher, since it would walk every row in flight."""
-
-    def alive():
-        return sum(isinstance(each, JobRow) for each in gc.get_objects())
-
+def test_the_tables_empty_and_shrink_once_the_work_is_over():
     rig = Rig()
     devices = [rig.device(), *rig.phones(copies=2)]
     rig.warm_up()
-    asker = Asker(rig)
-    gc.collect()
-    gc.disable()
-    try:
-        before = alive()
-        for turn in range(200):
-            job = asker.ask(asker.row(), asker.row(), prompt_tokens=turn % 2)
-            devices[turn % len(devices)].pause()
-            rig.run(0.02)
-            devices[(turn - 3) % len(devices)].wake()
-            asker.tell([Keep(job, 1), Drop(job), Keep(job, 2)][turn % 3])
-        rig.run(0.1)
-        for device in devices:
-            device.wake()
-        rig.run(3)
-        assert alive() == before
-    finally:
-        gc.enable()
+    asker, tables = Asker(rig), rig.station.dispatcher._tables
+    asker.ask(*(asker.row() for _ in range(3000)), prompt_tokens=3000)
+    for turn in range(200):
+        job = asker.ask(asker.row(), asker.row(), prompt_tokens=turn % 2)
+        devices[turn % len(devices)].pause()
+        rig.run(0.02)
+        devices[(turn - 3) % len(devices)].wake()
+        asker.tell([Keep(job, 1), Drop(job), Keep(job, 2)][turn % 3])
+    rig.run(0.1)
+    for device in devices:
+        device.wake()
+    rig.run(3)
+    for table in tables.rows, tables.calls, tables.sums:
+        assert (table.size, table.taken.any()) == (LEAST_SLOTS, False)
+    assert not any(tables.rows.data) and not tables.rows.parts.any()
 
 
 def test_a_long_prompts_proofs_do_not_stay_behind_replies_while_a_large_device_idles():

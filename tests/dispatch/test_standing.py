@@ -34,7 +34,7 @@ def rig(monkeypatch):
     def spy(lessor, holder, slices, now):
         probe(lessor, holder, slices, now)
         (wire,) = (wire for wire in rig.station.wires if wire.far_end is holder.device.connection)
-        wire.probes = {*getattr(wire, "probes", ()), holder.device.last_call}
+        wire.probes = {*getattr(wire, "probes", ()), list(holder.device.owed)[-1]}
 
     monkeypatch.setattr(Lessor, "probe", spy)
     return rig

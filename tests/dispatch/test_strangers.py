@@ -6,7 +6,7 @@ import pytest
 
 from shoal.dispatch.devices.bars import LONGEST_BAR_S, Bars
 from shoal.dispatch.devices.domains import Domains
-from shoal.dispatch.session import MAX_CONTROL_BYTES
+from shoal.dispatch.limits import CONTROL_BYTES
 from shoal.errors import BadInput
 from shoal.wire import frames, messages
 from tests.dispatch.fuzzing import HELLO, Stranger, fuzz
@@ -116,7 +116,7 @@ def test_an_unfinished_greeting_is_ended(rig, said):
         pytest.param(b'{"type":"pong","nonce":"x"}', "nonce", id="wrong type"),
         pytest.param(b'{"type":"holdings","cached":["../x"]}', "cached", id="bad hash"),
         pytest.param(b'{"type":"heartbeat","x":' + b"[" * 200_000, "recursion", id="deep"),
-        pytest.param(b" " * (MAX_CONTROL_BYTES + 1), "at most", id="long"),
+        pytest.param(b" " * (CONTROL_BYTES + 1), "at most", id="long"),
         pytest.param(HELLO, "one hello", id="second hello"),
     ],
 )

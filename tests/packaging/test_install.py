@@ -62,7 +62,7 @@ def importable(commands, *modules):
 
 
 def assert_runs_a_cluster(commands, up, monkeypatch):
-    kernels = {"shoal.model._expert_kernels", "shoal.model._trunk_kernels", "shoal.dispatch._plan_kernels"}
+    kernels = {"shoal.model._expert_kernels", "shoal.model._trunk_kernels", "shoal.dispatch._kernels"}
     assert importable(commands, *kernels) == kernels
     monkeypatch.setattr(clusters, "SHOAL", [str(commands / "shoal")])
     cluster = up("--workers", 2, cores=2)

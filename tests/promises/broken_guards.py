@@ -8,10 +8,12 @@ from types import SimpleNamespace
 import numpy as np
 
 from shoal.cluster.role import run_role
-from shoal.dispatch import router
 from shoal.dispatch import service as dispatcher
 from shoal.dispatch.devices import leases
-from shoal.dispatch.judging import gather
+from shoal.dispatch.jobs import Jobs
+from shoal.dispatch.judging import sums
+from shoal.dispatch.judging.credit import Credit
+from shoal.dispatch.tables import each_pick
 from shoal.front import completions, records, sealing
 from shoal.front import server as front
 from shoal.ledger.writer import CreditWriter
@@ -19,8 +21,12 @@ from shoal.model.experts.packing import pack
 
 
 def check():
-    gather.Gatherer._take_back = lambda self, job, row, picks, now: None
-    gather.Gatherer._refuse = lambda self, call, now: self._accept(call, "late")
+    class Anything(np.ndarray):
+        def __eq__(self, other):
+            return np.ones(len(other), bool)
+
+    sums._add_terms = lambda terms: np.zeros(len(terms)).view(Anything)
+    Credit.refuse = lambda self, slot, now: None
 
 
 def fence():
@@ -62,23 +68,21 @@ def deadline():
 def waiting():
     """An expert without a holder adds nothing to its row."""
 
-    tick = router.Router.tick
+    close_checked = Jobs.close_checked
 
-    def skip(self, overdue_by, now):
-        for policy in self.policies.values():
-            pool = policy.pool
-            zeros = pack(np.zeros(pool.layer.hidden, np.int64)), 0
-            for job in {row.job for queue in (policy.replies, policy.prompts) for row, _ in queue.items} - {
-                None
-            }:
-                if job.rows and job.lacking_slices() & pool.unserved:
-                    for row in job.rows:
-                        row.add_sum(row.unsummed, zeros)
-                    job.unsummed_rows = job.unproved_rows = 0
-                    self.gatherer._tell_if_due(job, now)
-        return tick(self, overdue_by, now)
+    def skip(self, now):
+        rows = self._tables.rows
+        for job in rows.job[np.unique(rows.head[rows.unplaced != 0])].tolist():
+            span = slice(job.head, job.head + job.count)
+            lacking = rows.slices[span][each_pick(rows.unplaced[span], rows.width)]
+            if job.pool.plain_lineup.unserved[lacking].any():
+                for row in job.head + np.flatnonzero(rows.unsummed[span]):
+                    first = each_pick(rows.unsummed[[row]], rows.width).argmax()
+                    rows.parts[row, first] = pack(np.zeros(job.pool.layer.hidden, np.int64))
+                rows.unplaced[span] = rows.unsummed[span] = rows.unchecked[span] = 0
+        close_checked(self, now)
 
-    router.Router.tick = skip
+    Jobs.close_checked = skip
 
 
 ROLES = {

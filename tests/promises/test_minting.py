@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.dispatch.judging import credit
+from shoal.dispatch import limits
 from shoal.wire import frames, messages
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from tests.promises.lies import flip_bit
@@ -140,7 +140,7 @@ def test_another_clusters_receipts_are_not_claimed():
 
 
 def test_results_that_outlast_the_dispatchers_memory_of_their_calls_are_credited(monkeypatch):
-    monkeypatch.setattr(credit, "MAX_CALLS_GIVEN_UP", 1)
+    monkeypatch.setattr(limits, "CALLS_GIVEN_UP", 1)
     rig = Rig()
     slow, _ = rig.device(), rig.device(delay_s=0.02)
     rig.warm_up()

@@ -1,42 +1,42 @@
 """The one door to a dispatcher. Messages and the time come in; messages go out on the links that it is given.
 
-It does no I/O. Whoever drives it calls `tick` when `due_at` has come, and `commit` about once a second.
+It does no I/O. Whoever drives it calls `tick` when `due_at` has come, and `commit` about once a round.
 """
 
 from collections.abc import Callable, Sequence
 from math import inf
 
-from shoal.dispatch.devices.device import ConnectedDevice
+import numpy as np
+
+from shoal.allowance import Allowance
+from shoal.dispatch import limits
 from shoal.dispatch.devices.handshake import Venue
-from shoal.dispatch.devices.table import PaceTable
+from shoal.dispatch.devices.health import Patience
+from shoal.dispatch.devices.pace import learn
 from shoal.dispatch.duties import Duties
-from shoal.dispatch.engines.jobs import EngineClient
-from shoal.dispatch.engines.layer import PoolKey
-from shoal.dispatch.engines.outbox import Link, Outbox
+from shoal.dispatch.jobs import EngineClient, Jobs, Link
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.keyring import Keyring
+from shoal.dispatch.judging.results import Results
+from shoal.dispatch.judging.sums import give_up_sums, judge_sums
 from shoal.dispatch.lessor import Lessor
-from shoal.dispatch.planning.calls import Calls
-from shoal.dispatch.planning.gauge import PoolGauge
+from shoal.dispatch.planning.calls import Caller
+from shoal.dispatch.planning.gauge import Jams, read_health
+from shoal.dispatch.planning.layer import PoolKey
+from shoal.dispatch.planning.planner import MakePolicy, Planner
 from shoal.dispatch.planning.policy import Policy
-from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.reports import Reports
 from shoal.dispatch.rounds import Rounds
-from shoal.dispatch.router import Router
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
-from shoal.dispatch.strain import Strain
+from shoal.dispatch.tables import Tables
 from shoal.ledger.writer import CreditWriter
+from shoal.model.experts.work import SUMS
 from shoal.wire.connection import Connection
 from shoal.wire.market_messages import FromMarket, Grants, Lead
-from shoal.wire.row_messages import Attach, CellHealth, Drop, Health, Keep, Rows, Stuck, ToDispatcher
+from shoal.wire.row_messages import Attach, Drop, Health, Keep, Rows, Stuck, ToDispatcher
 
-# Housekeeping comes in small steps. Each pool is reviewed, and engines and the market hear, every so many.
-STEP_S = 0.025
-STEPS_A_REVIEW, STEPS_A_ROUND = 8, 40
-IDLE_REVIEWS = 5  # A pool without work or news is arranged only this often.
-
-MakePolicy = Callable[[Pool, Calls, Rules], Policy]
+CHORES_A_REVIEW = 8  # Housekeeping comes in small parts, so that no reply waits for it all.
 
 
 class Dispatcher:
@@ -52,43 +52,59 @@ class Dispatcher:
         cpu_clock: Callable[[], float] = float,
     ) -> None:
         self.due_at = -inf
-        self._keyring, self._venue, self._rules, self._make_policy = keyring, venue, rules, make_policy
-        self._table, self._strain = PaceTable(), Strain(cpu_clock, rules)
-        self._credit = Credit(writer, keyring, ticket_secrets)
-        self._router = Router(self._credit, rules, self._on_proven, self._on_lie)
-        self._lessor = Lessor(self._router, self._table, ticket_secrets[0], lease_s, rules)
-        self._reports = Reports(self._lessor, self._router)
-        self._rounds = Rounds(self._lessor, self._router, self._reports, rules)
-        self._clients: dict[Link, EngineClient] = {}
-        self._gauges: dict[PoolKey, PoolGauge] = {}
-        self._health: dict[PoolKey, CellHealth] = {}
-        self._steps, self._step_at = 0, -inf
-        self._ticked_at = 0.0
+        self.rest_s = 0.0  # How long a frame may lie unread, so that it has company.
+        self._keyring, self._venue, self._rules = keyring, venue, rules
+        tables, patience = self._tables, self._patience = Tables(), Patience(rules)
+        self._jobs, self._jams = Jobs(tables, rules), Jams()
+        planner = self._planner = Planner(tables, Caller(tables, writer.issue), rules, make_policy)
+        self._credit = Credit(tables, writer, keyring, ticket_secrets, lambda *its: lessor.on_lie(*its))
+        results = self._results = Results(
+            tables, planner, self._jobs, self._credit, patience, rules, lambda *its: lessor.on_proven(*its)
+        )
+        lessor: Lessor = Lessor(tables, planner, results, patience, ticket_secrets[0], lease_s, rules)
+        self._lessor, self._reports = lessor, Reports(lessor, planner, rules)
+        self._rounds = Rounds(tables.seats, lessor, planner, results, self._reports, patience, rules)
+
+        self._chores = 0
+        self._step_at = self._learn_at = self._chore_at = -inf
         self._timer_at = inf  # When the last tick asked for this one.
+        self._unit_s = rules.least_unit_s  # Of the quickest pool that has work.
+        self._cpu_clock, self._cpu_s, self._busy, self._reported_at = cpu_clock, cpu_clock(), 0.0, 0.0
+        self._sum_calls, self._sum_calls_s = 0, 0.0
 
     @property
     def connections(self) -> int:
-        return len(self._rounds.sessions)
+        return self._rounds.connections
 
-    def connect(self, connection: Connection, domain: str, now: float) -> Session:
-        """A device has dialled. Its frames, and the connection's end, go to the session."""
-        parts = self._lessor, self._router, self._credit, self._venue
-        session = Session(connection, domain, *parts, self._rounds.sessions.pop, now)
-        self._rounds.sessions[session] = None
+    def connect(
+        self, connection: Connection, domain: str, now: float, chatter: Allowance | None = None
+    ) -> Session:
+        """A device has dialled. Its frames, and the connection's end, go to the session.
+
+        It shares `chatter` with the others from its address.
+        """
+        parts = self._lessor, self._results, self._credit, self._venue, self._rounds.on_session
+        session = Session(connection, domain, chatter or Allowance(*limits.BLOCK_CHATTER, now), *parts, now)
+        self._rounds.on_session(session)
         return session
 
     def on_message(self, link: Link, message: ToDispatcher | FromMarket, now: float) -> None:
-        if isinstance(message, Rows):
-            self.due_at = min(self.due_at, self._router.submit(self._clients[link], message, now))
+        if type(message) is Rows:
+            client = self._jobs.clients[link]
+            if policy := self._planner.policies.get((message.cell, message.version)):
+                opened = self._jobs.open(client, message, policy.pool, now)
+                self._planner.place(policy, opened.head, opened.count, opened.is_reply)
+                self.due_at = -inf
+            else:
+                client.send(Stuck(message.job, "", dropped=True))
             return
         match message:
-            case Keep():
-                self._router.keep(self._clients[link], message, now)
-            case Drop(job_id):
-                if job := self._clients[link].jobs.get(job_id):
-                    job.close()
+            case Keep(job_id, rows) if job := self._jobs.clients[link].jobs.get(job_id):
+                self._jobs.keep(job, rows)
+            case Drop(job_id) if job := self._jobs.clients[link].jobs.get(job_id):
+                self._jobs.drop(job)
             case Attach():
-                self._clients[link] = EngineClient(Outbox(link, self._rules.platoon_jobs))
+                self._jobs.clients[link] = EngineClient(link)
                 link.send(self._strongest_pools())
             case Lead(epoch):
                 self._reports.follow(link, epoch, now)
@@ -98,33 +114,54 @@ class Dispatcher:
     def on_link_closed(self, link: Link) -> None:
         if link is self._reports.market:
             self._reports.market = None
-        elif client := self._clients.pop(link, None):
+        elif client := self._jobs.clients.pop(link, None):
             for job in list(client.jobs.values()):
-                job.close()
+                self._jobs.drop(job)
 
     def follow(self, duties: Duties, now: float) -> None:
         """The cluster's map has changed, or keys that were missing may be back."""
-        self._lessor.duties = duties
-        if retired := self._router.policies.keys() - duties.pool_keys():
+        self._lessor.duties, policies = duties, self._planner.policies
+        if retired := policies.keys() - duties.pool_keys():
             self._retire(retired)
-        self._open_pools(duties, now)
+        for key in sorted(duties.pool_keys() - policies.keys()):
+            if layer := duties.load_layer(*key, self._keyring):
+                self._planner.open(key, layer)
         for device in self._lessor.devices.values():
             device.outdated = True
+            device.needs_a_visit()
 
     def tick(self, now: float) -> None:
-        overdue_by, late_s = now, now - self._timer_at
-        self._strain.on_tick(late_s, now - self._ticked_at)
-        self._ticked_at = now
-        if late_s > 2 * self._rules.tick_s:
-            # Results may lie unread in the sockets, and their calls are not late.
-            overdue_by = self._timer_at - self._rules.tick_s
-            if late_s > 4 * STEP_S:
-                self._router.stalled_until = now
-        if now >= self._step_at:
-            self._step_at = now + STEP_S
-            self._step(now)
-        self.due_at = min(self._router.tick(overdue_by, now), self._flush_outboxes(now), self._step_at)
+        """Hedges and new rows leave in every tick. The steps have their own times."""
+        rules, planner, overdue_by = self._rules, self._planner, now
+        if now > self._timer_at + rules.least_slack_s:
+            overdue_by = (
+                self._timer_at
+            )  # Results may lie unread in the sockets, and their calls are not late.
+            if now > self._timer_at + rules.review_s / 2:
+                self._patience.stalled_until = now
+        if overdue_by >= planner.caller.alarm_at:
+            self._results.hedge_overdue(overdue_by, now)
+        planner.serve_new(now)
+        if now >= self._chore_at:
+            self._do_chore(now)
+        due_at = self._chore_at
+        if self._tables.rows.in_use:
+            if now >= self._step_at:
+                self._step(now)
+            elif now >= self._serve_at():
+                planner.serve_waiting(now)
+            due_at = min(due_at, self._step_at, self._serve_at())
+        self.due_at = min(due_at, planner.caller.alarm_at)
         self._timer_at = max(self.due_at, now)
+
+    def sweep(self, now: float) -> None:
+        """Records the credit of all that can be judged, and frees its slots."""
+        self._learn(now)
+        self._step(now)
+        give_up_sums(self._tables, self._credit, now - self._rules.proofs_timeout_s)
+        self._credit.record_judged()
+        self._tables.sweep()
+        self._lessor.free_seats()
 
     async def commit(self) -> None:
         """Makes credit durable. Raises StoreAway, and loses nothing by it."""
@@ -139,84 +176,91 @@ class Dispatcher:
         return self._lessor.bars.left_s(device_id, now)
 
     def metrics(self) -> dict[str, float]:
-        pieces = self._router.gatherer.pieces
-        by_fate = {f"pieces_{fate}_total": float(pieces[fate]) for fate in ("used", "late", "stale", "wrong")}
-        jammed = sum(gauge.jammed_at is not None for gauge in self._gauges.values())
-        jobs = sum(len(client.jobs) for client in self._clients.values())
-        return {"devices": len(self._lessor.devices), "jobs": jobs, "jammed_cells": jammed, **by_fate}
+        jobs, pieces = self._jobs, self._credit.pieces
+        return {
+            "devices": len(self._lessor.devices),
+            "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
+            "jammed_cells": len(self._jams.since),
+            **{f"pieces_{fate}_total": float(pieces[fate]) for fate in ("used", "late", "stale", "wrong")},
+            "reply_jobs_total": jobs.replies,
+            "reply_seconds_total": jobs.replies_s,
+            "reply_queued_seconds_total": self._planner.queued_s,
+            "sum_calls_total": self._sum_calls,
+            "sum_call_seconds_total": self._sum_calls_s,
+        }
 
-    def _flush_outboxes(self, now: float) -> float:
-        """Returns when to look again. An answer may begin to wait before then, and must not wait too long."""
-        holds_s = (policy.pool.hold_s for policy in self._router.policies.values())
-        due_at = now + min(filter(None, holds_s), default=inf)
-        for client in self._clients.values():
-            if client.outbox.due_at <= now:
-                client.outbox.flush()
-            elif client.outbox.due_at < due_at:
-                due_at = client.outbox.due_at
-        return due_at
+    def _serve_at(self) -> float:
+        planner = self._planner
+        if planner.is_cut_short:
+            return planner.served_at
+        return planner.served_at + self._unit_s / self._rules.serves_a_unit if planner.rows_wait else inf
 
     def _step(self, now: float) -> None:
-        self._steps += 1
-        self._strain.measure(now)
-        review, turn = divmod(self._steps, STEPS_A_REVIEW)
-        self._rounds.visit(1 / STEPS_A_ROUND, now)
-        for at, (key, policy) in enumerate(self._router.policies.items()):
-            pool = policy.pool
-            if at % STEPS_A_REVIEW == turn or (
-                pool.has_changed and (pool.uncovered or policy.replies.is_blocked)
-            ):
-                if pool.has_changed or pool.asked or pool.uncovered or (review + at) % IDLE_REVIEWS == 0:
-                    pool.arrange(now)
-                policy.review(now)
-                self._health[key] = self._gauges[key].read(self._router.patience_s, now)
-        if not turn:
-            self._review(now)
+        self._step_at = now + self._unit_s / self._rules.steps_a_unit
+        if now >= self._learn_at:
+            self._learn(now)
+        judge_sums(self._tables, self._jobs, self._credit, now)
+        self._jobs.close_checked(now)
+        self._planner.serve_waiting(now)
 
-    def _review(self, now: float) -> None:
-        self._router.gatherer.give_up_old_sums(now)
+    def _learn(self, now: float) -> None:
+        calls, self._learn_at = self._tables.calls, now + self._unit_s
+        if len(answered := np.flatnonzero(calls.took_s > 0)):
+            sums_s = calls.took_s[answered[calls.wants[answered] & SUMS > 0]]
+            self._sum_calls += len(sums_s)
+            self._sum_calls_s += float(np.minimum(sums_s, 1.0).sum())
+            is_fair = (calls.sent_at[answered] > self._patience.stalled_until) & ~calls.misleads[answered]
+            learn(self._tables.seats, calls, answered[is_fair], self._rules)
+            calls.took_s[answered], calls.misleads[answered] = 0.0, False
+
+    def _do_chore(self, now: float) -> None:
+        rules = self._rules
+        self._chores += 1
+        self._chore_at = now + rules.review_s / CHORES_A_REVIEW
+        self._rounds.visit(rules.review_s / CHORES_A_REVIEW, now)
+        for at, policy in enumerate(self._planner.policies.values(), self._chores):
+            pool = policy.pool
+            is_urgent = pool.has_changed and (pool.lacks_holders or pool.waiting_replies)
+            may_rest = not (self._tables.rows.in_use or pool.has_changed or pool.lacks_holders)
+            if is_urgent or (
+                at % CHORES_A_REVIEW == 0 and not (may_rest and pool.age_s(now) < rules.round_s)
+            ):
+                pool.arrange(now)
+                policy.trials.review(now - self._lessor.heartbeat_s)
+        if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
+            self.sweep(now)
+        elif self._chores % CHORES_A_REVIEW == 1:
+            self._report(now)
+
+    def _report(self, now: float) -> None:
+        pools = [policy.pool for policy in self._planner.policies.values()]
+        rules, held = self._rules, [pool for pool in pools if pool.holders]
+        self._unit_s = min([rules.review_s, *(pool.unit_s for pool in held)])
+        row_s = min((pool.reply_s for pool in held), default=0.0)
+        self.rest_s = min(rules.rest_rows * row_s, rules.least_slack_s)
+        cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
+        share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
+        self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)
+        self._cpu_s, self._reported_at = cpu_s, now
         self._reports.send(now)
         health = self._strongest_pools()
-        for client in self._clients.values():
-            client.outbox.send(health)
-        if any(policy.pool.uncovered for policy in self._router.policies.values()):
-            for client in self._clients.values():
-                self._tell_stuck(client, now)
+        for client in self._jobs.clients.values():
+            client.send(health)
+        if any(pool.lacks_holders for pool in pools):
+            self._jobs.tell_stuck(now)
+        self._jams.watch(pools, self._tables.rows, self._patience.seconds, now)
 
     def _strongest_pools(self) -> Health:
         """One for each cell that is covered, of whichever version."""
-        rising = sorted(self._health.values(), key=lambda health: health.strength)
-        return Health(list({health.cell: health for health in rising if health.strength}.values()))
-
-    def _tell_stuck(self, client: EngineClient, now: float) -> None:
-        for job in client.jobs.values():
-            if job.arrived_at > now - self._rules.least_patience_s:
-                return
-            pool = self._router.policies[job.pool_key].pool
-            if pool.uncovered and not job.stuck and (lacking := job.lacking_slices() & pool.uncovered):
-                job.stuck = True
-                client.outbox.send(Stuck(job.id, pool.layer.slices[min(lacking)].name))
-
-    def _open_pools(self, duties: Duties, now: float) -> None:
-        policies = self._router.policies
-        for key in sorted(duties.pool_keys() - policies.keys()):
-            if layer := duties.load_layer(*key, self._keyring):
-                pool = Pool(key, layer, self._table, self._strain, self._rules)
-                policies[key] = self._make_policy(pool, self._router.calls, self._rules)
-                self._gauges[key] = PoolGauge(policies[key], now)
+        covered = (policy.pool for policy in self._planner.policies.values() if policy.pool.strength)
+        strongest = {pool.key[0]: pool for pool in sorted(covered, key=lambda pool: pool.strength)}
+        return Health([read_health(pool, self._busy) for pool in strongest.values()])
 
     def _retire(self, keys: set[PoolKey]) -> None:
         self._keyring.forget()
         for key in keys:
-            del self._router.policies[key], self._gauges[key]
-            self._health.pop(key, None)
-        for client in self._clients.values():
-            for job in [job for job in client.jobs.values() if job.pool_key in keys]:
-                job.close()
-                client.outbox.send(Stuck(job.id, "", dropped=True))
-
-    def _on_proven(self, holder: Holder, now: float) -> None:
-        self._lessor.on_proven(holder, now)
-
-    def _on_lie(self, device: ConnectedDevice, now: float) -> None:
-        self._lessor.on_lie(device, now)
+            self._planner.close(key)
+        for client in self._jobs.clients.values():
+            for job in [job for job in client.jobs.values() if job.pool.key in keys]:
+                self._jobs.drop(job)
+                client.send(Stuck(job.id, "", dropped=True))

@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 
-from shoal.dispatch.engines.layer import ServedLayer
 from shoal.dispatch.judging.keyring import Keyring
+from shoal.dispatch.planning.layer import ServedLayer
 from shoal.model.format import Manifest
 from shoal.wire.cluster_map import ClusterMap, cells_by_id, layer_of
 from shoal.wire.market_messages import Grant

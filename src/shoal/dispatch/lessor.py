@@ -3,59 +3,67 @@
 from collections import OrderedDict
 from typing import TypeVar
 
+import numpy as np
+
+from shoal.dispatch import limits
 from shoal.dispatch.devices.bars import Bars
 from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.health import COUNTING, Conduct, Event, Patience
 from shoal.dispatch.devices.leases import LeaseSet
-from shoal.dispatch.devices.pace import Pace
-from shoal.dispatch.devices.standing import Standing
-from shoal.dispatch.devices.table import PaceTable
 from shoal.dispatch.duties import Duties
-from shoal.dispatch.planning.calls import Purpose
+from shoal.dispatch.judging.results import Results
+from shoal.dispatch.planning.calls import PROBE
+from shoal.dispatch.planning.planner import Planner
 from shoal.dispatch.planning.pool import Holder, Pool
-from shoal.dispatch.planning.probes import probe_items
-from shoal.dispatch.router import Router
+from shoal.dispatch.planning.probes import load_probe
 from shoal.dispatch.rules import Rules
+from shoal.dispatch.tables import Tables
 from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.market_messages import Grant
-
-MAX_REMEMBERED = 20_000
-# A device can ask for new leases at will, and each costs a probe that it need not answer.
-MAX_CALLS_OWED_TO_PROVE = 256
-HEARTBEATS_A_TERM = 6
 
 T = TypeVar("T")
 
 
 class Lessor:
     def __init__(
-        self, router: Router, table: PaceTable, ticket_secret: bytes, lease_s: float, rules: Rules
+        self,
+        tables: Tables,
+        planner: Planner,
+        results: Results,
+        patience: Patience,
+        ticket_secret: bytes,
+        lease_s: float,
+        rules: Rules,
     ) -> None:
         self.devices: dict[str, ConnectedDevice] = {}
         self.holders: dict[ConnectedDevice, dict[Pool, Holder]] = {}
         self.bars = Bars()
         self.duties: Duties | None = None
         self.changed: set[str] = set()  # Devices that the market should hear of.
-        self.lease_s, self.heartbeat_s = lease_s, lease_s / HEARTBEATS_A_TERM
-        self._router, self._table, self._secret, self._rules = router, table, ticket_secret, rules
-        self._doubted: OrderedDict[str, Standing] = OrderedDict()  # A redial does not clear a doubt.
+        self.lease_s, self.heartbeat_s = lease_s, lease_s / rules.heartbeats_a_term
+        self._tables, self._planner, self._results, self._patience = tables, planner, results, patience
+        self._secret, self._rules = ticket_secret, rules
+        self._left_seats: list[int] = []
+        self._doubted: OrderedDict[str, Conduct] = OrderedDict()  # A redial does not clear a doubt.
         # So that a device that redials gets its leases back while the market is away.
         self._remembered: OrderedDict[str, Grant] = OrderedDict()
 
     def admit(
         self, hello: messages.Hello, connection: Connection, domain: str, now: float
     ) -> ConnectedDevice:
-        leases, pace = LeaseSet(self.lease_s, now), Pace(self._table, self._rules)
-        device = ConnectedDevice(hello, connection, domain, leases, pace, self._rules, now)
+        leases, seats = LeaseSet(self.lease_s, now), self._tables.seats
+        device = ConnectedDevice(hello, connection, domain, leases, seats, self._patience, self._rules, now)
         if earlier := self.devices.get(device.id):
             earlier.say(messages.Refusal("this identity has connected again from elsewhere", 30.0))
             earlier.connection.close()
             self.remove(earlier, now)
-        self.devices[device.id], self.holders[device], self._router.calls.owed[device] = device, {}, {}
+        self.devices[device.id], self.holders[device] = device, {}
         device.grant = self._remembered.pop(device.id, None)
-        device.standing = self._doubted.pop(device.id, device.standing)
-        device.publish()
+        if conduct := self._doubted.pop(device.id, None):
+            device.conduct, conduct.pong_s = conduct, 0.0
+            device.on(Event.UNFIT, now)
         return device
 
     def remove(self, device: ConnectedDevice, now: float) -> None:
@@ -63,12 +71,20 @@ class Lessor:
             device.connected = False
             del self.devices[device.id]
             self.reconcile(device, now)
-            del self.holders[device], self._router.calls.owed[device]
-            self._table.vacate(device.pace.seat)
+            del self.holders[device]
+            self._left_seats.append(device.seat)
             if device.grant and device.grant.slots:
                 _remember(self._remembered, device.id, device.grant)
-            if device.standing.doubted:
-                _remember(self._doubted, device.id, device.standing)
+            if device.state not in COUNTING and not device.conduct.is_fit(False):
+                _remember(self._doubted, device.id, device.conduct)
+
+    def free_seats(self) -> None:
+        """Those that devices have left, once no call names them."""
+        if self._left_seats:
+            seats, calls, left = self._tables.seats, self._tables.calls, np.array(self._left_seats)
+            is_named = np.isin(left, calls.seat[calls.taken])
+            seats.taken[left[~is_named]], seats.device[left[~is_named]] = False, None
+            self._left_seats = left[is_named].tolist()
 
     def grant(self, grant: Grant, order: tuple[int, int], now: float) -> None:
         self.bars.bar(grant.device, grant.barred_s, now)
@@ -106,14 +122,16 @@ class Lessor:
             proven = [at for at in held if leased[pool.layer.slices[at].hash] in device.proven]
             self._seat(device, pool, [] if device.leaving else proven)
             self._prove(device, pool, [at for at in held if at not in proven], now)
-        self._router.pass_on_unleased(device, now)
+        self._results.review_owed(device, now)
+        device.needs_a_visit()
 
     def probe(self, holder: Holder, slices: list[int], now: float) -> None:
-        items = probe_items(holder, slices, min(self._rules.probe_pieces, holder.pool.layer.max_pieces))
+        pool, tables = holder.pool, self._tables
+        items = load_probe(tables, pool, slices, min(self._rules.probe_pieces, pool.layer.max_pieces))
         # A probe is read against the round trip, and the first pings may have been held up by a herd.
         holder.device.send_ping(now)
-        wants = BOTH if holder.device.is_next_door else PROOFS
-        self._router.calls.send(holder, wants, items, Purpose.PROBE, now)
+        wants = BOTH if tables.seats.next_door[holder.seat] else PROOFS
+        self._planner.caller.send(holder, wants, items, PROBE, now)
 
     def _seat(self, device: ConnectedDevice, pool: Pool, slices: list[int]) -> None:
         """Makes the device the pool's holder of just these slices."""
@@ -135,7 +153,7 @@ class Lessor:
 
     def _leasable(self, device: ConnectedDevice, now: float) -> dict[Pool, list[int]]:
         """The slices of each pool that the device is granted, and says that it has."""
-        if not (device.connected and device.timed and device.grant):
+        if not (device.connected and device.pace.timed and device.grant):
             return {}
         if device.leases.expired(now) or self.bars.left_s(device.id, now):
             return {}
@@ -146,15 +164,14 @@ class Lessor:
             policy.pool: [
                 at for at, info in enumerate(policy.pool.layer.slices) if (cell, info.hash) in slots
             ]
-            for (cell, _), policy in self._router.policies.items()
+            for (cell, _), policy in self._planner.policies.items()
             if cell in cells
         }
 
     def _prove(self, device: ConnectedDevice, pool: Pool, slices: list[int], now: float) -> None:
-        owed = self._router.calls.owed[device]
-        if not slices or device.leaving or len(owed) >= MAX_CALLS_OWED_TO_PROVE:
+        if not slices or device.leaving or len(device.owed) >= limits.CALLS_OWED_TO_PROVE:
             return
-        asked = {lease for call in owed.values() for lease in call.holder.lease_ids}
+        asked = {lease for call in self._planner.caller.owed_by(device) for lease in call.holder.lease_ids}
         slices = [at for at in slices if device.leases.by_hash[pool.layer.slices[at].hash] not in asked]
         most = pool.layer.max_pieces
         for some in (slices[start : start + most] for start in range(0, len(slices), most)):
@@ -163,5 +180,5 @@ class Lessor:
 
 def _remember(by_device: OrderedDict[str, T], device_id: str, value: T) -> None:
     by_device[device_id] = value
-    if len(by_device) > MAX_REMEMBERED:
+    if len(by_device) > limits.REMEMBERED_DEVICES:
         by_device.popitem(last=False)

@@ -2,21 +2,24 @@
 
 from collections import Counter
 
-from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.engines.outbox import Link
-from shoal.dispatch.lessor import Lessor
-from shoal.dispatch.router import Router
-from shoal.wire.market_messages import DeviceReport, Grants, Report, Speed
+import numpy as np
+from msgspec.structs import astuple
 
-# A device's speed is reported again when its unit, or the time that a row keeps it busy, changes so much.
-SPEED_CHANGE = 1.5
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.health import COUNTING, IN_DOUBT
+from shoal.dispatch.jobs import Link
+from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.planning.gauge import waits_s
+from shoal.dispatch.planning.planner import Planner
+from shoal.dispatch.rules import Rules
+from shoal.wire.market_messages import DeviceReport, Grants, Report
 
 
 class Reports:
-    def __init__(self, lessor: Lessor, router: Router) -> None:
+    def __init__(self, lessor: Lessor, planner: Planner, rules: Rules) -> None:
         self.epoch = 0
         self.market: Link | None = None  # Whichever last showed the newest epoch.
-        self._lessor, self._router = lessor, router
+        self._lessor, self._planner, self._rules = lessor, planner, rules
 
     @property
     def _map_epoch(self) -> int:
@@ -39,13 +42,12 @@ class Reports:
                 self._lessor.grant(grant, (self.epoch, grants.serial), now)
 
     def notice(self, device: ConnectedDevice, now: float) -> None:
-        pace = device.pace
-        answering, slow = device.counts and not device.leases.expired(now), not device.standing.counts
-        call_s = pace.unit_s + pace.sum_s
-        if (
-            device.reported[:2] != (answering, slow)
-            or not 1 / SPEED_CHANGE < device.reported[2] / call_s < SPEED_CHANGE
-        ):
+        answering, slow = (
+            device.state in COUNTING and not device.leases.expired(now),
+            device.state in IN_DOUBT,
+        )
+        call_s, change = sum(astuple(device.pace.speed)), self._rules.speed_change
+        if device.reported[:2] != (answering, slow) or not 1 / change < device.reported[2] / call_s < change:
             device.reported = answering, slow, call_s
             self._lessor.changed.add(device.id)
 
@@ -54,15 +56,18 @@ class Reports:
         changed, self._lessor.changed = self._lessor.changed, set()
         demand: Counter[tuple[int, str]] = Counter()
         waits: list[tuple[int, str, float]] = []
-        for (cell, _), policy in self._router.policies.items():
+        for (cell, _), policy in self._planner.policies.items():
             pool, slices = policy.pool, policy.pool.layer.slices
-            demand.update({(cell, slices[at].hash): pieces for at, pieces in pool.demand.items()})
-            pool.demand.clear()
-            waits += [(cell, slices[at].hash, s / pool.unit_s) for at, s in policy.waits_s(now).items()]
+            demand.update(
+                {(cell, slices[at].hash): pool.demand.item(at) for at in np.flatnonzero(pool.demand)}
+            )
+            pool.demand.fill(0)
+            units = waits_s(pool, now) / pool.unit_s
+            waits += [(cell, slices[at].hash, units.item(at)) for at in np.flatnonzero(units)]
         if self.market:
             present = [devices[device] for device in changed if device in devices]
             report = Report(
-                devices=[self._describe(device, now) for device in present if device.timed],
+                devices=[self._describe(device, now) for device in present if device.pace.timed],
                 gone=[device for device in changed if device not in devices],
                 demand=[(cell, slice_hash, float(pieces)) for (cell, slice_hash), pieces in demand.items()],
                 waits=waits,
@@ -70,8 +75,7 @@ class Reports:
             self.market.send(report)
 
     def _describe(self, device: ConnectedDevice, now: float) -> DeviceReport:
-        pace, (answering, slow, _) = device.pace, device.reported
-        busy_s = (pace.sum_s, pace.proof_s + pace.expert_s) if pace.measured else (0.0, 0.0)
+        answering, slow, _ = device.reported
         return DeviceReport(
             device=device.id,
             domain=device.domain,
@@ -86,8 +90,8 @@ class Reports:
             answering=answering,
             leaving=device.leaving,
             barred_s=self._lessor.bars.left_s(device.id, now),
-            speed=Speed(pace.trip_s, *busy_s),
+            speed=device.pace.speed,
             name=device.name,
             owner=device.owner,
-            slow=slow and not device.absent,
+            slow=slow,
         )

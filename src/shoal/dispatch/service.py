@@ -1,4 +1,4 @@
-"""The dispatcher's process: sockets and a timer around the `Dispatcher`."""
+"""The dispatcher's process: sockets and the clock around a `Dispatcher`."""
 
 import asyncio
 import contextlib
@@ -6,19 +6,22 @@ import logging
 import random
 import resource
 import time
-from collections import Counter
-from math import inf
+from collections.abc import Callable
+from functools import partial
 
 from shoal.cluster.role import Role
-from shoal.dispatch import clock
-from shoal.dispatch.devices.domains import Address, Domains
+from shoal.dispatch import clock, limits
+from shoal.dispatch.devices.blocks import Block, Blocks
+from shoal.dispatch.devices.domains import Domains
 from shoal.dispatch.devices.handshake import Venue
-from shoal.dispatch.dispatcher import Dispatcher, MakePolicy
+from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.keyring import Keyring
+from shoal.dispatch.planning.planner import MakePolicy
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
+from shoal.dispatch.ticker import Ticker
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts import expert
 from shoal.store.base import StoreAway
@@ -30,67 +33,40 @@ from shoal.wire.row_messages import ToDispatcher
 
 log = logging.getLogger(__name__)
 
-SHORTEST_SLEEP_S = 0.001
-COMMIT_EVERY_S = 1.0
-LAST_COMMIT_S = 2.0
-MAX_CONNECTIONS_AN_ADDRESS = 256
-SPARE_DESCRIPTORS = 500
-FULL_RETRY_S = 30.0
-
 
 class DeviceListener:
-    def __init__(self, session: Session, address: Address, addresses: Counter[Address]) -> None:
-        self._session, self._address, self._addresses = session, address, addresses
-        addresses[address] += 1
-
-    def on_frame(self, frame: bytes) -> None:
-        self._session.on_frame(frame, clock.now())
+    def __init__(self, session: Session, block: Block, ticker: Ticker) -> None:
+        self.on_frame: Callable[[bytes | None], None] = partial(ticker.put, session)
+        self._block = block
 
     def on_close(self) -> None:
-        self._addresses[self._address] -= 1
-        if not self._addresses[self._address]:
-            del self._addresses[self._address]
-        self._session.on_close(clock.now())
+        self._block.connections -= 1
+        self.on_frame(None)
 
 
 class DispatcherService:
-    def __init__(self, role: Role, dispatcher: Dispatcher) -> None:
-        self._role, self._dispatcher = role, dispatcher
-        self._addresses: Counter[Address] = Counter()
+    def __init__(self, role: Role, dispatcher: Dispatcher, rules: Rules) -> None:
+        self.ticker = Ticker(dispatcher, rules)
+        self._role, self._dispatcher, self._rules, self._blocks = role, dispatcher, rules, Blocks()
         self._domains = Domains(
             role.settings.trusted_proxies, role.settings.prefix_table, role.secret("relay"), role.settings.dir
         )
-        self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_DESCRIPTORS
-        self._loop = asyncio.get_running_loop()
-        self._timer = self._loop.call_later(0, self._on_timer)
-        self._timer_at = -inf
-        self._tick_is_queued = False
+        self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - limits.SPARE_DESCRIPTORS
 
     def on_map(self, cluster: ClusterMap) -> None:
         duties = Duties(self._role.name, cluster, lambda version: self._role.library.model(version).manifest)
         self._dispatcher.follow(duties, clock.now())
+        self._blocks.dispatchers = max(len(cluster.dispatchers), 1)
 
     def on_device(self, connection: Connection, peer: str, forwarded: str) -> DeviceListener:
         now, address = clock.now(), self._domains.observe(peer, forwarded)
-        session = self._dispatcher.connect(connection, self._domains.domain(address), now)
-        listener = DeviceListener(session, address, self._addresses)
+        block, refusal = self._blocks.enter(address, now)
+        session = self._dispatcher.connect(connection, self._domains.domain(address), now, block.chatter)
         if self._dispatcher.connections > self._max_connections:
-            session.refuse("this dispatcher is full", FULL_RETRY_S, now)
-        elif self._addresses[address] > MAX_CONNECTIONS_AN_ADDRESS and not address.is_loopback:
-            session.refuse("too many connections from this address", FULL_RETRY_S, now)
-        return listener
-
-    def on_peer_message(self, link: peers.Link, message: ToDispatcher | FromMarket) -> None:
-        now = clock.now()
-        self._dispatcher.on_message(link, message, now)
-        if self._tick_is_queued:
-            return
-        if self._dispatcher.due_at <= now:
-            # After this turn of the loop, so that all the rows that came in it are planned together.
-            self._tick_is_queued = True
-            self._loop.call_soon(self._tick)
-        else:
-            self._set_timer(now)
+            refusal = "this dispatcher is full"
+        if refusal:
+            session.refuse(refusal, limits.FULL_RETRY_S, now)
+        return DeviceListener(session, block, self.ticker)
 
     async def commit_forever(self) -> None:
         while True:
@@ -98,35 +74,20 @@ class DispatcherService:
                 await self._dispatcher.commit()
             except StoreAway as error:
                 log.warning("credit waits for the store: %s", error)
-            await asyncio.sleep(COMMIT_EVERY_S * random.uniform(0.8, 1.2))
+            self._blocks.forget_idle(clock.now())
+            await asyncio.sleep(self._rules.round_s * random.uniform(0.8, 1.2))
 
     async def settle(self) -> None:
+        self._dispatcher.sweep(clock.now())
         with contextlib.suppress(StoreAway, TimeoutError):
-            async with asyncio.timeout(LAST_COMMIT_S):
+            async with asyncio.timeout(2 * self._rules.round_s):
                 await self._dispatcher.commit()
         self._dispatcher.tell_fates()
-
-    def _on_timer(self) -> None:
-        self._timer_at = inf
-        self._tick()
-
-    def _tick(self) -> None:
-        now, self._tick_is_queued = clock.now(), False
-        try:
-            self._dispatcher.tick(now)
-        finally:
-            self._set_timer(now)
-
-    def _set_timer(self, now: float) -> None:
-        due_at = max(self._dispatcher.due_at, now + SHORTEST_SLEEP_S)
-        if due_at < self._timer_at - SHORTEST_SLEEP_S:
-            self._timer.cancel()
-            self._timer, self._timer_at = self._loop.call_later(due_at - now, self._on_timer), due_at
 
 
 async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy = Policy) -> None:
     expert.self_test()
-    settings = role.settings
+    settings, rules = role.settings, rules or Rules()
     keyring = Keyring(role.secret("check"), role.library.keys)
     writer = CreditWriter(role.open_store())
     venue = Venue(
@@ -141,25 +102,25 @@ async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy =
         role.secrets.for_tickets(),
         venue,
         settings.lease_s,
-        rules or Rules(),
+        rules,
         make_policy,
         time.process_time,
     )
-    service = DispatcherService(role, dispatcher)
+    service = DispatcherService(role, dispatcher, rules)
     role.follow_map(service.on_map)
-    role.report_metrics(dispatcher.metrics)
-    accepts = ToDispatcher | FromMarket
+    ticker, accepts = service.ticker, ToDispatcher | FromMarket
+    role.report_metrics(ticker.metrics)
     await peers.serve(
         settings.listen,
         role.peer_port,
         role.security,
         accepts,
-        service.on_peer_message,
-        dispatcher.on_link_closed,
+        ticker.put,
+        lambda link: ticker.put(link, None),
     )
     await sockets.serve(settings.listen, role.public_port, role.public_tls, service.on_device)
     try:
-        await service.commit_forever()
+        await asyncio.gather(service.commit_forever(), ticker.failure)
     except asyncio.CancelledError:
         await service.settle()
         raise

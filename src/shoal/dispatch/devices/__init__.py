@@ -1,1 +1,1 @@
-"""What is known of each connected device: who it is, its leases, its pace and its standing."""
+"""What is known of each connected device: who it is, its leases, its pace and its health."""

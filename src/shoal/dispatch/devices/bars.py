@@ -2,10 +2,11 @@
 
 from collections import OrderedDict
 
+from shoal.dispatch import limits
+
 FIRST_BAR_S = 60.0
 GROWTH = 4.0
 LONGEST_BAR_S = 86_400.0
-MAX_REMEMBERED = 100_000
 
 
 class Bars:
@@ -24,7 +25,7 @@ class Bars:
         if for_s > self.left_s(device, now) + 1:
             self._bars[device] = max(for_s, self._longest_s(device)), now + for_s
             self._bars.move_to_end(device)
-            if len(self._bars) > MAX_REMEMBERED:
+            if len(self._bars) > limits.REMEMBERED_DEVICES:
                 self._bars.popitem(last=False)
 
     def _longest_s(self, device: str) -> float:

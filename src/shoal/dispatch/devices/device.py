@@ -1,12 +1,13 @@
-"""What a dispatcher knows about one connected device."""
+"""What a dispatcher knows about one connected device. What calls need of that is in its seat."""
 
 import random
 from math import inf
 
+from shoal.dispatch.devices.health import COUNTING, NEXT, TAKING_CALLS, Conduct, Event, Patience, State
 from shoal.dispatch.devices.leases import LeaseSet
 from shoal.dispatch.devices.pace import Pace
-from shoal.dispatch.devices.standing import Standing
 from shoal.dispatch.rules import Rules
+from shoal.dispatch.tables import Seats
 from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.credentials import device_id
@@ -20,7 +21,8 @@ class ConnectedDevice:
         connection: Connection,
         domain: str,
         leases: LeaseSet,
-        pace: Pace,
+        seats: Seats,
+        patience: Patience,
         rules: Rules,
         now: float,
     ) -> None:
@@ -30,7 +32,6 @@ class ConnectedDevice:
         self.shelf = hello.holdings
         self.connected = True
         self.leaving = False
-        self.heard_at = now
 
         self.grant: Grant | None = None
         self.grant_order: tuple[int, int] | None = None  # None until a market has confirmed the grant.
@@ -39,37 +40,19 @@ class ConnectedDevice:
         self.outdated = False  # The map has changed since its leases were last looked at.
         self.reported = True, False, 0.0  # As the market knows it: answering, slow, and its unit.
 
-        self.pace, self.standing, self._rules = pace, Standing(rules), rules
-        self.pongs = 0
-        self.ping: tuple[int, float] | None = None  # The nonce that it owes, and since when.
-        self.probes_left = rules.first_probes  # Until real calls teach its pace.
-        self.called_at = now
-        self.stopped_at: float | None = None  # Set while it gets no calls, for being silent.
-        self.absent = False  # It has been silent for long.
-        self.lags = False  # Its last pong came too late for any call to be of use.
-
-        self.forgotten: set[int] = set()  # Calls that were given up on.
+        self.seat = seat = seats.claim()
+        seats.clear(seat)
+        seats.device[seat], seats.heard_at[seat], seats.called_at[seat] = self, now, now
         # From a random start, so that a result sent to the wrong dispatcher matches no call there.
-        self.last_call = random.getrandbits(32)
+        seats.booked[seat] = seats.answered[seat] = random.getrandbits(32)
+        self.pace, self.conduct = Pace(seats, seat, rules), Conduct(rules)
+        self.state, self.state_since = State.SERVING, now
+        self.ping: tuple[int, float] | None = None  # The nonce that it owes, and since when.
+        self._seats, self._patience, self._rules = seats, patience, rules
+
+        self.owed: dict[int, int] = {}  # The slot of each call, by its id.
+        self.forgotten: set[int] = set()  # Calls that were given up on.
         self.fates: dict[str, list[int]] = {}  # Durable, and not yet told.
-
-    @property
-    def timed(self) -> bool:
-        """Whether its round trip is known."""
-        return self.pongs >= self._rules.first_pings
-
-    @property
-    def is_next_door(self) -> bool:
-        """On this machine or its network, sending proofs costs far less than computing them again."""
-        return self.pace.quickest_s < self._rules.next_door_s
-
-    @property
-    def takes_calls(self) -> bool:
-        return self.stopped_at is None
-
-    @property
-    def counts(self) -> bool:
-        return self.standing.counts and not self.absent
 
     def say(self, message: messages.Control) -> None:
         if self.connected:
@@ -80,23 +63,30 @@ class ConnectedDevice:
             self.ping = random.getrandbits(48), now
             self.say(messages.Ping(self.ping[0]))
 
-    def stop(self, now: float) -> None:
-        """A call is overdue and no later one is answered. A pong will show if it was only that call."""
-        if self.stopped_at is None:
-            self.stopped_at = now
-            self.publish()
-        self.send_ping(now)
+    def on_heard(self, now: float) -> None:
+        self._seats.heard_at[self.seat] = now
 
-    def resume(self) -> None:
-        self.stopped_at, self.absent = None, False
-        self.publish()
+    def needs_a_visit(self) -> None:
+        self._seats.restless[self.seat] = True
 
-    def publish(self) -> None:
-        """Shows the planner where it stands. One that does not count is a last resort."""
-        if self.connected:
-            handicap_s = 0.0 if self.standing.counts else self._rules.most_patience_s
-            self.pace.handicap_s = handicap_s if self.takes_calls else inf
-            self.pace.publish()
+    def on(self, event: Event, now: float) -> None:
+        """The only place where its state changes."""
+        if state := NEXT[self.state].get(event):
+            self.state, self.state_since = state, now
+            handicap_s = 0.0 if state is State.SERVING else self._rules.most_patience_s
+            self._seats.handicap_s[self.seat] = handicap_s if state in TAKING_CALLS else inf
+            self._seats.counts[self.seat] = state in COUNTING
+            self.needs_a_visit()
+        if event is Event.SILENT:  # A pong will show if it was only one call.
+            self.send_ping(now)
+        elif event is Event.BACK:
+            self.grade(now)
+
+    def grade(self, now: float) -> None:
+        is_slow = self.pace.measured and self.pace.unit_s > self._patience.seconds
+        self.on(
+            Event.FIT if self.conduct.is_fit(self.state in COUNTING) and not is_slow else Event.UNFIT, now
+        )
 
     def take_fates(self) -> messages.Fates | None:
         fates, self.fates = self.fates, {}

@@ -4,15 +4,19 @@ Only work that a chat asked for earns credit. A probe earns none, since a device
 will, and nor does a call that its device declined or answered wrongly, once that is stored.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import cache
 from typing import NamedTuple
 
+import numpy as np
+
+from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.tickets import Ticket, verify_ticket
 from shoal.dispatch.judging.keyring import Keyring
-from shoal.dispatch.planning.calls import Call
+from shoal.dispatch.planning.calls import CALL_IDS
+from shoal.dispatch.tables import Fate, Tables
 from shoal.ledger import intervals
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.frames import HASH_BYTES, Claim
@@ -20,11 +24,9 @@ from shoal.wire.messages import Refusal
 
 # Fewer fates than this wait for the device's next heartbeat, which saves a frame.
 FATES_WORTH_A_FRAME = 64
-# After this many failed commits, a device is told to keep its oldest calls and claim them later.
-MAX_FAILED_COMMITS = 60
 # A right claim waits this many commits, in which the call's dispatcher stores whether it was declined.
 CLAIM_WAITS_COMMITS = 2
-MAX_CALLS_GIVEN_UP = 4096
+FATE_NAMES = np.array([fate.name.lower() for fate in Fate], object)
 
 # The ids of calls or claims, by device, fate and run.
 Pending = defaultdict[tuple[ConnectedDevice, str, bytes], list[int]]
@@ -37,36 +39,78 @@ class RightClaim(NamedTuple):
 
 
 class Credit:
-    def __init__(self, writer: CreditWriter, keyring: Keyring, ticket_secrets: Sequence[bytes]) -> None:
-        self._writer, self._keyring, self._secrets = writer, keyring, ticket_secrets
+    def __init__(
+        self,
+        tables: Tables,
+        writer: CreditWriter,
+        keyring: Keyring,
+        ticket_secrets: Sequence[bytes],
+        on_lie: Callable[[ConnectedDevice, float], None],
+    ) -> None:
+        self.pieces: Counter[str] = Counter()  # By fate.
+        self._tables, self._writer, self._keyring, self._secrets = tables, writer, keyring, ticket_secrets
+        self._on_lie = on_lie
         self._recent: Pending = defaultdict(list)
         self._committing: deque[Pending] = deque()  # More than one only while the store is away.
         self._claims: deque[list[RightClaim]] = deque([[]])  # By the commit that they came before.
         self._overfull = False
-        self.issue = writer.issue
         self.describe = writer.describe
 
-    def accept(self, call: Call, fate: str) -> None:
-        device = call.device
-        if call.is_probe:
-            fate = "probes"
-        else:
-            self._writer.credit(device.id, call.run, call.first, call.pieces)
-        self._recent[device, fate, call.run].append(call.id)
+    def record_judged(self) -> None:
+        """Gives the ledger the calls that have their fates, neighbours as one, and frees their slots."""
+        calls = self._tables.calls
+        done = np.flatnonzero(calls.taken & (calls.fate != Fate.OWED) & (calls.unjudged_sums == 0))
+        calls.taken[done] = False
+        done = done[calls.fate[done] != Fate.SETTLED]
+        if not len(done):
+            return
+        done = done[np.lexsort((calls.number[done], calls.seat[done]))]
+        seat, fate, run, first, pieces = (
+            column[done] for column in (calls.seat, calls.fate, calls.run, calls.first, calls.pieces)
+        )
+        follows = (first + pieces)[:-1] == first[1:]
+        for column in seat, fate, run:
+            follows &= column[:-1] == column[1:]
+        starts = np.flatnonzero(np.r_[True, ~follows])
+        ids, ends = (calls.number[done] % CALL_IDS).tolist(), np.r_[starts[1:], len(done)]
+        spans = self._tables.seats.device[seat[starts]], FATE_NAMES[fate[starts]], run[starts], first[starts]
+        for device, name, its_run, its_first, count, start, end in zip(
+            *(column.tolist() for column in (*spans, np.add.reduceat(pieces, starts), starts, ends)),
+            strict=True,
+        ):
+            if name != "probes":
+                self._writer.credit(device.id, its_run, its_first, count)
+                self.pieces[name] += count
+            self._recent[device, name, its_run] += ids[start:end]
 
-    def refuse(self, call: Call) -> None:
-        self._writer.refuse(call.device.id, call.pieces)
-        self._writer.void(call.device.id, call.run, call.first, call.pieces)
-        self.tell(call.device, "wrong", call.id)
+    def refuse(self, slot: int, now: float) -> None:
+        """The call's result is wrong."""
+        calls = self._tables.calls
+        if calls.fate[slot] != Fate.SETTLED:
+            device, pieces = self.settle(slot, "wrong"), calls.pieces.item(slot)
+            self.pieces["wrong"] += pieces
+            self._writer.refuse(device.id, pieces)
+            self.void(slot)
+            self._on_lie(device, now)
 
-    def decline(self, call: Call) -> None:
-        self._writer.void(call.device.id, call.run, call.first, call.pieces)
+    def void(self, slot: int) -> None:
+        """No claim of the call will be paid."""
+        calls = self._tables.calls
+        device = self._tables.seats.device[calls.seat[slot]]
+        self._writer.void(device.id, calls.run[slot], calls.first.item(slot), calls.pieces.item(slot))
 
-    def give_up(self, call: Call) -> None:
+    def settle(self, slot: int, fate: str) -> ConnectedDevice:
+        """The call earns nothing here. Returns its device, which is told so."""
+        calls = self._tables.calls
+        device: ConnectedDevice = self._tables.seats.device[calls.seat[slot]]
+        calls.fate[slot] = Fate.SETTLED
+        self.tell(device, fate, calls.number.item(slot) % CALL_IDS)
+        return device
+
+    def give_up(self, device: ConnectedDevice, call_id: int) -> None:
         """Its result may still come, and must get a fate. Hanging up makes a device claim all it is owed."""
-        device = call.device
-        device.forgotten.add(call.id)
-        if len(device.forgotten) == MAX_CALLS_GIVEN_UP:
+        device.forgotten.add(call_id)
+        if len(device.forgotten) == limits.CALLS_GIVEN_UP:
             device.say(Refusal("too many calls were not answered", 0.0))
             device.connection.close()
 
@@ -107,7 +151,7 @@ class Credit:
         self._committing.append(self._recent)
         self._recent = defaultdict(list)
         self._claims.append([])
-        self._overfull = len(self._committing) > MAX_FAILED_COMMITS
+        self._overfull = len(self._committing) > limits.FAILED_COMMITS
         if self._overfull:
             self._hand_back_oldest()
         while len(self._claims) > CLAIM_WAITS_COMMITS + 1:

@@ -1,18 +1,19 @@
-"""Sends calls, and knows which are owed and when each is overdue."""
+"""Sends calls, and knows which are owed and which are overdue."""
 
-import heapq
 from collections.abc import Callable
 from enum import Enum, auto
 from math import inf
 
+import msgspec
+import numpy as np
+
+from shoal.dispatch import _kernels
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.devices.pace import Booking
-from shoal.dispatch.engines.jobs import Item
-from shoal.dispatch.planning import kernels
 from shoal.dispatch.planning.pool import Holder
-from shoal.dispatch.rules import Rules
-from shoal.model.experts.work import HEADER, PROOFS, SUMS
+from shoal.dispatch.tables import Fate, Tables
 from shoal.wire import frames
+
+CALL_IDS = 1 << 32
 
 
 class Purpose(Enum):
@@ -20,89 +21,77 @@ class Purpose(Enum):
 
     REPLY = auto()
     BATCH = auto()
-    TRIAL = auto()  # A copy of real work, to see how its holder does. Nothing waits for it.
+    TRIAL = auto()  # A copy of real work, to see how its holder does. Its sums are never used.
     PROBE = auto()  # Made-up rows, which prove new leases.
 
 
-class Call(Booking):
-    __slots__ = (
-        "device",
-        "first",
-        "holder",
-        "id",
-        "is_probe",
-        "items",
-        "passed_on",
-        "pieces",
-        "purpose",
-        "run",
-        "wants",
-        "work",
-    )
+# An enum's members are slow to look up.
+REPLY, BATCH, TRIAL, PROBE = Purpose
 
+
+class Call(msgspec.Struct, gc=False):
+    """What checks its result. Its numbers are in its slot of the table."""
+
+    slot: int
     id: int
-    run: bytes
-    first: int
-    pieces: int
+    holder: Holder
+    wants: int
+    items: bytes
     work: bytes
-
-    def __init__(self, holder: Holder, wants: int, items: list[Item], purpose: Purpose) -> None:
-        self.holder, self.device = holder, holder.device
-        self.wants, self.items, self.purpose = wants, items, purpose
-        self.is_probe = purpose is Purpose.PROBE
-        self.passed_on = self.is_probe or purpose is Purpose.TRIAL  # It is not responsible for its picks.
+    purpose: Purpose
+    overdue: bool = False
+    passed_on: bool = False  # It is no longer responsible for its picks.
 
 
-class Calls:
-    def __init__(self, number_pieces: Callable[[str, int], tuple[bytes, int]], rules: Rules) -> None:
-        self.owed: dict[ConnectedDevice, dict[int, Call]] = {}  # Oldest first, for each connected device.
-        self._number_pieces, self._rules = number_pieces, rules
-        self._alarms: list[tuple[float, int, Call]] = []
-        self._sent = 0
+class Caller:
+    def __init__(self, tables: Tables, number_pieces: Callable[[str, int], tuple[bytes, int]]) -> None:
+        self.alarm_at = inf  # No call is overdue before then.
+        self._tables, self._number_pieces = tables, number_pieces
 
     def send(
-        self, holder: Holder, wants: int, items: list[Item], purpose: Purpose, now: float, hedge: bool = False
+        self, holder: Holder, wants: int, items: bytes, purpose: Purpose, now: float, hedge: bool = False
     ) -> None:
-        pool, device, rules = holder.pool, holder.device, self._rules
-        layer, pace = pool.layer, device.pace
-        encoded, rows, pieces, experts = kernels.encode(items, layer.input_bytes, wants == PROOFS)
-        if pieces > layer.max_pieces:
-            for half in items[: len(items) // 2], items[len(items) // 2 :]:
-                self.send(holder, wants, half, purpose, now, hedge)
-            return
-        call = Call(holder, wants, items, purpose)
-        call.pieces = pieces
-        work = call.work = HEADER.pack(rows, pieces, layer.floor, wants) + encoded
-        call.id = device.last_call = (device.last_call + 1) & 0xFFFFFFFF
-        call.run, call.first = self._number_pieces(device.id, pieces)
-        ticket = holder.tickets.issue(call.run, call.first, pieces, work, call.is_probe)
-        self.owed[device][call.id] = call
-        device.called_at = now
+        calls, device = self._tables.calls, holder.device
+        slot, is_probe = calls.claim(), purpose is PROBE
+        work, pieces, number, overdue_at = _kernels.write_call(
+            self._tables.bound,
+            holder.pool.lineup,
+            slot,
+            holder.seat,
+            wants,
+            items,
+            purpose is REPLY,
+            now,
+        )
+        call_id = number % CALL_IDS
+        run, first = self._number_pieces(device.id, pieces)
+        ticket = holder.tickets.issue(run, first, pieces, work, is_probe)
+        device.owed[call_id] = slot
+        calls.owed[slot] = Call(slot, call_id, holder, wants, items, work, purpose)
+        calls.run[slot], calls.first[slot] = run, first
+        if is_probe:
+            calls.overdue_at[slot] = inf
+        elif overdue_at < self.alarm_at:
+            self.alarm_at = overdue_at
         device.connection.send(
-            frames.pack_call(call.id, frames.HEDGE * hedge, ticket, holder.packed_ids, work)
+            frames.pack_call(call_id, frames.HEDGE * hedge, ticket, holder.packed_ids, work)
         )
 
-        if purpose is Purpose.REPLY:
-            pace.short_until = pace.replies_until = now + rules.short_batch_trips * pace.trip_s
-        computed = experts + (pieces - experts) * rules.repeated_expert_cost
-        pace.book(call, computed, rows if wants & SUMS else 0, pieces if wants & PROOFS else 0, now)
-        if not call.is_probe:
-            busy_s = call.send_s if call.send_s > call.compute_s else call.compute_s
-            pool.booked_pieces += busy_s / (pace.proof_s if pace.proof_s > pace.expert_s else pace.expert_s)
-            slack_s = pace.slack * call.expected_s
-            overdue_at = (
-                now + call.expected_s + (slack_s if slack_s > rules.least_slack_s else rules.least_slack_s)
-            )
-            self._sent += 1
-            heapq.heappush(self._alarms, (overdue_at, self._sent, call))
+    def owed_by(self, device: ConnectedDevice) -> list[Call]:
+        return [self._tables.calls.owed[slot] for slot in device.owed.values()]
 
     def take_overdue(self, by: float) -> list[Call]:
-        alarms, overdue = self._alarms, []
-        while alarms and (alarms[0][0] <= by or not alarms[0][2].items):
-            if (call := heapq.heappop(alarms)[2]).items:
-                overdue.append(call)
+        calls = self._tables.calls
+        overdue: list[Call] = []
+        self.alarm_at = calls.overdue_at.item(calls.overdue_at.argmin())
+        if self.alarm_at <= by:
+            slots = np.flatnonzero(calls.overdue_at <= by)
+            calls.overdue_at[slots] = inf
+            overdue = calls.owed[slots].tolist()
         return overdue
 
-    @property
-    def next_alarm_at(self) -> float:
-        return self._alarms[0][0] if self._alarms else inf
+    def withdraw(self, call: Call) -> None:
+        """No result is awaited any more."""
+        calls = self._tables.calls
+        del call.holder.device.owed[call.id]
+        calls.owed[call.slot], calls.fate[call.slot], calls.overdue_at[call.slot] = None, Fate.SETTLED, inf

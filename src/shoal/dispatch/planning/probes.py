@@ -4,34 +4,35 @@ import random
 
 import numpy as np
 
-from shoal.dispatch.engines.jobs import Item, JobRow
-from shoal.dispatch.planning.pool import Holder, Pool
+from shoal.dispatch import _kernels
+from shoal.dispatch.planning.pool import Pool
+from shoal.dispatch.tables import Tables, pack_items
 from shoal.model.experts import work
 
-# Only while the pool has had no rows, so that there is no call to tell a probe from.
-FIRST_SCALE = 2.0**-4
 
-
-def probe_items(holder: Holder, slices: list[int], least_pieces: int) -> list[Item]:
-    layer, items = holder.pool.layer, []
-    for at in range(max(len(slices), least_pieces)):
+def load_probe(tables: Tables, pool: Pool, slices: list[int], least_pieces: int) -> bytes:
+    """Returns its items: a row for each piece."""
+    layer, count = pool.layer, max(len(slices), least_pieces)
+    starts = ((job, random.randrange(0, len(job), layer.row_bytes)) for job in pool.recent_jobs)
+    models = work.read_rows(b"".join(job[at : at + layer.row_bytes] for job, at in starts), layer.hidden)
+    made_up = []
+    for at in range(count):
         info = layer.slices[slices[at % len(slices)]]
-        scale, values, picks = _made_up_row(holder.pool)
+        scale, values, picks = _made_up_row(models, layer.hidden)
         pick = info.first_expert + random.randrange(info.experts), random.choice(picks)[1]
-        data = work.encode_row(work.Row(scale, values, [pick] * layer.top_k))
-        items.append((JobRow(None, data, layer, 0.0), 1))
-    return items
+        made_up.append(work.encode_row(work.Row(scale, values, [pick] * layer.top_k)))
+    head = tables.rows.claim(count)
+    _kernels.load(tables.bound, pool.lineup, head, b"".join(made_up), 0.0, False)
+    return pack_items(np.arange(head, head + count), [1] * count)
 
 
-def _made_up_row(pool: Pool) -> work.Row:
+def _made_up_row(models: list[work.Row], hidden: int) -> work.Row:
     """Each value is that of one of the recent rows: it is like them in every channel, and is none of them."""
-    hidden = pool.layer.hidden
     noise = np.frombuffer(random.randbytes(hidden), np.uint8)
-    if not pool.recent_rows:
-        return work.Row(FIRST_SCALE, noise.view(np.int8).clip(-127), [(0, 1.0)])
-    rows = work.read_rows(b"".join(pool.recent_rows), hidden)
-    values = np.stack([row.values for row in rows])[noise % len(rows), np.arange(hidden)]
-    like = random.choice(rows)
+    if not models:  # The pool has had no rows, so there is no call to tell a probe from.
+        return work.Row(2.0**-4, noise.view(np.int8).clip(-127), [(0, 1.0)])
+    values = np.stack([row.values for row in models])[noise % len(models), np.arange(hidden)]
+    like = random.choice(models)
     peak = np.abs(like.values).argmax()  # Every real row has one value at the end of its range.
     values[peak] = like.values[peak]
     return work.Row(like.scale * random.uniform(0.99, 1.01), values, like.picks)

@@ -1,51 +1,48 @@
 """A holder that looks bad gets no work, so it could never show that it has mended. It gets copies.
 
-They are not marked as hedges. An idle holder gets some too, and one with no work for two heartbeats is
-measured afresh.
+They are not marked as hedges. Idle holders get a few too.
 """
 
-from shoal.dispatch.engines.jobs import Item, JobRow
+from collections import OrderedDict
+
+import numpy as np
+
+from shoal.dispatch.devices.health import TAKING_CALLS
 from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.rules import Rules
-
-TRIED_A_ROW = 4
+from shoal.dispatch.tables import ITEM, Tables, pack_items
 
 
 class Trials:
-    def __init__(self, pool: Pool, rules: Rules) -> None:
-        self._pool, self._rules = pool, rules
-        self._pressing: dict[Holder, None] = {}
-        self._idle: Holder | None = None
-        self._rows = 0
+    def __init__(self, pool: Pool, tables: Tables, rules: Rules) -> None:
+        self.waiting: OrderedDict[Holder, None] = OrderedDict()
+        self._pool, self._tables, self._rules = pool, tables, rules
+        self._rows = 0.0  # Since an idle holder was tried.
 
     def press(self, holder: Holder) -> None:
         """It gets a copy of the next row that it can work on."""
-        self._pressing[holder] = None
+        self.waiting[holder] = None
 
-    def note_idle(self, holder: Holder) -> None:
-        """Of those that are idle, the one that has been quickest is tried first."""
-        if self._idle is None or holder.device.pace.quickest_s < self._idle.device.pace.quickest_s:
-            self._idle = holder
+    def review(self, idle_since: float) -> None:
+        """Of those that are idle, the one that has been quickest is tried, once in so many rows."""
+        pool, seats = self._pool, self._tables.seats
+        self._rows += pool.rows_per_s * self._rules.review_s
+        if self._rows >= self._rules.rows_a_trial:
+            seat = pool.plain_lineup.seats
+            idle = np.flatnonzero((seats.called_at[seat] < idle_since) & (seats.handicap_s[seat] == 0))
+            if len(idle):
+                self.press(pool.holders[idle[seats.quickest_s[seat[idle]].argmin()]])
+                self._rows = 0.0
+        self.waiting = OrderedDict.fromkeys(holder for holder in self.waiting if holder in self._pool)
 
-    def forget_departed(self) -> None:
-        self._pressing = {holder: None for holder in self._pressing if holder in self._pool}
-
-    def choose(self, summed_by: Holder, row: JobRow, picks: int) -> tuple[Holder, Item] | None:
-        """Who should get a copy of these picks, or of some of them."""
-        self._rows += 1
-        if self._idle and self._rows >= self._rules.rows_a_trial:
-            self.press(self._idle)
-            self._idle, self._rows = None, 0
-        return self._take_pressing(summed_by, row, picks) if self._pressing else None
-
-    def _take_pressing(self, summed_by: Holder, row: JobRow, picks: int) -> tuple[Holder, Item] | None:
-        for _ in range(min(len(self._pressing), TRIED_A_ROW)):
-            holder = next(iter(self._pressing))
-            del self._pressing[holder]
-            if holder is summed_by or holder not in self._pool or not holder.device.takes_calls:
-                continue
-            # Within one of the row's sums, so that the copy can't keep that one from being used.
-            if held := row.picks_in(holder.slices) & picks:
-                return holder, (row, held)
-            self.press(holder)
+    def choose(self, summed_by: Holder, items: bytes) -> tuple[Holder, bytes] | None:
+        """The next holder that waits, and its copy of the first of these rows, if it can work on that."""
+        holder, _ = self.waiting.popitem(last=False)
+        if holder is summed_by or holder not in self._pool or holder.device.state not in TAKING_CALLS:
+            return None
+        row = int(np.frombuffer(items, ITEM, 1)["row"][0])
+        slices = self._tables.rows.slices[row, : self._pool.layer.top_k].tolist()
+        if picks := sum(1 << at for at, slice_at in enumerate(slices) if slice_at in holder.slices):
+            return holder, pack_items([row], [picks])
+        self.press(holder)
         return None

@@ -3,13 +3,13 @@
 import random
 from functools import partial
 
+import numpy as np
+
 from shoal.cluster.role import run_role
 from shoal.dispatch import service
-from shoal.dispatch.engines.jobs import JobRow
-from shoal.dispatch.planning.calls import Purpose
-from shoal.dispatch.planning.policy import NOBODY
-from shoal.dispatch.planning.pool import Holder
+from shoal.dispatch.planning.policy import NOBODY, Plan, Slots
 from shoal.dispatch.rules import Rules
+from shoal.dispatch.tables import pack_items
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 
 # A call to a device that has gone must be sent again some time.
@@ -17,33 +17,20 @@ UNHEDGED = Rules(least_slack_s=5.0)
 
 
 class RandomPolicy(WholeProofPolicy):
-    _holders_of: list[list[Holder]] | None = None
+    def plan_replies(self, rows: Slots, avoided_seat: int, now: float) -> Plan:
+        table, lineup, calls, placed = self.tables.rows, self.pool.plain_lineup, [], 0
+        takes_calls = np.isfinite(self.tables.seats.handicap_s[lineup.seats]) & (lineup.seats != avoided_seat)
+        for row in map(int, rows):
+            picks = [at for at in range(lineup.top_k) if table.unplaced.item(row) >> at & 1]
+            choices = [np.flatnonzero(lineup.holds[:, table.slices[row, at]] & takes_calls) for at in picks]
+            if picks and all(map(len, choices)):
+                for at, holders in zip(picks, choices, strict=True):
+                    calls.append((int(holders[random.randrange(len(holders))]), pack_items([row], [1 << at])))
+                table.unplaced[row], placed = 0, placed + 1
+        return calls, placed
 
-    def review(self, now: float) -> None:
-        super().review(now)
-        slices = range(len(self.pool.layer.slices))
-        self._holders_of = [[holder for holder in self.pool.holders if at in holder.slices] for at in slices]
-
-    def plan_reply(self, row: JobRow, picks: int, now: float, avoided_seat: int = NOBODY) -> bool:
-        calls = []
-        for slice_at, pick in zip(row.slices, self.pool.layer.each_pick, strict=True):
-            if pick & picks:
-                live = [
-                    holder
-                    for holder in (self._holders_of[slice_at] if self._holders_of else [])
-                    if holder.device.takes_calls
-                    and holder.device.pace.seat != avoided_seat
-                    and holder in self.pool
-                ]
-                if not live:
-                    return False
-                calls.append((random.choice(live), pick))
-        for holder, pick in calls:
-            self.send_sums(holder, [(row, pick)], Purpose.REPLY, now, avoided_seat != NOBODY)
-        return True
-
-    def plan_prompt(self, row: JobRow, picks: int, now: float) -> bool:
-        return self.plan_reply(row, picks, now)
+    def plan_prompts(self, rows: Slots, now: float) -> Plan:
+        return self.plan_replies(rows[: self.rules.most_rows_a_serve], NOBODY, now)
 
 
 if __name__ == "__main__":

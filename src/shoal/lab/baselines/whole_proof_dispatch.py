@@ -6,11 +6,12 @@ from shoal.cluster.role import run_role
 from shoal.dispatch import service
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.planning.pool import Holder
+from shoal.model.experts.work import BOTH
 
 
 class WholeProofPolicy(Policy):
-    def brings_proofs(self, holder: Holder) -> bool:
-        return True
+    def wants_of(self, holder: Holder) -> int:
+        return BOTH
 
 
 if __name__ == "__main__":

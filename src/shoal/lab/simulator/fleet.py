@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from shoal.dispatch.rounds import THIN_HOLDERS
+from shoal.dispatch.rules import Rules
 from shoal.lab.recovery import is_useless
 from shoal.lab.scenario import BYTES_PER_MBIT, Scenario
 from shoal.lab.simulator.devices import SimulatedDevice, draw_devices, hoards
@@ -65,7 +65,7 @@ class SimulatedFleet:
             self._obey(device)
         while self._agenda and self._agenda[0][0] <= self.now:
             heapq.heappop(self._agenda)[-1]()
-        thin = self.holders.total() < THIN_HOLDERS * len(self.sizes) or not all(self.holders.values())
+        thin = self.holders.total() < Rules.thin_holders * len(self.sizes) or not all(self.holders.values())
         self.notice_s = THIN_NOTICE_S if thin else NOTICE_S
         if self.now >= self._progress_at:
             running = self.origin.running.nonzero()[0].tolist()

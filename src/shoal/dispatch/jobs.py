@@ -1,0 +1,157 @@
+"""Engines' jobs, from when their rows are loaded until they are answered, and confirmed or taken back."""
+
+from typing import Protocol
+
+import msgspec
+import numpy as np
+
+from shoal.dispatch import _kernels
+from shoal.dispatch.planning.pool import Pool
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.tables import Tables, each_pick
+from shoal.model.experts.proof import add_up
+from shoal.wire.peers import Message
+from shoal.wire.row_messages import Mixed, Rows, Stuck, Verdict
+
+
+class Link(Protocol):
+    """To an engine or a market."""
+
+    def send(self, message: Message) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class EngineClient:
+    """An engine, for as long as its link lasts. A packet costs more than a row, so verdicts await company."""
+
+    def __init__(self, link: Link) -> None:
+        self.link = link
+        self.jobs: dict[int, Job] = {}  # Those that it still wants, oldest first.
+        self.confirmed: list[int] = []
+
+    @property
+    def awaits_reply(self) -> bool:
+        """Whether an answer will soon take its verdicts along."""
+        latest = next(reversed(self.jobs.values()), None)
+        return latest is not None and latest.is_reply and not latest.answered
+
+    def send(self, message: Message) -> None:
+        self.link.send(message)
+        if self.confirmed:
+            self.send_verdicts()
+
+    def send_verdicts(self) -> None:
+        for job in self.confirmed:
+            self.link.send(Verdict(job, True))
+        self.confirmed.clear()
+
+
+class Job(msgspec.Struct, gc=False):
+    client: EngineClient
+    id: int
+    pool: Pool
+    head: int
+    count: int
+    arrived_at: float
+    is_reply: bool
+    may_run_ahead: bool
+    answered: bool = False
+    stuck: bool = False  # The engine has been told so.
+
+
+class Jobs:
+    def __init__(self, tables: Tables, rules: Rules) -> None:
+        self.clients: dict[Link, EngineClient] = {}
+        self.replies, self.replies_s = 0, 0.0  # Those answered, and how long they were here.
+        self._tables, self._rules = tables, rules
+
+    def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Job:
+        rules, rows, order = self._rules, self._tables.rows, now
+        count, spare = divmod(len(request.rows), pool.layer.row_bytes)
+        if spare or not count or request.job in client.jobs:
+            raise ValueError(f"job {request.job} is open already, or is not whole rows of its layer")
+        if request.prompt_tokens:
+            length = min(request.prompt_tokens / rules.long_prompt_tokens, 1.0)
+            order += length * rules.long_prompt_units * pool.unit_s
+        head, is_reply = rows.claim(count), not request.priority
+        _kernels.load(self._tables.bound, pool.lineup, head, request.rows, order, True)
+        job = Job(client, request.job, pool, head, count, now, is_reply, request.may_run_ahead)
+        client.jobs[job.id] = rows.job[head] = job
+        rows.is_head[head] = True
+        rows.is_reply[head] = is_reply
+        pool.recent_jobs.append(request.rows)
+        return job
+
+    def keep(self, job: Job, count: int) -> None:
+        """Only so many of an answered job's rows still matter. The others' proofs go last."""
+        if job.answered:
+            rows, spare = self._tables.rows, slice(job.head + max(count, 0), job.head + job.count)
+            rows.unchecked[spare] = 0
+            rows.order[spare] = job.arrived_at + self._rules.long_prompt_units * job.pool.unit_s
+
+    def drop(self, job: Job) -> None:
+        rows, span = self._tables.rows, slice(job.head, job.head + job.count)
+        rows.unplaced[span] = rows.unsummed[span] = rows.unchecked[span] = 0
+        rows.parts[span] = rows.job[job.head] = None
+        rows.is_head[job.head] = False
+        del job.client.jobs[job.id]
+
+    def on_summed(self, head: int, now: float) -> None:
+        job: Job = self._tables.rows.job[head]
+        if job.may_run_ahead:
+            self._answer(job, False, now)
+
+    def take_back(self, row: int, picks: int) -> None:
+        """A sum that is in use is wrong."""
+        rows = self._tables.rows
+        job: Job = rows.job[rows.head[row]]
+        if job.answered:
+            self.drop(job)
+            job.client.send(Verdict(job.id, False))
+        else:
+            rows.parts[row, (picks & -picks).bit_length() - 1] = None
+            rows.unsummed_rows[job.head] += not rows.unsummed[row]
+            rows.unsummed[row] |= np.uint64(picks)
+            rows.unplaced[row] |= np.uint64(picks)
+
+    def close_checked(self, now: float) -> None:
+        """Ends the jobs that have a right sum for every pick that matters."""
+        rows = self._tables.rows
+        checked = rows.is_head.copy()
+        checked[rows.head[rows.unchecked != 0]] = False
+        heads = np.flatnonzero(checked)
+        for job in rows.job[heads].tolist():
+            del job.client.jobs[job.id]
+            if job.answered:
+                job.client.confirmed.append(job.id)
+            else:
+                self._answer(job, True, now)
+        rows.job[heads], rows.is_head[heads] = None, False
+        for client in self.clients.values():
+            if client.confirmed and not client.awaits_reply:
+                client.send_verdicts()
+
+    def tell_stuck(self, now: float) -> None:
+        rows = self._tables.rows
+        for client in self.clients.values():
+            for job in client.jobs.values():
+                if job.arrived_at > now - self._rules.least_patience_s:
+                    break
+                if job.pool.lacks_holders and not job.stuck:
+                    span = slice(job.head, job.head + job.count)
+                    lacking = (rows.unsummed[span] | rows.unproved[span]) & rows.unchecked[span]
+                    slices = rows.slices[span][each_pick(lacking, rows.width)]
+                    if len(uncovered := slices[job.pool.uncovered[slices]]):
+                        job.stuck = True
+                        client.send(Stuck(job.id, job.pool.layer.slices[uncovered.min()].name))
+
+    def _answer(self, job: Job, checked: bool, now: float) -> None:
+        job.answered = True
+        parts = self._tables.rows.parts[job.head : job.head + job.count]
+        totals = add_up([[*filter(None, row)] for row in parts.tolist()], job.pool.layer.hidden)
+        parts.fill(None)
+        job.client.send(Mixed(job.id, checked, totals))
+        if job.is_reply:
+            self.replies += 1
+            self.replies_s += now - job.arrived_at

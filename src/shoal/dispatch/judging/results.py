@@ -1,0 +1,166 @@
+"""What becomes of each call: it is answered, declined, overdue or given up. Its device's health follows."""
+
+from collections.abc import Callable
+
+from shoal.dispatch import _kernels
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, Patience, State
+from shoal.dispatch.jobs import Jobs
+from shoal.dispatch.judging.credit import Credit
+from shoal.dispatch.planning.calls import PROBE, TRIAL, Call
+from shoal.dispatch.planning.planner import Planner
+from shoal.dispatch.planning.pool import Holder
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.tables import ITEM_BYTES, Fate, Tables
+from shoal.model.experts.work import PROOFS, SUMS
+from shoal.wire import frames
+
+# Plain names and numbers, since an enum's members are slow to look up and to store.
+USED, LATE, STALE, PROBES = int(Fate.USED), int(Fate.LATE), int(Fate.STALE), int(Fate.PROBES)
+SERVING = State.SERVING
+
+
+class Results:
+    def __init__(
+        self,
+        tables: Tables,
+        planner: Planner,
+        jobs: Jobs,
+        credit: Credit,
+        patience: Patience,
+        rules: Rules,
+        on_proven: Callable[[Holder, float], None],
+    ) -> None:
+        self._tables, self._planner, self._caller, self._jobs = tables, planner, planner.caller, jobs
+        self._credit, self._patience, self._rules, self._on_proven = credit, patience, rules, on_proven
+
+    def take(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
+        """Proofs are checked now, and sums once their proofs are in. Returns False if it was not owed."""
+        call_id, sums, proofs = frames.unpack_result(frame)
+        slot = device.owed.pop(call_id, None)
+        if slot is None:
+            self._credit.on_stray(device, call_id)
+            return False
+        tables, calls = self._tables, self._tables.calls
+        call: Call = calls.owed[slot]
+        calls.owed[slot], calls.fate[slot] = None, USED
+        holder, items, is_copy = call.holder, call.items, call.purpose is TRIAL or call.purpose is PROBE
+        is_newest = _kernels.note_answer(tables.bound, slot, now)
+        if is_copy or call.overdue or device.state is not SERVING or device.conduct.misses:
+            self._appraise(call, is_newest, now)
+
+        checker = holder.pool.layer.checker
+        terms = checker.terms(holder.keys, call.work, proofs) if call.wants & PROOFS else []
+        parts = checker.read_sums(sums, len(items) // ITEM_BYTES) if call.wants & SUMS else []
+        live = device.leases.honours(holder.lease_ids, now)  # The fence.
+        if terms and parts and not live:  # Its proofs may vouch for nothing but its own credit.
+            parts = [] if checker.check(holder.keys, call.work, sums, proofs) else None
+        if terms is None or parts is None:
+            self._credit.refuse(slot, now)
+            self._planner.pass_on(call, now)
+            return True
+        used, lacking = live and bool(terms) and _kernels.note_proofs(tables.bound, items, terms), False
+        if parts:
+            first = tables.sums.claim(len(parts))
+            heads, used, lacking = _kernels.note_sums(
+                tables.bound, slot, first, items, parts, live and not is_copy
+            )
+            for head in heads:
+                self._jobs.on_summed(head, now)
+        if call.purpose is PROBE:
+            calls.fate[slot] = PROBES
+            if live:
+                self._on_proven(holder, now)
+        elif not live:
+            calls.fate[slot] = STALE
+            device.needs_a_visit()
+        elif not used:
+            calls.fate[slot] = LATE
+        if lacking or not live:
+            self._planner.pass_on(call, now)
+        return True
+
+    def hedge_overdue(self, by: float, now: float) -> None:
+        seats, calls = self._tables.seats, self._tables.calls
+        overdue = self._caller.take_overdue(by)
+        for call in overdue:
+            device, call.overdue = call.holder.device, True
+            device.pace.on_overdue(calls.in_flight.item(call.slot))
+            if seats.answered[device.seat] < calls.number[call.slot]:
+                device.on(Event.SILENT, now)
+            device.needs_a_visit()
+        for call in overdue:
+            self._planner.pass_on(call, now)
+
+    def on_pong(self, device: ConnectedDevice, pinged_at: float, now: float) -> None:
+        """It is there, so it has missed whatever was overdue when it was pinged."""
+        for call in self._caller.owed_by(device):
+            if call.overdue and self._patience.stalled_until < self._sent_at(call) < pinged_at:
+                self._on_missed(call, now)
+        is_late = self._patience.is_over(pinged_at, 0.0, now) and not device.shelf.loading
+        device.conduct.pong_s = now - pinged_at if is_late else 0.0
+        if device.state is not State.SUSPENDED or not device.conduct.misses:  # Or it waits for its round.
+            device.on(Event.BACK, now)
+        if is_late:  # If it only stalled, the next pong clears it.
+            device.send_ping(now)
+
+    def on_decline(self, device: ConnectedDevice, call_id: int, now: float) -> bool:
+        """Returns False if no such call is owed."""
+        if (slot := device.owed.get(call_id)) is None:
+            return False
+        call = self._tables.calls.owed[slot]
+        self._credit.void(slot)
+        self._on_missed(call, now)
+        device.on(Event.SILENT, now)
+        self._withdraw(call, now)
+        return True
+
+    def review_owed(self, device: ConnectedDevice, now: float) -> None:
+        """Calls whose leases have ended can't be used. If they are answered, they are still credited."""
+        for call in self._caller.owed_by(device):
+            if not device.connected:
+                self._withdraw(call, now)
+            elif self._sent_at(call) < now - self._rules.call_timeout_s:
+                self._withdraw(call, now)
+                self._credit.give_up(device, call.id)
+            elif not device.leases.honours(call.holder.lease_ids, now):
+                self._planner.pass_on(call, now)
+            elif device.state in TAKING_CALLS and self._is_missed(call, now):
+                self._on_missed(call, now)
+
+    def _appraise(self, call: Call, is_newest: bool, now: float) -> None:
+        """For any answer but a serving device's punctual one to real work."""
+        calls, slot, holder, device = self._tables.calls, call.slot, call.holder, call.holder.device
+        took_s = calls.took_s.item(slot)
+        # An overdue call that a later one overtook was lost on the way.
+        calls.misleads[slot] = call.purpose is PROBE or (call.overdue and not is_newest)
+        if call.purpose is PROBE:
+            device.pace.on_probe(took_s, calls.pieces.item(slot), holder.pool.layer.proofs_a_sum)
+            return
+        if self._is_missed(call, now):
+            self._on_missed(call, now)
+        else:
+            device.conduct.on_served(call.wants)
+        if is_newest and call.overdue:
+            device.on(Event.BACK, now)
+        elif device.state not in COUNTING:
+            device.grade(now)
+        if call.purpose is TRIAL and (policy := self._planner.policy_of(holder.pool)):
+            was_quick = took_s < calls.expected_s[slot] * self._rules.mending_share
+            if was_quick or (device.state in IN_DOUBT and device.conduct.misses and not call.overdue):
+                policy.trials.press(holder)
+
+    def _sent_at(self, call: Call) -> float:
+        return self._tables.calls.sent_at.item(call.slot)
+
+    def _is_missed(self, call: Call, now: float) -> bool:
+        expected_s = self._tables.calls.expected_s.item(call.slot)
+        return call.overdue and self._patience.is_over(self._sent_at(call), expected_s, now)
+
+    def _on_missed(self, call: Call, now: float) -> None:
+        call.holder.device.conduct.on_missed(call.wants, self._sent_at(call), now)
+        call.holder.device.grade(now)
+
+    def _withdraw(self, call: Call, now: float) -> None:
+        self._caller.withdraw(call)
+        self._planner.pass_on(call, now)

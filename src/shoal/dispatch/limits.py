@@ -1,0 +1,21 @@
+"""What strangers may make a dispatcher hold or do. These are bounds, and tune nothing."""
+
+CONTROL_BYTES = 300_000
+PIECES_A_CALL = 256
+REMEMBERED_DEVICES = 100_000  # Of each kind: barred, doubted, and gone with a grant.
+CALLS_OWED_TO_PROVE = 256  # A device can ask for new leases at will, and need not answer their probes.
+CALLS_GIVEN_UP = 4096
+FAILED_COMMITS = 60  # After so many, a device is told to keep its oldest calls and claim them later.
+SPARE_DESCRIPTORS = 500
+RETRY_AFTER_S, FULL_RETRY_S = 10.0, 30.0
+
+# Allowances, each as its most and what it gains a second. A message that nobody asked for costs a unit, and
+# more for its size. A connection has enough for an honest device at rest, and its address shares the rest.
+CONNECTION_CHATTER = 64.0, 2.0
+BLOCK_CHATTER = 4000.0, 2000.0
+BLOCK_DIALS = 4096.0, 200.0
+CONTROL_BYTES_A_UNIT, FRAME_BYTES_A_UNIT = 1 << 10, 32 << 10
+NEW_HOLDINGS_UNITS = 10
+
+BLOCK_DEVICES = 4096  # In the whole cluster.
+LEAST_BLOCK_CONNECTIONS = 256  # At each dispatcher, however many there are.

@@ -1,0 +1,210 @@
+/* The bookkeeping of rows and calls. No byte that a device sent is read here. */
+#include "tables.h"
+
+#define SHORTEST_S 1e-6
+
+static inline unsigned expert_of(const uint8_t *pick) { return pick[0] | pick[1] << 8; }
+
+static inline const uint8_t *picks_of(const Lineup *l, const uint8_t *row) {
+    return row + l->input_bytes + COUNT_BYTES;
+}
+
+KERNEL(load) {
+    Tables *t;
+    Lineup *l;
+    Size head;
+    PyObject *data;
+    double order;
+    int wanted;
+    if (!PyArg_ParseTuple(args, "O&O&nSdp", to_tables, &t, to_lineup, &l, &head, &data, &order, &wanted))
+        return NULL;
+    const Size count = PyBytes_GET_SIZE(data) / row_bytes(l);
+    const uint8_t *bytes = (const uint8_t *)PyBytes_AS_STRING(data);
+    if (!fits(t, l) || !within(head, Py_MAX(count, 1), t->rows.size)) return NULL;
+    for (Size at = 0; at < count; at++) {
+        for (Size pick = 0; pick < l->top_k; pick++) {
+            const unsigned expert = expert_of(picks_of(l, bytes + at * row_bytes(l)) + pick * PICK_BYTES);
+            if (!within(expert, 1, l->experts)) return NULL;
+            l->asked[t->rows.slices[(head + at) * t->width + pick] = l->slice_of[expert]] += wanted;
+        }
+    }
+    for (Size at = 0, row = head; at < count; at++, row++) {
+        Py_SETREF(t->rows.data[row], Py_NewRef(data));
+        t->rows.offset[row] = at * row_bytes(l);
+        t->rows.head[row] = (int32_t)head;
+        t->rows.pool[row] = (int32_t)l->number;
+        t->rows.order[row] = order;
+        const Picks all = t->rows.unproved[row] = all_picks(l->top_k);
+        t->rows.unplaced[row] = t->rows.unsummed[row] = wanted ? all : 0;
+        t->rows.unasked[row] = t->rows.unchecked[row] = wanted ? all : 0;
+        t->rows.queued[row] = t->rows.hedged[row] = 0;
+    }
+    t->rows.unsummed_rows[head] = (int32_t)count;
+    Py_RETURN_NONE;
+}
+
+static inline uint8_t *put_u16(uint8_t *at, Size value) {
+    at[0] = (uint8_t)value, at[1] = (uint8_t)(value >> 8);
+    return at + 2;
+}
+
+/* The work, as shoal.model.experts.work lays it out. Counts the different experts in it. */
+static PyObject *encode(const Tables *t, const Lineup *l, Items items, Size pieces, int wants, Size *experts) {
+    static uint64_t seen_in[1 << 16], serial;
+    const Size size = HEADER_BYTES + items.count * (l->input_bytes + COUNT_BYTES) + pieces * PICK_BYTES;
+    PyObject *work = PyBytes_FromStringAndSize(NULL, size);
+    if (!work) return NULL;
+    uint8_t *end = (uint8_t *)PyBytes_AS_STRING(work);
+    end = put_u16(put_u16(put_u16(put_u16(end, items.count), pieces), l->floor), wants);
+    serial++;
+    for (const Item *item = items.each; item < items.each + items.count; item++) {
+        const uint8_t *row = (const uint8_t *)PyBytes_AS_STRING(t->rows.data[item->row]) + t->rows.offset[item->row];
+        end = put_u16((uint8_t *)memcpy(end, row, l->input_bytes) + l->input_bytes, count_of(item->picks));
+        EACH_PICK(pick, item->picks) {
+            uint64_t *seen = &seen_in[expert_of(memcpy(end, picks_of(l, row) + pick * PICK_BYTES, PICK_BYTES))];
+            *experts += *seen != serial, *seen = serial, end += PICK_BYTES;
+        }
+    }
+    return work;
+}
+
+static inline bool is_call(const Tables *t, Size call, Size seat, int64_t number) {
+    return call >= 0 && call < t->calls.size && t->calls.seat[call] == seat && t->calls.number[call] == number;
+}
+
+/* A call queues for its device's processor, then for its uplink, and its answer comes a round trip later. */
+static void book(Tables *t, const Lineup *l, Size call, Size seat, double now) {
+    const double cpu_at = later(t->seats.cpu_at[seat], now) + t->calls.compute_s[call];
+    const bool hidden = t->seats.uplink_at[seat] > cpu_at;
+    t->seats.cpu_at[seat] = t->calls.cpu_done_at[call] = cpu_at;
+    t->seats.uplink_at[seat] = later(t->seats.uplink_at[seat], cpu_at) + t->calls.send_s[call];
+    const double expected_s = t->seats.uplink_at[seat] + t->seats.trip_s[seat] - now;
+    t->calls.expected_s[call] = expected_s;
+    t->calls.cpu_share[call] = hidden ? 0 : (cpu_at - now) / expected_s;
+    t->calls.overdue_at[call] = now + expected_s + later(t->seats.slack[seat] * expected_s, l->least_slack_s);
+    t->calls.sent_at[call] = t->seats.called_at[seat] = now;
+
+    const Size earlier = t->seats.latest_call[seat];
+    if (is_call(t, earlier, seat, t->seats.booked[seat])) t->calls.later_call[earlier] = (int32_t)call;
+    t->seats.latest_call[seat] = (int32_t)call;
+    t->calls.seat[call] = (int32_t)seat;
+    t->calls.number[call] = ++t->seats.booked[seat];
+    t->calls.in_flight[call] = (int32_t)(t->seats.booked[seat] - t->seats.answered[seat]);
+}
+
+KERNEL(write_call) {
+    Tables *t;
+    Lineup *l;
+    Size call, seat, pieces = 0, experts = 0;
+    PyObject *packed, *work;
+    Items items;
+    int wants, is_reply;
+    double now;
+    if (!PyArg_ParseTuple(args, "O&O&nniSpd", to_tables, &t, to_lineup, &l, &call, &seat, &wants, &packed,
+                          &is_reply, &now) ||
+        !within(call, 1, t->calls.size) || !within(seat, 1, t->seats.size) || !read_items(t, packed, &items))
+        return NULL;
+    for (const Item *item = items.each; item < items.each + items.count; item++) {
+        if (!is_row_of(t, l, item->row) || !within(0, 64 - __builtin_clzll(item->picks), l->top_k)) return NULL;
+        pieces += count_of(item->picks);
+    }
+    if (!within(0, pieces, l->max_pieces) || !(work = encode(t, l, items, pieces, wants, &experts))) return NULL;
+
+    for (const Item *item = items.each; wants == SUMS && item < items.each + items.count; item++) {
+        t->rows.queued[item->row] |= item->picks & t->rows.unasked[item->row] & t->rows.unproved[item->row];
+        t->rows.unasked[item->row] &= ~item->picks;
+    }
+    const double proof_s = t->seats.proof_s[seat], expert_s = t->seats.expert_s[seat];
+    const double compute_s = (experts + (pieces - experts) * l->repeated_cost) * expert_s;
+    const double send_s =
+        (wants & SUMS ? items.count * t->seats.sum_s[seat] : 0) + (wants & PROOFS ? pieces * proof_s : 0);
+    t->calls.compute_s[call] = compute_s, t->calls.send_s[call] = send_s;
+    t->calls.pieces[call] = (int32_t)pieces, t->calls.wants[call] = (uint8_t)wants, t->calls.fate[call] = OWED;
+    book(t, l, call, seat, now);
+    l->booked_pieces[wants == PROOFS] += later(compute_s, send_s) / later(proof_s, expert_s);
+    if (is_reply)
+        t->seats.short_until[seat] = t->seats.replies_until[seat] = now + l->short_trips * t->seats.trip_s[seat];
+    return Py_BuildValue("NnLd", work, pieces, (long long)t->calls.number[call], t->calls.overdue_at[call]);
+}
+
+KERNEL(note_answer) {
+    Tables *t;
+    Size call;
+    double now;
+    if (!PyArg_ParseTuple(args, "O&nd", to_tables, &t, &call, &now) || !within(call, 1, t->calls.size)) return NULL;
+    const Size seat = t->calls.seat[call];
+    if (!within(seat, 1, t->seats.size)) return NULL;
+    t->seats.heard_at[seat] = now;
+    t->calls.overdue_at[call] = INFINITY;
+    t->calls.took_s[call] = later(now - t->calls.sent_at[call], SHORTEST_S);
+    int64_t number = t->calls.number[call];
+    if (number <= t->seats.answered[seat]) Py_RETURN_FALSE;
+    t->seats.answered[seat] = number;
+
+    double uplink_at = now - t->seats.trip_s[seat], cpu_at = uplink_at - t->calls.send_s[call];
+    if (!t->calls.cpu_share[call]) cpu_at = fmin(cpu_at, t->calls.cpu_done_at[call]);
+    while (is_call(t, call = t->calls.later_call[call], seat, ++number)) {
+        cpu_at = later(cpu_at, t->calls.sent_at[call]) + t->calls.compute_s[call];
+        uplink_at = later(uplink_at, cpu_at) + t->calls.send_s[call];
+    }
+    t->seats.cpu_at[seat] = cpu_at, t->seats.uplink_at[seat] = uplink_at;
+    Py_RETURN_TRUE;
+}
+
+KERNEL(note_proofs) {
+    Tables *t;
+    PyObject *packed, *terms;
+    Items items;
+    if (!PyArg_ParseTuple(args, "O&SO!", to_tables, &t, &packed, &PyList_Type, &terms) ||
+        !read_items(t, packed, &items))
+        return NULL;
+    Size at = 0;
+    bool used = false;
+    for (const Item *item = items.each; item < items.each + items.count; item++) {
+        EACH_PICK(pick, item->picks) {
+            PyObject *value = PyList_GetItem(terms, at++);
+            const uint64_t term = value ? PyLong_AsUnsignedLongLong(value) : UINT64_MAX;
+            if (term == UINT64_MAX && PyErr_Occurred()) return NULL;
+            t->rows.terms[item->row * t->width + pick] = term;
+        }
+        used |= (t->rows.unproved[item->row] & item->picks) != 0;
+        t->rows.unproved[item->row] &= ~item->picks;
+        t->rows.queued[item->row] &= ~item->picks;
+    }
+    return PyBool_FromLong(used);
+}
+
+KERNEL(note_sums) {
+    Tables *t;
+    Size call, sum;
+    PyObject *packed, *parts;
+    Items items;
+    int usable;
+    if (!PyArg_ParseTuple(args, "O&nnSO!p", to_tables, &t, &call, &sum, &packed, &PyList_Type, &parts, &usable) ||
+        !read_items(t, packed, &items) || !within(call, 1, t->calls.size) ||
+        !within(sum, items.count, t->sums.size) || !within(0, items.count, PyList_GET_SIZE(parts)))
+        return NULL;
+    PyObject *heads = PyList_New(0), *vector;
+    bool any_used = false, any_lacking = false;
+    for (Size at = 0; heads && at < items.count; at++, sum++) {
+        const Item item = items.each[at];
+        const Size head = t->rows.head[item.row];
+        unsigned long long fingerprint;
+        if (!PyArg_Parse(PyList_GET_ITEM(parts, at), "(SK)", &vector, &fingerprint) || !within(head, 1, t->rows.size))
+            return Py_DECREF(heads), NULL;
+        Picks *unsummed = &t->rows.unsummed[item.row];
+        t->sums.row[sum] = (int32_t)item.row, t->sums.picks[sum] = item.picks;
+        t->sums.call[sum] = (int32_t)call, t->sums.fingerprint[sum] = fingerprint;
+        if ((t->sums.used[sum] = usable && !(item.picks & ~*unsummed))) {
+            Py_SETREF(t->rows.parts[item.row * t->width + __builtin_ctzll(item.picks)], Py_NewRef(vector));
+            *unsummed &= ~item.picks;
+            t->rows.unplaced[item.row] &= ~item.picks;
+            if (!*unsummed && !--t->rows.unsummed_rows[head] && !append(heads, PyLong_FromSsize_t(head)))
+                Py_CLEAR(heads);
+        }
+        any_used |= t->sums.used[sum];
+        any_lacking |= (*unsummed & item.picks) != 0;
+    }
+    t->calls.unjudged_sums[call] = (int32_t)items.count;
+    return Py_BuildValue("NNN", heads, PyBool_FromLong(any_used), PyBool_FromLong(any_lacking));
+}

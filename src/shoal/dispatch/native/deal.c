@@ -1,0 +1,119 @@
+/* The scan that deals queued proofs to free holders. */
+#include "plan.h"
+
+typedef struct {
+    Item *next, *end;
+    Size hedged;
+    bool reserved; /* A holder waits for it to fill. */
+} Queue;
+
+/* Lays out a queue for each slice, in the rows' order. Returns the memory of their items. */
+static Item *sort_by_slice(const Plan *p, const int64_t *rows, Size count, Queue *queues) {
+    const Lineup *l = p->l;
+    const Tables *t = p->t;
+    Size total = 0;
+    for (Size slice = 0; slice < l->slices; slice++) {
+        if (!l->queued[slice]) l->served_at[slice] = l->emptied_at[slice] = p->now;
+        l->queued[slice] = 0;
+    }
+    for (const int64_t *row = rows; row < rows + count; row++) {
+        EACH_PICK(pick, t->rows.queued[*row] & all_picks(l->top_k)) {
+            const Size slice = t->rows.slices[*row * t->width + pick];
+            l->queued[slice]++, total++, queues[slice].hedged += t->rows.hedged[*row] >> pick & 1;
+        }
+    }
+    Item *items = PyMem_Malloc((total + l->max_pieces) * sizeof(Item)), *start = items + l->max_pieces;
+    if (!items) return NULL;
+    for (Size slice = 0; slice < l->slices; start += l->queued[slice++]) queues[slice].next = queues[slice].end = start;
+    for (const int64_t *row = rows; row < rows + count; row++) {
+        EACH_PICK(pick, t->rows.queued[*row] & all_picks(l->top_k))
+            *queues[t->rows.slices[*row * t->width + pick]].end++ = (Item){*row, (Picks)1 << pick};
+    }
+    return items;
+}
+
+/* How long a slice's queue is, at its share of the pool, or how long it has gone unserved. */
+static inline double wait_s(const Plan *p, Size slice) {
+    return later(p->l->queued[slice] / p->l->pieces_per_s[slice], p->now - p->l->served_at[slice]);
+}
+
+/* The slices whose proofs this prover may take. The longer they wait, the higher the ranks that do. */
+static Size find_offers(const Plan *p, const Queue *queues, Size prover, double standing_share, Size *offers) {
+    const Lineup *l = p->l;
+    const Size holder = l->provers[prover];
+    Size found = 0;
+    for (Size slice = 0; slice < l->slices; slice++) {
+        if (!l->holds[holder * l->slices + slice] || !l->queued[slice] || queues[slice].reserved) continue;
+        if (SEAT(handicap_s, holder) && !l->uncovered[slice]) continue;
+        const double waited_s = later(wait_s(p, slice), standing_share * (p->now - l->emptied_at[slice]));
+        if ((l->ranks[prover] - l->lowest_rank[slice]) * l->rank_s <= waited_s) offers[found++] = slice;
+    }
+    return found;
+}
+
+/* Takes up to `size` proofs, from the longest wait first. Returns (holder, items, whether most are hedges). */
+static PyObject *take_batch(const Plan *p, Queue *queues, Size holder, Size *offers, Size found, Size size,
+                            Item *batch) {
+    Size count = 0, pieces = 0, hedged = 0;
+    while (found && pieces < size) {
+        Size *longest = offers;
+        for (Size *offer = offers + 1; offer < offers + found; offer++)
+            if (wait_s(p, *offer) > wait_s(p, *longest)) longest = offer;
+        const Size slice = *longest;
+        *longest = offers[--found];
+        p->l->served_at[slice] = p->now;
+        for (Queue *queue = &queues[slice]; queue->next < queue->end && pieces < size; pieces++) {
+            const Item item = *queue->next++;
+            const bool is_hedge = p->t->rows.hedged[item.row] & item.picks;
+            p->t->rows.queued[item.row] &= ~item.picks;
+            p->l->queued[slice]--, queue->hedged -= is_hedge, hedged += is_hedge;
+            if (count && batch[count - 1].row == item.row) batch[count - 1].picks |= item.picks;
+            else batch[count++] = item;
+        }
+    }
+    return Py_BuildValue("ny#N", holder, batch, count * (Size)sizeof(Item), PyBool_FromLong(2 * hedged > pieces));
+}
+
+static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share, Item *batch) {
+    const Lineup *l = p->l;
+    Size *offers = (Size *)(queues + l->slices), open = 0;
+    for (Size slice = 0; slice < l->slices; slice++) open += l->queued[slice] > 0;
+    PyObject *calls = PyList_New(0);
+    for (Size prover = 0; calls && open && prover < l->holders; prover++) {
+        const Size holder = l->provers[prover];
+        if (isinf(SEAT(handicap_s, holder)) || !is_free(p, holder)) continue;
+        const Size found = find_offers(p, queues, prover, standing_share, offers);
+        const double fit = batch_s(p, holder) / later(SEAT(proof_s, holder), SEAT(expert_s, holder));
+        const Size size = (Size)fmin(later(fit + 0.5, 1), (double)l->max_pieces);
+        Size offered = 0;
+        bool is_due = false; /* A hedge has waited once for its batch to fill, and does not wait again. */
+        for (const Size *slice = offers; slice < offers + found; slice++) {
+            offered += l->queued[*slice];
+            is_due |= queues[*slice].hedged || p->now - l->served_at[*slice] >= l->linger_s;
+        }
+        if (offered >= size || is_due) {
+            if (!append(calls, take_batch(p, queues, holder, offers, found, size, batch))) Py_CLEAR(calls);
+        } else {
+            for (const Size *slice = offers; slice < offers + found; slice++) queues[*slice].reserved = true;
+        }
+        if (!found) continue;
+        open = 0;
+        for (Size slice = 0; slice < l->slices; slice++) open += l->queued[slice] && !queues[slice].reserved;
+    }
+    return calls;
+}
+
+KERNEL(deal) {
+    Plan p = {.long_units = INFINITY};
+    Py_buffer rows;
+    double standing_share;
+    if (!PyArg_ParseTuple(args, "O&O&y*dd", to_tables, &p.t, to_lineup, &p.l, &rows, &standing_share, &p.now))
+        return NULL;
+    Queue *queues = are_rows_of(&p, &rows) ? PyMem_Calloc(p.l->slices, sizeof(Queue) + sizeof(Size)) : NULL;
+    Item *items = queues ? sort_by_slice(&p, rows.buf, rows.len / 8, queues) : NULL;
+    PyObject *calls = items ? deal_queues(&p, queues, standing_share, items) : NULL;
+    PyMem_Free(items);
+    PyMem_Free(queues);
+    PyBuffer_Release(&rows);
+    return calls || PyErr_Occurred() ? calls : PyErr_NoMemory();
+}

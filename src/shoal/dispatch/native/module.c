@@ -1,0 +1,115 @@
+/* Binds Python's arrays, checking each one's size once, so that the kernels need check only their arguments. */
+#include "tables.h"
+
+static const char TABLES[] = "tables", LINEUP[] = "lineup";
+
+static bool refuse(const char *complaint) {
+    if (!PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, complaint);
+    return false;
+}
+
+static void free_bound(Views *views) {
+    while (views->count) PyBuffer_Release(&views->each[--views->count]);
+    PyMem_Free(views);
+}
+
+static void drop(PyObject *capsule) { free_bound(PyCapsule_GetPointer(capsule, PyCapsule_GetName(capsule))); }
+
+static PyObject *seal(Views *views, const char *kind) {
+    PyObject *capsule = PyErr_Occurred() ? NULL : PyCapsule_New(views, kind, drop);
+    if (!capsule) free_bound(views);
+    return capsule;
+}
+
+/* After an error, these three do nothing. */
+static PyObject *attribute(PyObject *owner, const char *name) {
+    return PyErr_Occurred() ? NULL : PyObject_GetAttrString(owner, name);
+}
+
+static double number(PyObject *owner, const char *name) {
+    PyObject *value = attribute(owner, name);
+    const double found = value ? PyFloat_AsDouble(value) : 0;
+    Py_XDECREF(value);
+    return found;
+}
+
+static void *hold(Views *views, PyObject *owner, const char *name, Size value_bytes, Size count) {
+    PyObject *array = attribute(owner, name);
+    Py_buffer *view = &views->each[views->count];
+    if (array && !PyObject_GetBuffer(array, view, PyBUF_CONTIG)) {
+        views->count++;
+        if (view->itemsize != value_bytes || view->len != value_bytes * count)
+            PyErr_Format(PyExc_ValueError, "%s is not %zd values of %zd bytes", name, count, value_bytes);
+    }
+    Py_XDECREF(array);
+    return view->buf;
+}
+
+#define COLUMN(type, name, each) table->name = hold(&t->views, owner, #name, sizeof(type), table->size * each);
+#define BIND(name, COLUMNS)                          \
+    {                                                \
+        PyObject *owner = attribute(tables, #name);  \
+        __typeof__(t->name) *table = &t->name;       \
+        table->size = (Size)number(owner, "size");   \
+        COLUMNS(COLUMN)                              \
+        Py_XDECREF(owner);                           \
+    }
+
+static PyObject *bind_tables(PyObject *Py_UNUSED(module), PyObject *tables) {
+    Tables *t = PyMem_Calloc(1, sizeof *t);
+    if (!t) return PyErr_NoMemory();
+    const Size width = t->width = (Size)number(tables, "width");
+    if (width < 1 || width > MAX_PICKS) refuse("a row has 1 to 64 picks");
+    BIND(seats, SEATS) BIND(calls, CALLS) BIND(rows, ROWS) BIND(sums, SUMS_TO_JUDGE)
+    return seal(&t->views, TABLES);
+}
+
+#define READ_SIZE(name) l->name = (Size)number(lineup, #name);
+#define READ_REAL(name) l->name = number(lineup, #name);
+#define READ_ARRAY(type, name, count) l->name = hold(&l->views, lineup, #name, sizeof(type), count);
+
+static PyObject *bind_lineup(PyObject *Py_UNUSED(module), PyObject *lineup) {
+    Lineup *l = PyMem_Calloc(1, sizeof *l);
+    if (!l) return PyErr_NoMemory();
+    LINEUP_SIZES(READ_SIZE) LINEUP_REALS(READ_REAL) LINEUP_ARRAYS(READ_ARRAY)
+    if (l->top_k < 1 || l->top_k > l->max_pieces || l->input_bytes < 0) refuse("no layer has that shape");
+    for (Size at = 0; at < l->experts && !PyErr_Occurred(); at++) within(l->slice_of[at], 1, l->slices);
+    for (Size at = 0; at < l->holders && !PyErr_Occurred(); at++) within(l->provers[at], 1, l->holders);
+    for (Size at = 0; at < l->holders && !PyErr_Occurred(); at++) {
+        if (within(l->seats[at], 1, INT32_MAX)) l->least_seats = Py_MAX(l->least_seats, l->seats[at] + 1);
+    }
+    return seal(&l->views, LINEUP);
+}
+
+int to_tables(PyObject *capsule, Tables **t) { return (*t = PyCapsule_GetPointer(capsule, TABLES)) != NULL; }
+
+int to_lineup(PyObject *capsule, Lineup **l) { return (*l = PyCapsule_GetPointer(capsule, LINEUP)) != NULL; }
+
+bool within(Size first, Size count, Size size) {
+    return (first >= 0 && count >= 0 && first <= size - count) || refuse("no such slot");
+}
+
+bool fits(const Tables *t, const Lineup *l) {
+    return (l->top_k <= t->width && l->least_seats <= t->seats.size) || refuse("the tables are too small");
+}
+
+bool is_row_of(const Tables *t, const Lineup *l, int64_t row) {
+    if (!within(row, 1, t->rows.size)) return false;
+    return (t->rows.pool[row] == l->number && t->rows.data[row] != Py_None) || refuse("not this pool's row");
+}
+
+bool read_items(const Tables *t, PyObject *bytes, Items *items) {
+    *items = (Items){(const Item *)PyBytes_AS_STRING(bytes), PyBytes_GET_SIZE(bytes) / (Size)sizeof(Item)};
+    for (const Item *item = items->each; item < items->each + items->count; item++) {
+        if (!within(item->row, 1, t->rows.size)) return false;
+        if (!item->picks || item->picks & ~all_picks(t->width)) return refuse("no such pick");
+    }
+    return items->count || refuse("a call has items");
+}
+
+#define METHOD(name) {#name, name, METH_VARARGS, NULL},
+static PyMethodDef methods[] = {
+    {"bind_tables", bind_tables, METH_O, NULL}, {"bind_lineup", bind_lineup, METH_O, NULL}, KERNELS(METHOD){0}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__kernels(void) { return PyModule_Create(&definition); }

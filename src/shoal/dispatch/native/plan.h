@@ -1,0 +1,47 @@
+/* What the scans of plan.c and deal.c share. A holder is named by its place in the lineup. */
+#include "tables.h"
+
+/* Some of a row's picks for one holder, and how its seat stood before. */
+typedef struct {
+    Size holder, serial;
+    Item item;
+    double cpu_at, uplink_at;
+} Share;
+
+typedef struct {
+    Size holder;
+    Picks picks;
+} Candidate;
+
+typedef struct {
+    Tables *t;
+    const Lineup *l;
+    double now, long_units;
+    Size avoided_seat, count;
+    Share *shares;
+    Candidate *candidates;
+    const uint16_t *slices; /* Of the row that is being placed. */
+} Plan;
+
+#define SEAT(column, holder) (p->t->seats.column[p->l->seats[holder]])
+
+static inline double queue_s(const Plan *p, Size holder) {
+    return later(SEAT(cpu_at, holder), SEAT(uplink_at, holder)) - p->now;
+}
+
+static inline bool is_short(const Plan *p, Size holder) { return p->now < SEAT(short_until, holder); }
+
+/* No batch is longer than one of proofs, so a holder that is free for prompts is free for proofs. */
+static inline double batch_s(const Plan *p, Size holder) {
+    const double unit_s = SEAT(trip_s, holder) + SEAT(proof_s, holder) + SEAT(expert_s, holder);
+    const double units = is_short(p, holder) ? p->l->short_units : p->long_units;
+    return fmin(later(unit_s, p->l->least_unit_s) * units, p->l->batch_s);
+}
+
+static inline bool is_free(const Plan *p, Size holder) { return queue_s(p, holder) < batch_s(p, holder) / 2; }
+
+static inline bool are_rows_of(const Plan *p, const Py_buffer *rows) {
+    bool all = fits(p->t, p->l);
+    for (Size at = 0; all && at < rows->len / 8; at++) all = is_row_of(p->t, p->l, ((const int64_t *)rows->buf)[at]);
+    return all;
+}
