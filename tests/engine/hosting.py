@@ -1,6 +1,5 @@
 """What an engine's process does for it, in virtual time."""
 
-import math
 
 from shoal.engine.engine import Engine
 from shoal.engine.rules import Rules
@@ -29,7 +28,7 @@ def make_engine(models, kv_bytes=1 << 30, drafter=None, **rules):
 
 def commit(engine, batch, now):
     compute(batch)
-    batch.took_s = UNIT_S * (batch.weight if math.isfinite(batch.weight) else 100)
+    batch.took_s = UNIT_S * batch.weight
     engine.commit(batch, now)
 
 

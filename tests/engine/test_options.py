@@ -77,3 +77,19 @@ def test_drafts_that_come_after_the_sampler_has_failed_are_dropped(monkeypatch):
     fleet.judges = True
     fleet.run_until(lambda: reply.failure)
     assert not fleet.metric("drafts_total")
+
+
+def test_a_pass_waits_for_its_grammar_outside_any_batch(monkeypatch):
+    def pick(sampler, *arguments):
+        assert sampler not in unready
+        return real_pick(sampler, *arguments)
+
+    real_pick, fleet = Sampler.pick, Fleet()
+    slow, other = fleet.start(Reply(seed=1)), fleet.start(Reply(seed=2))
+    unready = [next(iter(fleet.engine._chats.by_key.values())).sampler]
+    monkeypatch.setattr(Sampler, "is_ready", lambda sampler, *_: sampler not in unready)
+    monkeypatch.setattr(Sampler, "pick", pick)
+    fleet.finish(other)
+    assert not (slow.tokens or slow.failure)
+    unready.clear()
+    fleet.finish(slow)

@@ -11,7 +11,6 @@ from shoal.engine.drafter import Guesser
 from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
 from shoal.engine.version import Version
-from shoal.model.text.options import Options
 from shoal.model.text.sampler import Sampler
 from shoal.model.trunk.forward import Hidden, KVCache
 from shoal.wire.chat_messages import Start, Token
@@ -61,7 +60,6 @@ class Chat:
             request.top_p,
             request.options,
         )
-        self.samples_slowly = bool(request.options and Options.unpack(request.options).grammar)
         self.listeners: dict[Recipient, int] = {}  # Each with the number of reply tokens that it has.
         self.unheard_since: float | None = None
 

@@ -88,3 +88,4 @@ HUNG_S, HUNG_FACTOR = 120.0, 100
 REMEMBERED_S = 30.0
 USUAL_OVER_LUCKY = 1.5
 PAUSE_STRIDES = 4  # A freeze holds up every chat at once, so no median hides it. It counts as only so many.
+PARKED_S = 0.002  # Between looks at the passes that wait for their grammar.

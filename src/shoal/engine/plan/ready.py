@@ -6,7 +6,7 @@ import math
 
 from shoal.engine.chat import Pass, Turn
 from shoal.engine.plan.company import Company
-from shoal.engine.rules import COST_MEMORY, Rules
+from shoal.engine.rules import COST_MEMORY, PARKED_S, Rules
 from shoal.engine.run.batch import Batch, Sampling
 
 
@@ -22,10 +22,9 @@ class Cost:
         return (1 - COST_MEMORY) * self._took_s
 
     def learn(self, batch: Batch) -> None:
-        if batch.weight < math.inf:
-            self._took_s = COST_MEMORY * self._took_s + batch.took_s
-            self._weight = COST_MEMORY * self._weight + batch.weight
-            self.unit_s = self._took_s / self._weight
+        self._took_s = COST_MEMORY * self._took_s + batch.took_s
+        self._weight = COST_MEMORY * self._weight + batch.weight
+        self.unit_s = self._took_s / self._weight
 
 
 class Ready:
@@ -39,6 +38,8 @@ class Ready:
         self.replies: list[Pass] = []
         self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
         self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
+        self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
+        self._look_at = 0.0
         self._serial = itertools.count()
         self.costs = {True: Cost(), False: Cost()}  # By urgency.
         self._budget_s = rules.prompt_budget_s
@@ -48,12 +49,21 @@ class Ready:
         return 3 * self.costs[True].unit_s / row_s if row_s else 0.0
 
     def add(self, pass_: Pass) -> None:
-        if not pass_.is_reply:
-            heapq.heappush(self.prompts, (pass_.chat.turn, pass_.start, next(self._serial), pass_))
-        elif pass_.layer == pass_.version.layers and pass_.chat.samples_slowly:
-            heapq.heappush(self.prompts, (Turn(), 0, next(self._serial), pass_))
-        else:
+        if pass_.layer == pass_.version.layers and not _can_sample(pass_):
+            self.parked.append(pass_)
+        elif pass_.is_reply:
             self.replies.append(pass_)
+        else:
+            heapq.heappush(self.prompts, (pass_.chat.turn, pass_.start, next(self._serial), pass_))
+
+    def look_at_parked(self, now: float) -> float:
+        """Returns when to look again."""
+        if now >= self._look_at:
+            parked, self.parked, self._look_at = self.parked, [], now + PARKED_S
+            for pass_ in parked:
+                if pass_.live:
+                    self.add(pass_)
+        return self._look_at
 
     def plan_replies(self, now: float) -> Batch | None:
         """All that are ready, of one version. Only one such batch may be out at a time."""
@@ -93,7 +103,12 @@ class Ready:
                 chat = pass_.chat
                 assert chat.tape.sampled == pass_.end - pass_.scored + 1
                 samplings.append(Sampling(pass_, chat.tape.tokens.copy(), chat.tape.digest))
-                weight += math.inf if chat.samples_slowly else (2 + pass_.scored) * version.head_weight
+                weight += (2 + pass_.scored) * version.head_weight
         weight = weight or 1.0
-        expected_s = weight * self.costs[is_urgent].unit_s if weight < math.inf else weight
+        expected_s = weight * self.costs[is_urgent].unit_s
         return Batch(is_urgent, version.trunk, advancing, steps, samplings, weight, expected_s)
+
+
+def _can_sample(pass_: Pass) -> bool:
+    tape = pass_.chat.tape
+    return pass_.chat.sampler.is_ready(tape.tokens, tape.sampled, pass_.scored)
