@@ -1,6 +1,5 @@
 """What an engine's process does for it, in virtual time."""
 
-
 from shoal.engine.engine import Engine
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import compute

@@ -30,7 +30,6 @@ from shoal.wire.row_messages import Attach, FromDispatcher
 
 TICK_S = 0.1
 TICKS_A_REVIEW = 2
-PARKED_S = 0.002  # Between looks at the passes that wait for their grammar.
 MOST_ROOM = 1 << 20
 
 Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds | Load
@@ -54,7 +53,6 @@ class Engine:
         self._others: dict[Link, Load] = {}  # The other engines' last reports.
         self._gauge = FleetUnits()
         self._ticks = 0
-        self._look_at = 0.0
         self._reviewed_at: float | None = None
         self._busy = 0.0
         self.ready, self.commit = chats.scheduler.ready, chats.scheduler.commit

@@ -38,7 +38,6 @@ class Ready:
         self.replies: list[Pass] = []
         self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
         self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
-        self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
         self._look_at = 0.0
         self._serial = itertools.count()
         self.costs = {True: Cost(), False: Cost()}  # By urgency.
