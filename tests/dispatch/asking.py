@@ -53,6 +53,7 @@ class Asker:
         return (len(self.checked_at) - before) / seconds
 
     def _hear(self, message):
+        self.rig.station.witness.on_answer(self.link, message)
         if isinstance(message, Health):
             self.cells = message.cells
         elif isinstance(message, Stuck):

@@ -23,8 +23,8 @@ from shoal.wire.market_messages import Grant, Grants
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
 from tests.engine.hosting import make_engine, step
-from tests.promises.station import Station
-from tests.promises.toys import LAYERS, SLICES, Reply, toy, weights
+from tests.promises.station import RULES, Station
+from tests.promises.toys import EVERY_SLICE, LAYERS, SLICES, Reply, toy, weights
 from tests.promises.wires import FAR_S, NEAR_S, TICK_S, Actor, Wire
 from tests.store.fakes import MemoryStore, direct
 
@@ -32,13 +32,12 @@ from tests.store.fakes import MemoryStore, direct
 class Device(Actor):
     """The host of a real worker's lines and receipts. It heartbeats, redials and claims once a second."""
 
-    def __init__(self, rig, name, slots, delay_s):
+    def __init__(self, rig, name, slots, delay_s, chatter=None):
         super().__init__(rig)
-        self.name, self.slots, self.delay_s = name, slots, delay_s
+        self.name, self.slots, self.delay_s, self.chatter = name, slots, delay_s, chatter
         self.credentials = Credentials(hashlib.sha256(name.encode()).hexdigest())
         self.id = self.credentials.id
-        every_slice = weights(toy()) | weights(toy(1))
-        self.shelf = SimpleNamespace(slices={held: every_slice[held] for _, held in slots})
+        self.shelf = SimpleNamespace(slices={held: EVERY_SLICE[held] for _, held in slots})
         self.receipts, self.wires, self.claims = Receipts(), {}, True
         self.lie = None  # From the work and its right sums and proofs, to those that are told.
         self.withholds, self.withheld = lambda wants: False, []
@@ -111,8 +110,9 @@ class Device(Actor):
 class Rig:
     """Every dispatcher serves every layer. The rig itself plays the market."""
 
-    def __init__(self, dispatchers=1, policy=Policy, seed=0, models=None, drafter=None):
+    def __init__(self, dispatchers=1, policy=Policy, seed=0, models=None, drafter=None, rules=RULES):
         random.seed(seed)
+        self.rules, self.after_tick = rules, lambda station: None
         self.now, self.rng, self.policy, self.store = 100.0, random.Random(seed), policy, MemoryStore()
         self.models, self.epoch, self.devices, self.replies = models or [toy()], 1, [], []
         self._events, self._serial = [], itertools.count()
@@ -153,18 +153,24 @@ class Rig:
         self.run(120, holds)
         assert holds()
 
-    def device(self, slices=range(SLICES), delay_s=NEAR_S, model=None):
-        """A holder of these slices of every layer."""
-        infos = (model or toy()).manifest.slices
-        slots = [(layer, infos[layer][at].hash) for layer in range(LAYERS) for at in slices]
-        device = Device(self, f"device {len(self.devices)}", slots, delay_s)
+    def device(self, slices=range(SLICES), delay_s=NEAR_S, model=None, chatter=None):
+        """A holder of these slices of every layer. Where a layer has more, they are dealt out in turn."""
+        model = model or toy()
+        weights(model)
+        slots = [
+            (layer, info.hash)
+            for layer, infos in enumerate(model.manifest.slices)
+            for at in slices
+            for info in infos[at::SLICES]
+        ]
+        device = Device(self, f"device {len(self.devices)}", slots, delay_s, chatter)
         self.devices.append(device)
         device.beat()
         device.every(1.0, device.beat)
         return device
 
-    def phones(self, copies=1):
-        return [self.device([at], FAR_S) for _ in range(copies) for at in range(SLICES)]
+    def phones(self, copies=1, model=None):
+        return [self.device([at], FAR_S, model) for _ in range(copies) for at in range(SLICES)]
 
     def warm_up(self):
         """Until the devices are leased, proven and measured."""

@@ -5,30 +5,51 @@ python -m tests.promises.simulation FIRST_SEED LAST_SEED
 
 import sys
 from collections import Counter
+from dataclasses import replace
+from unittest.mock import patch
 
+from shoal.dispatch import tables
 from shoal.dispatch.planning.policy import Policy
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
+from shoal.model.experts.work import BOTH, HEADER, SUMS
 from shoal.wire import frames
+from shoal.worker.line import MAX_CALLS_IN_HAND
 from tests.engine.drafters import Oracle
+from tests.promises.invariants import check_empty, check_tables
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
-from tests.promises.toys import SLICES
-from tests.promises.wires import LEASE_S
+from tests.promises.station import RULES
+from tests.promises.toys import SLICES, shaped_toy
+from tests.promises.wires import LEASE_S, NEAR_S, NEXT_DOOR_S
 from tests.store.fakes import Delay, away, direct
 
-FAULTS = 30
+FAULTS = 44
 LONGEST_FAULT_S = 1.5 * LEASE_S
+IMPATIENT = replace(RULES, proofs_timeout_s=1.0, call_timeout_s=4.0)  # So that faults outlast these too.
+CHECKED_SHARE = 0.1  # Of the ticks.
+
+# So that tables grow and shrink all the time, and a slot is soon used again.
+cramped = patch.object(tables, "LEAST_SLOTS", 2)
 
 
 class Simulation:
-    def __init__(self, seed, policy=None, drafter=None):
-        self.rig = rig = Rig(3, policy or (Policy if seed % 3 else WholeProofPolicy), seed, drafter=drafter)
-        self.rng, self.cancelled, self.pieces = rig.rng, [], Counter()
-        self.honest = [rig.device(delay_s=0.002), rig.device([0, 1], 0.005), *rig.phones()]
-        self.liars = [rig.device(), rig.device(), rig.device(self.rng.sample(range(SLICES), 2))]
+    @cramped
+    def __init__(self, seed, policy=None, drafter=None, models=None):
+        policy = policy or (Policy if seed % 3 else WholeProofPolicy)
+        self.rig = rig = Rig(3, policy, seed, models, drafter, IMPATIENT if seed % 4 > 1 else RULES)
+        self.rng, self.cancelled, self.met, self.honest, self.liars = rig.rng, [], Counter(), [], []
+        self._sizes, self._seated, rig.after_tick = {}, {}, self.check
+        for model in rig.models:
+            # On odd seeds, holders next door share rows with others, and race them.
+            half_s, liar_s = (NEXT_DOOR_S, NEXT_DOOR_S) if seed % 2 else (0.005, NEAR_S)
+            self.honest += [rig.device(delay_s=0.002, model=model), rig.device([0, 1], half_s, model)]
+            self.honest += rig.phones(model=model)
+            self.liars += [rig.device(model=model), rig.device(delay_s=liar_s, model=model)]
+            self.liars.append(rig.device(self.rng.sample(range(SLICES), 2), model=model))
 
+    @cramped
     def play(self):
-        """The rig itself checks the fence on every result. Returns how many pieces met each fate."""
+        """The rig itself checks the fence. Returns how many pieces met each fate, and what else was met."""
         rig, rng = self.rig, self.rng
         faults = [getattr(self, name) for name in dir(self) if name.startswith("fault_")]
         rig.warm_up()
@@ -43,21 +64,40 @@ class Simulation:
             reply.assert_exact_so_far()
         rig.settle()
         assert not rig.engine.load().chats
+        rig.run(1)
         for station in rig.stations.values():
             assert not any(map(station.barred_s, self.honest))
             assert not station.jobs
-            self.pieces += station.pieces_by_fate()
+            check_tables(station.dispatcher)
+            check_empty(station.dispatcher)
+            self.met += station.pieces_by_fate()
+        if rig.policy is Policy:
+            works = (work for device in rig.devices for work in device.works)
+            self.met["brought proofs"] = sum(HEADER.unpack_from(work)[3] == BOTH for work in works)
         kept_drafts = rig.engine.metrics()["drafts_kept_total"]
-        return self.pieces + Counter(rollbacks=rig.rollbacks, drafts=kept_drafts)
+        return self.met + Counter(rollbacks=rig.rollbacks, drafts=kept_drafts)
+
+    def check(self, station):
+        if self.rng.random() < CHECKED_SHARE:
+            check_tables(station.dispatcher)
+            its = station.dispatcher._tables
+            for table in its.rows, its.calls, its.sums:
+                before, self._sizes[table] = self._sizes.get(table, table.size), table.size
+                self.met["growth"] += table.size > before
+                self.met["shrinking"] += table.size < before
+            for device in station.dispatcher._lessor.devices.values():
+                self.met["reused seats"] += self._seated.get((station, device.seat), device) is not device
+                self._seated[station, device.seat] = device
 
     def start_chat(self):
         rng = self.rng
         earlier = rng.choice(self.rig.replies) if self.rig.replies else None
         if earlier and rng.random() < 0.2:
-            self.rig.chat(earlier.prompt, earlier.max_tokens, earlier.seed)
+            self.rig.chat(earlier.prompt, earlier.max_tokens, earlier.seed, model=earlier.model)
         else:
             prefix = earlier.prompt + earlier.tokens if earlier and rng.random() < 0.4 else []
-            self.rig.chat(prefix + rng.choices(range(100), k=rng.randint(1, 20)), rng.randint(1, 12))
+            prompt = prefix + rng.choices(range(100), k=rng.randint(1, 20))
+            self.rig.chat(prompt, rng.randint(1, 12), model=rng.choice(self.rig.models))
 
     def later(self, action, *arguments):
         self.rig.after(self.rng.choice([0.05, 1, LONGEST_FAULT_S]) * self.rng.random(), action, *arguments)
@@ -70,7 +110,7 @@ class Simulation:
 
     def fault_crash(self):
         station = self.any_station()
-        self.pieces += station.pieces_by_fate()
+        self.met += station.pieces_by_fate()
         self.rig.restart(station.name)
         self.rig.assert_acknowledged_is_durable()
 
@@ -110,26 +150,56 @@ class Simulation:
     def fault_hang_up(self):
         self.rng.choice(list(self.any_device().wires.values())).close()
 
-    def fault_revoke(self):
+    def fault_redial_in_a_crowd(self):
+        for wire in self.any_station().wires:
+            if self.rng.random() < 0.7:
+                wire.close()
+
+    def fault_decline(self):
+        line = self.rng.choice(list(self.any_device().wires.values())).listener
+        line._in_hand += MAX_CALLS_IN_HAND
+        self.later(lambda: setattr(line, "_in_hand", line._in_hand - MAX_CALLS_IN_HAND))
+
+    def fault_retire_pools(self):
+        station = self.any_station()
+        station.act(station.follow, self.rng.sample(self.rig.models, len(self.rig.models) - 1))
+        self.later(station.act, station.follow, self.rig.models)
+
+    def fault_revoke(self, device=None):
         def restore():
             device.slots = [(held.layer, name) for name, held in device.shelf.slices.items()]
             self.rig.grant(device)
 
-        device = self.any_device()
+        device = device or self.any_device()
         device.slots = device.slots[::2]
         self.rig.grant(device)
         self.later(restore)
 
+    def fault_revoke_with_results_on_their_way(self):
+        device = self.any_device()
+        device.withholds = lambda wants: True
+        self.rig.run(0.1, lambda: device.withheld)
+        self.fault_revoke(device)
+        device.let_go()
+
     def fault_lie(self):
         liar, bit = self.rng.choice(self.liars), self.rng.getrandbits(20)
         lies = [
-            add_to_sums(1),
-            add_to_sums(-(1 << 50)),
+            self.lie_in_sums(liar, 1),
+            self.lie_in_sums(liar, -(1 << 50)),
             lambda work, sums, proofs: (sums and flip_bit(sums, bit), proofs),
             lambda work, sums, proofs: (sums, flip_bit(proofs, bit)),
         ]
         liar.lie = self.rng.choice(lies)
         self.later(setattr, liar, "lie", None)
+
+    def fault_new_liar(self):
+        """The nearest of all, so that it gets sums and the engine runs ahead on them."""
+        liar = self.rig.device(delay_s=0.6 * NEAR_S, model=self.rng.choice(self.rig.models))
+        self.rig.after(0.3, setattr, liar, "lie", self.lie_in_sums(liar, 1))
+
+    def lie_in_sums(self, liar, amount):
+        return add_to_sums(amount, kinds=(SUMS, BOTH), hidden=next(iter(liar.shelf.slices.values())).hidden)
 
     def fault_store(self):
         store, delay = self.any_station().store, Delay()
@@ -168,7 +238,17 @@ class ChainSimulation(Simulation):
                 self.rig.after(self.rng.uniform(0.5, 2), device.wake)
 
 
+class ShapesSimulation(Simulation):
+    """Two versions at once, with 1 to 64 picks a row and up to 256 slices a layer."""
+
+    SHAPES = (4, 1, 1, 16), (24, 2, 9, 48), (64, 16, 64, 32), (256, 1, 8, 64)
+
+    def __init__(self, seed):
+        pair = seed % 4, (seed + 1 + seed // 4 % 3) % 4
+        super().__init__(seed, Policy, models=[shaped_toy(*self.SHAPES[at]) for at in pair])
+
+
 if __name__ == "__main__":
     for number in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        for simulation in Simulation, ChainSimulation:
+        for simulation in Simulation, ChainSimulation, ShapesSimulation:
             print(number, dict(simulation(number).play()), flush=True)

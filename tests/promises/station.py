@@ -15,17 +15,21 @@ from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.market_messages import Lead
 from shoal.wire.row_messages import Mixed
 from tests.engine.hosting import Link
-from tests.promises.toys import toy, weights
+from tests.promises.toys import EVERY_SLICE, weights
 from tests.promises.wires import LEASE_S, NEAR_S, TICK_S, Actor
+from tests.promises.witness import Witness
 
 SECRET = bytes(range(32))
 RULES = Rules(tick_s=TICK_S, least_slack_s=TICK_S)
 
 
 @cache
+def _keys_of(held):
+    return Checker(SECRET, held.hidden, held.intermediate).make_keys(held)
+
+
 def _keys(slice_hash):
-    held = (weights(toy()) | weights(toy(1))).get(slice_hash)
-    return held and Checker(SECRET, held.hidden, held.intermediate).make_keys(held)
+    return _keys_of(EVERY_SLICE[slice_hash]) if slice_hash in EVERY_SLICE else None
 
 
 class Station(Actor):
@@ -37,6 +41,8 @@ class Station(Actor):
         super().__init__(rig)
         self.name, self.wires, self.answers, self.store = name, [], 0, rig.store.client()
         self.withholds, self.withheld = lambda message: False, []
+        self.hidden_of = {}  # By version.
+        self.witness = Witness(self.hidden_of.get)
         writer = CreditWriter(self.store, lambda: rig.now)
         self.dispatcher = Dispatcher(
             writer,
@@ -44,7 +50,7 @@ class Station(Actor):
             [SECRET],
             Venue(name, SECRET),
             LEASE_S,
-            RULES,
+            rig.rules,
             rig.policy,
             lambda: self.cpu_share * rig.now,
         )
@@ -63,6 +69,9 @@ class Station(Actor):
         return self.dispatcher.metrics()["jobs"]
 
     def follow(self, models):
+        for model in models:
+            weights(model)
+            self.hidden_of[model.version] = model.manifest.architecture.hidden
         manifests = {model.version: model.manifest for model in models}
         processes = [Process(name, "c", "", 0, name) for name in self.rig.names]
         coordinators = [Coordinator("c", "", "origin")]
@@ -78,6 +87,7 @@ class Station(Actor):
 
         def to_engine(message):
             self.answers += isinstance(message, Mixed)
+            self.witness.on_answer(link, message)
             if self.withholds(message):
                 self.withheld.append(message)
             else:
@@ -115,6 +125,7 @@ class Station(Actor):
         return self.dispatcher.barred_s(device.id, self.rig.now)
 
     def tell(self, link, message):
+        self.witness.on_request(link, message)
         self.dispatcher.on_message(link, message, self.rig.now)
         if self.dispatcher.due_at <= self.rig.now:
             self.rig.after(0, self.act, self._tick)
@@ -130,3 +141,4 @@ class Station(Actor):
     def _tick(self):
         if self.dispatcher.due_at <= self.rig.now:
             self.dispatcher.tick(self.rig.now)
+            self.rig.after_tick(self)

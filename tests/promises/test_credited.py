@@ -133,17 +133,19 @@ def test_a_claim_with_any_part_changed_earns_nothing(rig, claim, field):
     for forged in forgeries:
         if forged.ljust(len(right), b"\0") != right:
             rig.holder.wire.post(frames.pack_claim(claim._replace(**{field: forged})))
-    rig.run(5)
-    assert rig.balances() == before
+    rig.run(3)
     assert len(fates(rig.holder, "claims_refused")) >= len(forgeries) - 1
+    rig.run(3)  # A claim that passed would be paid by now.
+    assert rig.balances() == before
 
 
 def test_someone_elses_claim_earns_nothing(rig, claim):
     before = rig.balances()
     rig.spare.wire.post(frames.pack_claim(claim))
-    rig.run(5)
-    assert rig.balances() == before
+    rig.run(3)
     assert fates(rig.spare, "claims_refused") == [claim.id]
+    rig.run(3)
+    assert rig.balances() == before
 
 
 def test_a_claim_never_feeds_a_token():
@@ -155,7 +157,7 @@ def test_a_claim_never_feeds_a_token():
     rig.run(1)
     for receipt in holder.wire.listener.awaiting.calls.values():
         holder.wire.post(frames.pack_claim(holder.claim_of(receipt)))
-    rig.run(5)
+    rig.run(3)
     assert fates(holder, "claims_credited")
     assert rig.station.answers == 0
     holder.let_go()

@@ -5,8 +5,10 @@ import pytest
 from shoal.dispatch.devices.leases import LeaseSet
 from shoal.dispatch.planning.policy import Policy
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
+from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire import messages
 from shoal.wire.market_messages import Grant, Grants, Lead
+from tests.dispatch.asking import Asker
 from tests.promises.rig import Rig
 from tests.promises.station import Link
 from tests.promises.wires import LEASE_S
@@ -63,6 +65,31 @@ def test_a_result_that_left_in_time_is_judged_after_the_revocation(rig):
     rig.grant(rig.holder)
     rig.finish(rig.reply)
     rig.settle()
+
+
+def answer_after_a_revocation(kind, may_run_ahead):
+    """The results of one kind come without their leases, and are all that a job still lacks."""
+    rig = Rig()
+    holder = rig.device()
+    rig.warm_up()
+    holder.withholds, asker = lambda wants: wants == kind, Asker(rig)
+    asker.ask(asker.row(), may_run_ahead=may_run_ahead)
+    rig.run(0.5)
+    assert holder.withheld
+    holder.slots = []
+    rig.grant(holder)
+    holder.let_go()
+    rig.run(3)
+    return asker
+
+
+@pytest.mark.parametrize("may_run_ahead", [False, True])
+@pytest.mark.parametrize("kind", [SUMS, PROOFS], ids=["sums", "proofs"])
+def test_no_later_step_uses_a_stale_result_and_the_rig_would_notice(kind, may_run_ahead, monkeypatch):
+    assert not answer_after_a_revocation(kind, may_run_ahead).checked_at
+    monkeypatch.setattr(LeaseSet, "honours", lambda self, ids, now: True)
+    with pytest.raises(AssertionError, match="without a lease"):
+        answer_after_a_revocation(kind, may_run_ahead)
 
 
 def test_a_new_lease_on_the_same_slice_does_not_revive_an_old_call(rig):

@@ -1,4 +1,4 @@
-"""Two versions of a tiny model, made once a process, and what the reference says of them."""
+"""Tiny models, made once a process, and what the reference says of them."""
 
 import math
 import tempfile
@@ -15,20 +15,28 @@ LAYERS, SLICES, TOP_K, HIDDEN = 3, 4, 4, 32
 TEMPERATURE, TOP_P = 0.8, 0.95
 
 _folder = cache(tempfile.TemporaryDirectory)
+EVERY_SLICE = {}  # Of the models whose weights have been asked for, by hash.
 
 
 @cache
 def toy(number=0):
-    out = Path(_folder().name) / str(number)
     if number:
-        return vary_toy(toy(), out, seed=number)
-    shape = {"layers": LAYERS, "experts": 2 * SLICES, "experts_per_slice": 2, "top_k": TOP_K}
-    return make_toy(out, **shape, hidden=HIDDEN, intermediate=16, hot_experts=0, context=1024)
+        return vary_toy(toy(), Path(_folder().name) / str(number), seed=number)
+    return shaped_toy(2 * SLICES, 2, TOP_K, HIDDEN)
+
+
+@cache
+def shaped_toy(experts, experts_per_slice, top_k, hidden):
+    shape = {"experts": experts, "experts_per_slice": experts_per_slice, "top_k": top_k, "hidden": hidden}
+    out = Path(_folder().name) / "-".join(map(str, shape.values()))
+    return make_toy(out, **shape, layers=LAYERS, intermediate=16, hot_experts=0, context=1024)
 
 
 @cache
 def weights(model):
-    return {info.hash: Slice.load(model.path(info.hash)) for row in model.manifest.slices for info in row}
+    slices = {info.hash: Slice.load(model.path(info.hash)) for row in model.manifest.slices for info in row}
+    EVERY_SLICE.update(slices)
+    return slices
 
 
 reference = cache(Reference)

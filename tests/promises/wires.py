@@ -4,10 +4,11 @@ from types import SimpleNamespace
 
 from shoal.model.experts.work import HEADER
 from shoal.wire import frames, messages
+from tests.promises.toys import EVERY_SLICE
 
 LEASE_S = 6.0
 TICK_S = 0.005
-NEAR_S, FAR_S = 0.001, 0.015  # One way.
+NEXT_DOOR_S, NEAR_S, FAR_S = 0.0002, 0.001, 0.015  # One way.
 
 
 class Actor:
@@ -44,9 +45,9 @@ class Wire:
     def __init__(self, station, device, listener):
         self.station, self.device, self.listener, self.rig = station, device, listener, station.rig
         self.open, self.heard = True, []
-        self._calls, self._leases, self._expires_at = {}, set(), self.rig.now + LEASE_S
+        self._calls, self._leases, self._expires_at = {}, {}, self.rig.now + LEASE_S
         self.far_end = SimpleNamespace(send=self._send_down, close=self.close)
-        self.session = station.dispatcher.connect(self.far_end, device.name, self.rig.now)
+        self.session = station.dispatcher.connect(self.far_end, device.name, self.rig.now, device.chatter)
         station.wires.append(self)
 
     def send(self, frame):
@@ -67,12 +68,12 @@ class Wire:
         return [message for message in self.heard if isinstance(message, kind)]
 
     def wants(self, frame):
-        return self._calls[frames.unpack_result(frame)[0]][1]
+        return HEADER.unpack_from(self._calls[frames.unpack_result(frame)[0]][1])[3]
 
     def _send_down(self, frame):
         if frame[0] == frames.CALL:
             call, _, _, lease_ids, work = frames.unpack_call(frame)
-            self._calls[call] = set(frames.unpack_lease_ids(lease_ids)), HEADER.unpack_from(work)[3]
+            self._calls[call] = frames.unpack_lease_ids(lease_ids), work, self.station.witness.moment()
         else:
             self._note(messages.decode_to_device(frame))
         if self.open:
@@ -81,7 +82,7 @@ class Wire:
     def _note(self, message):
         self.heard.append(message)
         if isinstance(message, messages.Leases):
-            self._leases = {lease for lease, _ in message.leases}
+            self._leases = dict(message.leases)
         elif isinstance(message, messages.Renewal):
             if self.rig.now >= self._expires_at:
                 assert not self._leases, "an expired lease was renewed"
@@ -90,8 +91,11 @@ class Wire:
     def _arrive(self, frame):
         now, fenced = self.rig.now, False
         if frame[:1] == bytes([frames.RESULT]) and len(frame) >= len(frames.pack_result(0, b"", b"")):
-            leases, _ = self._calls.get(frames.unpack_result(frame)[0], ({None}, 0))
-            fenced = now >= self._expires_at or not leases <= self._leases
+            leases, work, called_at = self._calls.get(frames.unpack_result(frame)[0], ([None], b"", 0))
+            fenced = now >= self._expires_at or not self._leases.keys() >= set(leases)
+            if not fenced:
+                hidden = EVERY_SLICE[self._leases[leases[0]]].hidden
+                self.station.witness.on_leased_result(work, hidden, called_at)
         answers = self.station.answers
         self.session.on_frame(frame, now)
         assert not fenced or self.station.answers == answers, "a result was used without a lease"

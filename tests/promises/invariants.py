@@ -1,0 +1,105 @@
+"""What must hold of a dispatcher's tables between any two of its events."""
+
+from math import inf
+
+import numpy as np
+
+from shoal.dispatch.devices.health import COUNTING, TAKING_CALLS
+from shoal.dispatch.planning.calls import CALL_IDS, Purpose
+from shoal.dispatch.tables import ITEM, Fate
+from shoal.model.experts.work import PROOFS, SUMS, input_bytes
+
+
+def check_tables(dispatcher):
+    tables, planner, devices = dispatcher._tables, dispatcher._planner, dispatcher._lessor.devices.values()
+    owed = tables.calls.owed[tables.calls.taken & (tables.calls.fate == Fate.OWED)].tolist()
+    _check_jobs(
+        tables.rows, [job for client in dispatcher._jobs.clients.values() for job in client.jobs.values()]
+    )
+    _check_calls(tables, owed, devices)
+    _check_sums(tables)
+    _check_responsibility(tables, owed, planner.caller.alarm_at)
+    _check_seats(tables.seats, devices, [policy.pool for policy in planner.policies.values()])
+
+
+def check_empty(dispatcher):
+    """Once all work is over and settled."""
+    tables = dispatcher._tables
+    assert not any(table.taken.any() for table in (tables.rows, tables.calls, tables.sums))
+    assert not any(tables.rows.data) and not tables.rows.parts.any()
+    assert tables.seats.taken.sum() == len(dispatcher._lessor.devices)
+
+
+def _within(masks, others):
+    return not (masks & ~others).any()
+
+
+def _check_jobs(rows, jobs):
+    assert sorted(job.head for job in jobs) == np.flatnonzero(rows.is_head).tolist()
+    has_job = np.zeros(rows.size, bool)
+    for job in jobs:
+        span = slice(job.head, job.head + job.count)
+        assert rows.job[job.head] is job and not has_job[span].any()
+        assert (rows.head[span] == job.head).all() and (rows.pool[span] == job.pool.number).all()
+        unsummed = np.count_nonzero(rows.unsummed[span])
+        assert unsummed == rows.unsummed_rows[job.head]
+        assert job.answered == (job.may_run_ahead and not unsummed)
+        has_job[span] = True
+    assert rows.taken[has_job].all()
+    assert not rows.is_head[rows.head[rows.taken & ~has_job]].any(), "a row was adopted by another job"
+    assert not rows.unchecked[~has_job].any() and not rows.queued[~rows.taken].any()
+    assert _within(rows.unplaced, rows.unsummed) and _within(rows.unsummed, rows.unchecked)
+    assert _within(rows.queued, rows.unproved)
+
+
+def _check_calls(tables, owed, devices):
+    calls, rows = tables.calls, tables.rows
+    assert tables.seats.taken[calls.seat[calls.taken]].all(), "a call outlived its seat"
+    assert len(owed) == sum(len(device.owed) for device in devices)
+    assert np.count_nonzero(calls.overdue_at < inf) == sum(calls.overdue_at[call.slot] < inf for call in owed)
+    assert not calls.took_s[~calls.taken].any()
+    for call in owed:
+        device, size = call.holder.device, input_bytes(call.holder.pool.layer.hidden)
+        assert device.owed[call.id] == call.slot and calls.number[call.slot] % CALL_IDS == call.id
+        assert calls.seat[call.slot] == device.seat
+        for row, _ in np.frombuffer(call.items, ITEM).tolist():
+            assert rows.taken[row], "a call outlived its row"
+            assert rows.data[row][rows.offset[row] :][:size] in call.work, "a call's row was reused"
+
+
+def _check_sums(tables):
+    calls, rows, sums = tables.calls, tables.rows, tables.sums
+    assert rows.taken[sums.row[sums.taken]].all() and calls.taken[sums.call[sums.taken]].all()
+    assert (np.bincount(sums.call[sums.taken], minlength=calls.size) == calls.unjudged_sums).all()
+    in_use, judged = sums.taken & sums.used, np.zeros_like(rows.unchecked)
+    np.bitwise_or.at(judged, sums.row[in_use], sums.picks[in_use])
+    assert _within(rows.unchecked & ~rows.unsummed, judged), "a sum is in use, and will never be judged"
+    assert _within(judged * (rows.unchecked != 0), rows.unchecked), "a sum counts as checked too early"
+
+
+def _check_responsibility(tables, owed, alarm_at):
+    rows = tables.rows
+    will_come = {SUMS: rows.unplaced.copy(), PROOFS: rows.queued.copy()}
+    for call in owed:
+        if call.purpose in (Purpose.REPLY, Purpose.BATCH) and not call.passed_on:
+            assert alarm_at <= tables.calls.overdue_at[call.slot] < inf, "a call would never be hedged"
+            items = np.frombuffer(call.items, ITEM)
+            np.bitwise_or.at(
+                will_come[PROOFS if call.wants == PROOFS else SUMS], items["row"], items["picks"]
+            )
+    assert _within(rows.unsummed, will_come[SUMS]), "nothing is responsible for a sum"
+    lacking = rows.unchecked & rows.unproved & ~(rows.unasked & rows.unsummed)
+    assert _within(lacking, will_come[PROOFS]), "nothing is responsible for a proof"
+
+
+def _check_seats(seats, devices, pools):
+    assert not seats.planned.any()
+    for device in devices:
+        seat = device.seat
+        assert seats.taken[seat] and seats.device[seat] is device
+        assert (seats.handicap_s[seat] < inf) == (device.state in TAKING_CALLS)
+        assert seats.counts[seat] == (device.state in COUNTING)
+    for pool in pools:
+        lineup = pool.plain_lineup
+        for holder, seat, holds in zip(pool.holders, lineup.seats, lineup.holds.any(1), strict=True):
+            assert not holds or (holder in pool and seats.device[seat] is holder.device), "a holder has left"
