@@ -38,9 +38,9 @@ ODD_VALUES = [
 class Stranger:
     """A connection that says just what it is given, and signs a challenge."""
 
-    def __init__(self, rig, *said):
+    def __init__(self, rig, *said, chatter=None):
         self.heard, self.closed, self._rig = [], False, rig
-        self.session = rig.station.dispatcher.connect(self, "elsewhere", rig.now)
+        self.session = rig.station.dispatcher.connect(self, "elsewhere", rig.now, chatter)
         self.say(*said)
 
     @property

@@ -22,12 +22,13 @@ def check_tables(dispatcher):
     _check_seats(tables.seats, devices, [policy.pool for policy in planner.policies.values()])
 
 
-def check_empty(dispatcher):
-    """Once all work is over and settled."""
+def is_empty(dispatcher):
     tables = dispatcher._tables
-    assert not any(table.taken.any() for table in (tables.rows, tables.calls, tables.sums))
-    assert not any(tables.rows.data) and not tables.rows.parts.any()
-    assert tables.seats.taken.sum() == len(dispatcher._lessor.devices)
+    return (
+        not any(table.taken.any() for table in (tables.rows, tables.calls, tables.sums))
+        and not (any(tables.rows.data) or tables.rows.parts.any())
+        and tables.seats.taken.sum() == len(dispatcher._lessor.devices)
+    )
 
 
 def _within(masks, others):

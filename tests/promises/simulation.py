@@ -15,7 +15,7 @@ from shoal.model.experts.work import BOTH, HEADER, SUMS
 from shoal.wire import frames
 from shoal.worker.line import MAX_CALLS_IN_HAND
 from tests.engine.drafters import Oracle
-from tests.promises.invariants import check_empty, check_tables
+from tests.promises.invariants import check_tables, is_empty
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
 from tests.promises.station import RULES
@@ -64,12 +64,11 @@ class Simulation:
             reply.assert_exact_so_far()
         rig.settle()
         assert not rig.engine.load().chats
-        rig.run(1)
         for station in rig.stations.values():
             assert not any(map(station.barred_s, self.honest))
             assert not station.jobs
             check_tables(station.dispatcher)
-            check_empty(station.dispatcher)
+            self.await_empty_tables(station)
             self.met += station.pieces_by_fate()
         if rig.policy is Policy:
             works = (work for device in rig.devices for work in device.works)
@@ -88,6 +87,13 @@ class Simulation:
             for device in station.dispatcher._lessor.devices.values():
                 self.met["reused seats"] += self._seated.get((station, device.seat), device) is not device
                 self._seated[station, device.seat] = device
+
+    def await_empty_tables(self, station):
+        """A sum whose proofs never came may stay, though its device has claimed it elsewhere."""
+        until = self.rig.now + self.rig.rules.proofs_timeout_s + 1
+        while not is_empty(station.dispatcher):
+            assert self.rig.now < until, "a slot is never freed"
+            self.rig.run(0.5)
 
     def start_chat(self):
         rng = self.rng

@@ -43,9 +43,9 @@ class Station(Actor):
         self.withholds, self.withheld = lambda message: False, []
         self.hidden_of = {}  # By version.
         self.witness = Witness(self.hidden_of.get)
-        writer = CreditWriter(self.store, lambda: rig.now)
+        self.writer = CreditWriter(self.store, lambda: rig.now)
         self.dispatcher = Dispatcher(
-            writer,
+            self.writer,
             Keyring(SECRET, _keys),
             [SECRET],
             Venue(name, SECRET),

@@ -10,8 +10,10 @@ SPARE_DESCRIPTORS = 500
 RETRY_AFTER_S, FULL_RETRY_S = 10.0, 30.0
 
 # Allowances, each as its most and what it gains a second. A message that nobody asked for costs a unit, and
-# more for its size. A connection has enough for an honest device at rest, and its address shares the rest.
-CONNECTION_CHATTER = 64.0, 2.0
+# more for its size. Its address pays while it can, and then its connection, which has enough for an honest
+# device that is held back: a worker claims 16 calls and awaits a renewal, and hangs up if it misses four.
+CONNECTION_CHATTER, CHATTER_A_HEARTBEAT = (64.0, 1.0), 12.0
+SKIPPED_RENEWALS = 2
 BLOCK_CHATTER = 4000.0, 2000.0
 BLOCK_DIALS = 4096.0, 200.0
 CONTROL_BYTES_A_UNIT, FRAME_BYTES_A_UNIT = 1 << 10, 32 << 10

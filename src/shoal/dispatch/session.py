@@ -34,28 +34,27 @@ class Session:
         self._connection, self._domain, self._venue, self._on_change = connection, domain, venue, on_change
         self._lessor, self._results, self._credit = lessor, results, credit
         most, per_s = limits.CONNECTION_CHATTER
-        self._chatter = Allowance(most, per_s + 2 / lessor.heartbeat_s, now), shared_chatter
+        self._own_chatter = Allowance(most, per_s + limits.CHATTER_A_HEARTBEAT / lessor.heartbeat_s, now)
+        self._shared_chatter, self._heartbeats_to_renewal = shared_chatter, 0
         self._handshake = Handshake(venue, connection)
 
     def on_frame(self, frame: bytes, now: float) -> None:
         device = self.device
         try:
             if device is None:
-                if not self.closed and (hello := self._handshake.on_frame(_bounded(frame))):
+                if not self.closed and (hello := self._handshake.on_frame(self._paid_for(frame, now))):
                     self._admit(hello, now)
             elif not device.connected:
                 return
             elif frame and frame[0] == frames.RESULT:
                 if not self._results.take(device, frame, now):
-                    self._spend(len(frame) / limits.FRAME_BYTES_A_UNIT, now)
+                    self._spend(1 + len(frame) // limits.FRAME_BYTES_A_UNIT, now)
             elif frame and frame[0] == frames.CLAIM:
-                self._spend(len(frame) / limits.FRAME_BYTES_A_UNIT, now)
-                if not self._credit.judge(device, frames.unpack_claim(frame)):
-                    self._lessor.on_lie(device, now)
+                self._on_claim(device, frame, now)
             else:
                 device.on_heard(now)
-                was_owed = self._on_control(device, messages.decode_from_device(_bounded(frame)), now)
-                self._spend(len(frame) / limits.CONTROL_BYTES_A_UNIT - was_owed, now)
+                if not self._on_control(device, messages.decode_from_device(self._paid_for(frame, now)), now):
+                    self._spend(1, now)
         except TooOld as error:
             self.refuse(str(error), None, now)
         except (BadInput, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -84,11 +83,26 @@ class Session:
         device.say(messages.Welcome(lessor.heartbeat_s, lessor.lease_s, self._venue.cluster))
         device.send_ping(now)
 
+    def _on_claim(self, device: ConnectedDevice, frame: bytes, now: float) -> None:
+        """One that its address can't pay for may be of an honest herd, which is slowed and not refused."""
+        claim, size_units = frames.unpack_claim(frame), len(frame) // limits.FRAME_BYTES_A_UNIT
+        if not self._shared_chatter.spend(1 + size_units, now):
+            self._spend(1, now)
+            self._heartbeats_to_renewal = self._heartbeats_to_renewal or limits.SKIPPED_RENEWALS + 1
+            if size_units:
+                self._credit.tell(device, "claims_deferred", claim.id)
+                return
+        if not self._credit.judge(device, claim):
+            self._lessor.on_lie(device, now)
+
     def _on_control(self, device: ConnectedDevice, message: messages.FromDevice, now: float) -> bool:
         """Returns whether it answers something that the dispatcher sent."""
         lessor = self._lessor
         match message:
+            case messages.Heartbeat() if self._heartbeats_to_renewal > 1:
+                self._heartbeats_to_renewal -= 1
             case messages.Heartbeat():
+                self._heartbeats_to_renewal = 0
                 # Leases that ran out end before the term restarts, and the device is told so.
                 lapsed = device.leases.expired(now)
                 if lapsed:
@@ -130,12 +144,13 @@ class Session:
         return True
 
     def _spend(self, units: float, now: float) -> None:
-        own, shared = self._chatter
-        if not (own.spend(1 + units, now) or shared.spend(1 + units, now)):
+        if not (self._shared_chatter.spend(units, now) or self._own_chatter.spend(units, now)):
             raise BadInput("too many messages that nobody asked for, from this device or its address")
 
-
-def _bounded(frame: bytes) -> bytes:
-    if len(frame) > limits.CONTROL_BYTES:
-        raise BadInput(f"a control message has at most {limits.CONTROL_BYTES} bytes")
-    return frame
+    def _paid_for(self, frame: bytes, now: float) -> bytes:
+        """A control message's size is paid for before it is read."""
+        if len(frame) > limits.CONTROL_BYTES:
+            raise BadInput(f"a control message has at most {limits.CONTROL_BYTES} bytes")
+        if len(frame) >= limits.CONTROL_BYTES_A_UNIT:
+            self._spend(len(frame) // limits.CONTROL_BYTES_A_UNIT, now)
+        return frame
