@@ -2,14 +2,17 @@
 
 import pytest
 
+from shoal.engine.version import Version
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.options import Options
 from shoal.model.text.sampler import Sampler
+from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.wire.chat_messages import Token
 from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet
+from tests.engine.test_memory import pages_bytes
 from tests.model.grammars import grammar_of
-from tests.promises.toys import Reply
+from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 
 OPTIONS = {
     "penalties": Options(top_k=20, min_p=0.01, frequency_penalty=0.5, repetition_penalty=1.3),
@@ -93,3 +96,47 @@ def test_a_pass_waits_for_its_grammar_outside_any_batch(monkeypatch):
     assert not (slow.tokens or slow.failure)
     unready.clear()
     fleet.finish(slow)
+
+
+def scoring(text, new_tokens=0, logprobs=2, account="ada"):
+    reply = Recorded(Options(logprobs=logprobs, dictated=tuple(text[1:])))
+    reply.prompt, reply.max_tokens, reply.account = text[:1], len(text) - 1 + new_tokens, account
+    reply.seed = hash((*text, logprobs)) % 10**6  # Its key holds no options.
+    return reply
+
+
+def scored_by_the_reference(reply):
+    sampler = Sampler(Version(toy()).vocabulary, 1, reply.seed, TEMPERATURE, TOP_P, reply.options)
+    tokens, digest, heard = reply.prompt + reply.tokens, FIRST_DIGEST, []
+    for position, logits in enumerate(reference(toy()).logits(tokens[:-1], 0), 1):
+        heard.append(Token(1, *sampler.pick(logits, tokens, position, digest)))
+        digest = heard[-1].digest
+    return heard
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_scored_prompts_that_share_prefixes_get_the_references_scores_under_lies_and_short_memory(seed):
+    fleet = Fleet(seed, lies=0.1 * (seed % 2), lie=2**54, kv_bytes=pages_bytes([8, 100][seed // 3]))
+    rng, texts, replies = fleet.rng, [list(range(200))], []
+    for _ in range(12):
+        cut = rng.choice([1, 63, 64, 65, 128, rng.randrange(1, 200)])
+        texts.append(rng.choice(texts)[:cut] + rng.choices(range(200), k=rng.choice([1, 2, 40])))
+        replies.append(fleet.start(scoring(texts[-1], rng.choice([0, 1, 5]), rng.choice([0, 2]))))
+        fleet.run(rng.choice([0, 0.1, 2]))
+    fleet.run_until(lambda: all(reply.done for reply in replies))
+    for reply in replies:
+        assert reply.heard == scored_by_the_reference(reply)
+    assert fleet.metric("chats") == fleet.metric("kv_promised_bytes") == 0
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_a_scored_prefix_is_computed_once_for_one_account(together):
+    fleet, context, replies = Fleet(), list(range(130)), []
+    for ending in range(4):
+        replies.append(fleet.start(scoring([*context, ending, 7])))
+        fleet.run_until(lambda: together or replies[-1].done)
+    fleet.run_until(lambda: all(reply.done for reply in replies))
+    assert (work := fleet.metric("work_tokens_total")) < 150
+    stranger = fleet.start(scoring([*context, 0, 7], account="bob"))
+    fleet.run_until(lambda: stranger.done)
+    assert fleet.metric("work_tokens_total") == work + 131

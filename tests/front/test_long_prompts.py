@@ -181,6 +181,15 @@ async def test_a_chat_whose_mirror_is_lost_gets_a_new_one_and_moves_there(rig: R
         assert (await rig.next_stream()).engine is spare
 
 
+async def test_a_waiting_chat_whose_engine_is_lost_says_how_long_it_has_waited(rig: Rig):
+    rig.script(automatic=False, busy_for_s=1.0)
+    async with await rig.post(chat(stream=True)):
+        stream = await rig.next_stream()
+        await asyncio.sleep(0.2)
+        stream.engine.die()
+        assert stream.start.waited_s == 0 < 0.2 <= (await rig.next_stream()).start.waited_s
+
+
 async def test_prompts_that_are_slow_to_tokenize_hold_up_no_other(rig: Rig, monkeypatch):
     prepare, may_go_on = prompts._prepare, threading.Event()
 

@@ -80,8 +80,13 @@ class Chat:
         self.mean_burst = 1.0
         self.checked_at: float | None = None
         # The reader of a reply that has moved here has waited long enough.
-        self.released_at = -math.inf if self.tape.picks else math.inf
+        self.released_at = -math.inf if self.is_under_way else math.inf
         self.release_at = math.inf  # When its next one will, if that is checked.
+
+    @property
+    def is_under_way(self) -> bool:
+        """Whether its reader has had, or can have, some of the reply."""
+        return self.tape.checked > len(self.sequence.given)
 
     @property
     def sampled_all(self) -> bool:
@@ -93,7 +98,7 @@ class Chat:
     @property
     def unread_tokens(self) -> int:
         """Before it is let in: how many have no KV."""
-        return self.tape.checked - self.sequence.settled
+        return self.sequence.known - self.sequence.settled
 
     def say(self, message: Callable[[int], Message]) -> None:
         """Sends each listener the message for its stream."""

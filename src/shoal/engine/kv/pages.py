@@ -30,6 +30,8 @@ class Pages:
     def reuse(self, sequence: Sequence, now: float) -> None:
         """Gives an idle sequence the longest prefix that is known."""
         self.keep(sequence, now)
+        if sequence.is_scored:
+            self.prefixes.recall_scores(sequence)
         while True:
             page, end = self.prefixes.find(sequence)
             if page is None:

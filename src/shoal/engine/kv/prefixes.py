@@ -4,7 +4,9 @@ from bisect import bisect_left, insort
 from operator import attrgetter
 
 from shoal.engine.kv.sequence import Sequence, SharedPage, pages_for
+from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
+from shoal.model.trunk.sampling import FIRST_DIGEST
 
 _tokens_of = attrgetter("tokens")
 
@@ -16,13 +18,31 @@ class Prefixes:
 
     def find(self, sequence: Sequence) -> tuple[SharedPage | None, int]:
         """The page that takes the sequence furthest beyond what it has settled, and how far that is."""
-        index = sequence.settled // PAGE_TOKENS
+        return self._furthest(sequence, sequence.tape.tokens, sequence.settled, sequence.tape.checked)
+
+    def recall_scores(self, sequence: Sequence) -> None:
+        """Puts those of a scored prompt's tokens on its tape that another sequence has scored."""
+        tape, given = sequence.tape, sequence.given
+        while True:
+            page, end = self._furthest(sequence, given, tape.checked, len(given))
+            if page is None:
+                return
+            picks = [
+                Pick(given[at], FIRST_DIGEST, page.scores[at % PAGE_TOKENS])
+                for at in range(tape.checked, end)
+            ]
+            tape.restore(picks, len(tape.picks))
+
+    def _furthest(
+        self, sequence: Sequence, tokens: list[int], has: int, known: int
+    ) -> tuple[SharedPage | None, int]:
+        index = has // PAGE_TOKENS
         start = index * PAGE_TOKENS
         # The last token is always computed, since its logits are needed.
-        wanted = sequence.tape.tokens[start : min(start + PAGE_TOKENS, sequence.tape.checked - 1)]
+        wanted = tokens[start : min(start + PAGE_TOKENS, known - 1)]
         pages = self._after.get(sequence.prefix(index), [])
         place = bisect_left(pages, wanted, key=_tokens_of)
-        best, furthest = None, sequence.settled
+        best, furthest = None, has
         for page in pages[max(place - 1, 0) : place + 1]:
             end = start + common_length(page.tokens, wanted)
             if end > furthest:
@@ -38,6 +58,9 @@ class Prefixes:
                 break
             self.withdraw(page)
             page.prefix, page.tokens = sequence.prefix(index), sequence.tape.tokens[start:end]
+            if sequence.is_scored:
+                picks, first = sequence.tape.picks, sequence.tape.prompt_tokens
+                page.scores = [picks[at - first].scores if at >= first else b"" for at in range(start, end)]
             insort(self._after.setdefault(page.prefix, []), page, key=_tokens_of)
 
     def withdraw(self, page: SharedPage) -> None:
@@ -49,20 +72,20 @@ class Prefixes:
 
     def claim(self, sequence: Sequence) -> None:
         """It is about to compute the rest of its tokens."""
-        for page in range(sequence.settled // PAGE_TOKENS, sequence.tape.checked // PAGE_TOKENS):
+        for page in range(sequence.settled // PAGE_TOKENS, sequence.known // PAGE_TOKENS):
             self._readers.setdefault(sequence.prefix(page + 1), sequence)
 
     def unclaim(self, sequence: Sequence) -> None:
-        for page in range(sequence.tape.checked // PAGE_TOKENS):
+        for page in range(sequence.known // PAGE_TOKENS):
             prefix = sequence.prefix(page + 1)
             if self._readers.get(prefix) is sequence:
                 del self._readers[prefix]
 
     def is_being_read(self, sequence: Sequence) -> bool:
         """Whether another is computing the whole of the next page that this one lacks."""
-        page = sequence.settled // PAGE_TOKENS
+        page = (sequence.settled + 1) // PAGE_TOKENS
         end = (page + 1) * PAGE_TOKENS
-        reader = self._readers.get(sequence.prefix(page + 1)) if end < sequence.tape.checked else None
+        reader = self._readers.get(sequence.prefix(page + 1)) if end < sequence.known else None
         return reader is not None and reader.settled < end
 
 

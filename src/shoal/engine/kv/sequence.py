@@ -5,18 +5,20 @@ from array import array
 
 from shoal.engine.tape import Tape
 from shoal.engine.version import Version
+from shoal.model.text.options import PLAIN, Options
 from shoal.model.trunk.forward import PAGE_TOKENS, Page
 
 
 class SharedPage:
     """A page, with what it holds for good and who holds it. Only the sequence that made it writes to it."""
 
-    __slots__ = ("holders", "memory", "prefix", "runners", "tokens")
+    __slots__ = ("holders", "memory", "prefix", "runners", "scores", "tokens")
 
     def __init__(self, memory: Page) -> None:
         self.memory = memory
         self.prefix = b""  # The hash of all that comes before it.
         self.tokens: list[int] = []  # Those whose KV others may use.
+        self.scores: list[bytes] = []  # One for each of those, if its sequence scores its prompt.
         self.holders = 0
         self.runners = 0  # How many of its holders are running.
 
@@ -24,23 +26,36 @@ class SharedPage:
 class Sequence:
     """It is running while its chat computes. At the door, as a mirror's copy and afterwards, it is idle."""
 
-    def __init__(self, key: bytes, account: str, version: Version, prompt: list[int]) -> None:
+    def __init__(
+        self, key: bytes, account: str, version: Version, prompt: list[int], options: Options = PLAIN
+    ) -> None:
         self.key, self.account, self.version = key, account, version
         self.tape = Tape(prompt)
+        self.is_scored = bool(options.dictated)  # The prompt goes on in tokens whose scores are its reply.
+        self.given = [*prompt, *options.dictated] if self.is_scored else prompt
         self.pages: list[SharedPage] = []
         self.cache = version.trunk.new_cache()  # The same pages, for the trunk.
         self.settled = 0  # How many tokens have their KV for good. The newest checked token never has.
         self.running = False
         self.promised_pages = 0
         self.used_at = 0.0
-        self._prefixes = [hashlib.sha256(f"{version.id} {account}".encode()).digest()]
+        # Scored pages are kept apart, so that all that one finds have the scores that it needs.
+        owner = f"{version.id} {options.logprobs if self.is_scored else None} {account}"
+        self._prefixes = [hashlib.sha256(owner.encode()).digest()]
+
+    @property
+    def known(self) -> int:
+        """How many of its tokens are certain."""
+        return max(self.tape.checked, len(self.given))
 
     def prefix(self, page: int) -> bytes:
-        """A hash of the version, the account and all tokens before that page. Those must be checked."""
+        """A hash of the version, the account and all tokens before that page. Those must be known."""
         prefixes = self._prefixes
         while len(prefixes) <= page:
             end = len(prefixes) * PAGE_TOKENS
-            tokens = array("i", self.tape.tokens[end - PAGE_TOKENS : end])
+            tokens = array(
+                "i", (self.given if end <= len(self.given) else self.tape.tokens)[end - PAGE_TOKENS : end]
+            )
             prefixes.append(hashlib.sha256(prefixes[-1] + tokens.tobytes()).digest())
         return prefixes[page]
 

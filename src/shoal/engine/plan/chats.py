@@ -20,6 +20,7 @@ from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
 from shoal.engine.version import Version
+from shoal.model.text.options import Options
 from shoal.model.text.sampler import Pick
 from shoal.wire.chat_messages import Failed, Load, Mirror, Queued, Start, Started, Stop
 
@@ -182,7 +183,9 @@ class Chats:
         """Goes on from the front's tokens or from an earlier attempt here, whichever got further."""
         sequence = self.pages.by_key.get(request.key)
         if sequence is None:
-            sequence = Sequence(request.key, request.account, version, request.prompt)
+            sequence = Sequence(
+                request.key, request.account, version, request.prompt, Options.unpack(request.options)
+            )
         self._copies.close(sequence)
         # Only the digest at a reply's end is ever shown, and the end is not among these.
         picks = [Pick(token, b"") for token in request.reply[:-1]]

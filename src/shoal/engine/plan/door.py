@@ -61,7 +61,7 @@ class Door:
     def refusal_s(self, chat: Chat, now: float) -> float | None:
         """If the chat must be refused, when to try again."""
         patience_s = chat.request.patience_s
-        if patience_s == math.inf or chat.tape.picks:
+        if patience_s == math.inf or chat.is_under_way:
             return None
         if self.room < 1:
             return self.headroom.wait_s(self.room)
@@ -74,7 +74,7 @@ class Door:
     def enter(self, chat: Chat, now: float) -> None:
         """Lets it in, or gives it a place. Either way its listeners are told."""
         chat.turn = self._turn(chat, now)
-        is_moving = chat.tape.picks and chat.unread_tokens <= self._rules.pass_tokens
+        is_moving = chat.is_under_way and chat.unread_tokens <= self._rules.pass_tokens
         if is_moving and self._let_in(chat, now):
             return
         self._kept.pop(chat.request.key, None)
@@ -167,7 +167,7 @@ class Door:
         while lane.waiting and not lane.lacks_memory and not (first and first.turn <= lane.waiting[0].turn):
             chat = lane.waiting[0]
             long = self._lanes[chat.version.id].long
-            if self.running + 1 > self.headroom.most_chats and not chat.tape.picks:
+            if self.running + 1 > self.headroom.most_chats and not chat.is_under_way:
                 break
             if lane is not long and self._is_starving(long):
                 break
@@ -197,7 +197,7 @@ class Door:
             return False
         self.running += 1
         chat.cached_tokens = min(sequence.settled, tape.prompt_tokens)
-        if tape.picks:
+        if chat.is_under_way:
             self.recomputed_tokens += chat.unread_tokens - 1
         chat.say(lambda stream: Started(stream, chat.cached_tokens))
         self._scheduler.begin(chat, now)
@@ -217,7 +217,7 @@ class Door:
         is_long, request = chat.unread_tokens > self._rules.short_prompt_tokens, chat.request
         if chat.version.id not in self._lanes:
             self._lanes[chat.version.id] = Lanes(Lane(is_long=False), Lane(is_long=True))
-        if chat.tape.picks:
+        if chat.is_under_way:
             return Turn(is_long, 0.0, now)
         if (kept := self._kept.get(request.key)) and kept[1].is_long == is_long:
             return kept[1]
@@ -237,7 +237,7 @@ class Door:
             lane.lacks_memory = False
 
     def _tokens_to_promise(self, chat: Chat) -> int:
-        return min(chat.most_tokens, chat.tape.checked + self._rules.promised_tokens)
+        return min(chat.most_tokens, chat.sequence.known + self._rules.promised_tokens)
 
     def _time_s(self, lane: Lane, tokens: int) -> float:
         tokens_per_s = self.window.gauge.tokens_per_s

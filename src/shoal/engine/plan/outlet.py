@@ -29,6 +29,9 @@ class Outlet:
         """More of its tokens may be checked. The chat ends with its last."""
         tape = chat.tape
         is_complete = tape.checked == tape.sampled and chat.sampled_all
+        if tape.released < (scored := min(len(chat.sequence.given), tape.checked)):  # Nobody reads along.
+            tape.released = scored
+            chat.tell()
         while tape.released < tape.checked:
             due_at = self._cadence.release_at(chat, is_complete)
             if due_at > now:

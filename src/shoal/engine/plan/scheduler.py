@@ -51,8 +51,8 @@ class Scheduler:
         """A chat is let in. The door feeds its prompt, unless that is little enough to go as a reply."""
         settled = chat.sequence.settled
         chat.fed, chat.new_tokens = settled, chat.unread_tokens
-        is_reply = chat.new_tokens <= (self._rules.pass_tokens if chat.tape.picks else 1)
-        chat.read_until = settled if is_reply else chat.tape.checked
+        is_reply = chat.new_tokens <= (self._rules.pass_tokens if chat.is_under_way else 1)
+        chat.read_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
         chat.mean_burst = self._cadence.mean_burst
         self._drafting.open(chat)
         self._reply(chat, now)
@@ -65,8 +65,11 @@ class Scheduler:
         """Starts the prompt's next pass, if it has one. Returns its tokens."""
         if chat.fed >= chat.read_until:
             return 0
-        pass_ = self._start_pass(chat, min(chat.fed + self._rules.pass_tokens, chat.read_until))
-        return pass_.end - pass_.start
+        start, end = chat.fed, min(chat.fed + self._rules.pass_tokens, chat.read_until)
+        # A scored prompt's tokens go on the tape like drafts that are always right.
+        chat.tape.tokens += chat.sequence.given[chat.tape.drafted : end + 1]
+        self._start_pass(chat, end)
+        return end - start
 
     def stop(self, chat: Chat) -> None:
         self._cut_back(chat, chat.sequence.settled, chat.tape.checked)
@@ -127,9 +130,7 @@ class Scheduler:
                 self._events.on_outgrown(chat, now)
             return
         chat.stride_start = now, tape.sampled
-        if dictated := chat.sampler.dictated(tape.sampled):
-            self._draft(chat, dictated[: min(self._rules.pass_tokens, chat.most_tokens - tape.sampled) - 1])
-        elif chat.guesser:
+        if chat.guesser:
             self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
         self._start_chain(chat)
 
@@ -140,17 +141,12 @@ class Scheduler:
         if chat.passes and chat.passes[-1].failed:
             return
         chain = self._drafting.cut(chat, guesses)
-        if chain and self._draft(chat, [guess.token for guess in chain]):
+        if chain and self._pages.promise(chat.sequence, position + len(chain)):
+            tape.tokens += [guess.token for guess in chain]
             chat.chances = {at: guess.chance for at, guess in enumerate(chain, position)}
             if chat.fed == position:  # They are late, and follow the newest token through the layers.
                 self._start_chain(chat)
                 self._events.on_late_drafts()
-
-    def _draft(self, chat: Chat, tokens: list[int]) -> bool:
-        fits = self._pages.promise(chat.sequence, chat.tape.drafted + len(tokens))
-        if fits:
-            chat.tape.tokens += tokens
-        return fits
 
     def _start_chain(self, chat: Chat) -> None:
         tape = chat.tape
@@ -159,7 +155,7 @@ class Scheduler:
                 self._start_pass(chat, end)
         self._start_pass(chat, tape.drafted)
 
-    def _start_pass(self, chat: Chat, end: int) -> Pass:
+    def _start_pass(self, chat: Chat, end: int) -> None:
         self._pages.grow(chat.sequence, end)
         pass_ = Pass.of(chat, chat.fed, end)
         if chat.passes and (previous := chat.passes[-1]).finished_at is None:
@@ -168,7 +164,6 @@ class Scheduler:
             self.ready.add(pass_)
         chat.passes.append(pass_)
         chat.fed = end
-        return pass_
 
     def _commit_picks(self, pass_: Pass, picks: list[Pick], now: float) -> None:
         chat, tape = pass_.chat, pass_.chat.tape
@@ -230,7 +225,7 @@ class Scheduler:
             self._pages.prefixes.publish(sequence)
         self._reply(chat, now)
         if tape.checked > was_checked:
-            self._time_checks(chat, tape.checked - was_checked, now)
+            self._time_checks(chat, tape.checked - max(was_checked, len(sequence.given)), now)
             self._events.on_checked(chat, now)
 
     def _time_checks(self, chat: Chat, tokens: int, now: float) -> None:

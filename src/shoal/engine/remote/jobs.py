@@ -164,7 +164,7 @@ class Jobs:
         pass_ = job.pass_
         priority = REPLY if pass_.is_reply and job.unchecked is None else PROMPT
         # The reader of a reply that is under way waits for it now, however much must be read again.
-        prompt_tokens = 0 if pass_.is_reply or pass_.chat.tape.picks else pass_.chat.new_tokens
+        prompt_tokens = 0 if pass_.is_reply or pass_.chat.is_under_way else pass_.chat.new_tokens
         peer.send(Rows(job.id, pass_.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens))
 
     def _leave_to(self, job: SentJob, answerer: Peer) -> None:
