@@ -137,14 +137,33 @@ def test_chains_shorten_as_the_fleet_fills_down_to_none():
     assert drafts[0] > 4 and 0 < drafts[2] < 2 and drafts[3] == 0
 
 
-def test_a_long_gap_alone_does_not_stop_drafts():
-    fleet = drafted_fleet(acceptance=0.7, chance=0.7)
-    fleet.finish(fleet.start(Reply(max_tokens=50)))
-    fleet.rows_a_turn = 1
-    for seed in range(60):
-        fleet.start(Reply([5], 300, seed))
-    fleet.run(20)
-    assert fleet.metric("stride_seconds") > 1 and fleet.metric("draft_bar") < 0.7
+def test_drafts_cost_nothing_where_rows_are_scarce_and_no_gauge_says_so():
+    def tokens_of(fleet):
+        fleet.finish(fleet.start(Reply(max_tokens=50)))
+        fleet.rows_a_turn = 1
+        replies = [fleet.start(Reply([5], 300, seed)) for seed in range(60)]
+        fleet.run(10)
+        before = sum(len(reply.tokens) for reply in replies)
+        fleet.run(40)
+        return sum(len(reply.tokens) for reply in replies) - before
+
+    assert tokens_of(drafted_fleet(acceptance=0.7, chance=0.7)) > 0.97 * tokens_of(Fleet())
+
+
+@pytest.mark.parametrize("scarce", ["fullness", "busy", "the engine"])
+def test_a_drafter_hears_of_no_chat_while_something_is_scarce(scarce):
+    fleet = drafted_fleet()
+    if scarce == "the engine":
+        fleet.busy = 1.0
+    else:
+        fleet.health[scarce] = 1.0
+    fleet.run(10)
+    reply = fleet.start(Reply(max_tokens=200))
+    fleet.run_until(lambda: len(reply.tokens) > 20)
+    assert fleet.oracle.open_chats == 0
+    fleet.busy = fleet.health["fullness"] = fleet.health["busy"] = 0.0
+    fleet.finish(reply)
+    assert fleet.metric("drafts_kept_total")
 
 
 def test_a_drafter_that_boasts_is_soon_not_believed():
@@ -170,7 +189,7 @@ def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
     for _ in range(200):
         drafts = rng.choice([0, 0, 0, 1, 3])
         drafting.add_stride(SimpleNamespace(drafts=drafts), 1 + slowing * drafts + rng.gauss(0, 0.2))
-    drafting.review(0.0, 1.0)
+    drafting.review(0.0, 1.0, 1.0)
     assert least < drafting.bar < most
 
 

@@ -70,6 +70,7 @@ class Chat:
         self.fed = 0  # How many tokens have KV or a pass.
         self.passes: deque[Pass] = deque()  # In order, until they are checked.
 
+        self.is_drafted = False  # The drafter has been told of it.
         self.guesser: Guesser | None = None
         self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
         self.drafts = 0  # In its present stride.

@@ -24,8 +24,6 @@ from shoal.model.text.options import Options
 from shoal.model.text.sampler import Pick
 from shoal.wire.chat_messages import Failed, Load, Mirror, Queued, Start, Started, Stop
 
-FULLNESS_STRIDES = 2  # A change of the bar shows in the fleet's load a stride later.
-
 
 class Chats:
     def __init__(
@@ -126,7 +124,8 @@ class Chats:
         self._cadence.review(now)
         stride_s = self._cadence.stride_s
         fullness = 1.0 if self.door.window.is_holding else max(gauge.fullness, gauge.busy, busy)
-        self._drafting.review(fullness, elapsed_s / (elapsed_s + FULLNESS_STRIDES * stride_s or 1))
+        weight = elapsed_s / (elapsed_s + 2 * stride_s or 1)  # A change of the bar shows a stride later.
+        self._drafting.review(fullness, self.door.headroom.of_idle, weight)
         ready = self.scheduler.ready
         trunk_share = ready.trunk_share(gauge.row_s)
         self._drafting.review_splitting(self.door.running, trunk_share)

@@ -1,6 +1,7 @@
 """Which guesses are worth their rows. The bar for a chain's chance rises as the fleet fills.
 
-It is never below the share by which a draft slows its pass, which is large where devices are next door.
+It is never below the share by which a draft slows its pass, which is large where devices are next door, nor
+below the share of a pass that is spent in queues, which shows whatever is scarce and has no gauge.
 
 A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a job
 of their own.
@@ -41,6 +42,10 @@ class Slope:
     def value(self) -> float:
         return self._xy / (self._xx + SLOPE_DOUBT)
 
+    @property
+    def at_zero(self) -> float:
+        return self._mean_y - self.value * self._mean_x
+
 
 class Drafting:
     def __init__(self, rules: Rules, drafter: Drafter | None) -> None:
@@ -58,12 +63,13 @@ class Drafting:
         is_cheap = chats <= rules.split_chats and trunk_share < rules.split_trunk_share
         self.splits_chains = is_cheap and self._fullness < rules.drafts_end_at / 2
 
-    def review(self, fullness: float, weight: float) -> None:
-        """`weight` is the share of the past to forget."""
+    def review(self, fullness: float, of_idle: float, weight: float) -> None:
+        """`of_idle` is a stride over an idle fleet's, and `weight` the share of the past to forget."""
         rules = self._rules
-        self._fullness += weight * (fullness - self._fullness)
+        crowding = max(of_idle * min(self._slowing.at_zero, 1.0), 1.0)  # That of a pass without drafts.
+        self._fullness += weight * (min(max(fullness, crowding - 1), 2.0) - self._fullness)
         risen = (self._fullness / rules.drafts_end_at) ** rules.bar_power
-        least = min(max(rules.least_bar, self._slowing.value), 1.0)
+        least = min(max(rules.least_bar, self._slowing.value, 1 - 1 / crowding), 1.0)
         self.bar = math.inf if risen >= 1 else least + (1 - least) * risen
 
     def add_stride(self, chat: Chat, of_usual: float) -> None:
@@ -71,10 +77,13 @@ class Drafting:
         chat.drafts = 0
 
     def open(self, chat: Chat) -> None:
-        try:
-            chat.guesser = self._drafter.open(chat.request) if self._drafter else None
-        except Exception:
-            log.exception("the drafter failed")
+        """A drafter may read the whole prompt, so it hears of a chat only once drafts are wanted."""
+        if self._drafter and self.bar <= 1 and chat.most_tokens - chat.sequence.known > 2:
+            chat.is_drafted = True
+            try:
+                chat.guesser = self._drafter.open(chat.request)
+            except Exception:
+                log.exception("the drafter failed")
 
     def close(self, chat: Chat) -> None:
         guesser, chat.guesser = chat.guesser, None
@@ -85,6 +94,8 @@ class Drafting:
             log.exception("the drafter failed")
 
     def ask(self, chat: Chat, offer: Offer) -> None:
+        if not chat.is_drafted:
+            self.open(chat)
         most = min(self._rules.most_drafts, chat.most_tokens - chat.tape.sampled - 1)
         chat.record.fade(CHAT_MEMORY)
         self._record.fade(ENGINE_MEMORY)

@@ -74,6 +74,7 @@ class Scheduler:
     def stop(self, chat: Chat) -> None:
         self._cut_back(chat, chat.sequence.settled, chat.tape.checked)
         self._drafting.close(chat)
+        chat.is_drafted = False
         self.moved.discard(chat)
 
     def commit(self, batch: Batch, now: float) -> None:
@@ -130,7 +131,7 @@ class Scheduler:
                 self._events.on_outgrown(chat, now)
             return
         chat.stride_start = now, tape.sampled
-        if chat.guesser:
+        if self._drafting.bar <= 1:
             self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
         self._start_chain(chat)
 
