@@ -15,8 +15,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from shoal.engine.drafter import Guess
-from shoal.engine.engine import TICK_S, Engine
-from shoal.engine.rules import Rules
+from shoal.engine.engine import Engine
+from shoal.engine.rules import TICK_S, Rules
 from shoal.model.experts.packing import pack
 from shoal.wire.chat_messages import Start, Token
 from shoal.wire.cluster_map import Cell, layer_of

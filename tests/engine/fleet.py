@@ -5,7 +5,7 @@ Batches are committed at any later turn, as they are when threads run them.
 
 import random
 
-from shoal.engine.engine import TICK_S
+from shoal.engine.rules import TICK_S
 from shoal.model.experts.expert import compute
 from shoal.model.experts.packing import SUM_BITS, pack, split, unpack
 from shoal.model.experts.work import SUMS, Work, encode_work, read_rows

@@ -41,7 +41,7 @@ def passes(fleet):
 @pytest.mark.parametrize("seed", range(4))
 def test_any_drafter_with_lies_failovers_and_short_memory_gives_the_references_bits(kind, seed):
     options = KINDS[kind] | {"lies": 0.1 * (seed % 2), "kv_bytes": pages_bytes(8), "promised_tokens": 16}
-    options["split_chats"] = [-1, 8][seed // 2]
+    options["split_trunk_share"] = [0.0, 1.0][seed // 2]
     pair = Pair(drafted_fleet(seed, **options), drafted_fleet(seed + 1, **options))
     fleet, rng, replies = pair.fleet, pair.fleet.rng, [Reply()]
     for number in range(8):
@@ -62,7 +62,7 @@ def test_any_drafter_with_lies_failovers_and_short_memory_gives_the_references_b
 
 
 def test_a_perfect_chain_is_one_job_of_seven_tokens():
-    fleet = drafted_fleet(chance=1.0, split_chats=-1)
+    fleet = drafted_fleet(chance=1.0, split_trunk_share=0.0)
     fleet.finish(fleet.start(Reply(max_tokens=71)))
     assert passes(fleet) == 10
 
@@ -128,7 +128,7 @@ def test_nonsense_from_a_drafter_is_not_sent(guess):
 def test_chains_shorten_as_the_fleet_fills_down_to_none():
     drafts = []
     for fullness in 0.0, 0.7, 0.85, 0.97:
-        fleet = drafted_fleet(acceptance=0.7, chance=0.7, split_chats=-1)
+        fleet = drafted_fleet(acceptance=0.7, chance=0.7, split_trunk_share=0.0)
         fleet.health["fullness"] = fullness
         fleet.pass_time(10)
         fleet.finish(fleet.start(Reply(max_tokens=200)))
@@ -167,14 +167,14 @@ def test_a_drafter_hears_of_no_chat_while_something_is_scarce(scarce):
 
 
 def test_a_drafter_that_boasts_is_soon_not_believed():
-    fleet = drafted_fleet(acceptance=0.0, split_chats=-1)
+    fleet = drafted_fleet(acceptance=0.0, split_trunk_share=0.0)
     fleet.finish(fleet.start(Reply(max_tokens=300)))
     assert fleet.metric("drafts_total") < passes(fleet)
 
 
 def test_bursts_reach_the_reader_as_a_steady_stream():
     def gaps_of(**rules):
-        fleet = drafted_fleet(acceptance=0.8, chance=0.8, split_chats=-1, **rules)
+        fleet = drafted_fleet(acceptance=0.8, chance=0.8, split_trunk_share=0.0, **rules)
         fleet.finish(fleet.start(Reply(max_tokens=300)))
         return np.diff(fleet.finish(fleet.start(Reply(max_tokens=300, seed=2))).heard_at)
 

@@ -112,7 +112,7 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
         replies.append(ask(fleet, 1, max_tokens=900))
         fleet.run(0.25)
     accepted = [reply for reply in replies if not reply.failure]
-    assert Rules().always_room_for < fleet.metric("chats") - fleet.metric("waiting_chats") < len(replies) / 2
+    assert Rules().few_chats < fleet.metric("chats") - fleet.metric("waiting_chats") < len(replies) / 2
     assert min(reply.retry_after_s for reply in replies if reply.failure) > 0
     assert sum(reply.failure == "busy" for reply in replies[-50:]) > 25
     assert 0.7 < fleet.metric("stride_seconds") / wrecked_s < 1.3

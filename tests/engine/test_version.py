@@ -1,6 +1,7 @@
 from shoal.engine.version import Version
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import make_toy
+from tests.model.grammars import grammar_of
 
 
 def test_a_loaded_version_needs_none_of_its_files(tmp_path):
@@ -8,5 +9,5 @@ def test_a_loaded_version_needs_none_of_its_files(tmp_path):
     tokens, version = Text(model).encode("the sea"), Version(model)
     for path in model.files.iterdir():
         path.unlink()
-    version.vocabulary.check('start: " sea"')
+    version.vocabulary.check(grammar_of({"type": "string"}))
     assert version.vocabulary.text.encode("the sea") == tokens

@@ -59,6 +59,12 @@ def test_a_backlog_or_another_engines_slow_replies_shrink_the_window(trouble):
     assert crowd.window.tokens < calm_tokens / 10
 
 
+def test_one_unlucky_engine_among_many_does_not():
+    crowd = Crowd()
+    crowd.run(5, lambda share: 1, others=[Load(1, 1, [], slowdown=each) for each in [2.0] + [1.0] * 20])
+    assert crowd.window.share > 1
+
+
 def test_an_engine_takes_the_shares_of_those_whose_prompts_do_not_wait():
     def tokens(is_holding):
         crowd = Crowd()

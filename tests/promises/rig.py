@@ -12,7 +12,7 @@ from functools import partial
 from types import SimpleNamespace
 
 from shoal.dispatch.planning.policy import Policy
-from shoal.engine.engine import TICK_S as ENGINE_TICK_S
+from shoal.engine.rules import TICK_S as ENGINE_TICK_S
 from shoal.ledger.balances import Balances
 from shoal.model.experts.expert import compute
 from shoal.model.experts.work import HEADER, PROOFS

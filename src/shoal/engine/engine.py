@@ -21,16 +21,12 @@ from shoal.engine.link import Link
 from shoal.engine.plan.chats import Chats
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Peer, Routes
-from shoal.engine.rules import Rules
+from shoal.engine.rules import TICK_S, Rules
 from shoal.engine.run.batch import Batch
 from shoal.engine.version import Version
 from shoal.wire.chat_messages import Bulletin, Load, Mirror, Start, Stop, ToEngine, Watch
 from shoal.wire.cluster_map import Cell
 from shoal.wire.row_messages import Attach, FromDispatcher
-
-TICK_S = 0.1
-TICKS_A_REVIEW = 2
-MOST_ROOM = 1 << 20
 
 Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds | Load
 
@@ -129,14 +125,14 @@ class Engine:
             self._jobs.on_quiet(peer)
         self._chats.send_copies()
         self._ticks += 1
-        if self._ticks % TICKS_A_REVIEW == 0:
+        if self._ticks % 2 == 0:
             self._review(now)
 
     def load(self) -> Load:
         chats, door = self._chats, self._chats.door
         return Load(
             chats=len(chats.by_key),
-            room=math.floor(max(min(door.room, MOST_ROOM), 0)) if chats.versions else 0,
+            room=math.floor(max(min(door.room, 1 << 20), 0)) if chats.versions else 0,
             versions=sorted({chat.version.id for chat in chats.by_key.values()}),
             context={version.id: chats.pages.context(version) for version in chats.versions.values()},
             waiting=len(door.waiting),

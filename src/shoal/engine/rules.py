@@ -1,4 +1,7 @@
-"""All of an engine's tuning. Seconds here are a reader's or a processor's; the fleet supplies the others."""
+"""All of an engine's tuning. Seconds here are a reader's or a processor's; the fleet supplies the others.
+
+`Rules` are the policy, which tests and baselines vary. The constants after them are limits and memories.
+"""
 
 from dataclasses import dataclass
 
@@ -10,12 +13,13 @@ class Rules:
     prompt_budget_s: float = 0.01  # Of one batch of prompts.
     inline_replies_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
     inline_prompts_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
+    most_unchecked_tokens: int = 64
 
     # Replies start their tokens in company if the trunk takes this share of the devices' time for a row,
     company_trunk_share: float = 1 / 30
-    company_busy: float = 0.1  # and they take this share of the engine's time.
+    company_busy: float = 0.1  # and the engine is this busy.
     company_strides: float = 0.15  # The longest wait for it.
-    most_unchecked_tokens: int = 64
+    company_groups: int = 3  # The engine works on one while the devices work on another.
 
     # The door.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
@@ -25,22 +29,19 @@ class Rules:
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.5  # unless it is still easy to read along with.
     hiccup_gaps: float = 8.0  # For so many wrecked gaps, new chats wait for room and are not refused.
-    always_room_for: int = 8
+    few_chats: int = 8  # There is always room for so many, and jobs are cheap for them.
 
-    # The window.
-    usual_share: float = 0.4  # Of the fleet's capacity, what prompts may take at once.
-    first_share: float = 0.0125  # Beside replies, until they have borne more.
-    most_share: float = 1.2  # Dispatchers may misjudge that capacity.
-    most_slowdown: float = 1.25  # Of replies. Beyond it, the share shrinks,
-    most_backlog_units: float = 15.0  # and it does while more than this waits at any layer.
-    lasting_slowdown: float = 1.6
-    lasting_s: float = 60.0
-    least_of_replies: float = 0.5  # Prompts may always take so many tokens for each of a reply,
-    least_short_passes: int = 2  # and have so many passes of short ones in flight, and one of a long one.
-    window_units: float = 5.0  # A prompt's time in flight: so many units at every layer,
-    check_units: float = 10.0  # and so many more for its last check.
+    # The window, as a share of the fleet's capacity.
+    usual_share: float = 0.4  # What a burst may take before it has shown that it does no harm,
+    first_share: float = 1 / 80  # and what the first one beside replies starts from.
+    most_share: float = 1.2
+    most_slowdown: float = 1.25  # Of replies. Beyond it, the share shrinks.
+    lasting_slowdown: float = 1.6  # The same, once prompts have queued for a minute or two.
     calm_slowdown: float = 1.08
     calm_memory_s: float = 5.0  # Of what replies take without prompts.
+    most_backlog_units: float = 15.0  # The share also shrinks while more than this waits at any layer.
+    least_of_replies: float = 0.5  # Prompts may always take so many tokens for each of a reply.
+    window_units: float = 5.0  # A prompt's time in flight at each layer. Its last check takes two more.
 
     # Waiting for others.
     unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
@@ -50,28 +51,22 @@ class Rules:
 
     # Releasing tokens.
     paced: bool = True
-    longest_first_delay_s: float = (
-        1.0  # From its sampling, whatever the fleet did lately. Twice it for later ones.
-    )
-    checked_quantile: float = 0.995
+    longest_first_delay_s: float = 1.0  # Whatever the fleet did lately. Later tokens may wait twice that.
     first_checked_quantile: float = 0.98
+    checked_quantile: float = 0.995
     buffer_deviations: float = 5.0
-    stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills.
-    stretch_gain: float = 0.4
-    most_stretch: float = 1.4
-    first_burst_strides: float = 1.5
-    burst_strides: float = 2.0  # More of both where drafts bring tokens in bursts.
-    burst_stretch: float = 0.25
-    averaged_bursts: float = 32.0
+    stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills,
+    most_stretch: float = 0.4  # and by what share more while it is too small for the checks.
+    first_burst_strides: float = 1.5  # Where drafts bring tokens in bursts, the delays grow by these,
+    burst_strides: float = 2.0
+    burst_stretch: float = 0.25  # and the gap by this share.
 
     # Drafts.
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
-    drafts_end_at: float = 0.95  # How full the fleet, or the engine, is.
+    drafts_end_at: float = 0.95  # How full the fleet, its dispatchers or the engine are.
     bar_power: float = 5.0
-    # Each draft has a pass of its own while jobs are cheap: with so few chats, and so light a trunk.
-    split_chats: int = 8
-    split_trunk_share: float = 1 / 100
+    split_trunk_share: float = 1 / 100  # With few chats and so light a trunk, each draft has its own pass.
 
     # Mirrors.
     mirrored: bool = True
@@ -82,10 +77,26 @@ class Rules:
     most_copies_again: int = 4  # A mirror that is short of memory would lose the chat for ever.
 
 
-COST_MEMORY = 0.95  # Of what batches took, after each.
-QUICKEST_FADES = 1.0001  # With each answer.
-HUNG_S, HUNG_FACTOR = 120.0, 100
-REMEMBERED_S = 30.0
-USUAL_OVER_LUCKY = 1.5
+TICK_S = 0.1  # Every other one is a review.
+TIMER_S = 0.001  # The event loop's resolution.
+PATIENCE_S = 3.0  # With a silent link. A quiet dispatcher's rows go to its standby long before.
+QUIET_TICKS = 4  # A dispatcher reports about every other tick. One that misses its turn is passed over.
+ENOUGH_STRENGTH = 0.85  # A primary that has just started takes over once it has this share of the devices.
+HUNG_S, HUNG_FACTOR = 120.0, 100  # A batch has hung after so long, plus so many times its expected time.
+JAM_S = 10.0
+
+REMEMBERED_S = 30.0  # Of how fast chats end and prompts are read. A backlog of this length is logged.
+LEAST_SAMPLES, MOST_SAMPLES = 32, 1024  # That an estimate rests on.
+FADING = 0.95  # What is left of a running mean after each batch, or each review.
 PAUSE_STRIDES = 4  # A freeze holds up every chat at once, so no median hides it. It counts as only so many.
-PARKED_S = 0.002  # Between looks at the passes that wait for their grammar.
+USUAL_OVER_LUCKY = 1.5  # An idle fleet's time for a row, over its quickest,
+QUICKEST_FADES = 1.0001  # which grows by this with each answer.
+
+# A record of guesses counts for as much as trust in the drafter when it has so many expected hits.
+CHAT_DOUBT, ENGINE_DOUBT = 4.0, 16.0
+CHAT_MEMORY, ENGINE_MEMORY = 0.98, 0.998  # What is left of a record after one of its passes.
+MATCH_TOKENS = (2, 3, 4, 6, 9, 14)  # The lengths that lookup looks for.
+EVEN_ODDS_TOKENS = 3.0  # A match of this length goes on in the same way half of the time.
+SAME_WORD_CHANCE = 0.9  # Of a token that only finishes spelling what the small model has already guessed.
+DRAFTED_CHATS = 32  # Each has a cache in the small model,
+WINDOW_TOKENS = 2048  # which reads only so much of its end.

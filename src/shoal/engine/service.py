@@ -10,9 +10,9 @@ from time import monotonic, process_time
 from shoal.cluster.role import Role
 from shoal.engine.drafter import Drafter
 from shoal.engine.drafts.lookup import LookupDrafter
-from shoal.engine.engine import TICK_S, Engine, Incoming
+from shoal.engine.engine import Engine, Incoming
 from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
-from shoal.engine.rules import Rules
+from shoal.engine.rules import PATIENCE_S, TICK_S, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, compute
 from shoal.engine.run.cpu import CpuRunner
 from shoal.engine.troubles import Troubles
@@ -23,11 +23,6 @@ from shoal.wire.cluster_map import ClusterMap, Process
 from shoal.wire.row_messages import FromDispatcher
 
 log = logging.getLogger(__name__)
-
-MIRROR_PATIENCE_S = 3.0
-# A quiet dispatcher's rows go to its standby long before this. If it only stalled, its link is still there.
-DISPATCHER_PATIENCE_S = 3.0
-TIMER_RESOLUTION_S = 0.001
 
 
 class EngineService:
@@ -96,7 +91,7 @@ class EngineService:
         on_open = partial(self._engine.on_engine, process.name)
         address = process.host, process.port, self._role.security
         return peers.Dialer(
-            *address, Holds | Load | Bulletin, self._on_message, on_open, self._on_close, MIRROR_PATIENCE_S
+            *address, Holds | Load | Bulletin, self._on_message, on_open, self._on_close, PATIENCE_S
         )
 
     def _dial_dispatcher(self, process: Process) -> peers.Dialer:
@@ -113,9 +108,7 @@ class EngineService:
             take, link.on_frame = self._engine.on_dispatcher(process.name, link), on_frame
 
         address = process.host, process.port, self._role.security
-        return peers.Dialer(
-            *address, FromDispatcher, self._on_message, on_open, on_close, DISPATCHER_PATIENCE_S
-        )
+        return peers.Dialer(*address, FromDispatcher, self._on_message, on_open, on_close, PATIENCE_S)
 
     def _step_soon(self) -> None:
         """After all the messages that have come by now, so that their rows make one batch."""
@@ -140,7 +133,7 @@ class EngineService:
         self._outgoing.flush()
         self._step_due = False
         if not self._replies.is_free:
-            due_at = max(due_at, now + TIMER_RESOLUTION_S)
+            due_at = max(due_at, now + TIMER_S)
         elif engine.ready.replies:
             due_at = now
         if self._prompts.is_free:
@@ -149,7 +142,7 @@ class EngineService:
             self._step_soon()
         elif due_at < self._alarm_at:
             self._alarm_at = due_at
-            self._loop.call_later(due_at - now + TIMER_RESOLUTION_S, self._on_alarm, due_at)
+            self._loop.call_later(due_at - now + TIMER_S, self._on_alarm, due_at)
 
     def _run(self, batch: Batch, runner: CpuRunner, inline_s: float) -> None:
         if batch.expected_s < inline_s:

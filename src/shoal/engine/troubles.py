@@ -2,9 +2,7 @@
 
 import math
 
-JAM_S = 10.0
-BACKLOG_S = 30.0
-REPEAT_S = 60.0
+from shoal.engine.rules import JAM_S, REMEMBERED_S
 
 
 class Troubles:
@@ -25,7 +23,7 @@ class Troubles:
         troubles = {}
         if still_s > max(JAM_S, 4 * metrics["stride_seconds"]):
             troubles["jam"] = f"{running} chats have not moved for {still_s:.0f} s"
-        if wait_s > BACKLOG_S:
+        if wait_s > REMEMBERED_S:
             troubles["backlog"] = f"{metrics['waiting_chats']:.0f} chats wait, for up to {wait_s:.0f} s"
         if refusals:
             troubles["overload"] = f"new chats are refused; a pass takes {metrics['stride_seconds']:.2f} s"
@@ -34,7 +32,7 @@ class Troubles:
     def _news(self, troubles: dict[str, str], now: float) -> list[str]:
         news = []
         for name, said_at in list(self._said_at.items()):
-            if now - said_at >= REPEAT_S:
+            if now - said_at >= 2 * REMEMBERED_S:
                 del self._said_at[name]
                 if name not in troubles:
                     news.append(f"the {name} is over")

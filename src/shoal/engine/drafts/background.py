@@ -14,15 +14,13 @@ from shoal.engine.drafter import Guess, Guesser, Offer
 from shoal.engine.drafts.lookup import Lookup
 from shoal.engine.drafts.small_model import Drafting, Read, Reader, SmallModel
 from shoal.engine.drafts.translation import Translator
+from shoal.engine.rules import DRAFTED_CHATS
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
 from shoal.wire.chat_messages import Start
 
 log = logging.getLogger(__name__)
-
-MOST_CHATS = 32  # Each has a cache in the small model.
-CACHED_VERSIONS = 2
 
 
 class Question(NamedTuple):
@@ -43,7 +41,9 @@ class ModelDrafter:
         threading.Thread(target=self._work, args=(load, model_of), name="drafter", daemon=True).start()
 
     def open(self, request: Start) -> Guesser:
-        return ModelGuesser(self, request) if self.working and len(self.guessers) < MOST_CHATS else Lookup()
+        return (
+            ModelGuesser(self, request) if self.working and len(self.guessers) < DRAFTED_CHATS else Lookup()
+        )
 
     def _work(self, load: Callable[[], SmallModel], model_of: Callable[[str], Model]) -> None:
         try:
@@ -87,9 +87,7 @@ class Answers:
     def __init__(self, small: SmallModel, model_of: Callable[[str], Model]) -> None:
         self.running: dict[ModelGuesser, tuple[Drafting, Read, Offer]] = {}
         self._small = small
-        self._translator = lru_cache(CACHED_VERSIONS)(
-            lambda version: Translator(model_of(version), small.model)
-        )
+        self._translator = lru_cache(2)(lambda version: Translator(model_of(version), small.model))
         self._readers: dict[ModelGuesser, Reader | None] = {}
 
     def take(self, guesser: ModelGuesser, question: Question | None) -> None:

@@ -3,10 +3,8 @@
 from collections.abc import Sequence
 
 from shoal.engine.drafter import Guess, Offer
+from shoal.engine.rules import EVEN_ODDS_TOKENS, MATCH_TOKENS
 from shoal.wire.chat_messages import Start
-
-MATCH_TOKENS = (2, 3, 4, 6, 9, 14)  # The lengths that are looked for.
-EVEN_ODDS_TOKENS = 3.0  # A match of this length goes on in the same way half of the time.
 
 
 class LookupDrafter:

@@ -8,13 +8,11 @@ import numpy as np
 from shoal.engine.drafter import Guess
 from shoal.engine.drafts.translation import Spelled, Translator
 from shoal.engine.kv.prefixes import common_length
+from shoal.engine.rules import WINDOW_TOKENS, Rules
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
 from shoal.model.trunk.forward import KVCache, Trunk
-
-WINDOW_TOKENS = 2048  # Of a longer chat it reads only the end, which bounds its time and its memory.
-READ_TOKENS = 32  # At most so many in a step, so that a prompt holds up other chats' guesses only briefly.
 
 
 class Read(NamedTuple):
@@ -104,8 +102,8 @@ class Reader:
         cached = self._cached
         del cached[common_length(cached, text[:-logits]) :]
         self._cache.reserve(len(text))
-        while len(text) - len(cached) > READ_TOKENS + logits:
-            tokens = text[len(cached) : len(cached) + READ_TOKENS]
+        while len(text) - len(cached) > Rules.pass_tokens + logits:
+            tokens = text[len(cached) : len(cached) + Rules.pass_tokens]
             yield Read(self._cache, len(cached), tokens, 0)
             cached += tokens
         tokens = text[len(cached) :]

@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
 from shoal.engine.drafter import Guess
+from shoal.engine.rules import SAME_WORD_CHANCE
 from shoal.model.format import Model
 from shoal.model.text.template import compile_template
 
-SAME_WORD_CHANCE = 0.9  # Of a token that only finishes spelling what the drafter has already guessed.
 _SAID = "\uf8ff"  # Stands for a message's text in a template.
 
 

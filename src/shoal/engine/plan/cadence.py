@@ -17,12 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.engine.chat import Chat
-from shoal.engine.rules import PAUSE_STRIDES, Rules
-
-MOST_SAMPLES = 1024
-LEAST_SAMPLES = 32
-REMEMBERED_STRIDES = 256
-RISE = 0.05  # Each review. The buffer hides short slow spells, so gaps follow only longer ones.
+from shoal.engine.rules import FADING, LEAST_SAMPLES, MOST_SAMPLES, PAUSE_STRIDES, Rules
 
 
 class Recent:
@@ -64,7 +59,7 @@ class Cadence:
         self._rules = rules
         self._bursts = 0
         self._long_stride_s = 0.0
-        self._stretch = 1.0  # More, while the buffer is too small for the checks.
+        self._stretch = 0.0  # More, while the buffer is too small for the checks.
         self._gaps = self._late_gaps = 0
 
     def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> float:
@@ -73,7 +68,7 @@ class Cadence:
         self.strides.add(stride_s, now)
         chat.last_gap_s = stride_s / burst
         burst = min(burst, self._rules.most_drafts + 1)
-        weight = 1 / self._rules.averaged_bursts
+        weight = 1 / LEAST_SAMPLES
         chat.mean_burst += max(weight, 1 / (self._bursts + 1)) * (burst - chat.mean_burst)
         self._bursts += 1
         self.mean_burst += max(weight / 8, 1 / self._bursts) * (burst - self.mean_burst)
@@ -86,7 +81,7 @@ class Cadence:
     def review(self, now: float) -> None:
         rules = self._rules
         for recent in self.lags, self.strides, self.unpaced_gaps:
-            recent.drop_before(now - REMEMBERED_STRIDES * self.stride_s)
+            recent.drop_before(now - MOST_SAMPLES / 4 * self.stride_s)
         lags_s, strides_s = self.lags.sorted(), self.strides.sorted()
         self.stride_s = self.strides.median_since(now - 2 * self.stride_s)
         # A fault's pause is no jitter.
@@ -94,17 +89,15 @@ class Cadence:
         lags_s = lags_s.clip(max=3 * quantile(lags_s, 0.5) + self.stride_s)
         lag_s, deviation_s = quantile(lags_s, rules.checked_quantile), float(strides_s.std())
         # Tokens that need not wait for a check are not held for the buffer's sake.
-        self.delay_s = (
-            min(lag_s + rules.buffer_deviations * deviation_s, 2 * rules.longest_first_delay_s)
-            if lag_s
-            else 0.0
-        )
+        buffer_s = rules.buffer_deviations * deviation_s if lag_s else 0.0
+        self.delay_s = min(lag_s + buffer_s, 2 * rules.longest_first_delay_s)
         self.first_delay_s = min(quantile(lags_s, rules.first_checked_quantile), rules.longest_first_delay_s)
         long_s, last_s = float(strides_s.mean()) + rules.stretch_deviations * deviation_s, self._long_stride_s
-        self._long_stride_s = last_s + RISE * (long_s - last_s) if 0 < last_s < long_s else long_s
+        # The buffer hides short slow spells, so gaps follow only longer ones.
+        self._long_stride_s = long_s - FADING * (long_s - last_s) if 0 < last_s < long_s else long_s
         # Where over 1% of gaps are late, a slower pace has the shorter p99. One stall moves it little.
         excess = min((self._late_gaps - self._gaps / 100) / max(self._gaps, LEAST_SAMPLES), 0.1)
-        self._stretch = min(max(self._stretch * (1 + rules.stretch_gain * excess), 1.0), rules.most_stretch)
+        self._stretch = min(max(self._stretch + rules.most_stretch * excess, 0.0), rules.most_stretch)
         self._gaps = self._late_gaps = 0
 
     def release_at(self, chat: Chat, is_complete: bool) -> float:
@@ -127,5 +120,5 @@ class Cadence:
         return max(soonest, min(sampled_at + delay_s, last_at + self._longest_gap_s(chat)))
 
     def _longest_gap_s(self, chat: Chat) -> float:
-        stretch = max(self._stretch, 1 + min(chat.mean_burst - 1, 1) * self._rules.burst_stretch)
+        stretch = 1 + max(self._stretch, min(chat.mean_burst - 1, 1) * self._rules.burst_stretch)
         return self._long_stride_s * stretch / chat.mean_burst

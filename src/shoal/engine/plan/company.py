@@ -9,8 +9,6 @@ import math
 from shoal.engine.chat import Pass
 from shoal.engine.rules import Rules
 
-GROUPS = 3  # The engine works on one while the devices work on another.
-
 
 class Group:
     def __init__(self, size: int) -> None:
@@ -34,7 +32,7 @@ class Company:
         rules = self._rules
         ease = 4 if self.size > 1 else 1  # Company lowers both figures, so it ends at less than it begins.
         pays = ease * trunk_share > rules.company_trunk_share and ease * busy > rules.company_busy
-        self.size = self._starting.size = max(math.ceil(chats / GROUPS), 1) if pays else 1
+        self.size = self._starting.size = max(math.ceil(chats / rules.company_groups), 1) if pays else 1
         self.is_on, self._stride_s = self.size > 1 or bool(self._gathering), stride_s
         self._group_of = {pass_: group for pass_, group in self._group_of.items() if pass_.live and pays}
 

@@ -145,7 +145,7 @@ class Door:
         while wanting:
             lane = wanting[-1 if self._owed_tokens > 0 else 0]
             opens_at = self.window.opens_at(lanes.short.flying_tokens + lane.is_long * lane.flying_tokens)
-            least_tokens = rules.pass_tokens * (1 if lane.is_long else rules.least_short_passes)
+            least_tokens = rules.pass_tokens * (1 if lane.is_long else 2)  # These never wait for the window.
             if opens_at > now and lane.flying_tokens >= least_tokens:
                 self.due_at, is_held = min(self.due_at, opens_at), True
             elif chat := self._next_to_read(lane, now):

@@ -13,14 +13,9 @@ from collections.abc import Sequence
 
 from shoal.engine.chat import Chat, GuessRecord
 from shoal.engine.drafter import Drafter, Guess, Offer
-from shoal.engine.rules import Rules
+from shoal.engine.rules import CHAT_DOUBT, CHAT_MEMORY, ENGINE_DOUBT, ENGINE_MEMORY, Rules
 
 log = logging.getLogger(__name__)
-
-# A record counts for as much as trust in the drafter when it has this many expected hits.
-CHAT_DOUBT, ENGINE_DOUBT = 4.0, 16.0
-CHAT_MEMORY, ENGINE_MEMORY = 0.98, 0.998  # What is left of a record after one of its passes.
-SLOPE_MEMORY, SLOPE_DOUBT = 0.999, 8.0
 
 
 class Slope:
@@ -31,16 +26,16 @@ class Slope:
         self._count = 0.0
 
     def add(self, x: float, y: float) -> None:
-        self._count = SLOPE_MEMORY * self._count + 1
+        self._count = ENGINE_MEMORY * self._count + 1
         dx = x - self._mean_x
         self._mean_x += dx / self._count
         self._mean_y += (y - self._mean_y) / self._count
-        self._xx = SLOPE_MEMORY * self._xx + dx * (x - self._mean_x)
-        self._xy = SLOPE_MEMORY * self._xy + dx * (y - self._mean_y)
+        self._xx = ENGINE_MEMORY * self._xx + dx * (x - self._mean_x)
+        self._xy = ENGINE_MEMORY * self._xy + dx * (y - self._mean_y)
 
     @property
     def value(self) -> float:
-        return self._xy / (self._xx + SLOPE_DOUBT)
+        return self._xy / (self._xx + CHAT_DOUBT)
 
     @property
     def at_zero(self) -> float:
@@ -60,7 +55,7 @@ class Drafting:
     def review_splitting(self, chats: int, trunk_share: float) -> None:
         """A chain in one job waits for its slowest row at every layer, even if its first draft is wrong."""
         rules = self._rules
-        is_cheap = chats <= rules.split_chats and trunk_share < rules.split_trunk_share
+        is_cheap = chats <= rules.few_chats and trunk_share < rules.split_trunk_share
         self.splits_chains = is_cheap and self._fullness < rules.drafts_end_at / 2
 
     def review(self, fullness: float, of_idle: float, weight: float) -> None:

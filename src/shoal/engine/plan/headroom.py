@@ -42,7 +42,7 @@ class Headroom:
         self._mean_chats += (chats - self._mean_chats) * min(elapsed_s / (4 * stride_s), 1)
         # Dispatchers know nothing of the trunk's time, nor of the way to them.
         self._quickest_s = min(self._quickest_s, stride_s)
-        if chats <= rules.always_room_for:
+        if chats <= rules.few_chats:
             self._quickest_s += (stride_s - self._quickest_s) * min(elapsed_s / REMEMBERED_S, 1)
         # An engine that has only known a loaded fleet has no idle stride, but some of its rows were lucky.
         lucky_s = gauge.layers * (USUAL_OVER_LUCKY * strides.lucky_row_s + strides.batch_s)
@@ -53,7 +53,7 @@ class Headroom:
         if gap_s < wrecked_s / 2:
             self.most_chats = math.inf
         else:
-            self.most_chats = max(self._mean_chats * wrecked_s / gap_s, rules.always_room_for)
+            self.most_chats = max(self._mean_chats * wrecked_s / gap_s, rules.few_chats)
         hiccup_s = rules.hiccup_gaps * wrecked_s
         self._crowded_s += elapsed_s if chats + starting + 1 > self.most_chats else -elapsed_s / 2
         self._crowded_s = min(max(self._crowded_s, 0.0), 2 * hiccup_s)

@@ -6,7 +6,7 @@ import math
 
 from shoal.engine.chat import Pass, Turn
 from shoal.engine.plan.company import Company
-from shoal.engine.rules import COST_MEMORY, PARKED_S, Rules
+from shoal.engine.rules import FADING, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, Sampling
 
 
@@ -19,11 +19,11 @@ class Cost:
 
     @property
     def batch_s(self) -> float:
-        return (1 - COST_MEMORY) * self._took_s
+        return (1 - FADING) * self._took_s
 
     def learn(self, batch: Batch) -> None:
-        self._took_s = COST_MEMORY * self._took_s + batch.took_s
-        self._weight = COST_MEMORY * self._weight + batch.weight
+        self._took_s = FADING * self._took_s + batch.took_s
+        self._weight = FADING * self._weight + batch.weight
         self.unit_s = self._took_s / self._weight
 
 
@@ -58,7 +58,7 @@ class Ready:
     def look_at_parked(self, now: float) -> float:
         """Returns when to look again."""
         if now >= self._look_at:
-            parked, self.parked, self._look_at = self.parked, [], now + PARKED_S
+            parked, self.parked, self._look_at = self.parked, [], now + 2 * TIMER_S
             for pass_ in parked:
                 if pass_.live:
                     self.add(pass_)

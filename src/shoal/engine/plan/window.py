@@ -6,10 +6,11 @@ much may be in flight. Engines hear each other's loads, since one's prompts slow
 
 import math
 from collections.abc import Collection
+from statistics import fmean
 from typing import NamedTuple
 
 from shoal.engine.remote.gauge import FleetUnits
-from shoal.engine.rules import PAUSE_STRIDES, Rules
+from shoal.engine.rules import PAUSE_STRIDES, REMEMBERED_S, Rules
 from shoal.wire.chat_messages import Load
 
 
@@ -26,16 +27,14 @@ class PromptWindow:
         self.gauge = FleetUnits()
         self.share = rules.usual_share  # Of the fleet's capacity, for all engines' prompts.
         self.tokens = 0.0  # That this engine may have in flight.
-        self.slowdown = (
-            0.0  # What its replies take at a layer, over what they take without prompts. 0 without any.
-        )
+        self.slowdown = 0.0  # Its replies' time at a layer, over that without prompts. 0 without replies.
         self.is_holding = False  # Prompts waited for it from one review to the next.
         self._rules = rules
         self._tokens_per_s = 0.0
         self._opens_at = -math.inf
         self._was_free = True
         self._replies = Replies()
-        self._calm_s = 0.0
+        self._calm_s = self._unreplied_s = 0.0
         self._most_slowdown = rules.most_slowdown
         self._borne_share = rules.first_share  # The last that prompts had beside replies.
         self._is_starting = True  # The share doubles with each review, until replies feel it.
@@ -64,17 +63,18 @@ class PromptWindow:
             return
         holding = sum(load.is_holding for load in others)
         whole_tokens_per_s = gauge.tokens_per_s / (1 + holding if self.is_holding else self.engines)
-        flight_s = (gauge.layers * rules.window_units + rules.check_units) * gauge.unit_s
+        flight_s = (gauge.layers + 2) * rules.window_units * gauge.unit_s
         replies_per_s = jobs / gauge.layers / elapsed_s if elapsed_s else 0.0
         least_tokens_per_s = max(rules.least_of_replies * replies_per_s, rules.pass_tokens / flight_s)
         least_share = min(least_tokens_per_s / whole_tokens_per_s, rules.usual_share / 2)
         is_quiet = not (holding or self.is_holding)
         # What replies take while prompts have next to nothing is not the prompts' doing.
         self._measure(jobs, layers_s, is_quiet or self._is_probing, elapsed_s)
-        slowdown = max([self.slowdown, *(load.slowdown for load in others)])
+        # Of many engines, one is always unlucky, so only their mean counts.
+        slowdown = max(self.slowdown, fmean([load.slowdown for load in others if load.slowdown] or [0.0]))
         # A queue that stays is no burst, and is worth a little more of the replies' pace.
         aim = rules.most_slowdown if is_quiet else rules.lasting_slowdown
-        self._most_slowdown += (aim - self._most_slowdown) * min(elapsed_s / rules.lasting_s, 1)
+        self._most_slowdown += (aim - self._most_slowdown) * min(elapsed_s / (2 * REMEMBERED_S), 1)
         if is_quiet:
             # A burst starts from what the fleet is seen to carry, since it may report far more.
             seen_share = max(2 * replies_per_s / whole_tokens_per_s, self._borne_share)
@@ -89,20 +89,20 @@ class PromptWindow:
         self.tokens = self._tokens_per_s * flight_s
 
     def _measure(self, jobs: int, layers_s: float, is_calm: bool, elapsed_s: float) -> None:
-        if not jobs:
-            self.slowdown *= 0.5 * (self.slowdown > 0.2)
+        self._unreplied_s = 0.0 if jobs else self._unreplied_s + elapsed_s
+        if not (jobs and layers_s):
+            self.slowdown *= self._unreplied_s < self._rules.readable_gap_s
             return
-        self._calm_s = self._calm_s or layers_s / jobs or math.ulp(1)
+        self._calm_s = self._calm_s or layers_s / jobs
         slowdown = min(layers_s / jobs / self._calm_s, PAUSE_STRIDES)
-        self.slowdown = max(self.slowdown, 1.0)
-        self.slowdown += (
-            (slowdown - self.slowdown) * jobs / (jobs + self.gauge.layers) / (1 if self._is_starting else 3)
-        )
+        # A start must stop at the first sign. After that, a machine's hiccups are averaged out.
+        weight = jobs / (jobs + self.gauge.layers) / (1 if self._is_starting else 3)
+        self.slowdown = weight * slowdown + (1 - weight) * (self.slowdown or 1.0)
         if is_calm or slowdown < 1:
             self._calm_s *= 1 + (slowdown - 1) * min(elapsed_s / self._rules.calm_memory_s, 1)
 
     def _steer(self, slowdown: float, elapsed_s: float) -> None:
-        """It halves within a stride. Beside replies it takes four to double, as its effect is late."""
+        """It can halve within a stride. Beside replies it takes four to double, as its effect is late."""
         rules, gauge = self._rules, self.gauge
         spare = min(
             (self._most_slowdown - slowdown) / (self._most_slowdown - 1),

@@ -13,7 +13,7 @@ import msgspec
 
 from shoal.engine.chat import Pass
 from shoal.engine.remote.routes import Peer, Route, Routes
-from shoal.engine.rules import QUICKEST_FADES
+from shoal.engine.rules import LEAST_SAMPLES, QUICKEST_FADES
 from shoal.model.experts.proof import mix_totals
 from shoal.wire.row_messages import Drop, FromDispatcher, Keep, Mixed, Priority, Rows, Stuck, Verdict
 
@@ -87,7 +87,7 @@ class Jobs:
                     took_s, pass_.answered_at = now - job.sent_at, now
                     self.reply_jobs += 1
                     self.away_s += took_s
-                    self.layer_s[job.layer] += (took_s - self.layer_s[job.layer]) / 32
+                    self.layer_s[job.layer] += (took_s - self.layer_s[job.layer]) / LEAST_SAMPLES
                     self.quickest_s *= QUICKEST_FADES
                     if took_s < self.quickest_s:
                         self.quickest_s = took_s

@@ -3,14 +3,10 @@
 import random
 from collections.abc import Callable
 
+from shoal.engine.rules import ENOUGH_STRENGTH, QUIET_TICKS
 from shoal.wire.cluster_map import Cell, cells_by_id, layer_of
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import CellHealth
-
-# A primary that has just started has few of its devices, and takes over once it has most.
-ENOUGH_STRENGTH = 0.85
-# A dispatcher reports about every other tick. One that misses its turn is passed over until it reports.
-QUIET_TICKS = 4
 
 
 class Peer:
