@@ -33,6 +33,6 @@ def commit(engine, batch, now):
 
 def step(engine, now):
     """Computes all that can be computed."""
-    while batch := engine.ready.plan_replies(now) or engine.plan_prompts(now):
+    while batch := engine.ready.plan_replies() or engine.plan_prompts(now):
         commit(engine, batch, now)
     engine.release(now)

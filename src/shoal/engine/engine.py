@@ -112,8 +112,7 @@ class Engine:
         outlet = self._chats.outlet
         if outlet.due_at <= now:
             outlet.release_due(now)
-        look_at = self.ready.look_at_parked(now) if self.ready.parked else math.inf
-        return min(outlet.due_at, self.ready.company.go_by, look_at)
+        return min(outlet.due_at, self.ready.look_at_parked(now)) if self.ready.parked else outlet.due_at
 
     def prompts_due_at(self) -> float:
         return -math.inf if self.ready.prompts or self._scheduler.moved else self._chats.door.due_at

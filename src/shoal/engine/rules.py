@@ -15,12 +15,6 @@ class Rules:
     inline_prompts_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
     most_unchecked_tokens: int = 64
 
-    # Replies start their tokens in company if the trunk takes this share of the devices' time for a row,
-    company_trunk_share: float = 1 / 30
-    company_busy: float = 0.1  # and the engine is this busy.
-    company_strides: float = 0.15  # The longest wait for it.
-    company_groups: int = 3  # The engine works on one while the devices work on another.
-
     # The door.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
     long_share: float = 0.25  # Of the work on prompts, what short ones can never take from long ones.

@@ -120,7 +120,7 @@ class EngineService:
         engine, rules, now = self._engine, self._rules, monotonic()
         self._outgoing.is_due = True
         try:
-            if self._replies.is_free and (batch := engine.ready.plan_replies(now)):
+            if self._replies.is_free and (batch := engine.ready.plan_replies()):
                 self._run(batch, self._replies, rules.inline_replies_s)
             if self._prompts.is_free and (batch := engine.plan_prompts(now)):
                 self._outgoing.flush()  # Replies' rows don't wait for it.
@@ -132,9 +132,7 @@ class EngineService:
             return
         self._outgoing.flush()
         self._step_due = False
-        if not self._replies.is_free:
-            due_at = max(due_at, now + TIMER_S)
-        elif engine.ready.replies:
+        if engine.ready.replies and self._replies.is_free:
             due_at = now
         if self._prompts.is_free:
             due_at = min(due_at, engine.prompts_due_at())

@@ -127,9 +127,7 @@ class Chats:
         weight = elapsed_s / (elapsed_s + 2 * stride_s or 1)  # A change of the bar shows a stride later.
         self._drafting.review(fullness, self.door.headroom.of_idle, weight)
         ready = self.scheduler.ready
-        trunk_share = ready.trunk_share(gauge.row_s)
-        self._drafting.review_splitting(self.door.running, trunk_share)
-        ready.company.review(trunk_share, busy, self.door.running, stride_s)
+        self._drafting.review_splitting(self.door.running, ready.trunk_share(gauge.row_s))
         door, jobs = self.door, self.scheduler.jobs
         strides = Strides(stride_s, self._cadence.mean_burst, jobs.quickest_s, ready.costs[True].batch_s)
         door.headroom.review(gauge, strides, door.running, door.starting, elapsed_s)

@@ -47,7 +47,7 @@ class Headroom:
         # An engine that has only known a loaded fleet has no idle stride, but some of its rows were lucky.
         lucky_s = gauge.layers * (USUAL_OVER_LUCKY * strides.lucky_row_s + strides.batch_s)
         idle_gap_s = max(gauge.layers * gauge.row_s, min(self._quickest_s, lucky_s))
-        self.of_idle = stride_s / idle_gap_s if idle_gap_s else 1.0
+        self.of_idle = stride_s / (self._quickest_s if chats <= rules.few_chats else idle_gap_s or stride_s)
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
         gap_s = stride_s / strides.burst
         if gap_s < wrecked_s / 2:

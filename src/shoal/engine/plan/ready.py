@@ -5,7 +5,6 @@ import itertools
 import math
 
 from shoal.engine.chat import Pass, Turn
-from shoal.engine.plan.company import Company
 from shoal.engine.rules import FADING, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, Sampling
 
@@ -34,7 +33,6 @@ class Ready:
     """
 
     def __init__(self, rules: Rules) -> None:
-        self.company = Company(rules)
         self.replies: list[Pass] = []
         self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
         self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
@@ -64,11 +62,9 @@ class Ready:
                     self.add(pass_)
         return self._look_at
 
-    def plan_replies(self, now: float) -> Batch | None:
+    def plan_replies(self) -> Batch | None:
         """All that are ready, of one version. Only one such batch may be out at a time."""
         passes, self.replies = self.replies, []
-        if self.company.is_on:
-            passes = self.company.gather(passes, now)
         return self._batch(True, passes) if passes else None
 
     def plan_prompts(self) -> Batch | None:
