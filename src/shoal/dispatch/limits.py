@@ -13,7 +13,8 @@ RETRY_AFTER_S, FULL_RETRY_S = 10.0, 30.0
 # more for its size. Its address pays while it can, and then its connection, which has enough for an honest
 # device that is held back: a worker claims 16 calls and awaits a renewal, and hangs up if it misses four.
 CONNECTION_CHATTER, CHATTER_A_HEARTBEAT = (64.0, 1.0), 12.0
-SKIPPED_RENEWALS = 2
+# When a connection has had to pay, or to pay for a claim, its renewals are so many heartbeats apart at least.
+HELD_HEARTBEATS, CLAIM_HELD_HEARTBEATS = 0.5, 1.5
 BLOCK_CHATTER = 4000.0, 2000.0
 BLOCK_DIALS = 4096.0, 200.0
 CONTROL_BYTES_A_UNIT, FRAME_BYTES_A_UNIT = 1 << 10, 32 << 10

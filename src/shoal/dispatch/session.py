@@ -35,7 +35,7 @@ class Session:
         self._lessor, self._results, self._credit = lessor, results, credit
         most, per_s = limits.CONNECTION_CHATTER
         self._own_chatter = Allowance(most, per_s + limits.CHATTER_A_HEARTBEAT / lessor.heartbeat_s, now)
-        self._shared_chatter, self._heartbeats_to_renewal = shared_chatter, 0
+        self._shared_chatter, self._renewed_at, self._held_heartbeats = shared_chatter, now, 0.0
         self._handshake = Handshake(venue, connection)
 
     def on_frame(self, frame: bytes, now: float) -> None:
@@ -88,7 +88,7 @@ class Session:
         claim, size_units = frames.unpack_claim(frame), len(frame) // limits.FRAME_BYTES_A_UNIT
         if not self._shared_chatter.spend(1 + size_units, now):
             self._spend(1, now)
-            self._heartbeats_to_renewal = self._heartbeats_to_renewal or limits.SKIPPED_RENEWALS + 1
+            self._held_heartbeats = limits.CLAIM_HELD_HEARTBEATS
             if size_units:
                 self._credit.tell(device, "claims_deferred", claim.id)
                 return
@@ -99,10 +99,8 @@ class Session:
         """Returns whether it answers something that the dispatcher sent."""
         lessor = self._lessor
         match message:
-            case messages.Heartbeat() if self._heartbeats_to_renewal > 1:
-                self._heartbeats_to_renewal -= 1
-            case messages.Heartbeat():
-                self._heartbeats_to_renewal = 0
+            case messages.Heartbeat() if now >= self._renewed_at + self._held_heartbeats * lessor.heartbeat_s:
+                self._renewed_at, self._held_heartbeats = now, 0.0
                 # Leases that ran out end before the term restarts, and the device is told so.
                 lapsed = device.leases.expired(now)
                 if lapsed:
@@ -144,8 +142,10 @@ class Session:
         return True
 
     def _spend(self, units: float, now: float) -> None:
-        if not (self._shared_chatter.spend(units, now) or self._own_chatter.spend(units, now)):
-            raise BadInput("too many messages that nobody asked for, from this device or its address")
+        if not self._shared_chatter.spend(units, now):
+            if not self._own_chatter.spend(units, now):
+                raise BadInput("too many messages that nobody asked for, from this device or its address")
+            self._held_heartbeats = self._held_heartbeats or limits.HELD_HEARTBEATS
 
     def _paid_for(self, frame: bytes, now: float) -> bytes:
         """A control message's size is paid for before it is read."""
