@@ -6,18 +6,20 @@ from shoal.lab.bench.layer_time import COUNTERS, FIELDS, layer_fields
 from shoal.lab.fields import BENCH_FIELDS
 from shoal.lab.fleet.summary import EmulatedCalls
 
-# A layer is 1 ms in the engine, 2 to the dispatcher and back, 0.5 queued there, 3 to the devices and back,
-# 0.25 of lag and 13 at the devices. Prompts make the mean call 40 ms at its device.
-ENGINE = {"layer_jobs_total": 100, "layer_away_seconds_total": 1.875, "layer_inside_seconds_total": 0.1}
+# A layer is 1 ms in the engine, 2 to the dispatcher and back, 0.5 queued there, two ticks of 0.25, 3 to
+# the devices and back, 0.25 of lag and 13 at the devices. Prompts make the mean call 40 ms at its device.
+ENGINE = {"layer_jobs_total": 100, "layer_away_seconds_total": 1.925, "layer_inside_seconds_total": 0.1}
 DISPATCHER = {
     "reply_jobs_total": 200,
-    "reply_seconds_total": 3.35,
+    "reply_seconds_total": 3.4,
     "reply_queued_seconds_total": 0.1,
     "sum_calls_total": 400,
-    "sum_call_seconds_total": 17.3,
+    "sum_call_seconds_total": 17.4,
+    "frames_total": 1000,
+    "frame_seconds_total": 0.25,
 }
 EMULATED = EmulatedCalls(4000, 161.0, 1.0)
-SPLIT = dict(zip(FIELDS, (19.75, 13, 1.5, 5, 0.25), strict=True))
+SPLIT = dict(zip(FIELDS, (20.25, 13, 2, 5, 0.25), strict=True))
 
 
 def readings(process, a_second, seconds=range(-3, 14), started_s=-5):
@@ -49,7 +51,7 @@ def test_a_restarted_process_takes_nothing_back():
     slow = ENGINE | {"layer_inside_seconds_total": 0.4}
     lives = readings("c0/engine-0", slow, range(4)), readings("c0/engine-0", ENGINE, range(7, 11), 6)
     fields = split(*lives, readings("c0/dispatcher-0", DISPATCHER))
-    assert fields["layer_coordinators_ms"] == pytest.approx((4 + 1) / 2 + 0.5)
+    assert fields["layer_coordinators_ms"] == pytest.approx((4 + 1) / 2 + 1)
 
 
 @pytest.mark.parametrize("missing", sorted(COUNTERS))

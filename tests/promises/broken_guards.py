@@ -75,7 +75,7 @@ def waiting():
         for job in rows.job[np.unique(rows.head[rows.unplaced != 0])].tolist():
             span = slice(job.head, job.head + job.count)
             lacking = rows.slices[span][each_pick(rows.unplaced[span], rows.width)]
-            if job.pool.plain_lineup.unserved[lacking].any():
+            if job.pool.lineup.unserved[lacking].any():
                 for row in job.head + np.flatnonzero(rows.unsummed[span]):
                     first = each_pick(rows.unsummed[[row]], rows.width).argmax()
                     rows.parts[row, first] = pack(np.zeros(job.pool.layer.hidden, np.int64))

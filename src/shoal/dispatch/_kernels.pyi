@@ -10,18 +10,16 @@ from typing import NewType
 from shoal.dispatch.tables import Ints
 
 BoundTables = NewType("BoundTables", object)
-BoundLineup = NewType("BoundLineup", object)
+BoundPool = NewType("BoundPool", object)
 
 def bind_tables(tables: object, /) -> BoundTables: ...
-def bind_lineup(lineup: object, /) -> BoundLineup: ...
-def load(
-    tables: BoundTables, lineup: BoundLineup, head: int, data: bytes, order: float, wanted: bool, /
-) -> None:
+def bind_pool(pool: object, lineup: object, layer: object, rules: object, /) -> BoundPool: ...
+def load(tables: BoundTables, pool: BoundPool, head: int, data: bytes, order: float, wanted: bool, /) -> None:
     """Fills the rows from `head` on. Those that are not `wanted` are a probe's, and need no sums."""
 
 def cover(
     tables: BoundTables,
-    lineup: BoundLineup,
+    pool: BoundPool,
     rows: Ints | array[int],
     most: int,
     avoided_seat: int,
@@ -34,7 +32,7 @@ def cover(
     """
 
 def fill(
-    tables: BoundTables, lineup: BoundLineup, rows: Ints | array[int], most: int, units: float, now: float, /
+    tables: BoundTables, pool: BoundPool, rows: Ints | array[int], most: int, units: float, now: float, /
 ) -> tuple[list[tuple[int, bytes]], int]:
     """Adds whole rows to free holders' batches, which are so many of their `units` long. Returns as `cover`.
 
@@ -43,13 +41,13 @@ def fill(
     """
 
 def deal(
-    tables: BoundTables, lineup: BoundLineup, rows: Ints | array[int], standing_share: float, now: float, /
+    tables: BoundTables, pool: BoundPool, rows: Ints | array[int], standing_share: float, now: float, /
 ) -> list[tuple[int, bytes, bool]]:
     """Offers queued proofs to each free prover in turn. Returns (holder, items, is a hedge) for each call."""
 
 def write_call(
     tables: BoundTables,
-    lineup: BoundLineup,
+    pool: BoundPool,
     call: int,
     seat: int,
     wants: int,

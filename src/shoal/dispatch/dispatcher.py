@@ -134,9 +134,7 @@ class Dispatcher:
         """Hedges and new rows leave in every tick. The steps have their own times."""
         rules, planner, overdue_by = self._rules, self._planner, now
         if now > self._timer_at + rules.least_slack_s:
-            overdue_by = (
-                self._timer_at
-            )  # Results may lie unread in the sockets, and their calls are not late.
+            overdue_by = self._timer_at  # Results may lie unread, and their calls are not late.
             if now > self._timer_at + rules.review_s / 2:
                 self._patience.stalled_until = now
         if overdue_by >= planner.caller.alarm_at:
@@ -219,12 +217,10 @@ class Dispatcher:
         self._chore_at = now + rules.review_s / CHORES_A_REVIEW
         self._rounds.visit(rules.review_s / CHORES_A_REVIEW, now)
         for at, policy in enumerate(self._planner.policies.values(), self._chores):
-            pool = policy.pool
-            is_urgent = pool.has_changed and (pool.lacks_holders or pool.waiting_replies)
-            may_rest = not (self._tables.rows.in_use or pool.has_changed or pool.lacks_holders)
-            if is_urgent or (
-                at % CHORES_A_REVIEW == 0 and not (may_rest and pool.age_s(now) < rules.round_s)
-            ):
+            pool, lacks_holders = policy.pool, policy.pool.lineup.lacks_holders
+            is_urgent = pool.has_changed and (lacks_holders or pool.waiting_replies)
+            is_due = self._tables.rows.in_use or pool.has_changed or now > pool.arranged_at + rules.round_s
+            if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
                 pool.arrange(now)
                 policy.trials.review(now - self._lessor.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
@@ -234,9 +230,9 @@ class Dispatcher:
 
     def _report(self, now: float) -> None:
         pools = [policy.pool for policy in self._planner.policies.values()]
-        rules, held = self._rules, [pool for pool in pools if pool.holders]
-        self._unit_s = min([rules.review_s, *(pool.unit_s for pool in held)])
-        row_s = min((pool.reply_s for pool in held), default=0.0)
+        rules, held = self._rules, [pool for pool in pools if pool.lineup.holders]
+        self._unit_s = min([rules.review_s, *(pool.lineup.unit_s for pool in held)])
+        row_s = min((pool.lineup.reply_s for pool in held), default=0.0)
         self.rest_s = min(rules.rest_rows * row_s, rules.least_slack_s)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
@@ -246,14 +242,14 @@ class Dispatcher:
         health = self._strongest_pools()
         for client in self._jobs.clients.values():
             client.send(health)
-        if any(pool.lacks_holders for pool in pools):
+        if any(pool.lineup.lacks_holders for pool in pools):
             self._jobs.tell_stuck(now)
         self._jams.watch(pools, self._tables.rows, self._patience.seconds, now)
 
     def _strongest_pools(self) -> Health:
         """One for each cell that is covered, of whichever version."""
-        covered = (policy.pool for policy in self._planner.policies.values() if policy.pool.strength)
-        strongest = {pool.key[0]: pool for pool in sorted(covered, key=lambda pool: pool.strength)}
+        covered = (policy.pool for policy in self._planner.policies.values() if policy.pool.lineup.strength)
+        strongest = {pool.key[0]: pool for pool in sorted(covered, key=lambda pool: pool.lineup.strength)}
         return Health([read_health(pool, self._busy) for pool in strongest.values()])
 
     def _retire(self, keys: set[PoolKey]) -> None:

@@ -73,9 +73,9 @@ class Jobs:
             raise ValueError(f"job {request.job} is open already, or is not whole rows of its layer")
         if request.prompt_tokens:
             length = min(request.prompt_tokens / rules.long_prompt_tokens, 1.0)
-            order += length * rules.long_prompt_units * pool.unit_s
+            order += length * rules.long_prompt_units * pool.lineup.unit_s
         head, is_reply = rows.claim(count), not request.priority
-        _kernels.load(self._tables.bound, pool.lineup, head, request.rows, order, True)
+        _kernels.load(self._tables.bound, pool.bound, head, request.rows, order, True)
         job = Job(client, request.job, pool, head, count, now, is_reply, request.may_run_ahead)
         client.jobs[job.id] = rows.job[head] = job
         rows.is_head[head] = True
@@ -88,7 +88,7 @@ class Jobs:
         if job.answered:
             rows, spare = self._tables.rows, slice(job.head + max(count, 0), job.head + job.count)
             rows.unchecked[spare] = 0
-            rows.order[spare] = job.arrived_at + self._rules.long_prompt_units * job.pool.unit_s
+            rows.order[spare] = job.arrived_at + self._rules.long_prompt_units * job.pool.lineup.unit_s
 
     def drop(self, job: Job) -> None:
         rows, span = self._tables.rows, slice(job.head, job.head + job.count)
@@ -138,11 +138,11 @@ class Jobs:
             for job in client.jobs.values():
                 if job.arrived_at > now - self._rules.least_patience_s:
                     break
-                if job.pool.lacks_holders and not job.stuck:
+                if job.pool.lineup.lacks_holders and not job.stuck:
                     span = slice(job.head, job.head + job.count)
                     lacking = (rows.unsummed[span] | rows.unproved[span]) & rows.unchecked[span]
                     slices = rows.slices[span][each_pick(lacking, rows.width)]
-                    if len(uncovered := slices[job.pool.uncovered[slices]]):
+                    if len(uncovered := slices[job.pool.lineup.uncovered[slices]]):
                         job.stuck = True
                         client.send(Stuck(job.id, job.pool.layer.slices[uncovered.min()].name))
 

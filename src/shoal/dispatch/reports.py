@@ -62,7 +62,7 @@ class Reports:
                 {(cell, slices[at].hash): pool.demand.item(at) for at in np.flatnonzero(pool.demand)}
             )
             pool.demand.fill(0)
-            units = waits_s(pool, now) / pool.unit_s
+            units = waits_s(pool, now) / pool.lineup.unit_s
             waits += [(cell, slices[at].hash, units.item(at)) for at in np.flatnonzero(units)]
         if self.market:
             present = [devices[device] for device in changed if device in devices]

@@ -128,7 +128,9 @@ class Rounds:
         return now < self._roll_call_until or any(map(self._is_thin, self._lessor.holders[device]))
 
     def _is_thin(self, pool: Pool) -> bool:
-        return pool.strength < self._rules.thin_holders * len(pool.layer.slices) and bool(pool.holders)
+        return pool.lineup.strength < self._rules.thin_holders * len(pool.layer.slices) and bool(
+            pool.lineup.holders
+        )
 
     def _keep_measured(self, device: ConnectedDevice, now: float) -> bool:
         """Returns whether it has probes to come."""

@@ -16,6 +16,7 @@ class Rules:
     steps_a_unit: float = 3.0  # Sums are held against their proofs, and proofs are dealt.
     review_s: float = 0.2  # Pools are arranged, tables swept, and engines and the market told.
     round_s: float = 1.0  # Devices are looked after, and credit is stored.
+    memory_units: float = 16.0  # Of a pool's rates.
     least_unit_s: float = 0.005  # A call costs both ends too much for batches to be any shorter.
     next_door_s: float = 0.001  # No round trip over the internet is this short.
 

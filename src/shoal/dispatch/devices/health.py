@@ -9,9 +9,7 @@ from shoal.dispatch.rules import Rules
 class State(Enum):
     SERVING = auto()
     STOPPED = auto()  # It gets no calls until it is heard, but still counts.
-    DOUBTED = (
-        auto()
-    )  # It misses calls, or answers too late to be of use. It gets trials, and is a last resort.
+    DOUBTED = auto()  # It misses calls, or answers too late. It gets trials, and is a last resort.
     SUSPENDED = auto()  # Doubted, and stopped.
     ABSENT = auto()
 

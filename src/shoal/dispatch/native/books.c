@@ -5,18 +5,16 @@
 
 static inline unsigned expert_of(const uint8_t *pick) { return pick[0] | pick[1] << 8; }
 
-static inline const uint8_t *picks_of(const Lineup *l, const uint8_t *row) {
-    return row + l->input_bytes + COUNT_BYTES;
-}
+static inline const uint8_t *picks_of(const Pool *l, const uint8_t *row) { return row + l->input_bytes + COUNT_BYTES; }
 
 KERNEL(load) {
     Tables *t;
-    Lineup *l;
+    Pool *l;
     Size head;
     PyObject *data;
     double order;
     int wanted;
-    if (!PyArg_ParseTuple(args, "O&O&nSdp", to_tables, &t, to_lineup, &l, &head, &data, &order, &wanted))
+    if (!PyArg_ParseTuple(args, "O&O&nSdp", to_tables, &t, to_pool, &l, &head, &data, &order, &wanted))
         return NULL;
     const Size count = PyBytes_GET_SIZE(data) / row_bytes(l);
     const uint8_t *bytes = (const uint8_t *)PyBytes_AS_STRING(data);
@@ -49,7 +47,7 @@ static inline uint8_t *put_u16(uint8_t *at, Size value) {
 }
 
 /* The work, as shoal.model.experts.work lays it out. Counts the different experts in it. */
-static PyObject *encode(const Tables *t, const Lineup *l, Items items, Size pieces, int wants, Size *experts) {
+static PyObject *encode(const Tables *t, const Pool *l, Items items, Size pieces, int wants, Size *experts) {
     static uint64_t seen_in[1 << 16], serial;
     const Size size = HEADER_BYTES + items.count * (l->input_bytes + COUNT_BYTES) + pieces * PICK_BYTES;
     PyObject *work = PyBytes_FromStringAndSize(NULL, size);
@@ -73,7 +71,7 @@ static inline bool is_call(const Tables *t, Size call, Size seat, int64_t number
 }
 
 /* A call queues for its device's processor, then for its uplink, and its answer comes a round trip later. */
-static void book(Tables *t, const Lineup *l, Size call, Size seat, double now) {
+static void book(Tables *t, const Pool *l, Size call, Size seat, double now) {
     const double cpu_at = later(t->seats.cpu_at[seat], now) + t->calls.compute_s[call];
     const bool hidden = t->seats.uplink_at[seat] > cpu_at;
     t->seats.cpu_at[seat] = t->calls.cpu_done_at[call] = cpu_at;
@@ -94,13 +92,13 @@ static void book(Tables *t, const Lineup *l, Size call, Size seat, double now) {
 
 KERNEL(write_call) {
     Tables *t;
-    Lineup *l;
+    Pool *l;
     Size call, seat, pieces = 0, experts = 0;
     PyObject *packed, *work;
     Items items;
     int wants, is_reply;
     double now;
-    if (!PyArg_ParseTuple(args, "O&O&nniSpd", to_tables, &t, to_lineup, &l, &call, &seat, &wants, &packed,
+    if (!PyArg_ParseTuple(args, "O&O&nniSpd", to_tables, &t, to_pool, &l, &call, &seat, &wants, &packed,
                           &is_reply, &now) ||
         !within(call, 1, t->calls.size) || !within(seat, 1, t->seats.size) || !read_items(t, packed, &items))
         return NULL;
@@ -115,15 +113,15 @@ KERNEL(write_call) {
         t->rows.unasked[item->row] &= ~item->picks;
     }
     const double proof_s = t->seats.proof_s[seat], expert_s = t->seats.expert_s[seat];
-    const double compute_s = (experts + (pieces - experts) * l->repeated_cost) * expert_s;
+    const double compute_s = (experts + (pieces - experts) * l->repeated_expert_cost) * expert_s;
     const double send_s =
         (wants & SUMS ? items.count * t->seats.sum_s[seat] : 0) + (wants & PROOFS ? pieces * proof_s : 0);
     t->calls.compute_s[call] = compute_s, t->calls.send_s[call] = send_s;
     t->calls.pieces[call] = (int32_t)pieces, t->calls.wants[call] = (uint8_t)wants, t->calls.fate[call] = OWED;
     book(t, l, call, seat, now);
-    l->booked_pieces[wants == PROOFS] += later(compute_s, send_s) / later(proof_s, expert_s);
+    l->booked[wants == PROOFS] += later(compute_s, send_s) / later(proof_s, expert_s);
     if (is_reply)
-        t->seats.short_until[seat] = t->seats.replies_until[seat] = now + l->short_trips * t->seats.trip_s[seat];
+        t->seats.short_until[seat] = t->seats.replies_until[seat] = now + l->short_batch_trips * t->seats.trip_s[seat];
     return Py_BuildValue("NnLd", work, pieces, (long long)t->calls.number[call], t->calls.overdue_at[call]);
 }
 

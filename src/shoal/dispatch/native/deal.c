@@ -9,10 +9,10 @@ typedef struct {
 
 /* Lays out a queue for each slice, in the rows' order. Returns the memory of their items. */
 static Item *sort_by_slice(const Plan *p, const int64_t *rows, Size count, Queue *queues) {
-    const Lineup *l = p->l;
+    const Pool *l = p->l;
     const Tables *t = p->t;
     Size total = 0;
-    for (Size slice = 0; slice < l->slices; slice++) {
+    for (Size slice = 0; slice < l->slice_count; slice++) {
         if (!l->queued[slice]) l->served_at[slice] = l->emptied_at[slice] = p->now;
         l->queued[slice] = 0;
     }
@@ -24,7 +24,7 @@ static Item *sort_by_slice(const Plan *p, const int64_t *rows, Size count, Queue
     }
     Item *items = PyMem_Malloc((total + l->max_pieces) * sizeof(Item)), *start = items + l->max_pieces;
     if (!items) return NULL;
-    for (Size slice = 0; slice < l->slices; start += l->queued[slice++]) queues[slice].next = queues[slice].end = start;
+    for (Size at = 0; at < l->slice_count; start += l->queued[at++]) queues[at].next = queues[at].end = start;
     for (const int64_t *row = rows; row < rows + count; row++) {
         EACH_PICK(pick, t->rows.queued[*row] & all_picks(l->top_k))
             *queues[t->rows.slices[*row * t->width + pick]].end++ = (Item){*row, (Picks)1 << pick};
@@ -34,19 +34,19 @@ static Item *sort_by_slice(const Plan *p, const int64_t *rows, Size count, Queue
 
 /* How long a slice's queue is, at its share of the pool, or how long it has gone unserved. */
 static inline double wait_s(const Plan *p, Size slice) {
-    return later(p->l->queued[slice] / p->l->pieces_per_s[slice], p->now - p->l->served_at[slice]);
+    return later(p->l->queued[slice] / p->l->slice_pieces_per_s[slice], p->now - p->l->served_at[slice]);
 }
 
 /* The slices whose proofs this prover may take. The longer they wait, the higher the ranks that do. */
 static Size find_offers(const Plan *p, const Queue *queues, Size prover, double standing_share, Size *offers) {
-    const Lineup *l = p->l;
+    const Pool *l = p->l;
     const Size holder = l->provers[prover];
     Size found = 0;
-    for (Size slice = 0; slice < l->slices; slice++) {
-        if (!l->holds[holder * l->slices + slice] || !l->queued[slice] || queues[slice].reserved) continue;
+    for (Size slice = 0; slice < l->slice_count; slice++) {
+        if (!held_by(p, holder)[slice] || !l->queued[slice] || queues[slice].reserved) continue;
         if (SEAT(handicap_s, holder) && !l->uncovered[slice]) continue;
         const double waited_s = later(wait_s(p, slice), standing_share * (p->now - l->emptied_at[slice]));
-        if ((l->ranks[prover] - l->lowest_rank[slice]) * l->rank_s <= waited_s) offers[found++] = slice;
+        if ((l->ranks[prover] - l->lowest_rank[slice]) * l->rank_units * l->unit_s <= waited_s) offers[found++] = slice;
     }
     return found;
 }
@@ -75,11 +75,10 @@ static PyObject *take_batch(const Plan *p, Queue *queues, Size holder, Size *off
 }
 
 static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share, Item *batch) {
-    const Lineup *l = p->l;
-    Size *offers = (Size *)(queues + l->slices), open = 0;
-    for (Size slice = 0; slice < l->slices; slice++) open += l->queued[slice] > 0;
+    const Pool *l = p->l;
+    Size *offers = (Size *)(queues + l->slice_count), open = 1;
     PyObject *calls = PyList_New(0);
-    for (Size prover = 0; calls && open && prover < l->holders; prover++) {
+    for (Size prover = 0; calls && open && prover < l->holder_count; prover++) {
         const Size holder = l->provers[prover];
         if (isinf(SEAT(handicap_s, holder)) || !is_free(p, holder)) continue;
         const Size found = find_offers(p, queues, prover, standing_share, offers);
@@ -89,16 +88,15 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
         bool is_due = false; /* A hedge has waited once for its batch to fill, and does not wait again. */
         for (const Size *slice = offers; slice < offers + found; slice++) {
             offered += l->queued[*slice];
-            is_due |= queues[*slice].hedged || p->now - l->served_at[*slice] >= l->linger_s;
+            is_due |= queues[*slice].hedged || p->now - l->served_at[*slice] >= l->linger_batches * l->batch_s;
         }
         if (offered >= size || is_due) {
             if (!append(calls, take_batch(p, queues, holder, offers, found, size, batch))) Py_CLEAR(calls);
         } else {
             for (const Size *slice = offers; slice < offers + found; slice++) queues[*slice].reserved = true;
         }
-        if (!found) continue;
         open = 0;
-        for (Size slice = 0; slice < l->slices; slice++) open += l->queued[slice] && !queues[slice].reserved;
+        for (Size at = 0; at < l->slice_count && !open; at++) open = l->queued[at] && !queues[at].reserved;
     }
     return calls;
 }
@@ -107,9 +105,9 @@ KERNEL(deal) {
     Plan p = {.long_units = INFINITY};
     Py_buffer rows;
     double standing_share;
-    if (!PyArg_ParseTuple(args, "O&O&y*dd", to_tables, &p.t, to_lineup, &p.l, &rows, &standing_share, &p.now))
+    if (!PyArg_ParseTuple(args, "O&O&y*dd", to_tables, &p.t, to_pool, &p.l, &rows, &standing_share, &p.now))
         return NULL;
-    Queue *queues = are_rows_of(&p, &rows) ? PyMem_Calloc(p.l->slices, sizeof(Queue) + sizeof(Size)) : NULL;
+    Queue *queues = are_rows_of(&p, &rows) ? PyMem_Calloc(p.l->slice_count, sizeof(Queue) + sizeof(Size)) : NULL;
     Item *items = queues ? sort_by_slice(&p, rows.buf, rows.len / 8, queues) : NULL;
     PyObject *calls = items ? deal_queues(&p, queues, standing_share, items) : NULL;
     PyMem_Free(items);

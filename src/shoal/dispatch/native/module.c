@@ -1,7 +1,7 @@
 /* Binds Python's arrays, checking each one's size once, so that the kernels need check only their arguments. */
 #include "tables.h"
 
-static const char TABLES[] = "tables", LINEUP[] = "lineup";
+static const char TABLES[] = "tables", POOL[] = "pool";
 
 static bool refuse(const char *complaint) {
     if (!PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, complaint);
@@ -64,36 +64,40 @@ static PyObject *bind_tables(PyObject *Py_UNUSED(module), PyObject *tables) {
     return seal(&t->views, TABLES);
 }
 
-#define READ_SIZE(name) l->name = (Size)number(lineup, #name);
-#define READ_REAL(name) l->name = number(lineup, #name);
-#define READ_ARRAY(type, name, count) l->name = hold(&l->views, lineup, #name, sizeof(type), count);
+#define READ_SIZE(owner, name) l->name = (Size)number(owner, #name);
+#define READ_REAL(owner, name) l->name = number(owner, #name);
+#define READ_ARRAY(type, name, count, owner) l->name = hold(&l->views, owner, #name, sizeof(type), count);
 
-static PyObject *bind_lineup(PyObject *Py_UNUSED(module), PyObject *lineup) {
-    Lineup *l = PyMem_Calloc(1, sizeof *l);
+static PyObject *bind_pool(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *pool, *lineup, *layer, *rules;
+    if (!PyArg_ParseTuple(args, "OOOO", &pool, &lineup, &layer, &rules)) return NULL;
+    Pool *l = PyMem_Calloc(1, sizeof *l);
     if (!l) return PyErr_NoMemory();
-    LINEUP_SIZES(READ_SIZE) LINEUP_REALS(READ_REAL) LINEUP_ARRAYS(READ_ARRAY)
+    POOL_SIZES(READ_SIZE) POOL_REALS(READ_REAL)
+    const Size holders = l->holder_count, slices = l->slice_count;
+    POOL_ARRAYS(READ_ARRAY)
     if (l->top_k < 1 || l->top_k > l->max_pieces || l->input_bytes < 0) refuse("no layer has that shape");
-    for (Size at = 0; at < l->experts && !PyErr_Occurred(); at++) within(l->slice_of[at], 1, l->slices);
-    for (Size at = 0; at < l->holders && !PyErr_Occurred(); at++) within(l->provers[at], 1, l->holders);
-    for (Size at = 0; at < l->holders && !PyErr_Occurred(); at++) {
-        if (within(l->seats[at], 1, INT32_MAX)) l->least_seats = Py_MAX(l->least_seats, l->seats[at] + 1);
+    for (Size at = 0; at < l->experts && !PyErr_Occurred(); at++) within(l->slice_of[at], 1, l->slice_count);
+    for (Size at = 0; at < holders && !PyErr_Occurred(); at++) {
+        if (within(l->provers[at], 1, holders) && within(l->seats[at], 1, INT32_MAX))
+            l->least_seats = Py_MAX(l->least_seats, l->seats[at] + 1);
     }
-    return seal(&l->views, LINEUP);
+    return seal(&l->views, POOL);
 }
 
 int to_tables(PyObject *capsule, Tables **t) { return (*t = PyCapsule_GetPointer(capsule, TABLES)) != NULL; }
 
-int to_lineup(PyObject *capsule, Lineup **l) { return (*l = PyCapsule_GetPointer(capsule, LINEUP)) != NULL; }
+int to_pool(PyObject *capsule, Pool **l) { return (*l = PyCapsule_GetPointer(capsule, POOL)) != NULL; }
 
 bool within(Size first, Size count, Size size) {
     return (first >= 0 && count >= 0 && first <= size - count) || refuse("no such slot");
 }
 
-bool fits(const Tables *t, const Lineup *l) {
+bool fits(const Tables *t, const Pool *l) {
     return (l->top_k <= t->width && l->least_seats <= t->seats.size) || refuse("the tables are too small");
 }
 
-bool is_row_of(const Tables *t, const Lineup *l, int64_t row) {
+bool is_row_of(const Tables *t, const Pool *l, int64_t row) {
     if (!within(row, 1, t->rows.size)) return false;
     return (t->rows.pool[row] == l->number && t->rows.data[row] != Py_None) || refuse("not this pool's row");
 }
@@ -109,7 +113,7 @@ bool read_items(const Tables *t, PyObject *bytes, Items *items) {
 
 #define METHOD(name) {#name, name, METH_VARARGS, NULL},
 static PyMethodDef methods[] = {
-    {"bind_tables", bind_tables, METH_O, NULL}, {"bind_lineup", bind_lineup, METH_O, NULL}, KERNELS(METHOD){0}};
+    {"bind_tables", bind_tables, METH_O, NULL}, METHOD(bind_pool) KERNELS(METHOD){0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__kernels(void) { return PyModule_Create(&definition); }

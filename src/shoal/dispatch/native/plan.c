@@ -26,8 +26,6 @@ static inline Picks picks_in(const Plan *p, const bool *slices) {
     return found;
 }
 
-static inline Picks held_by(const Plan *p, Size holder) { return picks_in(p, p->l->holds + holder * p->l->slices); }
-
 /* Books a share for now, so that the next row sees it. */
 static void give(Plan *p, Size holder, Item item) {
     const int pieces = count_of(item.picks);
@@ -39,7 +37,8 @@ static void give(Plan *p, Size holder, Item item) {
 }
 
 static bool cover_row(Plan *p, Item item) {
-    const Lineup *l = p->l;
+    const Pool *l = p->l;
+    const double call_cost_s = l->call_cost_rows * l->reply_s, longest_s = l->longest_queue_units * l->unit_s;
     double earliest_s[MAX_PICKS], deadline_s = INFINITY;
     Size earliest[MAX_PICKS], found = 0;
     int pieces[MAX_PICKS]; /* That share the pick's slice. */
@@ -48,11 +47,10 @@ static bool cover_row(Plan *p, Item item) {
         for (Size other = 0; other < l->top_k; other++)
             pieces[pick] += p->slices[other] == p->slices[pick] && item.picks >> other & 1;
     }
-    for (Size holder = 0; holder < l->holders && l->idle_s[holder] <= deadline_s; holder++) {
-        const Picks held = held_by(p, holder) & item.picks;
+    for (Size holder = 0; holder < l->holder_count && l->idle_s[holder] <= deadline_s; holder++) {
+        const Picks held = picks_in(p, held_by(p, holder)) & item.picks;
         if (!held || l->seats[holder] == p->avoided_seat) continue;
-        if (isinf(SEAT(handicap_s, holder)) || (queue_s(p, holder) > l->longest_queue_s && !joins_freely(p, holder)))
-            continue;
+        if (isinf(SEAT(handicap_s, holder)) || (queue_s(p, holder) > longest_s && !joins_freely(p, holder))) continue;
         p->candidates[found++] = (Candidate){holder, held};
         bool improved = false;
         EACH_PICK(pick, held) {
@@ -61,7 +59,7 @@ static bool cover_row(Plan *p, Item item) {
         }
         if (!improved) continue;
         deadline_s = 0;
-        EACH_PICK(pick, item.picks) deadline_s = later(deadline_s, l->stretch * earliest_s[pick]);
+        EACH_PICK(pick, item.picks) deadline_s = later(deadline_s, l->deadline_stretch * earliest_s[pick]);
     }
     if (isinf(deadline_s)) return false;
 
@@ -75,7 +73,7 @@ static bool cover_row(Plan *p, Item item) {
             int fit = count_of(each->picks & left);
             while (fit >= most && finish_s(p, each->holder, fit) > deadline_s) fit--;
             if (fit < most) continue;
-            const double takes_s = finish_s(p, each->holder, fit) + (SEAT(planned, each->holder) ? 0 : l->call_cost_s);
+            const double takes_s = finish_s(p, each->holder, fit) + (SEAT(planned, each->holder) ? 0 : call_cost_s);
             if (fit > most || takes_s < best_s) best = each, most = fit, best_s = takes_s;
         }
         if (best) {
@@ -97,11 +95,11 @@ static bool fill_row(Plan *p, Item item) {
     if (picks_in(p, p->l->uncovered) & item.picks) return cover_row(p, item); /* Which takes a last resort. */
     Size found = 0;
     Picks reachable = 0;
-    for (Size holder = 0; holder < p->l->holders; holder++) {
+    for (Size holder = 0; holder < p->l->holder_count; holder++) {
         const bool begun = SEAT(planned, holder);
         if (SEAT(handicap_s, holder)) continue;
         if (!(begun ? SEAT(room_s, holder) > 0 || joins_freely(p, holder) : is_free(p, holder))) continue;
-        const Picks held = held_by(p, holder) & item.picks;
+        const Picks held = picks_in(p, held_by(p, holder)) & item.picks;
         if (held) p->candidates[found++] = (Candidate){holder, held};
         reachable |= held;
         if (held == item.picks && begun && !is_short(p, holder)) break; /* None is better. */
@@ -150,9 +148,9 @@ static PyObject *list_calls(Plan *p, Item *items) {
 }
 
 static PyObject *place(Plan *p, Py_buffer *rows, Size most, bool (*place_row)(Plan *, Item)) {
-    const Lineup *l = p->l;
+    const Pool *l = p->l;
     const Size count = rows->len / 8, most_shares = Py_MIN(count, Py_MAX(most, 0)) * l->top_k;
-    const Size bytes = most_shares * (sizeof(Share) + sizeof(Item)) + l->holders * sizeof(Candidate);
+    const Size bytes = most_shares * (sizeof(Share) + sizeof(Item)) + l->holder_count * sizeof(Candidate);
     PyObject *result = NULL;
     if (are_rows_of(p, rows) && (p->shares = PyMem_Malloc(bytes))) {
         Item *items = (Item *)(p->shares + most_shares);
@@ -178,7 +176,7 @@ KERNEL(cover) {
     Plan p = {0};
     Py_buffer rows;
     Size most;
-    if (!PyArg_ParseTuple(args, "O&O&y*nnd", to_tables, &p.t, to_lineup, &p.l, &rows, &most, &p.avoided_seat, &p.now))
+    if (!PyArg_ParseTuple(args, "O&O&y*nnd", to_tables, &p.t, to_pool, &p.l, &rows, &most, &p.avoided_seat, &p.now))
         return NULL;
     return place(&p, &rows, most, cover_row);
 }
@@ -187,7 +185,7 @@ KERNEL(fill) {
     Plan p = {.avoided_seat = -1};
     Py_buffer rows;
     Size most;
-    if (!PyArg_ParseTuple(args, "O&O&y*ndd", to_tables, &p.t, to_lineup, &p.l, &rows, &most, &p.long_units, &p.now))
+    if (!PyArg_ParseTuple(args, "O&O&y*ndd", to_tables, &p.t, to_pool, &p.l, &rows, &most, &p.long_units, &p.now))
         return NULL;
     return place(&p, &rows, most, fill_row);
 }

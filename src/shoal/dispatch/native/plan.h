@@ -15,7 +15,7 @@ typedef struct {
 
 typedef struct {
     Tables *t;
-    const Lineup *l;
+    const Pool *l;
     double now, long_units;
     Size avoided_seat, count;
     Share *shares;
@@ -29,12 +29,13 @@ static inline double queue_s(const Plan *p, Size holder) {
     return later(SEAT(cpu_at, holder), SEAT(uplink_at, holder)) - p->now;
 }
 
+static inline const bool *held_by(const Plan *p, Size holder) { return p->l->holds + holder * p->l->slice_count; }
 static inline bool is_short(const Plan *p, Size holder) { return p->now < SEAT(short_until, holder); }
 
 /* No batch is longer than one of proofs, so a holder that is free for prompts is free for proofs. */
 static inline double batch_s(const Plan *p, Size holder) {
     const double unit_s = SEAT(trip_s, holder) + SEAT(proof_s, holder) + SEAT(expert_s, holder);
-    const double units = is_short(p, holder) ? p->l->short_units : p->long_units;
+    const double units = is_short(p, holder) ? p->l->short_batch_units : p->long_units;
     return fmin(later(unit_s, p->l->least_unit_s) * units, p->l->batch_s);
 }
 

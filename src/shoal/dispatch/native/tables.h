@@ -1,5 +1,5 @@
-/* The kernels' view of arrays that Python owns. tables.py and planning/lineup.py say what each means, and
- * _kernels.pyi what each kernel does. */
+/* The kernels' view of arrays that Python owns. Their classes say what each means, and _kernels.pyi what
+ * each kernel does. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <math.h>
@@ -38,23 +38,26 @@ typedef struct {
 #define SUMS_TO_JUDGE(X)                                                                                  \
     X(int32_t, row, 1) X(Picks, picks, 1) X(uint64_t, fingerprint, 1) X(int32_t, call, 1) X(bool, used, 1)
 
-#define LINEUP_SIZES(X)                                                                                   \
-    X(number) X(holders) X(slices) X(experts) X(top_k) X(input_bytes) X(floor) X(max_pieces)               \
-    X(most_passed_over)
-#define LINEUP_REALS(X)                                                                                   \
-    X(stretch) X(queue_weight) X(longest_queue_s) X(call_cost_s) X(short_units) X(short_trips)             \
-    X(least_unit_s) X(batch_s) X(linger_s) X(rank_s) X(repeated_cost) X(least_slack_s)
-/* X(type, name, values) */
-#define LINEUP_ARRAYS(X)                                                                                  \
-    X(int32_t, seats, l->holders) X(double, idle_s, l->holders) X(bool, holds, l->holders * l->slices)     \
-    X(int32_t, provers, l->holders) X(double, ranks, l->holders) X(uint16_t, slice_of, l->experts)         \
-    X(bool, uncovered, l->slices) X(bool, unserved, l->slices) X(double, lowest_rank, l->slices)           \
-    X(double, pieces_per_s, l->slices) X(int64_t, asked, l->slices) X(int64_t, queued, l->slices)          \
-    X(double, served_at, l->slices) X(double, emptied_at, l->slices) X(double, booked_pieces, 2)
+/* X(owner, name), and X(type, name, values, owner) */
+#define POOL_SIZES(X)                                                                                     \
+    X(pool, number) X(lineup, holder_count) X(layer, slice_count) X(layer, experts) X(layer, top_k)        \
+    X(layer, input_bytes) X(layer, floor) X(layer, max_pieces) X(rules, most_passed_over)
+#define POOL_REALS(X)                                                                                     \
+    X(lineup, unit_s) X(lineup, reply_s) X(lineup, batch_s) X(rules, deadline_stretch)                     \
+    X(rules, queue_weight) X(rules, longest_queue_units) X(rules, call_cost_rows) X(rules, least_unit_s)   \
+    X(rules, short_batch_units) X(rules, short_batch_trips) X(rules, linger_batches) X(rules, rank_units)  \
+    X(rules, repeated_expert_cost) X(rules, least_slack_s)
+#define POOL_ARRAYS(X)                                                                                    \
+    X(int32_t, seats, holders, lineup) X(double, idle_s, holders, lineup) X(double, ranks, holders, lineup) \
+    X(int32_t, provers, holders, lineup) X(bool, holds, holders * slices, lineup)                          \
+    X(bool, uncovered, slices, lineup) X(bool, unserved, slices, lineup) X(double, booked, 2, pool)        \
+    X(double, lowest_rank, slices, lineup) X(double, slice_pieces_per_s, slices, lineup)                   \
+    X(int64_t, asked, slices, pool) X(int64_t, queued, slices, pool) X(double, served_at, slices, pool)    \
+    X(double, emptied_at, slices, pool) X(uint16_t, slice_of, l->experts, layer)
 
-#define ARRAY(type, name, count) type *name;
-#define SIZE(name) Size name;
-#define REAL(name) double name;
+#define ARRAY(type, name, ...) type *name;
+#define SIZE(owner, name) Size name;
+#define REAL(owner, name) double name;
 
 typedef struct {
     int count;
@@ -73,8 +76,8 @@ typedef struct {
 typedef struct {
     Views views;
     Size least_seats;
-    LINEUP_SIZES(SIZE) LINEUP_REALS(REAL) LINEUP_ARRAYS(ARRAY)
-} Lineup;
+    POOL_SIZES(SIZE) POOL_REALS(REAL) POOL_ARRAYS(ARRAY)
+} Pool;
 
 typedef struct {
     const Item *each;
@@ -83,13 +86,13 @@ typedef struct {
 
 /* Converters for PyArg_ParseTuple. */
 int to_tables(PyObject *capsule, Tables **tables);
-int to_lineup(PyObject *capsule, Lineup **lineup);
+int to_pool(PyObject *capsule, Pool **pool);
 
 /* These raise, and return false, unless what is named lies within the tables. */
 bool within(Size first, Size count, Size size);
 bool read_items(const Tables *t, PyObject *bytes, Items *items);
-bool fits(const Tables *t, const Lineup *l);
-bool is_row_of(const Tables *t, const Lineup *l, int64_t row);
+bool fits(const Tables *t, const Pool *l);
+bool is_row_of(const Tables *t, const Pool *l, int64_t row);
 
 #define KERNELS(X) X(load) X(write_call) X(note_answer) X(note_proofs) X(note_sums) X(cover) X(fill) X(deal)
 #define KERNEL(name) PyObject *name(PyObject *Py_UNUSED(module), PyObject *args)
@@ -102,7 +105,7 @@ KERNELS(DECLARE)
 static inline double later(double a, double b) { return a > b ? a : b; }
 static inline int count_of(Picks picks) { return __builtin_popcountll(picks); }
 static inline Picks all_picks(Size count) { return ~(Picks)0 >> (MAX_PICKS - count); }
-static inline Size row_bytes(const Lineup *l) { return l->input_bytes + COUNT_BYTES + PICK_BYTES * l->top_k; }
+static inline Size row_bytes(const Pool *l) { return l->input_bytes + COUNT_BYTES + PICK_BYTES * l->top_k; }
 
 /* Appends, and takes over the reference. False if there was none, or no memory. */
 static inline bool append(PyObject *list, PyObject *value) {

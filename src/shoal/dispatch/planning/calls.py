@@ -55,7 +55,7 @@ class Caller:
         slot, is_probe = calls.claim(), purpose is PROBE
         work, pieces, number, overdue_at = _kernels.write_call(
             self._tables.bound,
-            holder.pool.lineup,
+            holder.pool.bound,
             slot,
             holder.seat,
             wants,

@@ -13,23 +13,28 @@ log = logging.getLogger(__name__)
 
 
 def read_health(pool: Pool, busy: float) -> CellHealth:
-    waiting_pieces = (pool.waiting_replies + pool.waiting_prompts) * pool.row_pieces + int(pool.queued.sum())
+    layer, lineup = pool.layer, pool.lineup
+    brought = layer.top_k * lineup.next_door_share  # Those proofs come with their sums.
+    row_pieces = layer.top_k - brought + (pool.sum_pieces or layer.proofs_a_sum + brought)
+    waiting_pieces = (pool.waiting_replies + pool.waiting_prompts) * row_pieces + int(pool.queued.sum())
     return CellHealth(
         cell=pool.key[0],
-        strength=pool.strength,
-        reply_s=pool.reply_s,
-        unit_s=pool.unit_s,
-        rows_per_s=pool.pieces_per_s / pool.row_pieces,
-        backlog_s=waiting_pieces / pool.pieces_per_s,
-        fullness=min(float(pool.booked_per_s.sum()) / pool.pieces_per_s, 1.0),
+        strength=lineup.strength,
+        reply_s=lineup.reply_s,
+        unit_s=lineup.unit_s,
+        rows_per_s=lineup.pieces_per_s / row_pieces,
+        backlog_s=waiting_pieces / lineup.pieces_per_s,
+        fullness=min(float(pool.booked_per_s.sum()) / lineup.pieces_per_s, 1.0),
         busy=busy,
     )
 
 
 def waits_s(pool: Pool, now: float) -> Floats:
     """For each slice, how long its proofs wait, or rows that find none of its holders idle."""
-    proofs_s = np.maximum(pool.queued / pool.slice_pieces_per_s, now - pool.served_at) * (pool.queued > 0)
-    rows_s = (pool.waiting_replies + pool.waiting_prompts) * pool.layer.top_k / pool.pieces_per_s
+    proofs_s = np.maximum(pool.queued / pool.lineup.slice_pieces_per_s, now - pool.served_at) * (
+        pool.queued > 0
+    )
+    rows_s = (pool.waiting_replies + pool.waiting_prompts) * pool.layer.top_k / pool.lineup.pieces_per_s
     return np.asarray(np.maximum(proofs_s, pool.scarcity * rows_s))
 
 
@@ -58,8 +63,8 @@ def _log_jam(pool: Pool, waited_s: float) -> None:
         "and %.0f%% of their time is booked. %d rows wait, and %d proofs of slice %s",
         pool.key[0],
         waited_s,
-        sum(holder.device.state in TAKING_CALLS for holder in pool.holders),
-        len(pool.holders),
+        sum(holder.device.state in TAKING_CALLS for holder in pool.lineup.holders),
+        len(pool.lineup.holders),
         100 * read_health(pool, 0.0).fullness,
         pool.waiting_replies,
         pool.queued.max(),

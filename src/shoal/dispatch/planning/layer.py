@@ -20,6 +20,8 @@ class ServedLayer:
         self.depth = len(manifest.slices)  # Of the model.
         self.proofs_a_sum = shape.hidden / (2 * shape.intermediate)  # In size.
         self.slice_of = np.arange(len(self.slices), dtype=np.uint16).repeat([s.experts for s in self.slices])
+        self.slice_count, self.experts = len(self.slices), len(self.slice_of)
+        self.input_bytes = work.input_bytes(shape.hidden)
         self.row_bytes = work.row_bytes(shape.hidden, shape.top_k)
         # So that the widest result, and a claim of it, fits a frame.
         piece_bytes = self.row_bytes + np.dtype(np.int64).itemsize * (shape.hidden + shape.intermediate)

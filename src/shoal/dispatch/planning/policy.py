@@ -46,8 +46,8 @@ class Policy:
         # Large devices leave a standing queue to the small only while they have rows to sum. Otherwise a
         # long prompt's proofs would stay at its back, with devices idle.
         standing_share = 0.0 if len(prompts) else self.rules.standing_share
-        for place, items, hedge in _kernels.deal(self.tables.bound, pool.lineup, proofs, standing_share, now):
-            self.caller.send(pool.holders[place], PROOFS, items, BATCH, now, hedge)
+        for place, items, hedge in _kernels.deal(self.tables.bound, pool.bound, proofs, standing_share, now):
+            self.caller.send(pool.lineup.holders[place], PROOFS, items, BATCH, now, hedge)
         pool.waiting_prompts = len(prompts) and self._serve_prompts(prompts, now)
 
     def place_again(self, call: Call, now: float) -> bool:
@@ -56,7 +56,7 @@ class Policy:
         slots = items["row"].copy()
         if call.wants == PROOFS:
             picks = items["picks"] & rows.unproved[slots]
-            if self.pool.lacks_holders:  # Then not for credit alone: a sum's device can claim that.
+            if self.pool.lineup.lacks_holders:  # Then not for credit alone: a sum's device can claim that.
                 picks &= rows.unchecked[slots]
             np.bitwise_or.at(rows.queued, slots, picks)
             np.bitwise_or.at(rows.hedged, slots, picks)
@@ -68,13 +68,13 @@ class Policy:
         return bool(rows.unplaced[slots].any())
 
     def plan_replies(self, rows: Slots, avoided_seat: int, now: float) -> Plan:
-        return _kernels.cover(self.tables.bound, self.pool.lineup, rows, len(rows), avoided_seat, now)
+        return _kernels.cover(self.tables.bound, self.pool.bound, rows, len(rows), avoided_seat, now)
 
     def plan_prompts(self, rows: Slots, now: float) -> Plan:
         """Few rows are shared among more holders, since a call is computed whole before any of it is sent."""
         rules, most = self.rules, self.rules.most_rows_a_serve
         units = rules.batch_units * min(max(len(rows) / most, rules.least_batch_share), 1.0)
-        return _kernels.fill(self.tables.bound, self.pool.lineup, rows, most, units, now)
+        return _kernels.fill(self.tables.bound, self.pool.bound, rows, most, units, now)
 
     def wants_of(self, holder: Holder) -> int:
         """Next door, sending a sum's proofs costs far less than computing them again."""
@@ -97,7 +97,7 @@ class Policy:
     def _send_sums(
         self, calls: list[tuple[int, bytes]], purpose: Purpose, now: float, hedge: bool = False
     ) -> None:
-        holders = self.pool.holders
+        holders = self.pool.lineup.holders
         for place, items in calls:
             holder = holders[place]
             self.caller.send(holder, self.wants_of(holder), items, purpose, now, hedge)

@@ -18,10 +18,10 @@ UNHEDGED = Rules(least_slack_s=5.0)
 
 class RandomPolicy(WholeProofPolicy):
     def plan_replies(self, rows: Slots, avoided_seat: int, now: float) -> Plan:
-        table, lineup, calls, placed = self.tables.rows, self.pool.plain_lineup, [], 0
+        table, lineup, calls, placed = self.tables.rows, self.pool.lineup, [], 0
         takes_calls = np.isfinite(self.tables.seats.handicap_s[lineup.seats]) & (lineup.seats != avoided_seat)
         for row in map(int, rows):
-            picks = [at for at in range(lineup.top_k) if table.unplaced.item(row) >> at & 1]
+            picks = [at for at in range(self.pool.layer.top_k) if table.unplaced.item(row) >> at & 1]
             choices = [np.flatnonzero(lineup.holds[:, table.slices[row, at]] & takes_calls) for at in picks]
             if picks and all(map(len, choices)):
                 for at, holders in zip(picks, choices, strict=True):

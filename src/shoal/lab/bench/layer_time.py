@@ -17,6 +17,7 @@ MEANS = {
     "reply_seconds_total": "reply_jobs_total",
     "reply_queued_seconds_total": "reply_jobs_total",
     "sum_call_seconds_total": "sum_calls_total",
+    "frame_seconds_total": "frames_total",
 }
 COUNTERS = frozenset([*MEANS, *MEANS.values()])
 FIELDS = ("layer_ms", "layer_devices_ms", "layer_coordinators_ms", "layer_network_ms", "layer_emulator_ms")
@@ -26,21 +27,21 @@ def layer_fields(readings: Sequence[Counters], emulated: EmulatedCalls, duration
     grown = _growth(readings, duration_s)
     if not (emulated.calls and grown.keys() >= COUNTERS and all(grown[count] for count in MEANS.values())):
         return dict.fromkeys([*FIELDS, "layer_parts_ms"])
-    away, in_engine, at_dispatcher, queued, call = (
+    away, in_engine, at_dispatcher, queued, call, tick = (
         1000 * grown[seconds] / grown[count] for seconds, count in MEANS.items()
     )
     lag = 1000 * emulated.lag_s / emulated.calls
-    to_dispatchers = away - at_dispatcher
-    to_devices = call - 1000 * emulated.call_s / emulated.calls
+    to_dispatchers = away - at_dispatcher - tick
+    to_devices = call - tick - 1000 * emulated.call_s / emulated.calls
     return {
         "layer_ms": away + in_engine,
-        "layer_devices_ms": at_dispatcher - queued - to_devices - lag,
-        "layer_coordinators_ms": in_engine + queued,
+        "layer_devices_ms": at_dispatcher - queued - tick - to_devices - lag,
+        "layer_coordinators_ms": in_engine + queued + 2 * tick,
         "layer_network_ms": to_dispatchers + to_devices,
         "layer_emulator_ms": lag,
         "layer_parts_ms": {
             "in_engine": in_engine,
-            "in_dispatcher": queued,
+            "in_dispatcher": queued + 2 * tick,
             "to_dispatchers": to_dispatchers,
             "to_devices": to_devices,
         },
