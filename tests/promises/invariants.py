@@ -101,6 +101,6 @@ def _check_seats(seats, devices, pools):
         assert (seats.handicap_s[seat] < inf) == (device.state in TAKING_CALLS)
         assert seats.counts[seat] == (device.state in COUNTING)
     for pool in pools:
-        lineup = pool.plain_lineup
-        for holder, seat, holds in zip(pool.holders, lineup.seats, lineup.holds.any(1), strict=True):
+        lineup = pool.lineup
+        for holder, seat, holds in zip(lineup.holders, lineup.seats, lineup.holds.any(1), strict=True):
             assert not holds or (holder in pool and seats.device[seat] is holder.device), "a holder has left"
