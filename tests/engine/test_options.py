@@ -3,7 +3,7 @@
 import pytest
 
 from shoal.engine.version import Version
-from shoal.model.text.grammar import GrammarFailed
+from shoal.model.text.grammar import Follower, GrammarFailed
 from shoal.model.text.options import Options
 from shoal.model.text.sampler import Sampler
 from shoal.model.trunk.sampling import FIRST_DIGEST
@@ -140,3 +140,14 @@ def test_a_scored_prefix_is_computed_once_for_one_account(together):
     stranger = fleet.start(scoring([*context, 0, 7], account="bob"))
     fleet.run_until(lambda: stranger.done)
     assert fleet.metric("work_tokens_total") == work + 131
+
+
+def test_a_grammar_that_is_not_ready_holds_up_only_its_own_chat(monkeypatch):
+    is_ready = Follower.is_ready
+    monkeypatch.setattr(Follower, "is_ready", lambda *_: False)
+    fleet = Fleet()
+    held = fleet.start(Recorded(OPTIONS["grammar"]))
+    fleet.finish(fleet.start(Reply([5], max_tokens=60)))
+    assert not held.tokens and not held.failure
+    monkeypatch.setattr(Follower, "is_ready", is_ready)
+    fleet.run_until(lambda: held.done)

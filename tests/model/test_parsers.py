@@ -96,3 +96,10 @@ def test_a_grammar_that_runs_into_its_limits_is_refused_and_ends_no_other(toy):
     with pytest.raises(BadInput, match="too much time or memory"):
         vocabulary.check(grammar_of(monsters(1)["backtracking"]))
     assert bystander.allowed_after(REPLY).any() and allows(vocabulary, GRAMMAR, '"ab"')
+
+
+def test_a_replys_process_has_bounded_memory_and_stack(toy, parsers):
+    follower = Follower(Vocabulary(toy), Options(grammar=GRAMMAR))
+    follower.allowed_after(REPLY)
+    (process,) = parsers()[2]
+    assert [process.rlimit(kind)[1] for kind in (psutil.RLIMIT_DATA, psutil.RLIMIT_STACK)] == [512 << 20, 8 << 20]
