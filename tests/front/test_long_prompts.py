@@ -210,9 +210,21 @@ async def test_prompts_that_are_slow_to_tokenize_hold_up_no_other(rig: Rig, monk
 @pytest.mark.parametrize(
     ("load", "cause"),
     [
-        ({"layer_s": [0.02, 0.3, 0.02]}, "Layer 1 holds chats up"),
-        ({"layer_s": [0.02, 0.03], "busy": 0.95}, "is the limit: coordinators need"),
-        ({}, "Long prompts take turns"),
+        ({"layer_s": [0.02, 0.3, 0.02]}, "The devices of layer 1 are too slow"),
+        ({"layer_s": [0.02, 0.3, 0.02], "busy": 0.95}, "Engine c"),
+        (
+            {"layer_s": [0.02], "idle_layer_s": 0.001, "dispatchers_busy": {"d": 0.6}},
+            "Dispatcher d is the limit",
+        ),
+        (
+            {"layer_s": [0.02], "idle_layer_s": 0.015, "dispatchers_busy": {"d": 0.6}},
+            "6 prompts wait in line",
+        ),
+        (
+            {"fullness": [0.2, 0.97], "busy": 0.85},
+            "The devices' uplinks are the limit: 97% is in use at layer 1",
+        ),
+        ({"lacks_memory": True, "busy": 0.85}, "The KV cache of c"),
     ],
 )
 async def test_the_status_leads_with_all_fronts_chats_and_why_they_are_slow(rig: Rig, load, cause):
@@ -221,9 +233,9 @@ async def test_the_status_leads_with_all_fronts_chats_and_why_they_are_slow(rig:
     while not (status := (await rig.get("/v1/status"))[1])["chats"]["gap_p99_s"]:
         await asyncio.sleep(0.1)
     chats = status["chats"]
-    assert next(iter(status)) == "chats" and chats["first_token_p50_s"] and cause in chats["summary"][-1]
+    assert next(iter(status)) == "chats" and chats["first_token_p50_s"]
     assert (
-        chats["summary"][0] == "Chats: 30 open, 6 waiting in line. A new long prompt would wait about 40 s."
+        chats["summary"][0].startswith(cause) and chats["summary"][1] == "Chats: 30 open, 6 waiting in line."
     )
     metrics = (await rig.get("/metrics"))[1]
     assert metrics.startswith("# HELP shoal_chats_open") and "shoal_chats_waiting 6.0" in metrics

@@ -144,6 +144,10 @@ class Engine:
             busy=self._busy,
             slowdown=door.window.slowdown,
             is_holding=door.window.is_holding,
+            lacks_memory=door.lacks_memory,
+            idle_layer_s=self._gauge.row_s,
+            fullness=self._routes.fullness(),
+            dispatchers_busy=self._routes.busy(),
         )
 
     def metrics(self) -> dict[str, float]:

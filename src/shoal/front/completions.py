@@ -56,9 +56,12 @@ class Completions:
         cut_off, reached = self._engines.cut_off, self._engines.reached
         names = {engine.name for engine in reached}
         can_mirror = len({engine.coordinator for engine in reached}) > 1
+        self._traffic.stuck.clear()
         for exchange in self.open:
             exchange.tick()
             for chat in exchange.running:
+                if chat.waiting_for:
+                    self._traffic.stuck[chat.waiting_for] += 1
                 if cut_off or chat.homeless:
                     self._rescue(chat, cut_off, now_s)
                 elif can_mirror:

@@ -10,7 +10,7 @@ from prometheus_client import Metric
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 from prometheus_client.registry import Collector
 
-from shoal.front.overview import Overview
+from shoal.front.figures import Figures
 from shoal.front.traffic import Histogram, Traffic
 
 
@@ -19,7 +19,7 @@ class Sample(Collector):
     processes: dict[str, dict[str, float]]
     status: dict[str, Any]  # Empty while there is no leader.
     traffic: Traffic
-    overview: Overview
+    overview: Figures
 
     def collect(self) -> Iterator[Metric]:
         yield from self._of_chats()

@@ -14,9 +14,10 @@ from shoal.front.accounts import Accounts
 from shoal.front.cache import Cache
 from shoal.front.chat import ChatSurroundings
 from shoal.front.completions import Completions
+from shoal.front.figures import Figures
 from shoal.front.http import bearer_key, json_response
 from shoal.front.metrics import Sample
-from shoal.front.overview import Overview, survey
+from shoal.front.overview import survey
 from shoal.front.prompts import Prompts
 from shoal.front.traffic import GAP_BOUNDS_S
 from shoal.store.base import StoreAway
@@ -52,8 +53,9 @@ class ReadRoutes:
             web.get("/health", self._ready),
         ]
 
-    def _overview(self) -> Overview:
-        return survey(self._engines.reached, [self._traffic.window(), *self._bulletins.others_windows])
+    def _overview(self) -> Figures:
+        windows = [self._traffic.window(), *self._bulletins.others_windows]
+        return survey(self._engines.reached, windows, self._role.uncovered)
 
     async def _served_models(self, request: web.Request) -> list[dict[str, object]]:
         await self._accounts.authenticate(bearer_key(request))

@@ -40,6 +40,7 @@ class RecentTraffic(msgspec.Struct, frozen=True):
     work_tokens_per_s: float  # Of the whole cluster.
     gap_counts: list[int]
     first_token_counts: list[int]
+    stuck: dict[str, int] = {}  # By slice, the chats that wait for it to have a holder.
 
 
 class _Totals(NamedTuple):
@@ -54,6 +55,7 @@ class Traffic:
         self.outcomes: Counter[str] = Counter()  # "completed", "replayed", "hung_up" or an error's code.
         self.tokens = 0
         self.moves = 0
+        self.stuck: Counter[str] = Counter()
         self.gaps, self.first_tokens = Histogram(GAP_BOUNDS_S), Histogram(FIRST_TOKEN_BOUNDS_S)
         self._history: deque[_Totals] = deque(maxlen=WINDOW_S)
         self.tick(0)
@@ -70,6 +72,7 @@ class Traffic:
             max(self._history[-1].work_tokens - then.work_tokens, 0) / max(seconds - 1, 1),
             _since(self.gaps.counts, then.gap_counts),
             _since(self.first_tokens.counts, then.first_token_counts),
+            dict(self.stuck),
         )
 
 

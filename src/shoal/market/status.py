@@ -52,17 +52,17 @@ def _describe_slot(slot: Slot, price: float, load_price: float) -> dict[str, Any
         "pieces_per_s": round(slot.measured_demand, 2),
         "utilisation": round(utilisation, 3),
         "price": float(f"{price:.3g}"),
-        "why": _why(slot, load_price > price / 2, utilisation),
+        "why": _why(slot, load_price > price / 2),
     }
 
 
-def _why(slot: Slot, for_load: bool, utilisation: float) -> str:
+def _why(slot: Slot, for_load: bool) -> str:
     if not slot.present:
         return "no holder"
     if not slot.live:
         return "first copy on the way"
     if for_load:
-        return f"load: {utilisation:.0%} of capacity"
+        return f"load: {slot.measured_demand:,.0f} pieces a second on {_some(len(slot.live), 'holder')}"
     return f"risk: {_some(slot.present, 'holder')} on {_some(slot.networks, 'network')}"
 
 

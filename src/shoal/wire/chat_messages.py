@@ -66,6 +66,11 @@ class Load(Message):
     busy: float = 0.0  # The share of its processors' time that the engine uses.
     slowdown: float = 0.0  # What its replies, if any, take at a layer, over what they take without prompts.
     is_holding: bool = False  # Prompts wait for its window.
+    # For the status:
+    lacks_memory: bool = False  # A chat waits for room in the KV cache.
+    idle_layer_s: float = 0.0  # What a reply's row would take if nothing queued.
+    fullness: list[float] = msgspec.field(default_factory=list)  # Of each layer's uplinks.
+    dispatchers_busy: dict[str, float] = msgspec.field(default_factory=dict)
 
 
 class Queued(Message):

@@ -28,6 +28,7 @@ class Door:
         self.window = PromptWindow(rules)
         self.due_at = math.inf  # When `admit` may be able to do more.
         self.running = 0
+        self.lacks_memory = False  # At the last review.
         self.waiting: dict[Chat, float] = {}  # With when each was last told.
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
         self._rules, self._pages, self._scheduler = rules, pages, scheduler
@@ -119,6 +120,7 @@ class Door:
 
     def review(self, elapsed_s: float, now: float) -> None:
         self._kept = {key: kept for key, kept in self._kept.items() if kept[0] >= now}
+        self.lacks_memory = any(lane.lacks_memory for lane in self._every_lane())
         stale_at = now - self._rules.notice_period_s
         for lane in self._every_lane():
             lane.review(elapsed_s, self.window.tokens)

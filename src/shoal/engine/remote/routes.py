@@ -79,6 +79,12 @@ class Routes:
             [peer.cells[cell] for peer, cell in self._of(layer) if cell in peer.cells] for layer in layers
         ]
 
+    def fullness(self) -> list[float]:
+        return [max((cell.fullness for cell in layer), default=0.0) for layer in self.health()]
+
+    def busy(self) -> dict[str, float]:
+        return {name: cell.busy for name, peer in self.peers.items() for cell in peer.cells.values()}
+
     def every(self, layer: int) -> list[Route]:
         return [route for cell in self._cells_of(layer) for route in self._routes_to(cell)]
 
