@@ -15,7 +15,8 @@ engine. A pattern of 200 folded classes took seconds to compile, once for each c
 | **A process for each version, which forks one for each grammar, which forks one for each reply** | Chosen |
 
 A fork shares the token index and the compiled grammar, which llguidance can't serialize. The kernel enforces the limits, in processor
-time, so a frozen or crowded machine fails nothing. A lost process is replaced once, from the reply's tokens.
+time, so a frozen or crowded machine fails nothing. A lost process is replaced, from the reply's tokens. Once was too few: when all three
+are killed, the replacement can be asked of a parent that is still dying. So quick losses get five more tries, and slow ones one.
 The engine parks a pass until its masks have come, so no batch waits.
 
 Whether a tool is loosened never depends on time, since two coordinators would then give two answers. Running out of time is always an error.

@@ -102,4 +102,7 @@ def test_a_replys_process_has_bounded_memory_and_stack(toy, parsers):
     follower = Follower(Vocabulary(toy), Options(grammar=GRAMMAR))
     follower.allowed_after(REPLY)
     (process,) = parsers()[2]
-    assert [process.rlimit(kind)[1] for kind in (psutil.RLIMIT_DATA, psutil.RLIMIT_STACK)] == [512 << 20, 8 << 20]
+    assert [process.rlimit(kind)[1] for kind in (psutil.RLIMIT_DATA, psutil.RLIMIT_STACK)] == [
+        512 << 20,
+        8 << 20,
+    ]

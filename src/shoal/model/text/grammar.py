@@ -17,7 +17,9 @@ from shoal.model.text.parsing.messages import IDLE_S, Ask, Mask, Tokens
 from shoal.model.text.parsing.pool import Line, Lost, Parsers
 from shoal.model.text.tokenizer import Text
 
-MAX_LOSSES = 2  # Of one reply's processes. The first may have been killed from outside.
+# Of one reply's processes. They may be killed from outside, and the next be asked of one that is still dying.
+MAX_LOSSES, MAX_SLOW_LOSSES = 6, 2
+SLOW_LOSS_S = 1.0
 PATIENCE_S = 30.0  # For a process that neither answers nor runs into its limits.
 
 Allowed = NDArray[np.bool_]
@@ -94,7 +96,7 @@ class Follower:
         self._size = vocabulary.model.manifest.architecture.vocab
         self._lock = threading.Lock()
         self._line: Line | None = None
-        self._losses = 0
+        self._losses = self._slow_losses = 0
         # The last question: the masks after each beginning of this reply, from a length of `_first` on.
         self._reply: list[int] = []
         self._first = 1
@@ -162,7 +164,8 @@ class Follower:
         except Lost:
             pass
         self._line, self._losses = None, self._losses + 1
-        if self._losses < MAX_LOSSES:
+        self._slow_losses += time.monotonic() - self._asked_s > SLOW_LOSS_S
+        if self._losses < MAX_LOSSES and self._slow_losses < MAX_SLOW_LOSSES:
             self._ask(self._reply, self._first)
             self._listen()
         else:
