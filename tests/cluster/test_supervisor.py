@@ -8,8 +8,10 @@ from pathlib import Path
 import psutil
 import pytest
 
+from shoal.cluster import supervisor
 from shoal.cluster.local import LocalCoordinator, plan_cluster
 from shoal.cluster.secrets import new_secret
+from shoal.errors import BadInput
 from tests.clusters import PATIENCE_S, eventually, members_of
 
 pytestmark = pytest.mark.cluster
@@ -70,3 +72,11 @@ async def test_the_front_stops_first_even_when_the_whole_group_is_interrupted(co
     await eventually(lambda: not coordinator.running)
     stopped = events(coordinator, "stopped")
     assert (stopped[0], len(stopped)) == (front.pid, len(KINDS))
+
+
+def test_a_coordinator_without_its_kernels_refuses_to_start(tmp_path, monkeypatch):
+    [settings] = plan_cluster(tmp_path, [{}])
+    config = LocalCoordinator(settings, new_secret()).command[-1]
+    monkeypatch.setattr(supervisor, "find_spec", lambda name: None)
+    with pytest.raises(BadInput, match="C compiler"):
+        supervisor.supervise(Path(config), bootstrap=False)

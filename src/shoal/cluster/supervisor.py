@@ -11,6 +11,7 @@ import socket
 import sys
 import time
 from collections.abc import Iterable, Iterator
+from importlib.util import find_spec
 from pathlib import Path
 from typing import IO
 
@@ -127,6 +128,8 @@ def supervise(config: Path, bootstrap: bool) -> None:
     tls.peer_security(settings)
     tls.public_tls(settings)
     check_pinnable(settings.pinned_cores)
+    if settings.count("dispatcher") and not find_spec("shoal.dispatch._kernels"):
+        raise BadInput("a coordinator needs Shoal's C kernels: install a C compiler, and then Shoal again")
     if settings.count("store"):
         find_mongod()
     if settings.store_uri:

@@ -8,7 +8,7 @@ claim:  kind, slice count, claim id, ticket, sizes of the work and the sums, sli
 """
 
 import struct
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from shoal.errors import BadInput
 
@@ -26,6 +26,8 @@ TICKET_BYTES = INTERVAL.size + AUTHENTICATOR_BYTES
 _CALL = struct.Struct(f"<BBHI{TICKET_BYTES}s")
 _RESULT = struct.Struct("<BxxxII")
 _CLAIM = struct.Struct(f"<BxHI{TICKET_BYTES}sII")
+
+Bytes = TypeVar("Bytes", bytes, memoryview)
 
 
 class Claim(NamedTuple):
@@ -62,7 +64,7 @@ def pack_result(call: int, sums: bytes, proofs: bytes) -> bytes:
     return _RESULT.pack(RESULT, call, len(sums)) + sums + proofs
 
 
-def unpack_result(frame: bytes) -> tuple[int, bytes, bytes]:
+def unpack_result(frame: Bytes) -> tuple[int, Bytes, Bytes]:
     """The arguments of `pack_result`."""
     _, call, sums_size = _header(_RESULT, frame, "result")
     proofs_at = _RESULT.size + sums_size
@@ -84,7 +86,7 @@ def unpack_claim(frame: bytes) -> Claim:
     return Claim(claim, ticket, hashes, work, sums, frame[proofs_at:])
 
 
-def _header(layout: struct.Struct, frame: bytes, kind: str) -> tuple:  # type: ignore[type-arg]
+def _header(layout: struct.Struct, frame: Bytes, kind: str) -> tuple:  # type: ignore[type-arg]
     if len(frame) < layout.size:
         raise BadInput(f"a {kind} frame has at least {layout.size} bytes, not {len(frame)}")
     return layout.unpack_from(frame)

@@ -36,7 +36,7 @@ class Results:
 
     def take(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
         """Proofs are checked now, and sums once their proofs are in. Returns False if it was not owed."""
-        call_id, sums, proofs = frames.unpack_result(frame)
+        call_id, sums, proofs = frames.unpack_result(memoryview(frame))
         slot = device.owed.pop(call_id, None)
         if slot is None:
             self._credit.on_stray(device, call_id)

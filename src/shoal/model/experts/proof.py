@@ -60,18 +60,20 @@ class Checker:
         self._require_shape(keys)
         return keys
 
-    def terms(self, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes) -> list[int] | None:
+    def terms(self, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes | memoryview) -> list[int] | None:
         """For each piece, r2 . (its output) mod P; or None if the proofs are malformed or wrong."""
         return _backend.terms(self._r1, keys, work, proofs)
 
-    def read_sums(self, sums: bytes, rows: int) -> list[tuple[bytes, int]] | None:
+    def read_sums(self, sums: bytes | memoryview, rows: int) -> list[tuple[bytes, int]] | None:
         """For each row, its packed vector and r2 . vector mod P; or None if the sums are malformed.
 
         A row is right if that residue is the sum of its pieces' terms, mod P.
         """
         return _backend.read_sums(self._r2, sums, rows)
 
-    def check(self, keys: tuple[SliceKeys, ...], work: bytes, sums: bytes, proofs: bytes) -> bool:
+    def check(
+        self, keys: tuple[SliceKeys, ...], work: bytes, sums: bytes | memoryview, proofs: bytes | memoryview
+    ) -> bool:
         """Whether this is just what `expert.compute` gives for the work."""
         terms = self.terms(keys, work, proofs)
         if terms is None:

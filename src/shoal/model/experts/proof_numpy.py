@@ -39,14 +39,16 @@ def project(secret: bytes, weights: NDArray[np.int8]) -> bytes:
     return np.array((sums << places.astype(object)).sum(axis=0) % P, "<u8").tobytes()
 
 
-def terms(r1: bytes, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes) -> list[int] | None:
+def terms(
+    r1: bytes, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes | memoryview
+) -> list[int] | None:
     call = read_call(keys, work)
     secret = np.frombuffer(r1, "<u8")
     if len(secret) != 2 * common_shape(keys)[1]:
         raise BadInput("the keys are of another shape than the secret")
     by_expert = list(batches(keys, call))
     found = [0] * sum(len(row.picks) for row in call.rows)
-    unpacked = unpack_all(proofs, len(found), len(secret), PROOF_BITS)
+    unpacked = unpack_all(bytes(proofs), len(found), len(secret), PROOF_BITS)
     if unpacked is None:
         return None
     for batch in by_expert:
@@ -60,9 +62,9 @@ def terms(r1: bytes, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes) ->
     return found
 
 
-def read_sums(r2: bytes, sums: bytes, rows: int) -> list[tuple[bytes, int]] | None:
+def read_sums(r2: bytes, sums: bytes | memoryview, rows: int) -> list[tuple[bytes, int]] | None:
     secret = np.frombuffer(r2, "<u8")
-    unpacked = unpack_all(sums, rows, len(secret), SUM_BITS)
+    unpacked = unpack_all(bytes(sums), rows, len(secret), SUM_BITS)
     return None if unpacked is None else [(packed, _dot(secret, vector)) for packed, vector in unpacked]
 
 
