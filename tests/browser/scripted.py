@@ -74,6 +74,7 @@ class Script:
         self.files = {}
         self.fetches = []  # (hash, first byte)
         self.bytes_per_s = math.inf
+        self.is_away = lambda path: False
         self.total = 0  # Every device's credit.
         self.mishaps = []  # Each alters the body of one response.
         self._peers, self._orders = asyncio.Queue(), itertools.count()
@@ -100,7 +101,11 @@ class Script:
 
     @contextlib.asynccontextmanager
     async def serve(self):
-        app = web.Application()
+        @web.middleware
+        async def outage(request, handler):
+            return web.Response(status=502) if self.is_away(request.path) else await handler(request)
+
+        app = web.Application(middlewares=[outage])
         app.add_routes(pages.routes())
         app.add_routes([web.get("/v1/directory", self._directory), web.get("/files/{hash}", self._file)])
         app.add_routes([web.get("/v1/credits/{device}", self._credit)])

@@ -16,6 +16,7 @@ OWN_ID = "f" * 24
 STATUS = {
     **dict.fromkeys(["versions", "slices", "coordinators", "joining"], ()),
     **{"devices": 3, "downloads": 0, "networks": {}},
+    **{"releases": {"0.2.0": 2, "0.1": 1}, "turned_away": {"too old": 1200}},
     "chats": {"summary": ["Layer <b>7</b> is slow."], "open": 5, "waiting": 2, "gap_p50_s": 0.25},
 }
 
@@ -25,6 +26,7 @@ class Front:
 
     def __init__(self):
         self.turns, self.ids, self.away = [], [], False
+        self.bodies = []
         self.go_on = asyncio.Event()
 
     async def read(self, request):
@@ -37,11 +39,15 @@ class Front:
             "volunteers": {"devices": top, "owners": []},
             f"credits/{OWN_ID}": {"device": OWN_ID, "name": "pocket", "owner": "", "total": 7},
         }
-        return web.json_response(answers[request.match_info["what"]])
+        unknown = {"device": request.path[-24:], "name": "", "owner": "", "total": 0}
+        return web.json_response(answers.get(request.match_info["what"], unknown))
 
     async def chat(self, request):
         self.ids.append(request.headers["Idempotency-Key"])
+        self.bodies.append(await request.json())
         turn = self.turns.pop(0)
+        if isinstance(turn, dict):
+            return web.json_response({"error": turn}, status=turn["status"])
         if isinstance(turn, int):
             return web.json_response({"error": {"message": "It is too long.", "status": turn}}, status=turn)
         response = web.StreamResponse()
@@ -128,3 +134,63 @@ async def test_a_double_click_sends_and_does_not_stop(front):
 async def test_a_volunteer_finds_their_own_row(front):
     await front.page.fill("#find", f"Device {OWN_ID.upper()} ")
     await shows(front.page, "#volunteers .own", re.compile("pocket.*7"))
+
+
+async def test_a_mistyped_id_adds_no_row_and_a_new_volunteer_has_its_name(front):
+    page = front.page
+    await page.fill("#find", "e" * 24)
+    await shows(page, "#found", "No credit is recorded")
+    await expect(page.locator("#volunteers .own")).to_have_count(0)
+    await page.goto(f"{page.url}join")
+    await page.fill("[name=name]", "fresh")
+    await page.tap("#start")
+    await page.go_back()
+    await page.fill("#find", "")
+    await shows(page, "#volunteers .own", "fresh")
+
+
+async def test_a_conversation_and_its_draft_outlast_a_reload_and_a_visit(front):
+    page = front.page
+    await say(front, "first <i>", [text("one"), end()])
+    await ends_with(page, "digest")
+    await say(front, "second", [": waiting in line", text("two"), end()])
+    await ends_with(page, "waiting")
+    await page.reload()
+    await expect(page.locator("#prompt")).to_have_value("second")
+    await page.click("text=Lend this device")
+    await page.go_back()
+    await shows(page, "#turns", "first <i>")
+    await say(front, "third", [text("three"), end()])
+    await shows(page, "#turns", "three")
+    assert [each["content"] for each in front.bodies[-1]["messages"]] == ["first <i>", "one", "third"]
+    await page.click("#clear")
+    await page.reload()
+    await expect(page.locator("#turns p")).to_have_count(0)
+
+
+async def test_a_refusal_points_to_the_control_that_mends_it(front):
+    page = front.page
+    await say(front, "hello", {"status": 401, "code": "invalid_api_key", "message": "Send a header."})
+    await ends_with(page, "Enter an API key in the field below")
+    await expect(page.locator("#key")).to_be_focused()
+    await say(front, "hello", [text("hi"), end()])
+    await ends_with(page, "digest")
+    await say(front, "more", {"status": 400, "code": "context_length_exceeded", "message": "9 tokens."})
+    await ends_with(page, "New chat")
+
+
+async def test_the_box_grows_and_a_thumb_can_hit_every_button(front):
+    page = front.page
+    low = (await page.locator("#prompt").bounding_box())["height"]
+    await page.fill("#prompt", "line\n" * 5)
+    assert (await page.locator("#prompt").bounding_box())["height"] > 2.5 * low
+    for path in "", "join":
+        await page.goto(page.url + path)
+        heights = await page.locator("button:visible, .button").evaluate_all(
+            "all => all.map(b => b.offsetHeight)"
+        )
+        assert len(heights) > 3 and min(heights) >= 44
+
+
+async def test_it_counts_devices_by_release_and_those_turned_away(front):
+    await shows(front.page, "#releases", re.compile("0.2.02.*0.11.*Turned away: too old1,200"))

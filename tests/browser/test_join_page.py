@@ -1,12 +1,15 @@
 """What the join page does for its volunteer, against a scripted dispatcher."""
 
 import json
+import re
 
 import pytest
 from playwright.async_api import expect
 
+from shoal.front import pages
 from shoal.model.experts.expert import compute
 from shoal.model.experts.work import SUMS, encode_work
+from shoal.version import __version__
 from shoal.wire import frames, messages
 from shoal.worker.identity import FILE_NAME, load_identity
 from tests.browser.phone import join, shows
@@ -180,3 +183,37 @@ async def test_an_imported_identity_keeps_its_own_owner_in_every_tab(phone, scri
         assert (hello.key, hello.name, hello.owner) == (imported.credentials().public_key, None, None)
         await page.tap("#stop")
         await shows(page, "#state", "Stopped")
+
+
+@pytest.mark.parametrize("from_file", ["release.json", "network-thread.js", "kernels.wasm", "directory"])
+async def test_a_start_during_an_outage_says_so_and_goes_on_after_it(phone, script, from_file):
+    page, asked = await open_page(phone, script), []
+    script.is_away = lambda path: asked.append(path) or any(each.endswith(from_file) for each in asked)
+    await page.tap("#start")
+    await shows(page, "#detail", re.compile(r"^The coordinator does not answer\.( Trying again…)?$"))
+    script.is_away = lambda path: False
+    assert (await script.welcome()).hello.release == __version__
+    await expect(page.locator("#failure")).to_be_hidden()
+
+
+async def test_a_tab_that_is_too_old_reloads_once_its_coordinator_is_newer(phone, script, monkeypatch):
+    page, peer = await join(phone, script.url, name="pocket"), await script.welcome()
+    too_old, loads = messages.Refusal("too old", 0.0, upgrade_to="9.0"), []
+    page.on("load", loads.append)
+    peer.say(too_old)
+    peer = await script.welcome()  # Its own coordinator has no newer page, so it tries the others.
+    assert not loads
+    monkeypatch.setattr(pages, "__version__", "9.0")
+    await eventually(lambda: loads)
+    hello = (await script.welcome()).hello
+    assert (hello.release, hello.name, hello.key, len(loads)) == ("9.0", "pocket", peer.hello.key, 1)
+
+
+async def test_the_total_follows_what_the_identity_has_earned_elsewhere(phone, script, rng):
+    script.total = 10
+    page, peer = await serving(phone, script, make_files(rng, 1))
+    await shows(page, "#total", "10")
+    script.total = 5000
+    peer.say(messages.Refusal("this identity has connected again from elsewhere", 1.0))
+    await script.welcome()
+    await shows(page, "#total", "5,000")

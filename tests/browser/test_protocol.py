@@ -159,7 +159,7 @@ async def test_it_shows_why_it_is_idle_or_refused_as_text(phone, script):
     script.grant(peer, idle_reason="a <b>small</b> budget")
     await shows(page, "#detail", "A <b>small</b> budget.")
     peer.say(messages.Refusal("reload the page"))
-    await shows(page, "#failure", "reload the page")
+    await shows(page, "#detail", "Reload the page.")
 
 
 async def test_a_wrong_known_answer_keeps_it_from_volunteering(phone, script, monkeypatch):

@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 
 from shoal.cluster import public_port, strangers
+from shoal.cluster.bans import Bans
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin import slice_routes
 from shoal.cluster.ports import reserve_ports
@@ -37,7 +38,7 @@ async def served(tmp_path):
         return web.Response()
 
     async def send(request):
-        response = slice_routes.send_to_stranger(request, tmp_path / "slice", allowed=True)
+        response = slice_routes.send_to_stranger(request, tmp_path / "slice", True, Bans())
         served.chunks.append(request.transport.get_write_buffer_limits()[1])
         return response
 

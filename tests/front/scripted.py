@@ -13,11 +13,13 @@ from typing import Any
 import aiohttp
 
 from shoal.cluster import secrets
+from shoal.cluster.bans import Bans
 from shoal.cluster.local import plan_coordinator
 from shoal.front.accounts import ANONYMOUS
 from shoal.front.records import request_key
 from shoal.front.sealing import Seal, Sealing
 from shoal.front.server import Front
+from shoal.ledger.writer import CreditWriter
 from shoal.model.format import Model
 from shoal.model.text.body import Defaults, parse_request
 from shoal.model.text.options import Options
@@ -61,6 +63,13 @@ async def events(response: aiohttp.ClientResponse) -> AsyncIterator[dict[str, An
     async for line in response.content:
         if line.startswith(b"data: {"):
             yield json.loads(line[6:])
+
+
+async def earn(rig: "Rig", device: str, pieces: int) -> None:
+    writer = CreditWriter(rig.store)
+    await writer.commit()
+    writer.credit(device, *writer.issue(device, pieces), pieces)
+    await writer.commit()
 
 
 def text_of(chunks: list[dict[str, Any]]) -> str:
@@ -280,6 +289,7 @@ class Rig:
             public_tls=None,
             map=None,
             uncovered=[],
+            bans=Bans(),
             library=SimpleNamespace(model=self.library.__getitem__),
             secret=lambda purpose: secrets.derive(settings.secret_file, purpose),
             secrets=secrets.read_secrets(settings.secret_file),

@@ -15,21 +15,14 @@ from shoal.errors import BadInput
 from shoal.front import deeds
 from shoal.front.credits import Credits
 from shoal.ledger.deeds import PREFIX, UNEARNED, UNEARNED_KEPT_S
-from shoal.ledger.writer import CreditWriter
 from shoal.wire.credentials import id_of_secret, seal_deed
 from shoal.worker.deed import fetch_deed, move_id
 from shoal.worker.identity import FILE_NAME, Identity, load_identity, save_identity
+from tests.front.scripted import earn
 
 
 def old_identity():
     return Identity(secrets.token_hex(32), secrets.token_hex(32))
-
-
-async def earn(rig, identity):
-    writer = CreditWriter(rig.store)
-    await writer.commit()
-    writer.credit(identity.id, *writer.issue(identity.id, 5), 5)
-    await writer.commit()
 
 
 async def shoal(*words):
@@ -72,12 +65,12 @@ async def test_junk_and_public_keys_move_nothing(rig):
 
 async def test_made_up_ids_are_few_and_pass_and_hold_up_no_id_that_has_earned(rig):
     earner, late, *made_up = (old_identity() for _ in range(deeds.UNEARNED_AT_ONCE + 20))
-    await earn(rig, earner)
+    await earn(rig, earner.id, 5)
     for identity in late, *made_up:
         with contextlib.suppress(ConnectionError):
             await move_id(rig.session, rig.urls[0], identity)
     await move_id(rig.session, rig.urls[0], earner)
-    await earn(rig, late)
+    await earn(rig, late.id, 5)
 
     sweeper = deeds.Deeds(rig.store, Credits(rig.store), b"")
     await sweeper.sweep(time.time())

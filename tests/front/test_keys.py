@@ -60,8 +60,24 @@ async def test_request_ids_belong_to_the_account_and_outlive_its_key(rig: Rig):
     await keys(rig, "revoke", "ada")
     assert (await rig.ask(chat(), "id", **rotated))[0] == 401
     assert json.loads((await keys(rig, "list", "--json")).output)["accounts"] == [
-        {"name": "ada", "chats": 3, "requests_per_minute": 120, "tokens_per_minute": 0, "revoked": True},
-        {"name": "bob", "chats": 16, "requests_per_minute": 120, "tokens_per_minute": 0, "revoked": False},
+        {
+            "name": "ada",
+            "chats": 3,
+            "requests_per_minute": 120,
+            "tokens_per_minute": 0,
+            "revoked": True,
+            "requests": 2,
+            "tokens": 20,
+        },
+        {
+            "name": "bob",
+            "chats": 16,
+            "requests_per_minute": 120,
+            "tokens_per_minute": 0,
+            "revoked": False,
+            "requests": 1,
+            "tokens": 10,
+        },
     ]
 
 

@@ -6,12 +6,13 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from shoal.errors import BadInput
 from shoal.ledger.balances import Balances
 from shoal.wire import frames, messages
 from shoal.wire.messages import Fates
 from shoal.worker.core import Worker
+from shoal.worker.display import Display
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
+from shoal.worker.upgrading import upgrade_command
 from tests.promises.rig import NEAR_S, Device, Rig
 from tests.promises.toys import toy
 from tests.promises.wires import Wire
@@ -142,11 +143,17 @@ async def test_a_refusal_may_come_before_the_hello(volunteer):
     await volunteer.serve_a_chat()
 
 
-async def test_a_refusal_for_good_ends_it_with_the_reason(volunteer):
-    volunteer.wire.session.refuse("please upgrade", None, volunteer.rig.now)
-    await volunteer.play(until=volunteer.running.done)
-    with pytest.raises(BadInput, match="please upgrade"):
-        await volunteer.running
+@pytest.mark.parametrize("retry_after_s", [None, 300.0])
+async def test_turned_away_it_says_how_to_upgrade_and_serves_where_it_can(volunteer, retry_after_s, capsys):
+    refused = volunteer.wires["d0"]
+    refused.listener.on_frame(messages.encode(messages.Refusal("too old", retry_after_s, upgrade_to="9.0")))
+    await volunteer.play(30)
+    assert volunteer.wires["d0"] is refused and volunteer.worker.lines["d1"].welcomed
+    display = Display(volunteer.shelf, volunteer.receipts)
+    display.worker, showing = volunteer.worker, asyncio.create_task(display.show())
+    await asyncio.sleep(0)
+    showing.cancel()
+    assert f"wants 9.0. Run this, and start again:\n  {upgrade_command()}\n" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize(("leases", "work"), [([10**6], b""), ([1], b"no work")])

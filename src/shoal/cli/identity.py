@@ -6,8 +6,9 @@ from pathlib import Path
 import click
 import msgspec
 
-from shoal.cli.remote import ca_option, coordinator_url, open_session
+from shoal.cli.remote import ca_option, call, coordinator_url, open_session
 from shoal.errors import BadInput
+from shoal.terminal import printable
 from shoal.worker.deed import move_id
 from shoal.worker.identity import FILE_NAME, Identity, load_identity, read_identity, save_identity
 from shoal.worker.memory import forget_labels
@@ -88,6 +89,24 @@ def move(url: str, folder: Path, ca: Path | None) -> None:
     except OSError as error:
         raise click.ClickException(str(error)) from None
     click.echo(f"At {url} this device's key now holds the id {identity.id}. Export the identity anew.")
+
+
+@command.command("api-key")
+@click.argument("url", type=coordinator_url)
+@folder_option
+@ca_option
+def api_key(url: str, folder: Path, ca: Path | None) -> None:
+    """Print an API key for this device's credit, if the cluster at URL gives any. Its last one ends."""
+    _find_identity(folder)
+    identity = load_identity(folder)
+    path = f"/v1/volunteer-keys/{identity.id}"
+    offer = call("GET", url + path, ca, "nonce")
+    own_url = str(offer.get("url"))
+    asked = identity.credentials().ask_for_key(own_url, identity.id, offer["nonce"])
+    given = call("POST", own_url + path, ca, "key", body=msgspec.to_builtins(asked))
+    click.echo(printable(given.pop("key")))
+    limits = ", ".join(f"{name.replace('_', ' ')} {limit or 'any'}" for name, limit in given.items())
+    click.echo(printable(f"Its limits: {limits}. Ask again when the device has more credit."), err=True)
 
 
 def _find_identity(folder: Path) -> Identity:

@@ -40,7 +40,7 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
             raise click.UsageError("set SHOAL_ADMIN_KEY, or give a coordinator's settings with --config")
 
         def send(method: str, path: str, field: str, body: object = None) -> Any:
-            return call(method, f"{url}/v1/accounts{path}", ca, field, admin_key, body)
+            return call(method, f"{url}/v1/{path}", ca, field, admin_key, body)
 
         action(send, **rest)
 
@@ -79,21 +79,26 @@ def command() -> None:
 @as_admin
 def create(send: Send, account: str, **limits: int | None) -> None:
     """Create ACCOUNT, and print its key. By default it gets 16 chats and 120 requests a minute."""
-    click.echo(send("POST", "", "key", {"name": account, **_given(limits)})["key"])
+    click.echo(send("POST", "accounts", "key", {"name": account, **_given(limits)})["key"])
 
 
 @command.command("list")
 @json_option
 @as_admin
 def list_accounts(send: Send, as_json: bool) -> None:
-    """List the accounts and their limits."""
-    answer = send("GET", "", "accounts")
+    """List the accounts, their limits, and what they have used in all."""
+    answer = send("GET", "accounts", "accounts")
     if as_json:
         click.echo(json.dumps(answer))
         return
     limits = "chats", "requests_per_minute", "tokens_per_minute"
-    rows = [[each["name"], *map(each.get, limits), _standing(each)] for each in answer["accounts"]]
-    echo_table(["account", "chats", "requests a minute", "tokens a minute", "key"], rows)
+    rows = [
+        [each["name"], *map(each.get, limits), _standing(each), *map(each.get, ("requests", "tokens"))]
+        for each in answer["accounts"]
+    ]
+    echo_table(
+        ["account", "chats", "requests a minute", "tokens a minute", "key", "requests", "tokens"], rows
+    )
 
 
 @command.command()
@@ -104,7 +109,7 @@ def list_accounts(send: Send, as_json: bool) -> None:
 @as_admin
 def rotate(send: Send, account: str, **limits: int | None) -> None:
     """Replace ACCOUNT's key, and any limits given. Its request ids stay valid."""
-    click.echo(send("POST", f"/{quote(account, safe='')}/key", "key", _given(limits))["key"])
+    click.echo(send("POST", f"accounts/{quote(account, safe='')}/key", "key", _given(limits))["key"])
 
 
 @command.command()
@@ -112,4 +117,27 @@ def rotate(send: Send, account: str, **limits: int | None) -> None:
 @as_admin
 def revoke(send: Send, account: str) -> None:
     """End ACCOUNT's key, within seconds everywhere. `rotate` gives it a new one."""
-    send("DELETE", f"/{quote(account, safe='')}/key", "revoked")
+    send("DELETE", f"accounts/{quote(account, safe='')}/key", "revoked")
+
+
+@command.command()
+@click.option("--credit", type=click.IntRange(min=1), help="The credit that earns one share.")
+@_chats
+@_rate
+@_tokens
+@click.option("--off", is_flag=True, help="Give no more keys, and stop those that were given.")
+@as_admin
+def volunteers(send: Send, off: bool, **terms: int | None) -> None:
+    """Let volunteers get keys by their identities. With no option, show the terms.
+
+    The limits are those of one share, by default 1 chat, 10 requests and 2,000 tokens a minute. A device gets
+    a share for each --credit that it has earned, so splitting work over identities gains nothing.
+    """
+    given = _given(terms)
+    if given and (off or "credit" not in given):
+        raise click.UsageError("give either --credit, with any limits, or --off")
+    method = "DELETE" if off else "POST" if given else "GET"
+    if now := send(method, "volunteer-terms", "terms", given or None)["terms"]:
+        echo_table(["credit a share", "chats", "requests a minute", "tokens a minute"], [list(now.values())])
+    else:
+        click.echo("Volunteers get no keys.")

@@ -7,12 +7,13 @@ import click
 
 from shoal.errors import BadInput
 from shoal.terminal import printable
+from shoal.version import __version__
 
 COMMANDS = {
     "up": "Start a whole cluster on this machine.",
     "chat": "Chat in the terminal.",
     "worker": "Lend this device.",
-    "identity": "Export or import this device's identity.",
+    "identity": "Export or import this device's identity, or get an API key with it.",
     "status": "Show coverage, prices, devices and versions.",
     "credits": "Show the volunteers' credit.",
     "model": "Make, import or publish a model.",
@@ -20,6 +21,7 @@ COMMANDS = {
     "init": "Write the settings, secrets and certificates of a deployment.",
     "coordinator": "Run one coordinator of a deployment.",
     "keys": "Manage the accounts' API keys.",
+    "ban": "Ban devices or addresses, or blank a public name.",
     "rotate": "Replace the admin key, the secret or the certificates.",
     "store": "Repair, back up or restore the store.",
     "bench": "Play a scenario against a real cluster.",
@@ -74,6 +76,6 @@ class Commands(click.Group):
 
 
 @click.group(cls=Commands)
-@click.version_option(package_name="shoal-moe")
+@click.version_option(__version__)
 def main() -> None:
     """Serve a mixture-of-experts model, bit for bit, on devices lent by strangers."""

@@ -64,6 +64,9 @@ def _show_coverage(status: dict[str, Any]) -> None:
     else:
         click.secho("Every slice has a holder.", fg="green")
     click.echo(f"Devices: {status['devices']:,}. Downloads: {status['downloads']:,}.")
+    for field, title in ("releases", "By release"), ("turned_away", "Turned away in the last ten minutes"):
+        if counts := ", ".join(f"{what} ({count:,})" for what, count in status.get(field, {}).items()):
+            click.secho(printable(f"{title}: {counts}."), fg="yellow" if field == "turned_away" else None)
 
 
 def _coordinator_state(status: dict[str, Any], coordinator: dict[str, Any]) -> str:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import signal
+import sys
 from pathlib import Path
 
 import aiohttp
@@ -16,6 +17,7 @@ from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_NAME_CHARS
 from shoal.wire.tls import client_context
+from shoal.worker import login_service
 from shoal.worker.backend import Compute, choose_backend
 from shoal.worker.budget import fit_budget
 from shoal.worker.identity import Identity, load_identity
@@ -33,6 +35,23 @@ def _check_name(ctx: click.Context, param: click.Parameter, name: str | None) ->
     return name
 
 
+def _remove_service(ctx: click.Context, param: click.Parameter, wanted: bool) -> None:
+    if wanted:
+        login_service.remove()
+        ctx.exit()
+
+
+def _own_command(ctx: click.Context) -> list[str]:
+    """As it was parsed, since a service has another working folder and environment."""
+    words = [sys.executable, "-m", "shoal", "worker", *ctx.params["urls"]]
+    for option in ctx.command.params:
+        value = ctx.params.get(option.name or "")
+        if option.name not in ("urls", "install_service") and value is not None and value is not False:
+            value = value.absolute() if isinstance(value, Path) else value
+            words.append(option.opts[0] if value is True else f"{option.opts[0]}={value}")
+    return words
+
+
 @click.command("worker")
 @click.argument("urls", metavar="URL...", nargs=-1, required=True, type=coordinator_url)
 @click.option("--budget", type=ByteSize(), required=True, help="Most memory and disk for slices: 1GB.")
@@ -48,6 +67,15 @@ def _check_name(ctx: click.Context, param: click.Parameter, name: str | None) ->
 )
 @click.option("--on-battery", is_flag=True, help="Serve on battery too.")
 @ca_option
+@click.option("--install-service", is_flag=True, help="Run with these options now, and at each login.")
+@click.option(
+    "--remove-service",
+    is_flag=True,
+    is_eager=True,
+    expose_value=False,
+    callback=_remove_service,
+    help="Stop that, and keep the identity and the slices.",
+)
 def command(
     urls: tuple[str, ...],
     budget: int,
@@ -61,6 +89,7 @@ def command(
     daily_traffic: int | None,
     on_battery: bool,
     ca: Path | None,
+    install_service: bool,
 ) -> None:
     """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it."""
     logging.basicConfig(level=logging.WARNING, format="%(message)s")
@@ -79,6 +108,10 @@ def command(
         on_battery=on_battery,
         ca=ca,
     )
+    if install_service:
+        watch = login_service.install(_own_command(click.get_current_context()), folder.absolute())
+        click.echo(f"Device {identity.id} now lends, and will at each login. To watch it: {watch}")
+        return
     try:
         with FileLock(folder / "lock", blocking=False):
             click.echo(f"Device {identity.id}", err=True)

@@ -43,7 +43,7 @@ class Relay:
     async def _send_slice(self, request: web.Request) -> web.StreamResponse:
         name, versions = request.match_info["file"], self._role.map.versions if self._role.map else []
         is_slice = any(name in self._slices_of(version) for version in versions)
-        return send_to_stranger(request, self._role.library.files / name, allowed=is_slice)
+        return send_to_stranger(request, self._role.library.files / name, is_slice, self._role.bans)
 
     def _read_slices(self, version: str) -> set[str]:
         return {info.hash for layer in self._role.library.model(version).manifest.slices for info in layer}

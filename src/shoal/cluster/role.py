@@ -21,6 +21,7 @@ import psutil
 import uvloop
 
 from shoal.cluster import secrets, tls
+from shoal.cluster.bans import Bans, read_bans
 from shoal.cluster.library import Library
 from shoal.cluster.process.fitness import cluster_obstacle
 from shoal.cluster.process.logs import start_logging
@@ -28,7 +29,7 @@ from shoal.cluster.process.steward_link import News, StewardLink
 from shoal.cluster.process.versions import Versions
 from shoal.cluster.process.vigil import pulse_forever
 from shoal.cluster.settings import Kind, load_settings
-from shoal.cluster.state import STATE_KEY, Confirmed, Follow, Metrics, State, Uncovered, View
+from shoal.cluster.state import STATE_KEY, Banned, Confirmed, Follow, Metrics, State, Uncovered, View
 from shoal.cluster.stores import open_store
 from shoal.cores import pin_to
 from shoal.renewal import renew_forever
@@ -57,6 +58,8 @@ class Role:
         self.security = tls.peer_security(self.settings)
         self.library = Library(self.settings.library_dir, self.secret("check"))
         self.uncovered: list[str] = []
+        self.bans = Bans()
+        self.on_bans: Callable[[], None] = lambda: None
         self.lost: dict[str, str] = {}  # The origin's: versions that it cannot make whole, and why.
         self._report_due = asyncio.Event()
         self._versions = Versions(self.library, self._report_due.set)
@@ -169,6 +172,9 @@ class Role:
     def _hear(self, news: News) -> None:
         if isinstance(news, Uncovered):
             self.uncovered = news.names
+        elif isinstance(news, Banned):
+            self.bans = read_bans(news.stored)
+            self.on_bans()
         elif isinstance(news, Confirmed):
             self._confirmed_at = news.at_s
         elif isinstance(news, View):

@@ -66,6 +66,10 @@ class Uncovered(Message):
     names: list[str]
 
 
+class Banned(Message):
+    stored: bytes  # For `read_bans`.
+
+
 class Metrics(Message):
     process: str
     values: dict[str, float]
@@ -85,7 +89,7 @@ class Answer(Message):
 
 
 ToSteward = Follow | Metrics | Ask
-FromSteward = State | View | Confirmed | Uncovered | Answer
+FromSteward = State | View | Confirmed | Uncovered | Banned | Answer
 
 
 def round_s(state: State | None) -> float:

@@ -7,15 +7,19 @@ import hashlib
 import hmac
 import re
 import secrets
+from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
+from shoal.cluster.bans import Bans
+from shoal.front import shares
 from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.front.records import patiently
-from shoal.store.base import Record, Store, scan_all
+from shoal.front.shares import Limit, ShareTerms, TokenLimit
+from shoal.store.base import Record, Store, scan_all, upsert
 
 KEY_PREFIX = "shoal_"
 KEY_TRUSTED_S = 5.0  # So a revoked key works on other fronts for at most this long.
@@ -28,31 +32,36 @@ _SUSPENDED = (
     "The API key is suspended, since the store was restored and it may have been revoked. "
     "An operator can reinstate it with `shoal store reinstate`, or replace it."
 )
-_Limit = Annotated[int, Meta(ge=0, le=1_000_000)]
-_TokenLimit = Annotated[int, Meta(ge=0, le=10**9)]
 
 
 class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A limit of 0 is no limit."""
 
     name: Annotated[str, Meta(pattern=rf"^{_NAME}\Z")]
-    chats: _Limit = 16
-    requests_per_minute: _Limit = 120
-    tokens_per_minute: _TokenLimit = 0
+    chats: Limit = 16
+    requests_per_minute: Limit = 120
+    tokens_per_minute: TokenLimit = 0
 
 
 class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Changes to an account's limits."""
 
-    chats: _Limit | None = None
-    requests_per_minute: _Limit | None = None
-    tokens_per_minute: _TokenLimit | None = None
+    chats: Limit | None = None
+    requests_per_minute: Limit | None = None
+    tokens_per_minute: TokenLimit | None = None
 
 
 class _Stored(msgspec.Struct, omit_defaults=True):
     account: Account
     key_hash: str | None  # None once revoked. The account stays, and so do its request ids.
     suspended_key_hash: str | None = None  # After a restore: see `shoal.store.keys`.
+    credit: int | None = None  # A volunteer's, when it got its key. Its limits follow the operator's terms.
+
+    def under(self, terms: ShareTerms | None) -> Account | None:
+        if self.credit is None:
+            return self.account
+        limits = terms.limits(self.credit) if terms else None
+        return Account(self.account.name, **limits) if limits else None
 
 
 # Whoever needs no key. No account can be created under this name.
@@ -68,14 +77,21 @@ def _read(record: Record) -> _Stored:
     return msgspec.json.decode(record.value, type=_Stored)
 
 
-def _describe(stored: _Stored) -> dict[str, object]:
+def _nonce(record: Record | None) -> str:
+    return hashlib.sha256(b"nonce" + (record.value if record else b"")).hexdigest()
+
+
+def _describe(stored: _Stored, terms: ShareTerms | None) -> dict[str, object]:
+    account = stored.under(terms)
     suspension = {"suspended": True} if stored.suspended_key_hash else {}
-    return {**msgspec.structs.asdict(stored.account), "revoked": not stored.key_hash, **suspension}
+    is_revoked = not (stored.key_hash and account)
+    return {**msgspec.structs.asdict(account or stored.account), "revoked": is_revoked, **suspension}
 
 
 class Accounts:
-    def __init__(self, store: Store, needs_keys: bool, secret: bytes) -> None:
-        self._store = store
+    def __init__(self, store: Store, needs_keys: bool, secret: bytes, bans: Callable[[], Bans]) -> None:
+        self._store, self._bans = store, bans
+        self._terms: Cache[ShareTerms | None] = Cache(1.0)
         self._needs_keys = needs_keys
         self._secret = secret
         self._by_key: Cache[Account | None] = Cache(KEY_TRUSTED_S, MAX_CACHED_KEYS)
@@ -111,7 +127,39 @@ class Accounts:
 
     async def describe_all(self) -> list[dict[str, object]]:
         stored = [_read(record) async for _, record in scan_all(self._store, "account/")]
-        return [_describe(each) for each in stored]
+        terms = await self.terms()
+        return [_describe(each, terms) for each in stored]
+
+    async def terms(self) -> ShareTerms | None:
+        async def read() -> ShareTerms | None:
+            record = await patiently(lambda: self._store.get(shares.KEY))
+            return msgspec.json.decode(record.value, type=ShareTerms) if record and record.value else None
+
+        return await self._terms.get(read)
+
+    async def set_terms(self, terms: ShareTerms | None) -> None:
+        await upsert(self._store, shares.KEY, lambda _: msgspec.json.encode(terms) if terms else b"")
+        self._terms.clear()
+        self._by_key.clear()
+
+    async def nonce(self, device: str) -> str:
+        """For a volunteer to sign. It changes with the key, so a signature is good once."""
+        return _nonce(await self._get(shares.ACCOUNT_PREFIX + device))
+
+    async def give_volunteer(self, device: str, nonce: str, credit: int, limits: dict[str, int]) -> str:
+        """Its earlier key ends. It cannot undo what the operator did to its account."""
+        name = shares.ACCOUNT_PREFIX + device
+        record, key = await self._get(name), self._new_key(name)
+        if record and not (_read(record).key_hash and _read(record).credit):
+            raise ApiError(403, "key_withheld", "The operator has revoked, suspended or taken over this key.")
+        value = msgspec.json.encode(_Stored(Account(name, **limits), _hash(key), credit=credit))
+        if nonce == _nonce(record) and (
+            await self._store.cas(f"account/{name}", record.revision, value)
+            if record
+            else (await self._store.put_if_absent(f"account/{name}", value)).value == value
+        ):
+            return key
+        raise ApiError(409, "account_busy", "This identity has got a key meanwhile. Ask again.")
 
     def _is_placeholder(self, key: str) -> bool:
         """OpenAI's clients insist on some key, so where none is needed, any will do."""
@@ -139,7 +187,12 @@ class Accounts:
         stored = _read(record)
         if hmac.compare_digest(stored.suspended_key_hash or "", _hash(key)):
             raise ApiError(401, "invalid_api_key", _SUSPENDED)
-        return stored.account if hmac.compare_digest(stored.key_hash or "", _hash(key)) else None
+        if not hmac.compare_digest(stored.key_hash or "", _hash(key)):
+            return None
+        if stored.credit is None:
+            return stored.account
+        is_banned = name.removeprefix(shares.ACCOUNT_PREFIX) in self._bans().devices
+        return None if is_banned else stored.under(await self.terms())
 
     async def _update(self, name: str, key_hash: str | None, limits: Limits) -> None:
         for _ in range(MAX_TRIES):

@@ -1,33 +1,32 @@
-"""The routes behind `shoal keys`."""
+"""The routes behind `shoal keys` and `shoal ban`."""
 
 import hmac
 from collections.abc import Callable
-from typing import TypeVar
+from functools import partial
 
 import msgspec
 from aiohttp import web
 
-from shoal.errors import BadInput
+from shoal.cluster import bans
+from shoal.cluster.bans import Bans, read_bans
 from shoal.front.accounts import Account, Accounts, Limits
 from shoal.front.errors import ApiError
-from shoal.front.http import bearer_key, json_response, read_body
+from shoal.front.http import bearer_key, json_response, read_json
+from shoal.front.shares import ShareTerms
+from shoal.front.usage import UNUSED, Usage
+from shoal.store.base import Store, upsert
 
-T = TypeVar("T")
 
-
-async def _read(request: web.Request, kind: type[T]) -> T:
-    try:
-        return msgspec.json.decode(await read_body(request) or b"{}", type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise BadInput(f"bad account: {str(error)[:300]}") from None
+class _Named(msgspec.Struct, forbid_unknown_fields=True):
+    subject: bans.Subject
 
 
 class AdminRoutes:
     """The admin key is needed even on loopback, where any web page could otherwise call."""
 
-    def __init__(self, accounts: Accounts, admin_key: Callable[[], str]) -> None:
+    def __init__(self, store: Store, accounts: Accounts, usage: Usage, admin_key: Callable[[], str]) -> None:
         """The key is asked for each time, since it may be rotated."""
-        self._accounts = accounts
+        self._store, self._accounts, self._usage = store, accounts, usage
         self._admin_key = admin_key
 
     def routes(self) -> list[web.RouteDef]:
@@ -36,6 +35,13 @@ class AdminRoutes:
             web.post("/v1/accounts", self._create),
             web.post("/v1/accounts/{name}/key", self._rotate),
             web.delete("/v1/accounts/{name}/key", self._revoke),
+            *(web.route(method, "/v1/volunteer-terms", self._terms) for method in ("GET", "POST", "DELETE")),
+            web.get("/v1/bans", self._list_bans),
+            *(
+                web.route(method, path, partial(self._change_bans, change))
+                for method in ("POST", "DELETE")
+                for path, change in (("/v1/bans", Bans.with_ban), ("/v1/bans/names", Bans.with_blank))
+            ),
         ]
 
     def _check(self, request: web.Request) -> None:
@@ -45,18 +51,42 @@ class AdminRoutes:
 
     async def _list(self, request: web.Request) -> web.Response:
         self._check(request)
-        return json_response({"accounts": await self._accounts.describe_all()})
+        used, accounts = await self._usage.read_all(), await self._accounts.describe_all()
+        listed = [{**each, **used.get(str(each["name"]), UNUSED)} for each in accounts]
+        return json_response({"accounts": listed})
 
     async def _create(self, request: web.Request) -> web.Response:
         self._check(request)
-        return json_response({"key": await self._accounts.create(await _read(request, Account))})
+        return json_response({"key": await self._accounts.create(await read_json(request, Account))})
 
     async def _rotate(self, request: web.Request) -> web.Response:
         self._check(request)
-        limits = await _read(request, Limits)
+        limits = await read_json(request, Limits)
         return json_response({"key": await self._accounts.rotate(request.match_info["name"], limits)})
 
     async def _revoke(self, request: web.Request) -> web.Response:
         self._check(request)
         await self._accounts.revoke(request.match_info["name"])
         return json_response({"revoked": True})
+
+    async def _terms(self, request: web.Request) -> web.Response:
+        self._check(request)
+        if request.method != "GET":
+            terms = await read_json(request, ShareTerms) if request.method == "POST" else None
+            await self._accounts.set_terms(terms)
+        return json_response({"terms": await self._accounts.terms()})
+
+    async def _list_bans(self, request: web.Request) -> web.Response:
+        self._check(request)
+        record = await self._store.get(bans.KEY)
+        return json_response(read_bans(record.value if record else b""))
+
+    async def _change_bans(
+        self, change: Callable[[Bans, str, bool], Bans], request: web.Request
+    ) -> web.Response:
+        self._check(request)
+        subject, holds = (await read_json(request, _Named)).subject, request.method == "POST"
+        await upsert(
+            self._store, bans.KEY, lambda value: msgspec.json.encode(change(read_bans(value), subject, holds))
+        )
+        return await self._list_bans(request)

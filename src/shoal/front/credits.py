@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import re
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 import msgspec
 from aiohttp import web
 
 from shoal.addresses import Address, block_of
+from shoal.cluster.bans import Bans
 from shoal.cluster.strangers import Visit, has_room
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
@@ -27,8 +28,8 @@ _DEVICE_ID = re.compile(r"[0-9a-f]{24}")
 
 
 class Credits:
-    def __init__(self, store: Store) -> None:
-        self._balances = Balances(store, CPU_SHARE)
+    def __init__(self, store: Store, bans: Callable[[], Bans] = Bans) -> None:
+        self._balances = Balances(store, CPU_SHARE, lambda device, label: bans().shown(device, label))
         self._readers = defaultdict[str, list[Address | None]](list)
 
     def routes(self) -> list[web.RouteDef]:

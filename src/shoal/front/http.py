@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import traceback
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -21,6 +22,8 @@ log = logging.getLogger(__name__)
 
 BODY_TIMEOUT_S = 30.0
 SITES = web.AppKey("sites", Sites)
+
+T = TypeVar("T")
 
 _EXPOSED_HEADERS = "Retry-After, X-Request-Id, X-Seed, X-Should-Retry"
 _PREFLIGHT = {
@@ -70,6 +73,13 @@ async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> by
         raise ApiError(408, "slow_body", f"The body took over {BODY_TIMEOUT_S:g} s to arrive.") from None
     except (web.RequestPayloadError, HttpProcessingError):
         raise BadInput("the body does not match its Transfer-Encoding") from None
+
+
+async def read_json(request: web.Request, kind: type[T], max_bytes: int = MAX_BODY_BYTES) -> T:
+    try:
+        return msgspec.json.decode(await read_body(request, max_bytes) or b"{}", type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise BadInput(f"bad request: {str(error)[:300]}") from None
 
 
 def as_api_error(failure: Exception) -> ApiError:

@@ -8,6 +8,7 @@ from aiohttp.typedefs import Handler
 
 from shoal.front.http import json_response
 from shoal.model.experts import expert
+from shoal.version import __version__
 
 WEB = Path(__file__).with_name("web")
 
@@ -44,9 +45,14 @@ async def _serve_known_call(request: web.Request) -> web.Response:
     return json_response(_known_call())
 
 
+async def _serve_release(request: web.Request) -> web.Response:
+    return json_response({"release": __version__}, headers=_HEADERS)
+
+
 def routes() -> list[web.RouteDef]:
     """Each file has a route of its own, so no part of a request ever becomes a path."""
     files = {f"/web/{path.relative_to(WEB).as_posix()}": path for path in WEB.rglob("*.*")}
     files |= {"/": WEB / "index.html", "/join": WEB / "join.html"}
     known_call = web.get("/web/known-call.json", _serve_known_call)
-    return [known_call, *(web.get(url, _file(path)) for url, path in files.items())]
+    release = web.get("/web/release.json", _serve_release)
+    return [known_call, release, *(web.get(url, _file(path)) for url, path in files.items())]

@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from shoal.front import errors
-from shoal.front.accounts import Account
+from shoal.front.accounts import ANONYMOUS, Account
 from shoal.front.errors import ApiError
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
 
@@ -50,7 +50,8 @@ class _Use:
 
 
 class Quotas:
-    def __init__(self) -> None:
+    def __init__(self, count_use: Callable[..., None] = lambda account, **amounts: None) -> None:
+        self._count_use = count_use
         self._uses: defaultdict[str, _Use] = defaultdict(_Use)
         self._held_bytes = 0
 
@@ -66,6 +67,7 @@ class Quotas:
             )
             use.requests.add(1, limit, now_s)
         use.open_keys[key] += 1
+        self._count(account, requests=1)
 
     def leave(self, account: Account, key: str) -> None:
         open_keys = self._uses[account.name].open_keys
@@ -114,5 +116,10 @@ class Quotas:
             self._uses[account.name].tokens.check(limit, now_s, refusal)
 
     def charge(self, account: Account, tokens: int, now_s: float) -> None:
+        self._count(account, tokens=tokens)
         if limit := account.tokens_per_minute:
             self._uses[account.name].tokens.add(tokens, limit, now_s)
+
+    def _count(self, account: Account, **amounts: int) -> None:
+        if account is not ANONYMOUS:
+            self._count_use(account.name, **amounts)

@@ -30,6 +30,8 @@ from shoal.front.records import Records
 from shoal.front.reports import ReadRoutes
 from shoal.front.sites import Sites
 from shoal.front.traffic import Traffic
+from shoal.front.usage import Usage
+from shoal.front.volunteer_keys import VolunteerKeys
 from shoal.store.base import StoreAway
 from shoal.wire.cluster_map import ClusterMap
 
@@ -49,14 +51,15 @@ class Front:
         self._engines = engines = Engines(role.settings.name, role.security)
         self._records = records = Records(store)
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
-        accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"))
+        accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"), lambda: role.bans)
+        self._usage = Usage(store)
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
-        self._bulletins, quotas = Bulletins(role.settings.name, engines), Quotas()
+        self._bulletins, quotas = Bulletins(role.settings.name, engines), Quotas(self._usage.add)
         around = ChatSurroundings(engines, self._bulletins, traffic)
         admission = Admission(role, around, records, checkpoints, prompts, quotas)
         self._completions = Completions(role, around, accounts, admission, records, checkpoints, quotas)
-        credits = Credits(store)
+        credits = Credits(store, lambda: role.bans)
         self._deeds = Deeds(store, credits, role.secret("cluster id"))
 
         self._accounts = accounts
@@ -68,7 +71,8 @@ class Front:
         app.add_routes(ReadRoutes(role, around, accounts, prompts, self._completions).routes())
         app.add_routes(credits.routes())
         app.add_routes(self._deeds.routes())
-        app.add_routes(AdminRoutes(accounts, lambda: admin_key(role.settings)).routes())
+        app.add_routes(AdminRoutes(store, accounts, self._usage, lambda: admin_key(role.settings)).routes())
+        app.add_routes(VolunteerKeys(role, store, accounts, credits).routes())
         app.add_routes(Relay(role).routes())
         app.add_routes(pages.routes())
         self._runner = web.AppRunner(
@@ -94,6 +98,7 @@ class Front:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._sweep_forever())
                 tasks.create_task(self._checkpoints.write_forever())
+                tasks.create_task(self._usage.write_forever())
                 while True:
                     await self._tick()
 
@@ -135,7 +140,9 @@ class Front:
         await self._runner.cleanup()
         with contextlib.suppress(StoreAway, TimeoutError):
             async with asyncio.timeout(LAST_WRITES_S):
-                await asyncio.gather(self._records.finish_saving(LAST_WRITES_S), self._checkpoints.write())
+                await asyncio.gather(
+                    self._records.finish_saving(LAST_WRITES_S), self._checkpoints.write(), self._usage.write()
+                )
         self._engines.close()
         await self._store.close()
 

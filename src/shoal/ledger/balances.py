@@ -6,7 +6,7 @@ import heapq
 import time
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 
@@ -26,6 +26,8 @@ HISTORY_DAYS = 92
 MAX_ATTEMPTS = 10
 MAX_REST_S = 2.0
 CALLERS_A_TURN = 64
+
+Shown = Callable[[str, str], str]  # From a device and one of its labels, to what the public sees.
 
 
 class Volunteer(msgspec.Struct):
@@ -67,6 +69,7 @@ class Folded:
 class BalanceView:
     folded: Folded
     recent: CreditBatch
+    shown: Shown
 
     @cached_property
     def devices(self) -> list[str]:
@@ -80,10 +83,10 @@ class BalanceView:
         return self.recent.labels.get(device, Label()).over(self.folded.labels.get(device, Label()))
 
     def name(self, device: str) -> str:
-        return tidy(self.label(device).name)
+        return self.shown(device, tidy(self.label(device).name))
 
     def owner(self, device: str) -> str:
-        return tidy(self.label(device).owner)
+        return self.shown(device, tidy(self.label(device).owner))
 
     async def recent_counts(self, devices: set[str]) -> dict[str, Count]:
         counts: dict[str, Count] = {}
@@ -106,8 +109,8 @@ class Balances:
     `cpu_share` of a core. A turn answers many callers, and goes on if some of them leave.
     """
 
-    def __init__(self, store: Store, cpu_share: float = 1.0) -> None:
-        self._store, self._cpu_share = store, cpu_share
+    def __init__(self, store: Store, cpu_share: float = 1.0, shown: Shown = lambda _, label: label) -> None:
+        self._store, self._cpu_share, self._shown = store, cpu_share, shown
         self._rested_at = 0.0
         self._reading = asyncio.Lock()
         self._pages = Turns(self._answer_pages, lanes=1, stoppable=True)
@@ -239,7 +242,7 @@ class Balances:
             folded.runs.update(zip(missing, counted, strict=True))
             after = await self._store.get(records.HEAD)
             if after and after.revision == revision:
-                return BalanceView(folded, recent)
+                return BalanceView(folded, recent, self._shown)
         raise StoreAway("folding overtook every attempt to read the balances")
 
     async def _read_folded(self, head: Head, revision: int) -> Folded:

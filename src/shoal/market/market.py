@@ -8,6 +8,7 @@ from typing import Any
 from shoal.market import recall, rollouts, status
 from shoal.market.allocator import Allocator
 from shoal.market.catalogue import Catalogue, Offering
+from shoal.market.census import Census
 from shoal.market.devices import Device
 from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
@@ -26,6 +27,7 @@ class Market:
         self.holdings = FleetHoldings(Catalogue(Offering([], {}, None)), rules or Rules())
         self.roster = Roster(self.holdings)
         self.allocator = Allocator(self.holdings, self.roster)
+        self._census = Census()
         self._caught_up = False
         self._outdated = 0  # So many of the unread, from the first, may still hold retired slots.
         self._ticked_at: float | None = None
@@ -67,6 +69,7 @@ class Market:
 
     def report(self, dispatcher: str, report: Report, now: float) -> None:
         self.roster.hear(dispatcher, report, now)
+        self._census.note(report.turned_away, (each.device for each in report.devices), now)
         slots = self.holdings.catalogue.by_key
         for cell, digest, pieces in report.demand:
             if slot := slots.get((cell, digest)):
@@ -116,6 +119,7 @@ class Market:
 
     def status(self) -> dict[str, Any]:
         return status.describe(self.holdings, self.roster) | {
+            **self._census.describe(self.roster.devices.values()),
             "waiting_devices": len(self.allocator.volunteers),
             "moves": self.allocator.moves,
             "rollout_wait": rollouts.explain(self.holdings, self._rollout_idle_s > ROLLOUT_IDLE_S),
@@ -153,6 +157,7 @@ class Market:
             self._rollout_idle_s + TICK_S if deciding and rollouts.is_idle(holdings) else 0.0
         )
         holdings.tick(now)
+        self._census.tick(now)
         self.roster.tick(elapsed_s)
         for device in holdings.downloads.judge(now, holdings.book.rollout_holders):
             holdings.recount(device, now)

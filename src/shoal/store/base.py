@@ -63,6 +63,14 @@ async def update(store: Store, key: str, change: Callable[[bytes], bytes]) -> No
             return
 
 
+async def upsert(store: Store, key: str, change: Callable[[bytes], bytes]) -> None:
+    """Like `update`, where a missing record is an empty one."""
+    while True:
+        record = await store.get(key) or await store.put_if_absent(key, b"")
+        if await store.cas(key, record.revision, change(record.value)):
+            return
+
+
 def first_revision() -> int:
     """Random, so that a revision from before a delete does not match the key's next record."""
     return secrets.randbits(52)

@@ -6,7 +6,8 @@ import hmac
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from shoal.wire.messages import ID_CHARS, PROTOCOL, Challenge, Deed, Hello, Holdings, Signature
+from shoal.version import __version__
+from shoal.wire.messages import ID_CHARS, PROTOCOL, Challenge, Deed, Hello, Holdings, KeyRequest, Signature
 
 
 class Credentials:
@@ -22,11 +23,15 @@ class Credentials:
     def hello(
         self, budget_bytes: int, holdings: Holdings, name: str | None = None, owner: str | None = None
     ) -> Hello:
-        return Hello(PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.deed)
+        return Hello(PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.deed, __version__)
 
     def sign(self, url: str, challenge: Challenge, relay: str = "") -> Signature:
         """It covers what was dialled, so a cluster that passes on another's challenge gains nothing."""
         return Signature(self._key.sign(_statement(url, relay, challenge)).hex(), relay)
+
+    def ask_for_key(self, url: str, device: str, nonce: str) -> KeyRequest:
+        """Send it to `url` alone, since whoever has it can get the key."""
+        return KeyRequest(self.public_key, nonce, self._key.sign(_key_statement(url, device, nonce)).hex())
 
 
 def device_id(public_key: str, deed: Deed | None = None) -> str:
@@ -39,12 +44,11 @@ def id_of_secret(secret: bytes) -> str:
 
 
 def is_signed(public_key: str, url: str, challenge: Challenge, signature: Signature) -> bool:
-    key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key))
-    try:
-        key.verify(bytes.fromhex(signature.ed25519), _statement(url, signature.relay, challenge))
-    except InvalidSignature:
-        return False
-    return True
+    return _holds(public_key, signature.ed25519, _statement(url, signature.relay, challenge))
+
+
+def asks_for_key(url: str, device: str, asked: KeyRequest) -> bool:
+    return _holds(asked.key, asked.ed25519, _key_statement(url, device, asked.nonce))
 
 
 def seal_deed(cluster_secret: bytes, device: str, public_key: str) -> Deed:
@@ -53,3 +57,17 @@ def seal_deed(cluster_secret: bytes, device: str, public_key: str) -> Deed:
 
 def _statement(url: str, relay: str, challenge: Challenge) -> bytes:
     return f"shoal device\n{challenge.nonce}\n{url}\n{relay}".encode()
+
+
+def _key_statement(url: str, device: str, nonce: str) -> bytes:
+    return f"shoal api key\n{nonce}\n{url}\n{device}".encode()
+
+
+def _holds(public_key: str, signature: str, statement: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(
+            bytes.fromhex(signature), statement
+        )
+    except InvalidSignature:
+        return False
+    return True

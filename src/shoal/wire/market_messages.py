@@ -37,6 +37,7 @@ class DeviceReport(msgspec.Struct, array_like=True):
     name: str = ""
     owner: str = ""
     slow: bool = False  # It is there, but answers too late to be of use.
+    release: str = ""  # Of its program, by its own word.
 
 
 class Lead(Message):
@@ -54,6 +55,8 @@ class Report(Message):
     # Cell, slice, and how long its queued proofs or replies now wait for a holder, in the cell's mean
     # round trips. A slice that is not listed has no queue. Only a cell's primary lists its slices.
     waits: list[tuple[int, str, float]] = msgspec.field(default_factory=list)
+    # Why each was not let in since the last report, by its id or its address.
+    turned_away: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class Grant(msgspec.Struct, array_like=True):

@@ -9,9 +9,12 @@ PROTOCOL = 2
 MAX_SLICES = 4096
 MAX_NAME_CHARS = 64
 ID_CHARS = 24
+TOO_OLD_RETRY_S = 300.0  # Until a worker that is too old tries that dispatcher again.
 
 Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 DeviceId = Annotated[str, Meta(pattern=rf"^[0-9a-f]{{{ID_CHARS}}}\Z")]
+Signed = Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")]
+Release = Annotated[str, Meta(pattern=r"^[0-9A-Za-z.+-]{0,24}\Z")]
 Size = Annotated[int, Meta(ge=0, le=1 << 50)]
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
 
@@ -43,12 +46,13 @@ class Hello(Control):
     name: Name | None = None  # None keeps the one that the ledger has.
     owner: Name | None = None
     deed: Deed | None = None
+    release: Release = ""  # Of the worker's program, for the operator. 0.1 said none.
 
 
 class Signature(Control):
     """The answer to a `Challenge`."""
 
-    ed25519: Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")]
+    ed25519: Signed
     relay: str = ""  # The front that the device dialled, if it did not dial the dispatcher.
 
 
@@ -127,10 +131,11 @@ class Renewal(Control):
 
 
 class Refusal(Control):
-    """The last message on a connection. Without `retry_after_s`, dialling again is useless."""
+    """The last message on a connection. Without `retry_after_s`, dialling again soon is useless."""
 
     reason: str
     retry_after_s: float | None = None
+    upgrade_to: Release = ""  # The dispatcher's release, if the worker's is too old for it.
 
 
 class Directory(msgspec.Struct):
@@ -138,6 +143,14 @@ class Directory(msgspec.Struct):
 
     dispatchers: list[str]
     coordinators: list[str]
+
+
+class KeyRequest(msgspec.Struct):
+    """The body of `POST /v1/volunteer-keys/DEVICE`."""
+
+    key: Hash
+    nonce: Hash
+    ed25519: Signed
 
 
 FromDevice = Hello | Signature | Holdings | Heartbeat | Pong | Decline | Goodbye

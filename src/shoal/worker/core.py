@@ -43,6 +43,7 @@ class Worker:
         self.assignment = NO_ASSIGNMENT
         self.receipts = receipts or Receipts()
         self.trouble = ""
+        self.upgrade_to = ""  # A release that some dispatcher has asked for.
         self._host, self._rng = host, rng or random.Random()
         self.downloads = Downloader(
             host, budget_bytes, self._rng, self.receipts, self._report_holdings, fronts
@@ -64,7 +65,7 @@ class Worker:
         return self.receipts.credited_pieces
 
     async def run(self) -> None:
-        """Serves until cancelled. Raises BadInput if the cluster will never take this worker."""
+        """Serves until cancelled. Raises BadInput if its identity needs a step from its volunteer."""
         try:
             async with asyncio.TaskGroup() as self._tasks:
                 self._tasks.create_task(self.downloads.run())
@@ -201,9 +202,10 @@ class Worker:
         if refusal is None:
             return 0.0
         self.trouble = refusal.reason
-        if refusal.retry_after_s is None:
-            raise BadInput(refusal.reason)
-        return refusal.retry_after_s
+        if refusal.upgrade_to:
+            self.upgrade_to = refusal.upgrade_to
+        # Other dispatchers may still take it, as in the middle of an upgrade.
+        return messages.TOO_OLD_RETRY_S if refusal.retry_after_s is None else refusal.retry_after_s
 
     def _backoff_s(self, failures: int) -> float:
         return self._rng.uniform(0, min(LONGEST_REDIAL_S, FIRST_REDIAL_S * 2 ** min(failures, 10)))

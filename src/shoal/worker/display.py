@@ -10,6 +10,7 @@ from shoal.terminal import printable
 from shoal.worker.core import Worker
 from shoal.worker.host import Shelf
 from shoal.worker.receipts import Receipts
+from shoal.worker.upgrading import upgrade_command
 
 TERMINAL_EVERY_S = 0.5
 LOG_EVERY_S = 60.0
@@ -24,11 +25,16 @@ class Display:
 
     async def show(self) -> None:
         last_news, logged_at = ("", False), 0.0
+        told = {""}
         with tqdm(bar_format="{desc}", disable=None, dynamic_ncols=True) as terminal:
             while True:
                 state, now = self._state(), asyncio.get_running_loop().time()
                 line = printable(" | ".join([state, *self._credit(), *self._download()]))
                 terminal.set_description_str(line)
+                if self.worker and self.worker.upgrade_to not in told:
+                    told.add(self.worker.upgrade_to)
+                    advice = f"The cluster wants {self.worker.upgrade_to}. Run this, and start again:"
+                    terminal.write(f"{advice}\n  {upgrade_command()}", file=sys.stderr)
                 news = state, self.earlier_credit is None
                 if terminal.disable and (news != last_news or now > logged_at + LOG_EVERY_S):
                     print(line, file=sys.stderr, flush=True)

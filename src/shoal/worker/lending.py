@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import shlex
 from collections.abc import Coroutine
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,6 +19,7 @@ from shoal.worker.identity import Identity
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory, load_receipts, save_memory, save_receipts
 from shoal.worker.rest import Rest
+from shoal.worker.upgrading import command_line
 
 DRAIN_S = 8.0
 REMEMBER_EVERY_S = 10.0
@@ -113,7 +113,7 @@ class Lending:
             raise BadInput(
                 "this identity is from version 0.1, and its id and credit move to its key once. That shows "
                 "the cluster its old secret, so begin with the one where it has earned. "
-                f"Run: {shlex.join(move)}"
+                f"Run: {command_line(*move)}"
             )
 
     async def _remember(self) -> None:

@@ -27,7 +27,9 @@ def _file_server(role: Role, may_send: Callable[[str], bool] | None, guard: Midd
     async def send(request: web.Request) -> web.StreamResponse:
         name = request.match_info["file"]
         path = role.library.files / name
-        return send_to_stranger(request, path, may_send(name)) if may_send else send_file(path, allowed=True)
+        if may_send is None:
+            return send_file(path, allowed=True)
+        return send_to_stranger(request, path, may_send(name), role.bans)
 
     async def allow(request: web.Request) -> web.Response:
         return web.Response(headers=CORS)

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from shoal.cluster.bans import Bans
 from shoal.cluster.origin.depot import CHUNK_BYTES
 from shoal.cluster.strangers import Visit
 
@@ -23,9 +24,12 @@ def send_file(path: Path, allowed: bool, chunk_bytes: int = CHUNK_BYTES) -> web.
     return web.FileResponse(path, chunk_bytes, headers=headers)
 
 
-def send_to_stranger(request: web.Request, path: Path, allowed: bool) -> web.FileResponse:
+def send_to_stranger(request: web.Request, path: Path, allowed: bool, bans: Bans) -> web.FileResponse:
     """A download that is not read holds a chunk, so an address with many connections gets small ones."""
-    stranger = Visit.of(request).stranger
+    visit = Visit.of(request)
+    if bans.has_address(visit.address):
+        raise web.HTTPForbidden(headers=CORS)
+    stranger = visit.stranger
     chunk_bytes = CHUNKS_OF_AN_ADDRESS_BYTES // len(stranger.visits) if stranger else CHUNK_BYTES
     chunk_bytes = min(max(chunk_bytes, LEAST_CHUNK_BYTES), CHUNK_BYTES)
     assert request.transport

@@ -5,13 +5,24 @@ import itertools
 from collections.abc import Callable
 from typing import Literal
 
-from shoal.cluster.state import Answer, Ask, Confirmed, Follow, FromSteward, State, ToSteward, Uncovered, View
+from shoal.cluster.state import (
+    Answer,
+    Ask,
+    Banned,
+    Confirmed,
+    Follow,
+    FromSteward,
+    State,
+    ToSteward,
+    Uncovered,
+    View,
+)
 from shoal.wire.peers import Dialer, Link, Security
 
 PATIENCE_S = 5.0
 ANSWER_TIMEOUT_S = 3.0
 
-News = State | View | Confirmed | Uncovered
+News = State | View | Confirmed | Uncovered | Banned
 
 
 class StewardLink:

@@ -11,7 +11,18 @@ from msgspec.structs import replace
 from shoal.cluster.process.steward_link import News, StewardLink
 from shoal.cluster.role import Role
 from shoal.cluster.settings import STEWARD, WORKING_KINDS, Address
-from shoal.cluster.state import Answer, Ask, Confirmed, Follow, Metrics, State, ToSteward, Uncovered, View
+from shoal.cluster.state import (
+    Answer,
+    Ask,
+    Banned,
+    Confirmed,
+    Follow,
+    Metrics,
+    State,
+    ToSteward,
+    Uncovered,
+    View,
+)
 from shoal.wire.peers import Link, serve
 
 METRICS_KEPT_S = 3.0
@@ -50,6 +61,9 @@ class Hub:
 
     def confirm(self, at_s: float) -> None:
         self._tell("view", Confirmed(at_s))
+
+    def announce_bans(self, stored: bytes) -> None:
+        self._tell("view", Banned(stored))
 
     def announce_uncovered(self, names: list[str]) -> None:
         for audience in ("state", "view"):

@@ -5,10 +5,12 @@ import contextlib
 import logging
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from shoal.cluster import bans
 from shoal.cluster.role import Role
 from shoal.cluster.state import STATE_KEY, State, round_s
 from shoal.cluster.steward.heartbeat import CoordinatorHeartbeat
@@ -43,6 +45,10 @@ class Steward:
         self._state: State | None = None
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             self._state = msgspec.msgpack.decode(self._saved.read_bytes(), type=State)
+        self._saved_bans, self._bans = role.settings.dir / "bans", b""
+        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+            bans.read_bans(saved := self._saved_bans.read_bytes())
+            self._adopt_bans(saved)
         role.report_metrics(self._metrics)
 
     async def run(self) -> None:
@@ -60,7 +66,7 @@ class Steward:
             try:
                 await self._heartbeat.beat(self._state)
                 known, asked_at = self._state, time.monotonic()
-                record = await self._store.get(STATE_KEY)
+                record, banned = await asyncio.gather(self._store.get(STATE_KEY), self._store.get(bans.KEY))
             except StoreAway as error:
                 if self._store_answers:
                     log.warning("the store is away, so the map stands still: %s", error)
@@ -71,6 +77,7 @@ class Steward:
                 self._store_answers = True
                 if record and self._state is known:  # Otherwise something newer came during the read.
                     self._adopt(msgspec.msgpack.decode(record.value, type=State))
+                self._adopt_bans(banned.value if banned else b"")
                 self._announce()
                 self._hub.confirm(asked_at)
             await asyncio.sleep(round_s(self._state))
@@ -84,12 +91,13 @@ class Steward:
         if state == self._state:
             return
         self._state = state
-        try:
-            draft = self._saved.with_suffix(".draft")
-            draft.write_bytes(msgspec.msgpack.encode(state))
-            draft.replace(self._saved)
-        except OSError as error:
-            log.error("cannot save the map: %s", error)
+        _save(self._saved, msgspec.msgpack.encode(state))
+
+    def _adopt_bans(self, stored: bytes) -> None:
+        if stored != self._bans:
+            self._bans = stored
+            self._hub.announce_bans(stored)
+            _save(self._saved_bans, stored)
 
     def _announce(self) -> None:
         if self._state:
@@ -182,6 +190,16 @@ class Steward:
             "map_serial": state.map.serial if state else 0,
             "coordinators": len(state.members) if state else 0,
         }
+
+
+def _save(path: Path, value: bytes) -> None:
+    """For a start while the store is away."""
+    try:
+        draft = path.with_suffix(".draft")
+        draft.write_bytes(value)
+        draft.replace(path)
+    except OSError as error:
+        log.error("cannot save %s: %s", path, error)
 
 
 async def main(role: Role, market_factory: Callable[..., Market] = Market) -> None:

@@ -1,5 +1,6 @@
 // The chat box.
 
+import { recall, remember } from "./join/settings.js";
 import { byId, element } from "./page.js";
 import { askForReply } from "./reply.js";
 
@@ -9,11 +10,38 @@ const NEAR_THE_END_PX = 60;
 const turns = byId("turns");
 const prompt = byId("prompt");
 const form = byId("chat").querySelector("form");
-let messages = [];
+const key = byId("key");
+const kept = recall("chat", "sessionStorage");
+let messages = kept?.messages ?? [];
+let unanswered = ""; // The message whose reply runs.
 let stopper = null; // Set while a reply runs.
 let clickedAt = -Infinity;
 
 const scrollToEnd = () => (turns.scrollTop = turns.scrollHeight);
+
+/** For this tab alone, so that it outlasts a reload, or a visit to another page. */
+function keep() {
+  const draft = [unanswered, prompt.value].filter(Boolean).join("\n");
+  remember("chat", { messages, draft, key: key.value }, "sessionStorage");
+}
+
+function setPrompt(text) {
+  if (text !== prompt.value) prompt.value = text;
+  prompt.style.height = "auto";
+  prompt.style.height = `${prompt.scrollHeight + prompt.offsetHeight - prompt.clientHeight}px`;
+  keep();
+}
+
+/** In the page's own words, where one of its controls is the remedy. */
+function explain({ code, message }) {
+  if (code === "context_length_exceeded" && messages.length) {
+    return "This chat has grown too long for the model. Choose New chat, and send it again.";
+  }
+  if (code !== "invalid_api_key") return message;
+  key.hidden = false;
+  key.focus();
+  return key.value.trim() ? `${message} Correct it in the field below.` : "Enter an API key in the field below.";
+}
 
 /** One message and its reply, in the log. */
 class Turn {
@@ -79,18 +107,21 @@ async function send(content) {
   const question = { role: "user", content };
   const { signal } = (stopper = new AbortController());
   byId("send").textContent = "Stop";
+  unanswered = content;
+  setPrompt("");
   try {
-    turn.finish(await askForReply([...conversation, question], byId("key").value.trim(), signal, turn));
+    turn.finish(await askForReply([...conversation, question], key.value.trim(), signal, turn));
   } catch (error) {
     if (!turn.text && conversation === messages) {
       turn.withdraw();
       prompt.value = [content, prompt.value].filter(Boolean).join("\n");
     }
     if (signal.aborted) turn.announce("Stopped.", "muted");
-    else turn.announce(`${turn.text ? "The reply is incomplete." : "Not answered."} ${error.message}`, "bad");
+    else turn.announce(`${turn.text ? "The reply is incomplete." : "Not answered."} ${explain(error)}`, "bad");
   }
   if (turn.text) conversation.push(question, { role: "assistant", content: turn.text });
-  stopper = null;
+  [stopper, unanswered] = [null, ""];
+  setPrompt(prompt.value);
   byId("send").textContent = "Send";
 }
 
@@ -103,12 +134,13 @@ form.addEventListener("submit", (event) => {
   event.preventDefault();
   const content = prompt.value.trim();
   if (stopper) stopper.abort();
-  else if (content) {
-    prompt.value = "";
-    send(content);
-  }
+  else if (content) send(content);
 });
-prompt.addEventListener("input", () => (clickedAt = -Infinity));
+prompt.addEventListener("input", () => {
+  clickedAt = -Infinity;
+  setPrompt(prompt.value);
+});
+key.addEventListener("input", keep);
 prompt.addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
   event.preventDefault();
@@ -118,4 +150,10 @@ byId("clear").addEventListener("click", () => {
   stopper?.abort();
   messages = [];
   turns.replaceChildren();
+  keep();
 });
+
+for (const { role, content } of messages) turns.append(element("p", content.trimStart(), role));
+scrollToEnd();
+key.value = kept?.key ?? "";
+setPrompt(kept?.draft ?? "");

@@ -49,6 +49,12 @@ function showStatus(status) {
   const networks = Object.entries(status.networks).sort((a, b) => b[1] - a[1]);
   showRows("networks", networks.slice(0, ROWS).map(([label, value]) => ({ label, value })));
   byId("network-count").textContent = `${count(networks.length)} in all`;
+  showRows("releases", [
+    ...Object.entries(status.releases ?? {}).map(([label, value]) => ({ label, value })),
+    ...Object.entries(status.turned_away ?? {}).map(([why, devices]) => {
+      return { label: `Turned away: ${why}`, value: count(devices), tone: "bad" };
+    }),
+  ]);
   showRows("versions", status.versions.map((each) => ({ label: each.slice(0, 12), ...versionState(status, each) })));
   showRows("coordinators", [
     ...status.coordinators.map((each) => ({ label: each.name, ...coordinatorState(status, each) })),
@@ -80,7 +86,7 @@ async function refreshStatus() {
 }
 
 async function refreshKeyField() {
-  byId("key").hidden = !(await getJson("/v1/traffic")).needs_key;
+  if ((await getJson("/v1/traffic")).needs_key) byId("key").hidden = false;
 }
 
 function onChoice(id, choose) {

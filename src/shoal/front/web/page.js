@@ -10,8 +10,8 @@ export function element(tag, textContent = "", className = "") {
 
 export const NO_ANSWER = "The coordinator does not answer.";
 
-export async function getJson(url) {
-  const response = await fetch(url, { signal: AbortSignal.timeout(5000) }).catch(() => null);
+export async function getJson(url, options) {
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(5000) }).catch(() => null);
   const body = await response?.json().catch(() => null); // A proxy's error is no JSON.
   if (!body || !response.ok) throw new Error(body?.error?.message ?? NO_ANSWER);
   return body;

@@ -27,7 +27,7 @@ function ownerRows() {
 
 function describeOwn() {
   if (byId("find").value.trim() && !soughtId()) return "An id has 24 digits. The worker prints it at its start.";
-  if (!own) return "";
+  if (!own) return soughtId() ? "No credit is recorded for that id. Check it, or wait until the device has earned." : "";
   return `${soughtId() ? "That device" : "This browser"} has ${count(own.total)}${own.owner && `, for ${own.owner}`}.`;
 }
 
@@ -36,10 +36,17 @@ function show() {
   byId("found").textContent = describeOwn();
 }
 
+/** The ledger knows a device only once it has earned. Until then this browser alone knows its own. */
+function withLabels(credit) {
+  if (credit.total) return credit;
+  if (credit.device !== recall("device")) return null;
+  return { ...credit, name: recall("choices")?.name ?? "", owner: recall("choices")?.owner ?? "" };
+}
+
 async function refreshOwn() {
   const id = soughtId() ?? recall("device");
   const credit = id ? await getJson(`/v1/credits/${id}`) : null;
-  if (id === (soughtId() ?? recall("device"))) own = credit;
+  if (id === (soughtId() ?? recall("device"))) own = credit && withLabels(credit);
   show();
 }
 

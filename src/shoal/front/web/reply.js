@@ -10,8 +10,9 @@ const PASSING_STATUSES = [408, 429, 502, 503];
 
 /** What the cluster said. Any other error is the network's. */
 class Refusal extends Error {
-  constructor({ message, status }, waitS = 0) {
+  constructor({ message, status, code }, waitS = 0) {
     super(message);
+    this.code = code;
     this.waitMs = 1000 * waitS;
     this.final = !PASSING_STATUSES.includes(status) || waitS > LONGEST_WAIT_S;
   }

@@ -19,14 +19,13 @@ export async function openCredentials({ key, secret }) {
   const { x } = await crypto.subtle.exportKey("jwk", privateKey);
   const publicKey = fromBase64(x.replaceAll("-", "+").replaceAll("_", "/"));
   const id = await hashToId(secret ? encode(secret) : publicKey);
+  const sign = async (...lines) => toHex(new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, encode(lines.join("\n")))));
   return {
     id,
     key: toHex(publicKey),
     fetchDeed: async () => (secret ? fetchDeed(id, toHex(publicKey), secret) : undefined),
-    async sign(url, relay, nonce) {
-      const statement = encode(`shoal device\n${nonce}\n${url}\n${relay}`);
-      return { ed25519: toHex(new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, statement))), relay };
-    },
+    sign: async (url, relay, nonce) => ({ ed25519: await sign("shoal device", nonce, url, relay), relay }),
+    askForKey: async (url, nonce) => ({ key: toHex(publicKey), nonce, ed25519: await sign("shoal api key", nonce, url, id) }),
   };
 }
 

@@ -3,23 +3,30 @@
 import { byId, count, getJson } from "../page.js";
 import { openCredentials } from "./credentials.js";
 import { exportIdentity, isPartOf, loadIdentity, readIdentity, saveIdentity } from "./identity.js";
+import { showKeyOffer } from "./key-card.js";
 import { whileNoTabLends } from "./session.js";
 import { canRemember, recall, remember } from "./settings.js";
 import { setText, showNotice } from "./view.js";
 
 const ASK_EVERY_MS = 10_000;
+const SERVING_ASK_MS = 60_000;
 
 let onAnother;
 let shown; // The identity, and its id.
 let earlier = null; // Its credit before this spell, once the cluster has said.
+let inLedger = 0;
+let askedAt = 0;
+let connected = false;
 let credited = null; // In this spell, or null while this tab is not serving.
 
 async function showIdentity() {
   const identity = loadIdentity();
-  const { id } = await openCredentials(identity);
+  const credentials = await openCredentials(identity);
+  const { id } = credentials;
   if (![id, null].includes(shown?.id ?? recall("device"))) onAnother();
   shown = { identity, id };
-  earlier = null;
+  [earlier, inLedger] = [null, 0];
+  showKeyOffer(credentials);
   remember("device", id); // For the dashboard.
   setText("device", id);
   const warning = "This browser blocks storage. Export the identity, or its credit can't be added to later.";
@@ -29,29 +36,33 @@ async function showIdentity() {
 }
 
 function showTotal() {
-  const total = earlier === null ? null : count(earlier + (credited ?? 0));
+  const total = earlier === null ? null : count(Math.max(earlier + (credited ?? 0), inLedger));
   setText("total", total ?? "–");
   setText("lifetime", total ? `, which has ${total}` : "");
 }
 
-/** While this tab serves, it counts on by itself. Otherwise another may be earning. */
+/** While this tab serves, it counts on by itself and asks seldom: a whole fleet of tabs does the same. */
 async function askTotal() {
-  if (document.hidden || (credited !== null && earlier !== null)) return;
+  const counting = credited !== null && earlier !== null && connected;
+  if (document.hidden || (counting && Date.now() < askedAt + SERVING_ASK_MS)) return;
+  askedAt = Date.now();
   const answer = await getJson(`/v1/credits/${shown.id}`).catch(() => null);
   if (answer?.device !== shown.id) return;
-  earlier = Math.max(answer.total - (credited ?? 0), 0);
+  inLedger = answer.total;
+  // The ledger is a little ahead of what this tab has been told, and must not be counted twice.
+  if (!counting) earlier = Math.max(answer.total - (credited ?? 0), 0);
   showTotal();
 }
 
 /** `pieces` is this spell's credit: 0 as it begins, and null when it has ended. */
-export function noteCredit(pieces) {
+export function noteCredit(pieces, isConnected = false) {
   if (pieces === null && earlier !== null) earlier += credited ?? 0;
   const begins = credited === null && pieces !== null;
+  const returns = isConnected && !connected; // The identity may have served elsewhere meanwhile.
   credited = pieces;
-  if (begins) {
-    earlier = null;
-    askTotal();
-  }
+  if (begins) earlier = null;
+  if (begins || returns) askTotal();
+  connected = isConnected;
   showTotal();
 }
 

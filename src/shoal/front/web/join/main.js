@@ -6,7 +6,7 @@ import { loadIdentity } from "./identity.js";
 import { lend, someTabLends } from "./session.js";
 import { recall, remember } from "./settings.js";
 import { showStorage } from "./storage-card.js";
-import { showLending, showNotice, showState, showStatus, size } from "./view.js";
+import { sentence, showLending, showNotice, showState, showStatus, size } from "./view.js";
 
 const form = byId("choices");
 const FIELDS = ["budget", "name", "owner"];
@@ -63,9 +63,10 @@ async function start() {
       },
       onStatus(status) {
         showStatus(status, choices.budget_bytes);
-        noteCredit(status.credited);
+        noteCredit(status.credited, status.connected);
       },
       onWaiting: () => showState("Waiting", "warn", "Another tab is lending this device. This one is next."),
+      onAway: (why) => showState("Connecting", "warn", `${sentence(why)} Trying again…`),
       onAwake: (held) => showNotice("wake-notice", held ? "" : "Keep the screen on: this browser won't."),
     });
     showNotice("failure", end.failure ?? "");

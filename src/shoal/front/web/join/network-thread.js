@@ -108,6 +108,7 @@ answer(self, {
       fail,
       busy: () => queued.length > 0,
       follow: (assignment, fronts) => tell(computer, "follow", { ...assignment, fronts }),
+      onOutdated: () => tell(self, "outdated"),
       onRefusal: () => tell(computer, "suspect"),
     });
     if (unsettled) volunteer.receipts.restore(unsettled);

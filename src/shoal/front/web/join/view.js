@@ -10,7 +10,7 @@ export function size(bytes) {
 }
 
 const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
-const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
+export const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;
 
 /** Text is set only when it changes, so that screen readers announce it once. */
 export function setText(id, text) {

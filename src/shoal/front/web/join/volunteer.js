@@ -13,6 +13,7 @@ const LONGEST_REDIAL_MS = 8000;
 const LOOK_AROUND_MS = 2000;
 const CLAIMS_WHEN_IDLE = 16;
 const CLAIM_PAUSE_MS = 50;
+const REFUSED_S = 300;
 const DRAIN_PAUSE_MS = 100;
 
 const backoffMs = (failures) => uniform(0, Math.min(LONGEST_REDIAL_MS, FIRST_REDIAL_MS * 2 ** failures));
@@ -35,8 +36,8 @@ export class Volunteer {
   #host;
 
   /**
-   * `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment, fronts)`, `busy()`, `onRefusal()`
-   * and `fail(error)`.
+   * `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment, fronts)`, `busy()`, `onRefusal()`,
+   * `onOutdated()` and `fail(error)`.
    */
   constructor(credentials, introduction, host) {
     this.#credentials = credentials;
@@ -122,7 +123,7 @@ export class Volunteer {
       if (dispatchers.length) this.#dial(choice(dispatchers));
     } catch (error) {
       if (error instanceof IdTaken) throw error;
-      this.trouble = `no coordinator answers: ${error.message}`;
+      this.trouble = error.message;
     }
   }
 
@@ -138,10 +139,10 @@ export class Volunteer {
       // This network may let only a front's port out.
       if (!line.reached && this.#fronts.length) line = await this.#converse(url, choice(this.#fronts));
       const { welcomed, refusal } = line;
-      if (refusal && refusal.retry_after_s == null) throw new Error(`The cluster refuses: ${refusal.reason}`);
+      if (refusal?.upgrade_to) this.#host.onOutdated();
       failures = welcomed && !refusal ? 0 : failures + 1;
       if (failures) this.trouble = refusal?.reason ?? `cannot reach ${url}`;
-      await sleep(1000 * (refusal?.retry_after_s ?? 0) + backoffMs(failures));
+      await sleep(1000 * (refusal ? (refusal.retry_after_s ?? REFUSED_S) : 0) + backoffMs(failures));
     } while (this.assignment.dispatchers.includes(url));
     this.#lines.delete(url);
   }

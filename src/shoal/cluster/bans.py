@@ -1,0 +1,70 @@
+"""Whom the operator has banned, and which names are blanked. Each steward tells its roles."""
+
+import re
+from functools import cached_property
+from ipaddress import ip_network
+from typing import Annotated, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.addresses import Address
+from shoal.errors import BadInput
+from shoal.ledger.labels import likeness, tidy
+from shoal.wire.messages import ID_CHARS, MAX_NAME_CHARS
+
+KEY = "cluster/bans"
+MAX_ENTRIES = 10_000  # Of each kind. Every steward reads them all, twice a second.
+
+Subject = Annotated[str, msgspec.Meta(max_length=4 * MAX_NAME_CHARS)]
+
+
+class Bans(msgspec.Struct, frozen=True, dict=True):
+    devices: frozenset[str] = frozenset()
+    networks: frozenset[str] = frozenset()
+    blanked: frozenset[str] = frozenset()  # Devices, whatever they call themselves, and names.
+
+    def has_address(self, address: Address) -> bool:
+        return any(int(address) >> shift in starts for shift, starts in self._starts[address.version].items())
+
+    def shown(self, device: str, label: str) -> str:
+        is_blank = self.blanked and (device in self.blanked or likeness(label) in self.blanked)
+        return "" if is_blank else label
+
+    def with_ban(self, subject: str, holds: bool) -> Self:
+        if _is_id(subject := subject.strip().lower()):
+            return self._with("devices", subject, holds)
+        try:
+            return self._with("networks", str(ip_network(subject, strict=False)), holds)
+        except ValueError:
+            raise BadInput(f"{subject!r} is no device's id, address or range like 192.0.2.0/24") from None
+
+    def with_blank(self, subject: str, holds: bool) -> Self:
+        if not (subject := likeness(tidy(subject))):
+            raise BadInput("give a device's id, a name or an owner")
+        return self._with("blanked", subject, holds)
+
+    def _with(self, kind: str, entry: str, holds: bool) -> Self:
+        entries: frozenset[str] = getattr(self, kind)
+        if not holds and entry not in entries:
+            raise BadInput(f"{entry!r} is not on the list: see `shoal ban list`")
+        if holds and len(entries | {entry}) > MAX_ENTRIES:
+            raise BadInput(f"the list is full, at {MAX_ENTRIES}: lift some, or ban a range")
+        return replace(self, **{kind: entries | {entry} if holds else entries - {entry}})
+
+    @cached_property
+    def _starts(self) -> dict[int, dict[int, set[int]]]:
+        """By IP version, and by the count of bits that a range leaves free."""
+        starts: dict[int, dict[int, set[int]]] = {4: {}, 6: {}}
+        for network in map(ip_network, self.networks):
+            shift = network.max_prefixlen - network.prefixlen
+            starts[network.version].setdefault(shift, set()).add(int(network.network_address) >> shift)
+        return starts
+
+
+def read_bans(value: bytes) -> Bans:
+    return msgspec.json.decode(value or b"{}", type=Bans)
+
+
+def _is_id(text: str) -> bool:
+    return bool(re.fullmatch(f"[0-9a-f]{{{ID_CHARS}}}", text))

@@ -1,0 +1,36 @@
+"""The operator's terms for volunteers' API keys.
+
+Limits grow in step with credit, and have no ceiling. So several identities never get more than one would
+that had done all their work.
+"""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+KEY = "volunteer-terms"
+ACCOUNT_PREFIX = "device-"
+MAX_LIMIT, MAX_TOKEN_LIMIT = 10**6, 10**9
+
+Limit = Annotated[int, Meta(ge=0, le=MAX_LIMIT)]
+TokenLimit = Annotated[int, Meta(ge=0, le=MAX_TOKEN_LIMIT)]
+
+
+class ShareTerms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The credit that earns one share, and the limits that it gives."""
+
+    credit: Annotated[int, Meta(ge=1, le=1 << 53)]
+    chats: Limit = 1
+    requests_per_minute: Limit = 10
+    tokens_per_minute: TokenLimit = 2000
+
+    def limits(self, credit: int) -> dict[str, int] | None:
+        """None for less than a share."""
+        if not (shares := credit // self.credit):
+            return None
+        return {
+            "chats": min(shares * self.chats, MAX_LIMIT),
+            "requests_per_minute": min(shares * self.requests_per_minute, MAX_LIMIT),
+            "tokens_per_minute": min(shares * self.tokens_per_minute, MAX_TOKEN_LIMIT),
+        }

@@ -1,0 +1,128 @@
+"""`shoal worker` as a user's service that starts at login: by systemd, launchd or Windows' scheduler."""
+
+import getpass
+import json
+import os
+import plistlib
+import subprocess
+import sys
+from pathlib import Path
+from typing import NamedTuple
+from xml.sax.saxutils import escape
+
+import click
+
+from shoal.errors import BadInput
+from shoal.worker.files import write_private
+from shoal.worker.upgrading import command_line
+
+NAME = "shoal-worker"
+RESTART_S = 60
+PROXIES = "http_proxy", "https_proxy", "no_proxy", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY"
+
+
+class Service(NamedTuple):
+    file: Path
+    content: bytes
+    stop: list[list[str]]  # These fail harmlessly if there is none.
+    start: list[list[str]]
+    how_to_watch: str
+
+
+def install(command: list[str], folder: Path) -> str:
+    """Replaces an earlier one. Returns how to watch it."""
+    service = _service(command, folder)
+    for step in service.stop:
+        _run(step)
+    write_private(service.file, service.content)
+    for step in service.start:
+        if (done := _run(step)).returncode:
+            service.file.unlink()
+            raise BadInput(f"`{' '.join(step)}` failed: {(done.stderr or done.stdout).strip()}")
+    return service.how_to_watch
+
+
+def remove() -> None:
+    service = _service([sys.executable], Path())
+    if not service.file.exists():
+        raise BadInput("no worker is installed as a service for this user")
+    for step in service.stop:
+        _run(step)
+    service.file.unlink()
+
+
+def _run(step: list[str]) -> subprocess.CompletedProcess[str]:
+    try:
+        return subprocess.run(step, capture_output=True, text=True, errors="replace", check=False)
+    except FileNotFoundError:
+        raise BadInput(f"this system has no `{step[0]}`, so start `shoal worker` another way") from None
+
+
+def _service(command: list[str], folder: Path) -> Service:
+    proxies = {name: os.environ[name] for name in PROXIES if name in os.environ}
+    return {"darwin": launchd, "win32": scheduler}.get(sys.platform, systemd)(command, folder, proxies)
+
+
+def systemd(command: list[str], folder: Path, environment: dict[str, str]) -> Service:
+    def quote(word: str) -> str:
+        return json.dumps(word, ensure_ascii=False).replace("%", "%%")  # Both have C's escapes.
+
+    lines = [
+        "[Unit]",
+        "Description=Lend this device to Shoal",
+        "[Service]",
+        "ExecStart=:" + " ".join(map(quote, command)),  # The colon leaves a `$` alone.
+        *(f"Environment={quote(f'{name}={value}')}" for name, value in environment.items()),
+        "Restart=on-failure",
+        f"RestartSec={RESTART_S}",
+        "[Install]",
+        "WantedBy=default.target",
+    ]
+    file = Path(click.get_app_dir("systemd"), "user", f"{NAME}.service")
+    manage = ["systemctl", "--user"]
+    start = [[*manage, "daemon-reload"], [*manage, "enable", "--now", NAME]]
+    content = "".join(f"{line}\n" for line in lines).encode()
+    return Service(
+        file, content, [[*manage, "disable", "--now", NAME]], start, f"journalctl --user -u {NAME} -f"
+    )
+
+
+def launchd(command: list[str], folder: Path, environment: dict[str, str]) -> Service:
+    file, log = Path.home() / "Library" / "LaunchAgents" / f"{NAME}.plist", str(folder / "log")
+    job = {
+        "Label": NAME,
+        "ProgramArguments": command,
+        "EnvironmentVariables": environment,
+        "RunAtLoad": True,
+        "KeepAlive": {"SuccessfulExit": False},
+        "ThrottleInterval": RESTART_S,
+        "ProcessType": "Interactive",  # Chats wait for it, and launchd slows all other kinds.
+        "StandardErrorPath": log,
+    }
+    stop, start = (["launchctl", verb, "-w", str(file)] for verb in ("unload", "load"))
+    return Service(file, plistlib.dumps(job), [stop], [start], command_line("tail", "-f", log))
+
+
+def scheduler(command: list[str], folder: Path, environment: dict[str, str]) -> Service:
+    """A task has its user's own environment."""
+    user = escape(getpass.getuser())
+    task = f"""<?xml version="1.0" encoding="UTF-16"?>
+<Task version="1.2" xmlns="http://schemas.microsoft.com/windows/2004/02/mit/task">
+  <Triggers><LogonTrigger><UserId>{user}</UserId></LogonTrigger></Triggers>
+  <Settings>
+    <DisallowStartIfOnBatteries>false</DisallowStartIfOnBatteries>
+    <StopIfGoingOnBatteries>false</StopIfGoingOnBatteries>
+    <ExecutionTimeLimit>PT0S</ExecutionTimeLimit>
+    <Priority>5</Priority>
+    <RestartOnFailure><Interval>PT1M</Interval><Count>255</Count></RestartOnFailure>
+  </Settings>
+  <Actions><Exec>
+    <Command>{escape(command[0])}</Command>
+    <Arguments>{escape(subprocess.list2cmdline(command[1:]))}</Arguments>
+  </Exec></Actions>
+</Task>
+"""
+    file = Path(click.get_app_dir("shoal"), f"{NAME}.xml")
+    stop = [["schtasks", "/End", "/TN", NAME], ["schtasks", "/Delete", "/F", "/TN", NAME]]
+    start = [["schtasks", "/Create", "/F", "/TN", NAME, "/XML", str(file)], ["schtasks", "/Run", "/TN", NAME]]
+    return Service(file, task.encode("utf-16"), stop, start, "its own window")

@@ -1,0 +1,97 @@
+"""The worker as a user's service, under a stand-in for systemd. And the command that upgrades it."""
+
+import json
+import plistlib
+import shlex
+import subprocess
+import sys
+from types import SimpleNamespace
+from xml.etree import ElementTree
+
+import pytest
+from click.testing import CliRunner
+
+from shoal.cli import worker
+from shoal.cli.main import main
+from shoal.worker import login_service, upgrading
+
+NAME = 'a "100%" $HOME <&> \\ é'
+
+
+def shoal(*words):
+    return CliRunner().invoke(main, [str(word) for word in words])
+
+
+@pytest.fixture
+def home(tmp_path, monkeypatch):
+    """Its `systemctl` notes what it is told, and fails once there is a file `broken`."""
+    manager = tmp_path / "systemctl"
+    manager.write_text(
+        f'#!/bin/sh\necho "$@" >> {tmp_path}/told\necho no bus >&2\n[ ! -e {tmp_path}/broken ]\n'
+    )
+    manager.chmod(0o700)
+    for name in "HOME", "XDG_CONFIG_HOME", "PATH":
+        monkeypatch.setenv(name, str(tmp_path))
+    monkeypatch.chdir(tmp_path)
+    return tmp_path
+
+
+def test_it_installs_the_command_as_it_was_meant_and_removes_it(home):
+    given = ["http://127.0.0.1:1/join", "--budget", "1.5MB", "--dir", "w", "--name", NAME, "--owner", ""]
+    assert "journalctl" in shoal("worker", *given, "--on-battery", "--install-service").output
+    unit = home / "systemd" / "user" / "shoal-worker.service"
+    line = next(line for line in unit.read_text().splitlines() if line.startswith("ExecStart=:"))
+    words = shlex.split(line.removeprefix("ExecStart=:").replace("%%", "%"))
+    assert words[:4] == [sys.executable, "-m", "shoal", "worker"]
+    meant = worker.command.make_context("worker", [*given, "--on-battery"]).params | {"folder": home / "w"}
+    assert worker.command.make_context("worker", words[4:]).params == meant
+    assert (home / "told").read_text().endswith("enable --now shoal-worker\n")
+
+    assert shoal("worker", "--remove-service").exit_code == 0
+    assert not unit.exists() and (home / "told").read_text().endswith("disable --now shoal-worker\n")
+    assert "no worker is installed" in shoal("worker", "--remove-service").output
+
+
+def test_a_manager_that_fails_or_is_missing_is_named_and_nothing_is_left(home):
+    install = "worker", "http://127.0.0.1:1", "--budget", "1MB", "--dir", "w", "--install-service"
+    (home / "broken").touch()
+    assert "no bus" in shoal(*install).output
+    (home / "systemctl").unlink()
+    assert "no `systemctl`" in shoal(*install).output
+    assert not list(home.rglob("*.service"))
+
+
+def test_the_other_systems_files_carry_the_command_whole(home):
+    command = ["C:\\Program Files\\python.exe", "-m", "shoal", f"--name={NAME}"]
+    assert plistlib.loads(login_service.launchd(command, home, {}).content)["ProgramArguments"] == command
+    task = ElementTree.fromstring(login_service.scheduler(command, home, {}).content)
+    assert [each.text for each in task.find(".//{*}Exec")] == [
+        command[0],
+        subprocess.list2cmdline(command[1:]),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("origin", "begins", "ends"),
+    [
+        (None, sys.executable, "--upgrade shoal-moe"),
+        (
+            {"url": "https://a.example/s", "vcs_info": {"vcs": "git"}},
+            sys.executable,
+            " git+https://a.example/s",
+        ),
+        (
+            {"url": "file://HOME/my%20clone", "dir_info": {}},
+            "git -C 'HOME/my clone' pull",
+            " 'HOME/my clone'",
+        ),
+    ],
+)
+def test_the_upgrade_comes_from_where_the_package_did(tmp_path, monkeypatch, origin, begins, ends):
+    (tmp_path / "my clone" / ".git").mkdir(parents=True)
+    text = origin and json.dumps(origin).replace("HOME", str(tmp_path))
+    monkeypatch.setattr(
+        upgrading.metadata, "distribution", lambda _: SimpleNamespace(read_text=lambda _: text)
+    )
+    command = upgrading.upgrade_command().replace(str(tmp_path), "HOME")
+    assert command.startswith(begins) and command.endswith(ends)
