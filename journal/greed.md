@@ -19,6 +19,9 @@ answer was rendered whole before its first byte went out.
 The unfinished requests delay a bystander a little more than before, and hold more than their 16 MiB: a turn of the loop reads 256 kB from every
 connection before any can be dropped. Dropping at once would also hit a crowd of long prompts whose keys had not been read yet.
 
+Ordinary streams pay little: in `benchmarks.front.streams` a token cost the front 53 to 57 us, against 50 to 61. With 1 MB prompts it held 297 MB,
+against 504 to 564, and added 43 to 112 ms to the p99 gap, against 62 to 94.
+
 **For addresses** only the last of these was built:
 
 | option | why not |

@@ -85,3 +85,10 @@ Four shipped cases are worse than with the old market, within their limits:
 | `rollout`, least load carried | 100% | 92% | It serves after 157 s, not 867 s. |
 
 The market's CPU time for a device rose from 70 to about 135 µs, and its code from 2,060 to 2,570 lines.
+
+## Three tests that had been loosened
+
+A second reading found that none was as strict as before, and all have their first limits again. Layers were even after 27 s, not 25, since a new leader
+doubted all waits for 20 s from its own start. Whatever ended the last leader began at least a takeover's 3 s earlier, so the doubt now dates from then.
+On the fresh seeds 7001 to 7060 that changed a figure in one case, and the same 13 miss a limit either way. The test still has to supply the waits: by design,
+layers that nobody waits for stay uneven.

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.dispatch.devices.handshake import Handshake, TooOld, Venue
+from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
 from shoal.errors import BadInput
 from shoal.wire import messages
 from shoal.wire.credentials import Credentials, seal_deed
@@ -71,5 +71,5 @@ def test_a_deed_is_good_for_one_cluster_and_one_key(device):
 
 def test_a_secret_admits_nobody():
     hello = b'{"type":"hello","protocol":1,"secret":"%s","budget_bytes":1}' % (b"1" * 64)
-    with pytest.raises(TooOld, match="upgrade"):
+    with pytest.raises(TurnedAway, match="upgrade"):
         Handshake(HERE, None).on_frame(hello)

@@ -81,7 +81,7 @@ def test_a_device_that_declines_everything_stalls_nothing(rig):
 def test_too_old_a_worker_is_told_to_upgrade(rig):
     stranger = Stranger(rig, b'{"protocol": 0, "shape": "of long ago"}')
     assert "upgrade" in stranger.refusal.reason
-    assert stranger.refusal.retry_after_s is None
+    assert stranger.refusal.upgrade_to and stranger.refusal.retry_after_s >= 60
 
 
 def test_a_newer_worker_with_unknown_fields_is_welcome(rig):

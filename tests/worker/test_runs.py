@@ -54,6 +54,7 @@ async def serve_a_chat(cluster, output, seed):
 
 async def test_an_old_device_keeps_its_id_labels_and_credit_and_its_secret_counts_once(up, tmp_path):
     cluster, folder = up("--workers", 0), old_folder(tmp_path / "device")
+    subprocess.run([*SHOAL, "identity", "move", cluster.url, "--dir", folder], check=True)
     async with running(cluster, folder, "--name", "attic", "--owner", "ada") as output:
         await serve_a_chat(cluster, output, 1)
     first = await read(cluster, f"/v1/credits/{OLD_ID}")
@@ -69,7 +70,7 @@ async def test_an_old_device_keeps_its_id_labels_and_credit_and_its_secret_count
     assert second["total"] > first["total"]
 
     async with running(cluster, old_folder(tmp_path / "thief"), "--owner", "mallory") as output:
-        await eventually(lambda: "another key holds the id" in output())
+        await eventually(lambda: "Another key holds the id" in output())
 
     advice = re.search("`shoal (store rebind .*?)`", output())[1].split()
     subprocess.run([*SHOAL, *advice, "--config", cluster.folder / "c0" / "shoal.toml"], check=True)
@@ -77,7 +78,7 @@ async def test_an_old_device_keeps_its_id_labels_and_credit_and_its_secret_count
         await serve_a_chat(cluster, output, 3)
     assert (await read(cluster, f"/v1/credits/{OLD_ID}"))["total"] > second["total"]
     async with running(cluster, folder) as output:
-        await eventually(lambda: "another key holds the id" in output())
+        await eventually(lambda: "Another key holds the id" in output())
 
 
 async def test_it_rests_when_the_days_traffic_is_used_up_also_after_a_restart(up, tmp_path):

@@ -42,6 +42,7 @@ class Lessor:
         self.bars = Bars()
         self.duties: Duties | None = None
         self.changed: set[str] = set()  # Devices that the market should hear of.
+        self.turned_away: dict[str, str] = {}  # Those too, each with the cause.
         self.lease_s, self.heartbeat_s = lease_s, lease_s / rules.heartbeats_a_term
         self._tables, self._planner, self._results, self._patience = tables, planner, results, patience
         self._secret, self._rules = ticket_secret, rules

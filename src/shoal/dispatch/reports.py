@@ -54,6 +54,7 @@ class Reports:
     def send(self, now: float) -> None:
         devices = self._lessor.devices
         changed, self._lessor.changed = self._lessor.changed, set()
+        turned_away, self._lessor.turned_away = self._lessor.turned_away, {}
         demand: Counter[tuple[int, str]] = Counter()
         waits: list[tuple[int, str, float]] = []
         for (cell, _), policy in self._planner.policies.items():
@@ -71,6 +72,7 @@ class Reports:
                 gone=[device for device in changed if device not in devices],
                 demand=[(cell, slice_hash, float(pieces)) for (cell, slice_hash), pieces in demand.items()],
                 waits=waits,
+                turned_away=turned_away,
             )
             self.market.send(report)
 
@@ -94,4 +96,5 @@ class Reports:
             name=device.name,
             owner=device.owner,
             slow=slow,
+            release=device.release,
         )

@@ -11,6 +11,7 @@ from functools import partial
 
 from shoal.cluster.role import Role
 from shoal.dispatch import clock, limits
+from shoal.dispatch.bouncer import Bouncer
 from shoal.dispatch.devices.blocks import Block, Blocks
 from shoal.dispatch.devices.domains import Domains
 from shoal.dispatch.devices.handshake import Venue
@@ -52,6 +53,8 @@ class DispatcherService:
             role.settings.trusted_proxies, role.settings.prefix_table, role.secret("relay"), role.settings.dir
         )
         self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - limits.SPARE_DESCRIPTORS
+        self._bouncer = Bouncer(lambda: role.bans)
+        role.on_bans = lambda: self._bouncer.on_bans(clock.now())
 
     def on_map(self, cluster: ClusterMap) -> None:
         duties = Duties(self._role.name, cluster, lambda version: self._role.library.model(version).manifest)
@@ -66,6 +69,7 @@ class DispatcherService:
             refusal = "this dispatcher is full"
         if refusal:
             session.refuse(refusal, limits.FULL_RETRY_S, now)
+        self._bouncer.watch(session, address, now)
         return DeviceListener(session, block, self.ticker)
 
     async def commit_forever(self) -> None:
@@ -95,6 +99,7 @@ async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy =
         cluster_secret=role.secret("cluster id"),
         fronts=lambda: [each.url for each in role.map.coordinators] if role.map else [],
         cluster=role.secrets.cluster_name,
+        banned_devices=lambda: role.bans.devices,
     )
     dispatcher = Dispatcher(
         writer,

@@ -7,7 +7,7 @@ import msgspec
 from shoal.allowance import Allowance
 from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.devices.handshake import Handshake, TooOld, Venue
+from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.lessor import Lessor
@@ -55,13 +55,20 @@ class Session:
                 device.on_heard(now)
                 if not self._on_control(device, messages.decode_from_device(self._paid_for(frame, now)), now):
                     self._spend(1, now)
-        except TooOld as error:
-            self.refuse(str(error), None, now)
+        except TurnedAway as error:
+            self.turn_away(error, now)
         except (BadInput, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             self.refuse(str(error)[:200], limits.RETRY_AFTER_S, now)
 
+    def turn_away(self, turned: TurnedAway, now: float) -> None:
+        self._lessor.turned_away[turned.who] = turned.cause
+        self._end(turned.refusal, now)
+
     def refuse(self, reason: str, retry_after_s: float | None, now: float) -> None:
-        self._connection.send(messages.encode(messages.Refusal(reason, retry_after_s)))
+        self._end(messages.Refusal(reason, retry_after_s), now)
+
+    def _end(self, refusal: messages.Refusal, now: float) -> None:
+        self._connection.send(messages.encode(refusal))
         self._connection.close()
         self.on_close(now)
 

@@ -29,7 +29,7 @@ class ConnectedDevice:
         self.id = device_id(hello.key, hello.deed)
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
-        self.shelf = hello.holdings
+        self.shelf, self.release = hello.holdings, hello.release
         self.connected = True
         self.leaving = False
 

@@ -8,13 +8,25 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.errors import BadInput
+from shoal.version import __version__
 from shoal.wire import messages
 from shoal.wire.connection import Connection
-from shoal.wire.credentials import is_signed, seal_deed
+from shoal.wire.credentials import device_id, id_of_secret, is_signed, seal_deed
+
+BANNED_RETRY_S = 10.0
 
 
-class TooOld(BadInput):
-    """Dialling again is useless."""
+class TurnedAway(BadInput):
+    """The operator sees how many were, and why. `who` is an id or an address."""
+
+    def __init__(self, who: str, cause: str, refusal: messages.Refusal) -> None:
+        super().__init__(refusal.reason)
+        self.who, self.cause, self.refusal = who, cause, refusal
+
+
+def banned(who: str) -> TurnedAway:
+    reason = f"the operator has banned {who}. Its credit stays"
+    return TurnedAway(who, "banned", messages.Refusal(reason, BANNED_RETRY_S))
 
 
 class Venue(NamedTuple):
@@ -24,12 +36,14 @@ class Venue(NamedTuple):
     cluster_secret: bytes  # It seals the deeds.
     fronts: Callable[[], Collection[str]] = tuple  # The URLs of those that may relay to it.
     cluster: str = ""  # Its name, which stays for as long as its tickets are honoured.
+    banned_devices: Callable[[], Collection[str]] = tuple
 
 
 class Greeting(msgspec.Struct):
-    """The one field of a hello that every version of the protocol has."""
+    """What tells a hello's version of the protocol, and who sent one of the first."""
 
     protocol: int
+    secret: str = ""
 
 
 class Handshake:
@@ -39,7 +53,7 @@ class Handshake:
         self._challenge = messages.Challenge(secrets.token_hex(32))
 
     def on_frame(self, frame: bytes) -> messages.Hello | None:
-        """The hello, once it is proven. Raises TooOld, BadInput or msgspec's DecodeError."""
+        """The hello, once it is proven. Raises TurnedAway, BadInput or msgspec's DecodeError."""
         if self._hello is None:
             self._hello = self._read_hello(frame)
             self._connection.send(messages.encode(self._challenge))
@@ -49,15 +63,20 @@ class Handshake:
             raise BadInput("the connection is relayed by a front that is not this cluster's")
         if not is_signed(self._hello.key, self._venue.url, self._challenge, signature):
             raise BadInput(f"the signature is not this key's, for this challenge, at {self._venue.url}")
+        if (device := device_id(self._hello.key, self._hello.deed)) in self._venue.banned_devices():
+            raise banned(device)
         return self._hello
 
     def _read_hello(self, frame: bytes) -> messages.Hello:
-        protocol = msgspec.json.decode(frame, type=Greeting).protocol
-        if protocol < messages.PROTOCOL:
-            raise TooOld(
-                f"this worker speaks protocol {protocol}, not {messages.PROTOCOL}: upgrade the package "
-                "shoal-moe, or reload the page. Its id, credit and slices are kept"
+        greeting = msgspec.json.decode(frame, type=Greeting)
+        if greeting.protocol < messages.PROTOCOL:
+            reason = (
+                f"too old for this cluster, which runs {__version__}. Its id, credit and slices are kept. "
+                "Reload the page, or run `git pull && pip install --upgrade .` in the worker's clone"
             )
+            # With no time for a retry, a worker of 0.1 would also leave the coordinators that still take it.
+            refusal = messages.Refusal(reason, messages.TOO_OLD_RETRY_S, upgrade_to=__version__)
+            raise TurnedAway(id_of_secret(greeting.secret.encode()), "too old", refusal)
         hello = msgspec.json.decode(frame, type=messages.Hello)
         if hello.deed:
             genuine = seal_deed(self._venue.cluster_secret, hello.deed.device, hello.key)

@@ -1,0 +1,103 @@
+"""The release's number changes whenever the workers' protocol or a stored format does.
+
+`python -m tests.upgrade.test_version` records the formats of a number that has none yet.
+"""
+
+import hashlib
+import json
+import struct
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from shoal.cluster import bans, secrets, state
+from shoal.front import accounts, checkpoints, records, shares
+from shoal.ledger import records as ledger
+from shoal.model import format as model_format
+from shoal.model.experts import work
+from shoal.model.text import transcript
+from shoal.store import election
+from shoal.version import __version__
+from shoal.wire import frames, messages
+from shoal.worker import identity, memory
+
+RECORDED = Path(__file__).with_name("formats.json")
+FORMATS = {
+    "protocol": [messages, frames, work],
+    "requests": [records, checkpoints, transcript.ChoiceAnswer],
+    "accounts": [accounts, shares],
+    "ledger": [ledger],
+    "cluster": [state.State, state.CoordinatorRecord, election, bans, secrets],
+    "device": [identity, memory],
+    "model": [model_format.Manifest],
+}
+
+
+def shape(thing):
+    """What decides its bytes: no name of a class, and no default's value."""
+    match thing:
+        case msgspec.inspect.StructType():
+            fields = [[field.encode_name, field.required, shape(field.type)] for field in thing.fields]
+            return [thing.tag, thing.array_like, fields]
+        case msgspec.Struct():
+            parts = [value for name, value in msgspec.structs.asdict(thing).items() if name != "cls"]
+            return [type(thing).__name__, *map(shape, filter(lambda part: part is not None, parts))]
+        case tuple():
+            return list(map(shape, thing))
+        case struct.Struct():
+            return thing.format
+        case type():
+            return shape(msgspec.inspect.type_info(thing))
+        case str() | int() | float():
+            return thing
+    return None
+
+
+def layouts(source):
+    """A type itself, or all that a module defines."""
+    if isinstance(source, type):
+        return [source]
+    return [
+        each
+        for name, each in vars(source).items()
+        if isinstance(each, struct.Struct)
+        or name == "PROTOCOL"
+        or (
+            isinstance(each, type) and issubclass(each, msgspec.Struct) and each.__module__ == source.__name__
+        )
+    ]
+
+
+def digest(sources):
+    shapes = sorted(json.dumps(shape(each)) for source in sources for each in layouts(source))
+    assert shapes
+    return hashlib.sha256("".join(shapes).encode()).hexdigest()[:16]
+
+
+@pytest.mark.parametrize("name", FORMATS)
+def test_a_release_has_one_format(name):
+    recorded = json.loads(RECORDED.read_text()).get(__version__)
+    assert recorded, f"record the formats of {__version__}: python -m tests.upgrade.test_version"
+    assert digest(FORMATS[name]) == recorded[name], (
+        f"the format has changed, so raise the version {__version__}"
+    )
+
+
+def test_a_changed_field_changes_the_digest_and_a_renamed_class_does_not():
+    def of(name, kind, **options):
+        inner = msgspec.defstruct(name, [("a", kind)], **options)
+        return digest([msgspec.defstruct("Outer", [("inner", list[inner] | None)])])
+
+    assert of("A", int) == of("B", int)
+    assert len({of("A", int), of("A", str), of("A", int, array_like=True), of("A", int, rename="upper")}) == 4
+
+
+def test_the_changelog_begins_with_this_release():
+    changelog = (Path(__file__).parents[2] / "CHANGELOG.md").read_text()
+    assert changelog.split("\n## ")[1].startswith(f"{__version__}\n")
+
+
+if __name__ == "__main__":
+    now = {__version__: {name: digest(sources) for name, sources in FORMATS.items()}}
+    RECORDED.write_text(json.dumps(now | json.loads(RECORDED.read_text()), indent=2) + "\n")
