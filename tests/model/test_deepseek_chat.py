@@ -98,6 +98,12 @@ def test_it_sees_its_tools_and_its_calls_as_it_wrote_them(toy, template, written
     assert resolved.prompt.count(special[SEP]) == 2  # In the instruction, and in the call.
 
 
+def test_a_mark_of_thinking_in_its_arguments_does_not_hide_a_call(toy):
+    call = {"function": {"name": "depth", "arguments": '{"sea":"</think>"}'}}
+    vocabulary, _, resolved = prepare(toy, R1, {"messages": [{"role": "assistant", "tool_calls": [call]}]})
+    assert vocabulary.text.special[CALLS[0]] in resolved.prompt
+
+
 @pytest.mark.parametrize("template", [V3, R1, V3_1], ids=range(3))
 def test_no_text_can_forge_a_turn_a_call_or_a_result(toy, template):
     def marks(text):

@@ -80,7 +80,7 @@ def _with_calls_as_content(message: Message, dialect: Dialect, text: Text) -> Me
     if "tool_calls" not in message:
         return message
     calls = [(call["function"]["name"], call["function"]["arguments"]) for call in message["tool_calls"]]
-    content = text.shield(message["content"]) + dialect.write(calls, text.shield)
+    content = text.shield(message["content"]) + dialect.write(calls, text.shield_from_template)
     return {"role": "assistant", "content": Shielded(content)}
 
 

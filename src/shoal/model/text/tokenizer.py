@@ -96,6 +96,10 @@ class Text:
             return text
         return self._special_start.sub(rf"\g<0>{_SHIELD}", text)
 
+    def shield_from_template(self, text: str) -> str:
+        """Templates also drop all of a reply that stands before the end of its thinking."""
+        return self.shield(text).replace(END_THINK, END_THINK[0] + _SHIELD + END_THINK[1:])
+
     def speller(self, marks: Sequence[str]) -> Callable[[int], bytes]:
         """Like `spell`, but these marks show even if they are special tokens."""
         shown = {self.special[mark]: mark.encode() for mark in marks if mark in self.special}
