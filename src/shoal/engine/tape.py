@@ -10,17 +10,13 @@ class Tape:
     A lie and a rejected draft are undone alike, by `truncate`. What is checked is never undone.
     """
 
-    __slots__ = ("checked", "picks", "prompt_tokens", "released", "sampled_at", "tokens")
+    __slots__ = ("checked", "picks", "prompt_tokens", "released", "sampled", "sampled_at", "tokens")
 
     def __init__(self, prompt: list[int]) -> None:
         self.tokens = list(prompt)
-        self.prompt_tokens = self.released = self.checked = len(prompt)
+        self.prompt_tokens = self.released = self.checked = self.sampled = len(prompt)
         self.picks: list[Pick] = []  # One for each sampled token of the reply,
         self.sampled_at: list[float] = []  # and when it was sampled.
-
-    @property
-    def sampled(self) -> int:
-        return self.prompt_tokens + len(self.picks)
 
     @property
     def drafted(self) -> int:
@@ -30,18 +26,15 @@ class Tape:
     def digest(self) -> bytes:
         return self.picks[-1].digest if self.picks else FIRST_DIGEST
 
-    def expects(self, token: int) -> bool:
-        """Whether the next draft is this token."""
-        position = self.sampled
-        return position < len(self.tokens) and self.tokens[position] == token
-
-    def append(self, pick: Pick, now: float) -> None:
-        """The next sampled token. The drafts after it stay only if it was drafted itself."""
-        if not self.expects(pick.token):
-            self.truncate(self.sampled)
-            self.tokens.append(pick.token)
+    def append(self, pick: Pick, now: float) -> bool:
+        """The next sampled token. Returns whether it was drafted. Only then the drafts after it stay."""
+        was_drafted = self.sampled < len(self.tokens) and self.tokens[self.sampled] == pick.token
+        if not was_drafted:
+            self.tokens[self.sampled :] = [pick.token]
         self.picks.append(pick)
         self.sampled_at.append(now)
+        self.sampled += 1
+        return was_drafted
 
     def restore(self, picks: list[Pick], after: int) -> None:
         """Takes tokens that were checked elsewhere. They follow the reply's first `after` tokens."""
@@ -51,6 +44,7 @@ class Tape:
 
     def truncate(self, length: int) -> None:
         assert length >= self.checked
+        self.sampled = min(self.sampled, length)
         del self.tokens[length:]
         del self.picks[length - self.prompt_tokens :]
         del self.sampled_at[length - self.prompt_tokens :]

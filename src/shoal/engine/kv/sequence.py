@@ -40,7 +40,7 @@ class Sequence:
         self.promised_pages = 0
         self.used_at = 0.0
         # Scored pages are kept apart, so that all that one finds have the scores that it needs.
-        owner = f"{version.id} {options.logprobs if self.is_scored else None} {account}"
+        owner = f"{version.id} {self.is_scored and (len(prompt), options.logprobs)} {account}"
         self._prefixes = [hashlib.sha256(owner.encode()).digest()]
 
     @property

@@ -79,7 +79,7 @@ class Scheduler:
 
     def commit(self, batch: Batch, now: float) -> None:
         self.ready.costs[batch.is_urgent].learn(batch)
-        for pass_, rows in zip(batch.advancing, batch.rows):  # noqa: B905  The keyword costs a tenth of this.
+        for pass_, rows in zip(batch.advancing, batch.rows):  # noqa: B905  A keyword slows the call.
             if not pass_.live:
                 continue
             layer = pass_.layer
@@ -92,9 +92,8 @@ class Scheduler:
                 self.jobs.ask(pass_, layer, rows, now)
             elif pass_.scored:
                 # The last layer's experts feed nothing but the logits.
-                self.jobs.ask(
-                    pass_, layer, rows[-(len(rows) // (pass_.end - pass_.start)) * pass_.scored :], now
-                )
+                row_bytes = len(rows) // (pass_.end - pass_.start)
+                self.jobs.ask(pass_, layer, rows[-row_bytes * pass_.scored :], now)
             else:
                 self._finish(pass_, now)
         for index, sampling in enumerate(batch.samplings):
@@ -137,7 +136,7 @@ class Scheduler:
 
     def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
         tape = chat.tape
-        if not (chat.guesser and tape.sampled == tape.drafted == position) or chat.sampled_all:
+        if not (guesses and chat.guesser and tape.sampled == tape.drafted == position) or chat.sampled_all:
             return
         if chat.passes and chat.passes[-1].failed:
             return
@@ -170,10 +169,9 @@ class Scheduler:
         chat, tape = pass_.chat, pass_.chat.tape
         was_drafted = False
         for pick in picks:
-            was_drafted = tape.expects(pick.token)
-            if chance := chat.chances.pop(tape.sampled, None):
+            was_drafted = tape.append(pick, now)
+            if chance := chat.chances.pop(tape.sampled - 1, None):
                 self._drafting.judge(chat, chance, was_drafted)
-            tape.append(pick, now)
         rejected = pass_.scored - len(picks)
         if not picks:
             pass_.failed = True

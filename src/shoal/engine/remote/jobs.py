@@ -34,7 +34,7 @@ class SentJob(msgspec.Struct, gc=False):
     layer: int
     rows: bytes
     sent_at: float
-    peers: list[Peer] = []  # Those that work on it.
+    peers: tuple[Peer, ...] = ()  # Those that work on it. Mostly a peer's own tuple, which is never cold.
     cell: int = 0
     unchecked: bytes | None = None  # The answer that the engine has gone ahead with.
     source: Peer | None = None  # Whose verdict on that answer counts.
@@ -160,7 +160,7 @@ class Jobs:
 
     def _send(self, job: SentJob, route: Route, may_run_ahead: bool) -> None:
         peer, job.cell = route
-        job.peers.append(peer)
+        job.peers += peer.alone
         pass_ = job.pass_
         priority = REPLY if pass_.is_reply and job.unchecked is None else PROMPT
         # The reader of a reply that is under way waits for it now, however much must be read again.
@@ -172,12 +172,12 @@ class Jobs:
         for peer in job.peers:
             if peer is not answerer:
                 peer.send(Drop(job.id))
-        job.peers = [answerer]
+        job.peers = answerer.alone
         if answerer.is_quiet:
             self._stuck.add(job.id)
 
     def _leave(self, job: SentJob, peer: Peer) -> None:
-        job.peers.remove(peer)
+        job.peers = tuple(other for other in job.peers if other is not peer)
         if job.source is peer:
             job.source = None
 

@@ -13,7 +13,7 @@ class Peer:
     """A dispatcher, for as long as its link lasts."""
 
     def __init__(self, send: Callable[[Message], None]) -> None:
-        self.send = send
+        self.send, self.alone = send, (self,)
         self.cells: dict[int, CellHealth] = {}
         self.quiet_ticks = 0
 
