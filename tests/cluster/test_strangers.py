@@ -1,6 +1,8 @@
 """What an address without a key may cost a public port, and that others still get in."""
 
 import asyncio
+import contextlib
+import ssl
 import time
 from types import SimpleNamespace
 
@@ -14,6 +16,9 @@ from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin import slice_routes
 from shoal.cluster.ports import reserve_ports
 from shoal.cluster.strangers import Visit, has_room
+from shoal.wire import messages
+from shoal.wire.credentials import Credentials
+from shoal.worker.network import relay_url
 from tests.clusters import eventually
 
 GREEDY, OTHER, PROXY = "127.0.0.2", "127.0.0.3", "127.0.0.4"
@@ -126,3 +131,39 @@ def test_each_address_leaves_places_for_the_next():
             own += 1
         held.append(own)
     assert held == [1024, 512, 256, 128]
+
+
+async def test_handshakes_that_fail_or_hang_leave_no_place_taken(monkeypatch):
+    monkeypatch.setattr(public_port, "HANDSHAKE_S", 0.2)
+    port, number = public_port.PublicPort(Forwarding([], None), lambda request: False), reserve_ports(1)
+    runner = web.AppRunner(web.Application())
+    await runner.setup()
+    async with port.listening(runner, "127.0.0.1", number, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)):
+        for data in b"", b"GET / HTTP/1.1\r\n\r\n":
+            reader, writer = await asyncio.open_connection("127.0.0.1", number)
+            writer.write(data)
+            with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+                await reader.read()
+        await eventually(lambda: not port._strangers)
+    await runner.cleanup()
+
+
+@pytest.mark.cluster
+async def test_a_carriers_phones_all_get_through_the_relay(up):
+    cluster = up("--workers", 0)
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, local_addr=(GREEDY, 0))
+    ) as session:
+        dispatcher, *_ = (await (await session.get(f"{cluster.url}/v1/directory")).json())["dispatchers"]
+
+        async def join(index):
+            socket, phone = (
+                await session.ws_connect(relay_url(cluster.url, dispatcher)),
+                Credentials(f"{index:064}"),
+            )
+            await socket.send_bytes(messages.encode(phone.hello(1, messages.Holdings([]))))
+            challenge = messages.decode_to_device(await socket.receive_bytes())
+            await socket.send_bytes(messages.encode(phone.sign(dispatcher, challenge, cluster.url)))
+            return socket, type(messages.decode_to_device(await socket.receive_bytes()))
+
+        assert {answer for _, answer in await asyncio.gather(*map(join, range(500)))} == {messages.Welcome}
