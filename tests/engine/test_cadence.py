@@ -79,7 +79,7 @@ def test_the_delay_has_a_limit():
     assert (release_at(cadence, 7.0, math.inf), release_at(cadence, 7.0, 6.0)) == (8.0, 9.0)
 
 
-def test_a_first_token_waits_only_for_a_usual_check_and_the_buffer_then_fills():
+def test_a_first_token_waits_only_for_its_check_and_the_buffer_then_fills():
     play(cadence := Cadence(Rules()), 300, random.Random(0))
     released = [math.inf]
     for token in range(30):

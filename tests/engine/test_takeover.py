@@ -120,9 +120,13 @@ def test_copies_neither_overfill_a_link_nor_hold_up_the_engine():
 
 
 def test_a_reply_that_has_moved_is_not_held_back_for_the_slow_checks_of_the_fault():
-    pair = Pair(heir=Fleet(buffer_deviations=1000, longest_first_delay_s=10.0, first_checked_quantile=0.995))
-    pair.heir.finish(pair.heir.start(Reply([9], max_tokens=30)))
-    assert pair.heir.metric("release_delay_seconds") > 2
+    pair = Pair()
+    pair.heir.judges, struck = False, pair.heir.start(Reply([9], max_tokens=30))
+    pair.heir.run(5)
+    pair.heir.judges = True
+    pair.heir.finish(struck)
+    pair.heir.run(0.2)
+    assert pair.heir.engine._chats._cadence.first_delay_s == 1
     reply = pair.start(Reply(max_tokens=60))
     pair.fleet.run_until(lambda: reply.tokens)
     before, moved_at = len(reply.tokens), pair.heir.now

@@ -46,11 +46,11 @@ class Rules:
     # Releasing tokens.
     paced: bool = True
     longest_first_delay_s: float = 1.0  # Whatever the fleet did lately. Later tokens may wait twice that.
-    first_checked_quantile: float = 0.98
     checked_quantile: float = 0.995
     buffer_deviations: float = 5.0
     stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills,
     most_stretch: float = 0.4  # and by what share more while it is too small for the checks.
+    stretch_memory: float = 0.98  # What is left of that after each review.
     first_burst_strides: float = 1.5  # Where drafts bring tokens in bursts, the delays grow by these,
     burst_strides: float = 2.0
     burst_stretch: float = 0.25  # and the gap by this share.

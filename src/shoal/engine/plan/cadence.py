@@ -2,7 +2,7 @@
 
 Each token is held a steady delay after its sampling, long enough for nearly every check. The delay doubles
 as a buffer: a token that was sampled late leaves sooner, and the following ones make that up. A first token
-waits only as long as most checks take, and slightly longer gaps then fill the buffer. A stride is the time of
+waits only as long as checks take, and slightly longer gaps then fill the buffer. A stride is the time of
 one pass, and a burst the tokens that it yields.
 
 Once a reply's last token is checked, the rest leave at twice the usual pace.
@@ -91,13 +91,15 @@ class Cadence:
         # Tokens that need not wait for a check are not held for the buffer's sake.
         buffer_s = rules.buffer_deviations * deviation_s if lag_s else 0.0
         self.delay_s = min(lag_s + buffer_s, 2 * rules.longest_first_delay_s)
-        self.first_delay_s = min(quantile(lags_s, rules.first_checked_quantile), rules.longest_first_delay_s)
+        self.first_delay_s = min(lag_s, rules.longest_first_delay_s)
         long_s, last_s = float(strides_s.mean()) + rules.stretch_deviations * deviation_s, self._long_stride_s
         # The buffer hides short slow spells, so gaps follow only longer ones.
         self._long_stride_s = long_s - FADING * (long_s - last_s) if 0 < last_s < long_s else long_s
         # Where over 1% of gaps are late, a slower pace has the shorter p99. One stall moves it little.
         excess = min((self._late_gaps - self._gaps / 100) / max(self._gaps, LEAST_SAMPLES), 0.1)
-        self._stretch = min(max(self._stretch + rules.most_stretch * excess, 0.0), rules.most_stretch)
+        self._stretch = min(
+            max(rules.stretch_memory * self._stretch + rules.most_stretch * excess, 0.0), rules.most_stretch
+        )
         self._gaps = self._late_gaps = 0
 
     def release_at(self, chat: Chat, is_complete: bool) -> float:
