@@ -12,6 +12,12 @@ from tests.promises.toys import HIDDEN, SLICES, TOP_K, toy
 SCALE = 0.37  # Far from that of any made-up row.
 
 
+def random_row(rng, experts=None):
+    values = np.array([127] + [rng.randint(-40, 40) for _ in range(HIDDEN - 1)], np.int8)
+    picks = [(expert, rng.random()) for expert in experts or rng.sample(range(2 * SLICES), TOP_K)]
+    return encode_row(Row(SCALE * rng.uniform(0.9, 1.1), values, picks))
+
+
 class Asker:
     def __init__(self, rig):
         self.rig, self.link, self._ids = rig, Link(self._hear), itertools.count()
@@ -27,10 +33,7 @@ class Asker:
         self.rig.station.act(self.rig.station.tell, self.link, message)
 
     def row(self, experts=None):
-        rng = self.rig.rng
-        values = np.array([127] + [rng.randint(-40, 40) for _ in range(HIDDEN - 1)], np.int8)
-        picks = [(expert, rng.random()) for expert in experts or rng.sample(range(2 * SLICES), TOP_K)]
-        self.rows.append(encode_row(Row(SCALE * rng.uniform(0.9, 1.1), values, picks)))
+        self.rows.append(random_row(self.rig.rng, experts))
         return self.rows[-1]
 
     def ask(self, *rows, prompt_tokens=0, may_run_ahead=True, is_reply=True):

@@ -151,7 +151,8 @@ def test_an_idle_holder_whose_link_turns_very_slow_stays_slow_until_it_recovers(
     assert as_the_market_sees(rig, lagging).answering
 
 
-def test_a_redial_clears_no_doubt(rig):
+@pytest.mark.parametrize("silent_s", [0, 5])
+def test_a_redial_clears_no_doubt(rig, silent_s):
     rig.device(delay_s=0.01)
     shirker = shirk(rig.device(), None)
     rig.warm_up()
@@ -159,6 +160,8 @@ def test_a_redial_clears_no_doubt(rig):
     asker.chat(6)
     rig.run_until(lambda: as_the_market_sees(rig, shirker).slow)
     rig.run(0.5)
+    shirker.wire.post = lambda frame: None
+    rig.run(silent_s)
     shirker.wire.close()
     for _ in range(50):
         rig.run(0.1)

@@ -9,6 +9,7 @@ from shoal.dispatch.devices.domains import Domains
 from shoal.dispatch.limits import CONTROL_BYTES
 from shoal.errors import BadInput
 from shoal.wire import frames, messages
+from tests.dispatch.asking import as_the_market_sees
 from tests.dispatch.fuzzing import HELLO, Stranger, fuzz
 from tests.promises.lies import flip_bit
 from tests.promises.rig import Rig
@@ -66,6 +67,14 @@ def test_no_device_is_barred_for_being_slow(rig, late_s):
     assert rig.station.barred_s(slow) == 0
     rig.bystander.pause()
     rig.finish(rig.chat(seed=9))
+
+
+def test_a_lone_holder_that_is_very_far_away_does_not_put_the_dispatcher_to_sleep():
+    rig = Rig()
+    far = rig.device(delay_s=1.4)
+    rig.run(30)
+    assert as_the_market_sees(rig, far).proven
+    assert rig.station.dispatcher.rest_s <= rig.rules.least_slack_s
 
 
 def test_a_device_that_declines_everything_stalls_nothing(rig):

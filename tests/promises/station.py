@@ -28,7 +28,7 @@ def _keys_of(held):
     return Checker(SECRET, held.hidden, held.intermediate).make_keys(held)
 
 
-def _keys(slice_hash):
+def read_keys(slice_hash):
     return _keys_of(EVERY_SLICE[slice_hash]) if slice_hash in EVERY_SLICE else None
 
 
@@ -46,7 +46,7 @@ class Station(Actor):
         self.writer = CreditWriter(self.store, lambda: rig.now)
         self.dispatcher = Dispatcher(
             self.writer,
-            Keyring(SECRET, _keys),
+            Keyring(SECRET, read_keys),
             [SECRET],
             Venue(name, SECRET),
             LEASE_S,
