@@ -61,10 +61,14 @@ class Stranger:
 
 
 def mangle(frame, rng):
-    at = rng.randrange(len(frame))
     if frame[0] == frames.CONTROL and rng.random() < 0.4:
         fields = json.loads(frame)
         return json.dumps(fields | {rng.choice([*fields, "new"]): rng.choice(ODD_VALUES)}).encode()
+    return mangle_bytes(frame, rng)
+
+
+def mangle_bytes(frame, rng):
+    at = rng.randrange(len(frame))
     return rng.choice(
         [
             flip_bit(frame, rng.getrandbits(24)),
