@@ -1,0 +1,19 @@
+"""An engine that takes at most one step a millisecond. A row costs it less, and waits longer."""
+
+import time
+
+from shoal.cluster.role import run_role
+from shoal.engine.drafts.lookup import LookupDrafter
+from shoal.engine.rules import TIMER_S, Rules
+from shoal.engine.service import EngineService
+
+
+class RestingService(EngineService):
+    def _step(self) -> None:
+        until = time.monotonic() + TIMER_S
+        super()._step()
+        time.sleep(max(until - time.monotonic(), 0))
+
+
+if __name__ == "__main__":
+    run_role("engine", lambda role: RestingService(role, Rules(), LookupDrafter()).serve())
