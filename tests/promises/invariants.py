@@ -26,7 +26,7 @@ def is_empty(dispatcher):
     tables = dispatcher._tables
     return (
         not any(table.taken.any() for table in (tables.rows, tables.calls, tables.sums))
-        and not (any(tables.rows.data) or tables.rows.parts.any())
+        and not any(map(any, (tables.rows.data, tables.rows.job, tables.rows.parts.flat, tables.calls.owed)))
         and tables.seats.taken.sum() == len(dispatcher._lessor.devices)
     )
 

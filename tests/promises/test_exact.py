@@ -2,8 +2,9 @@
 
 import pytest
 
-from shoal.model.experts.work import PROOFS, SUMS
+from shoal.model.experts.work import HEADER, PROOFS, SUMS
 from shoal.wire.row_messages import Verdict
+from tests.dispatch.asking import Asker
 from tests.engine.drafters import Oracle
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import FAR_S, Rig
@@ -169,6 +170,21 @@ def test_a_hedge_with_another_grouping_races_the_first_call(answers_after_s):
         rig.run(0.005)
     rig.finish(*replies)
     rig.settle()
+
+
+def test_a_sum_that_overlaps_an_earlier_one_is_not_used_and_its_other_picks_are_asked_for_again():
+    rig = Rig()
+    phones, asker = rig.phones(), Asker(rig)
+    rig.warm_up()
+    for phone in phones:
+        phone.pause()
+    job = asker.ask(asker.row([0, 2, 4, 6]))
+    whole = rig.device(delay_s=0.05)
+    rig.run_until(lambda: any(HEADER.unpack_from(work)[1::2] == (4, SUMS) for work in whole.works))
+    phones[0].wake()
+    rig.run(1)
+    assert job in asker.checked_at
+    assert (3, SUMS) in {HEADER.unpack_from(work)[1::2] for work in whole.works}
 
 
 @pytest.mark.parametrize("prompt", [[5], range(5, 45)])
