@@ -112,7 +112,7 @@ async def until_devices_work_for(coordinator):
         while True:
             with contextlib.suppress(aiohttp.ClientError):
                 async with session.get(f"{coordinator['url']}/metrics") as response:
-                    counts = re.findall(r"shoal_pieces_(?:used|late)_total{.*} (.+)", await response.text())
+                    counts = re.findall(r"shoal_pieces_probes_total{.*} (.+)", await response.text())
                 if any(map(float, counts)):
                     return
             await asyncio.sleep(0.2)

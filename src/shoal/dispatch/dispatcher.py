@@ -175,11 +175,12 @@ class Dispatcher:
 
     def metrics(self) -> dict[str, float]:
         jobs, pieces = self._jobs, self._credit.pieces
+        fates = "used", "late", "stale", "probes", "wrong"
         return {
             "devices": len(self._lessor.devices),
             "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
             "jammed_cells": len(self._jams.since),
-            **{f"pieces_{fate}_total": float(pieces[fate]) for fate in ("used", "late", "stale", "wrong")},
+            **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
             "reply_jobs_total": jobs.replies,
             "reply_seconds_total": jobs.replies_s,
             "reply_queued_seconds_total": self._planner.queued_s,

@@ -80,7 +80,7 @@ class Credit:
         ):
             if name != "probes":
                 self._writer.credit(device.id, its_run, its_first, count)
-                self.pieces[name] += count
+            self.pieces[name] += count
             self._recent[device, name, its_run] += ids[start:end]
 
     def refuse(self, slot: int, now: float) -> None:
