@@ -14,12 +14,13 @@ from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.devices.health import Patience
 from shoal.dispatch.devices.pace import learn
 from shoal.dispatch.duties import Duties
-from shoal.dispatch.jobs import EngineClient, Jobs, Link
+from shoal.dispatch.jobs import EngineClient, Jobs
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.judging.sums import give_up_sums, judge_sums
 from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.calls import Caller
 from shoal.dispatch.planning.gauge import Jams, read_health
 from shoal.dispatch.planning.layer import PoolKey
@@ -114,9 +115,7 @@ class Dispatcher:
     def on_link_closed(self, link: Link) -> None:
         if link is self._reports.market:
             self._reports.market = None
-        elif client := self._jobs.clients.pop(link, None):
-            for job in list(client.jobs.values()):
-                self._jobs.drop(job)
+        self._jobs.detach(link)
 
     def follow(self, duties: Duties, now: float) -> None:
         """The cluster's map has changed, or keys that were missing may be back."""
@@ -149,7 +148,7 @@ class Dispatcher:
             elif now >= self._serve_at():
                 planner.serve_waiting(now)
             due_at = min(due_at, self._step_at, self._serve_at())
-        self.due_at = min(due_at, planner.caller.alarm_at)
+        self.due_at = min(due_at, planner.caller.alarm_at, self._jobs.release_platoons(now))
         self._timer_at = max(self.due_at, now)
 
     def sweep(self, now: float) -> None:
@@ -179,11 +178,12 @@ class Dispatcher:
         return {
             "devices": len(self._lessor.devices),
             "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
+            "crowding": jobs.crowding.share,
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
             "reply_jobs_total": jobs.replies,
-            "reply_seconds_total": jobs.replies_s,
-            "reply_queued_seconds_total": self._planner.queued_s,
+            "reply_seconds_total": jobs.replies_s + jobs.held_s,
+            "reply_queued_seconds_total": self._planner.queued_s + jobs.held_s,
             "sum_calls_total": self._sum_calls,
             "sum_call_seconds_total": self._sum_calls_s,
         }
@@ -222,7 +222,7 @@ class Dispatcher:
             is_urgent = pool.has_changed and (lacks_holders or pool.waiting_replies)
             is_due = self._tables.rows.in_use or pool.has_changed or now > pool.arranged_at + rules.round_s
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
-                pool.arrange(now)
+                pool.arrange(now, self._jobs.crowding.share)
                 policy.trials.review(now - self._lessor.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             self.sweep(now)
@@ -234,7 +234,9 @@ class Dispatcher:
         rules, held = self._rules, [pool for pool in pools if pool.lineup.holders]
         self._unit_s = min([rules.review_s, *(pool.lineup.unit_s for pool in held)])
         row_s = min((pool.lineup.reply_s for pool in held), default=0.0)
-        self.rest_s = min(rules.rest_rows * row_s, rules.least_slack_s)
+        self._jobs.crowding.review(row_s)
+        # Platoons bring their own company.
+        self.rest_s = min(rules.rest_rows * row_s, rules.least_slack_s) * (1 - self._jobs.crowding.share)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)
@@ -242,7 +244,7 @@ class Dispatcher:
         self._reports.send(now)
         health = self._strongest_pools()
         for client in self._jobs.clients.values():
-            client.send(health)
+            client.send_news(health)
         if any(pool.lineup.lacks_holders for pool in pools):
             self._jobs.tell_stuck(now)
         self._jams.watch(pools, self._tables.rows, self._patience.seconds, now)

@@ -1,50 +1,26 @@
 """Engines' jobs, from when their rows are loaded until they are answered, and confirmed or taken back."""
 
-from typing import Protocol
+from collections import deque
+from math import inf
 
 import msgspec
 import numpy as np
 
 from shoal.dispatch import _kernels
+from shoal.dispatch.outbox import Crowding, Link, Outbox
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Tables, each_pick
 from shoal.model.experts.proof import add_up
-from shoal.wire.peers import Message
 from shoal.wire.row_messages import Mixed, Rows, Stuck, Verdict
 
 
-class Link(Protocol):
-    """To an engine or a market."""
-
-    def send(self, message: Message) -> None: ...
-
-    def close(self) -> None: ...
-
-
-class EngineClient:
-    """An engine, for as long as its link lasts. A packet costs more than a row, so verdicts await company."""
+class EngineClient(Outbox):
+    """An engine, for as long as its link lasts."""
 
     def __init__(self, link: Link) -> None:
-        self.link = link
+        super().__init__(link)
         self.jobs: dict[int, Job] = {}  # Those that it still wants, oldest first.
-        self.confirmed: list[int] = []
-
-    @property
-    def awaits_reply(self) -> bool:
-        """Whether an answer will soon take its verdicts along."""
-        latest = next(reversed(self.jobs.values()), None)
-        return latest is not None and latest.is_reply and not latest.answered
-
-    def send(self, message: Message) -> None:
-        self.link.send(message)
-        if self.confirmed:
-            self.send_verdicts()
-
-    def send_verdicts(self) -> None:
-        for job in self.confirmed:
-            self.link.send(Verdict(job, True))
-        self.confirmed.clear()
 
 
 class Job(msgspec.Struct, gc=False):
@@ -63,7 +39,10 @@ class Job(msgspec.Struct, gc=False):
 class Jobs:
     def __init__(self, tables: Tables, rules: Rules) -> None:
         self.clients: dict[Link, EngineClient] = {}
-        self.replies, self.replies_s = 0, 0.0  # Those answered, and how long they were here.
+        self.replies, self.replies_s = 0, 0.0  # Those answered, and how long that took.
+        self.held_s = 0.0  # How long they then waited in platoons.
+        self.crowding = Crowding(rules)
+        self._platoons: deque[tuple[float, EngineClient]] = deque()  # Each with when it must leave.
         self._tables, self._rules = tables, rules
 
     def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Job:
@@ -80,6 +59,9 @@ class Jobs:
         client.jobs[job.id] = rows.job[head] = job
         rows.is_head[head] = True
         rows.is_reply[head] = is_reply
+        client.replies_owed += is_reply
+        if request.sent_at:
+            self.crowding.on_trip(client, now - request.sent_at)
         pool.recent_jobs.append(request.rows)
         return job
 
@@ -96,6 +78,13 @@ class Jobs:
         rows.parts[span] = rows.job[job.head] = None
         rows.is_head[job.head] = False
         del job.client.jobs[job.id]
+        job.client.replies_owed -= job.is_reply and not job.answered
+
+    def detach(self, link: Link) -> None:
+        if client := self.clients.pop(link, None):
+            self.crowding.quickest_s.pop(client, None)
+            for job in list(client.jobs.values()):
+                self.drop(job)
 
     def on_summed(self, head: int, now: float) -> None:
         job: Job = self._tables.rows.job[head]
@@ -124,13 +113,24 @@ class Jobs:
         for job in rows.job[heads].tolist():
             del job.client.jobs[job.id]
             if job.answered:
-                job.client.confirmed.append(job.id)
+                job.client.held.append(Verdict(job.id, True))
             else:
                 self._answer(job, True, now)
         rows.job[heads], rows.is_head[heads] = None, False
         for client in self.clients.values():
-            if client.confirmed and not client.awaits_reply:
-                client.send_verdicts()
+            if client.held and not client.replies_owed:
+                client.flush()
+
+    def release_platoons(self, now: float) -> float:
+        """Returns when to look again."""
+        while self._platoons:
+            due_at, client = self._platoons[0]
+            if due_at == client.held_until:
+                if due_at > now:
+                    return due_at
+                self._release(client, now)
+            self._platoons.popleft()
+        return inf
 
     def tell_stuck(self, now: float) -> None:
         rows = self._tables.rows
@@ -151,7 +151,20 @@ class Jobs:
         parts = self._tables.rows.parts[job.head : job.head + job.count]
         totals = add_up([[*filter(None, row)] for row in parts.tolist()], job.pool.layer.hidden)
         parts.fill(None)
-        job.client.send(Mixed(job.id, checked, totals))
+        client, rules = job.client, self._rules
+        client.held.append(Mixed(job.id, checked, totals))
         if job.is_reply:
             self.replies += 1
             self.replies_s += now - job.arrived_at
+            client.replies_owed -= 1
+            client.platoon.append(now)
+            if self.crowding.share and client.replies_owed and len(client.platoon) < rules.platoon_jobs:
+                if client.held_until == inf:
+                    client.held_until = now + self.crowding.share * rules.hold_rows * job.pool.lineup.reply_s
+                    self._platoons.append((client.held_until, client))
+                return
+        self._release(client, now)
+
+    def _release(self, client: EngineClient, now: float) -> None:
+        self.held_s += now * len(client.platoon) - sum(client.platoon)
+        client.flush()

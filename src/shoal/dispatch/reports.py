@@ -7,8 +7,8 @@ from msgspec.structs import astuple
 
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.health import COUNTING, IN_DOUBT
-from shoal.dispatch.jobs import Link
 from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.gauge import waits_s
 from shoal.dispatch.planning.planner import Planner
 from shoal.dispatch.rules import Rules

@@ -4,7 +4,7 @@ A device's unit is the time of its smallest call: its round trip and one proof. 
 pool's unit, which is its holders' mean, weighted by how much each can carry.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 
 @dataclass(frozen=True)
@@ -44,12 +44,23 @@ class Rules:
     long_prompt_units: float = 240.0
     most_rows_a_serve: int = 128
     most_passed_over: int = 32
+    longest_queue_units: float = 4.0  # Past this, even replies wait at the dispatcher.
 
     # A reply's row may take this much longer than it must, to need fewer holders.
     deadline_stretch: float = 1.3
     queue_weight: float = 2.0  # A wait counts so many times more, for the delay that it passes on to others.
-    longest_queue_units: float = 4.0  # Past this, even replies wait at the dispatcher.
     call_cost_rows: float = 0.2  # It waits this share of an idle row's time longer, to share a call.
+
+    # The network is crowded once frames queue for this share of an idle row's time, and wholly at twice that.
+    crowding_rows: float = 0.06
+    crowding_gain: float = 0.1
+    clock_drift: float = 2e-4  # Seconds a second, between two machines.
+    # Then the three rules above move to these, so that rows share calls, and answers wait for their platoons.
+    crowded_stretch: float = 1.6
+    crowded_queue_weight: float = 0.5
+    crowded_call_cost_rows: float = 2.0
+    hold_rows: float = 0.7
+    platoon_jobs: int = 10
 
     # A batch of prompt rows is so many of its device's units long.
     batch_units: float = 2.0
@@ -91,3 +102,14 @@ class Rules:
     greeting_timeout_s: float = 15.0
     proofs_timeout_s: float = 20.0
     call_timeout_s: float = 60.0
+
+    def when_crowded(self, share: float) -> "Rules":
+        def towards(calm: float, crowded: float) -> float:
+            return calm + share * (crowded - calm)
+
+        return replace(
+            self,
+            deadline_stretch=towards(self.deadline_stretch, self.crowded_stretch),
+            queue_weight=towards(self.queue_weight, self.crowded_queue_weight),
+            call_cost_rows=towards(self.call_cost_rows, self.crowded_call_cost_rows),
+        )

@@ -26,6 +26,7 @@ class Rows(Message, gc=False):
     may_run_ahead: bool  # The engine takes a result before its check, and can roll it back.
     rows: bytes
     prompt_tokens: int = 0  # The new tokens of the whole prompt. A short one's rows go before a long one's.
+    sent_at: float = 0.0  # On the engine's clock, which shows how long frames queue. 0 if it is sent again.
 
 
 class Keep(Message, gc=False):

@@ -20,6 +20,7 @@ KERNEL(load) {
     const uint8_t *bytes = (const uint8_t *)PyBytes_AS_STRING(data);
     if (!fits(t, l) || !within(head, Py_MAX(count, 1), t->rows.size)) return NULL;
     for (Size at = 0; at < count; at++) {
+        Py_SETREF(t->rows.data[head + at], Py_NewRef(Py_None)); /* If this fails, the row is no pool's. */
         for (Size pick = 0; pick < l->top_k; pick++) {
             const unsigned expert = expert_of(picks_of(l, bytes + at * row_bytes(l)) + pick * PICK_BYTES);
             if (!within(expert, 1, l->experts)) return NULL;

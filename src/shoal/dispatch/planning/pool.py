@@ -65,7 +65,7 @@ class Pool:
     def __contains__(self, holder: Holder) -> bool:
         return holder in self._holders
 
-    def arrange(self, now: float) -> None:
+    def arrange(self, now: float, crowding: float = 0.0) -> None:
         rules, holders, slices = self._rules, self._holders, len(self.layer.slices)
         if self.has_changed:
             holds = np.frombuffer(b"".join([each.holds for each in holders]), np.bool_).reshape(-1, slices)
@@ -77,7 +77,7 @@ class Pool:
         self._note_rates(now)
         lineup.keep_nearest_for_replies(now)
         lineup.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * self.booked_per_s[0], now)
-        self.bound = _kernels.bind_pool(self, lineup, self.layer, rules)
+        self.bound = _kernels.bind_pool(self, lineup, self.layer, rules.when_crowded(crowding))
 
     def _note_rates(self, now: float) -> None:
         seats, seat, elapsed_s = (

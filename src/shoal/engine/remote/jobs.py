@@ -58,7 +58,7 @@ class Jobs:
         if layer and pass_.is_reply:
             self.inside_s += now - pass_.answered_at
         if route := self._routes.sole.get(layer):
-            self._send(job, route, True)
+            self._send(job, route, True, now)
         else:
             self._route(job)
 
@@ -158,14 +158,18 @@ class Jobs:
                 return
         self._stuck.add(job.id)
 
-    def _send(self, job: SentJob, route: Route, may_run_ahead: bool) -> None:
+    def _send(self, job: SentJob, route: Route, may_run_ahead: bool, sent_at: float = 0.0) -> None:
         peer, job.cell = route
         job.peers += peer.alone
         pass_ = job.pass_
         priority = REPLY if pass_.is_reply and job.unchecked is None else PROMPT
         # The reader of a reply that is under way waits for it now, however much must be read again.
         prompt_tokens = 0 if pass_.is_reply or pass_.chat.is_under_way else pass_.chat.new_tokens
-        peer.send(Rows(job.id, pass_.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens))
+        peer.send(
+            Rows(
+                job.id, pass_.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens, sent_at
+            )
+        )
 
     def _leave_to(self, job: SentJob, answerer: Peer) -> None:
         """Another's verdict would be on its own answer."""

@@ -1,0 +1,74 @@
+"""Messages on their way to one engine, and how crowded the network is. A packet costs more than a row does.
+
+So a verdict waits for the next answer. And while frames queue in the network, an answer waits a moment for
+its engine's other replies here. Those that leave together come back together at the next layer, and share
+calls there. So chats form platoons by themselves, and a late row is left behind.
+"""
+
+from math import inf
+from typing import Protocol
+
+from shoal.dispatch.rules import Rules
+from shoal.wire.peers import Message
+
+
+class Link(Protocol):
+    """To an engine or a market."""
+
+    def send(self, message: Message) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Outbox:
+    def __init__(self, link: Link) -> None:
+        self.held: list[Message] = []
+        self.replies_owed = 0
+        self.platoon: list[float] = []  # When each reply that is held was ready.
+        self.held_until = inf  # When the platoon must leave.
+        self._link = link
+
+    def send(self, message: Message) -> None:
+        self.held.append(message)
+        self.flush()
+
+    def send_news(self, news: Message) -> None:
+        """It waits for an answer too, but only until the next news."""
+        is_overdue = bool(self.held) and self.held_until == inf
+        self.held.append(news)
+        if is_overdue or not self.replies_owed:
+            self.flush()
+
+    def flush(self) -> None:
+        for message in self.held:
+            self._link.send(message)
+        self.held.clear()
+        self.platoon.clear()
+        self.held_until = inf
+
+
+class Crowding:
+    """How long engines' frames queue: their trip, less the quickest. The two clocks need not agree."""
+
+    def __init__(self, rules: Rules) -> None:
+        self.share = 0.0  # 0 while packets are cheap, and 1 when they are what replies wait for.
+        self.quickest_s: dict[Outbox, float] = {}
+        self._rules, self._frames, self._frames_s, self._queued_s = rules, 0, 0.0, 0.0
+
+    def on_trip(self, engine: Outbox, trip_s: float) -> None:
+        quickest_s = self.quickest_s.get(engine, inf)
+        if trip_s < quickest_s:
+            quickest_s = self.quickest_s[engine] = trip_s
+        # From this machine a frame waits only for this process, and platoons would make that worse.
+        if not 0 <= quickest_s < self._rules.next_door_s:
+            self._frames += 1
+            self._frames_s += min(trip_s - quickest_s, 2 * self._rules.least_unit_s)
+
+    def review(self, row_s: float) -> None:
+        """`row_s` is what an idle row takes."""
+        rules = self._rules
+        self._queued_s += rules.crowding_gain * (self._frames_s / max(self._frames, 1) - self._queued_s)
+        self._frames, self._frames_s = 0, 0.0
+        self.share = min(max(self._queued_s / (rules.crowding_rows * row_s or inf) - 1, 0.0), 1.0)
+        for engine in self.quickest_s:
+            self.quickest_s[engine] += rules.clock_drift * rules.review_s
