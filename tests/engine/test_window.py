@@ -90,8 +90,8 @@ def test_a_long_prompt_reaches_the_first_layer_at_an_even_pace():
     fleet = Fleet()
     fleet.rows_a_turn = 0
     ask(fleet, 1000)
-    fleet.run(0.1)
-    assert 0 < len(fleet.asked) * Rules().pass_tokens <= 0.1 * Rules().usual_share * CAPACITY + 100
+    fleet.run(0.05)
+    assert 0 < len(fleet.asked) * Rules().pass_tokens <= 0.1 * CAPACITY / 2 + 200
 
 
 def test_a_short_prompt_starts_though_a_long_one_fills_the_window():

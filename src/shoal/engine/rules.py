@@ -30,7 +30,7 @@ class Rules:
     first_share: float = 1 / 80  # and what the first one beside replies starts from.
     most_share: float = 1.2
     most_slowdown: float = 1.25  # Of replies. Beyond it, the share shrinks.
-    lasting_slowdown: float = 1.6  # The same, once prompts have queued for a minute or two.
+    lasting_slowdown: float = 1.4  # The same, once prompts have queued for a minute or two.
     calm_slowdown: float = 1.08
     calm_memory_s: float = 5.0  # Of what replies take without prompts.
     most_backlog_units: float = 15.0  # The share also shrinks while more than this waits at any layer.

@@ -62,7 +62,10 @@ class PromptWindow:
             self._tokens_per_s = self.tokens = 0.0
             return
         holding = sum(load.is_holding for load in others)
-        whole_tokens_per_s = gauge.tokens_per_s / (1 + holding if self.is_holding else self.engines)
+        has_replies = jobs or self.slowdown or any(load.slowdown for load in others)
+        # Beside replies, the others are taken to want their shares until they have had time to say.
+        sharers = self.engines if has_replies and not self.is_holding else 1 + holding
+        whole_tokens_per_s = gauge.tokens_per_s / sharers
         flight_s = (gauge.layers + 2) * rules.window_units * gauge.unit_s
         replies_per_s = jobs / gauge.layers / elapsed_s if elapsed_s else 0.0
         least_tokens_per_s = max(rules.least_of_replies * replies_per_s, rules.pass_tokens / flight_s)
@@ -78,7 +81,7 @@ class PromptWindow:
         if is_quiet:
             # A burst starts from what the fleet is seen to carry, since it may report far more.
             seen_share = max(2 * replies_per_s / whole_tokens_per_s, self._borne_share)
-            self.share = min(seen_share, rules.usual_share) if slowdown else rules.usual_share
+            self.share = min(seen_share, rules.usual_share) if slowdown else 1.0
             self._is_starting = True
         else:
             self._borne_share = self.share if slowdown else self._borne_share
@@ -105,7 +108,7 @@ class PromptWindow:
         """It can halve within a stride. Beside replies it takes four to double, as its effect is late."""
         rules, gauge = self._rules, self.gauge
         spare = min(
-            (self._most_slowdown - slowdown) / (self._most_slowdown - 1),
+            (self._most_slowdown - (slowdown and max(slowdown, 1))) / (self._most_slowdown - 1),
             4 * (1 - gauge.backlog_s / (rules.most_backlog_units * gauge.unit_s)),
         )
         strides = min(elapsed_s / (gauge.layers * gauge.unit_s), 1.0)
