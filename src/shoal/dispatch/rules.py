@@ -52,7 +52,7 @@ class Rules:
     call_cost_rows: float = 0.2  # It waits this share of an idle row's time longer, to share a call.
 
     # The network is crowded once frames queue for this share of an idle row's time, and wholly at twice that.
-    crowding_rows: float = 0.06
+    crowding_rows: float = 0.05
     crowding_gain: float = 0.1
     clock_drift: float = 2e-4  # Seconds a second, between two machines.
     # Then the three rules above move to these, so that rows share calls, and answers wait for their platoons.
