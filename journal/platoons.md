@@ -42,3 +42,27 @@ A layer's 32 ms on those machines, at a middling dispatcher:
 | 12.8 ms | 8.6 ms | 1.1 ms | about 9 ms |
 
 Calls of one row each made a job 2.5 ms quicker, and their extra packets took that back.
+
+## Taken out, and put back
+
+The rebuilt dispatcher came without platoons, thrift or the ration: they were thought to hide a cost of CPU. On one machine it matched the first release.
+On 24 VMs it made 2,100 tokens/s, where the first release made 2,670, though no dispatcher used over 0.7 of a core. A plain UDP round trip between the VMs took 2 ms
+when idle, 5 ms under the first release, and 10 to 28 ms under ours. **This time packets were the cause**, as cheaper dispatchers let more of them out.
+
+All 64 dispatchers changed their rules every 11 or 12 s within one run. The hosts' speed drifts, so variants took turns, and each figure is one phase.
+
+| | A layer, ms | Calls for sums a reply | UDP round trip from the fleet's VMs, ms |
+| --- | --- | --- | --- |
+| No platoons, no sharing | 47.0, 49.5, 42.2 | 1.2 to 1.4 | 27 to 29 |
+| CUBIC in place of BBR | 46.1 | 1.2 | 28 |
+| A hold of 4 ms | 41.8, 41.8 | 1.2 | 14 to 18 |
+| Sharing calls alone, with ticks of 4 ms to gather rows | 32.6, 33.0 | 0.5 | 4.6 |
+| A hold of 7 ms, and some sharing | 35.1, 32.2 | 1.0 | 6.2 |
+| **A hold of 7 ms, and sharing whatever fits 1.6 times the earliest finish** | 28.5, 29.0 | 0.56 | 3.9 |
+| The same with 12 ms | 29.2, 28.9 | 0.55 | 3.6 |
+| The same with 7 ms, and no rest between ticks | 28.2, 29.0 | 0.55 | 4.2 |
+| The same, within twice the earliest finish | 30.1, 30.0 | 0.49 | 3.9 |
+
+The earlier trial had missed this since it held answers without making their rows share calls, so the devices' packets stayed. On loopback the same
+settings cost 4 ms of a 16 ms layer. So they follow one measure, how long engines' frames queue, and are off where nothing does. We first blamed BBR's
+pacing, and then pure acknowledgements; the first changed nothing, and the second came from counting the tunnel's own TCP.

@@ -1,5 +1,5 @@
 /* The kernels' view of arrays that Python owns. Their classes say what each means, and _kernels.pyi what
- * each kernel does. */
+ * each kernel does. Throughout, `t` is the tables, and `l` a pool with its lineup. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <math.h>
