@@ -47,7 +47,7 @@ over `e50028a` owe the emulator next to nothing.
 
 ## Sharing the cores
 
-The bench pins each dispatcher and engine to a core, but does not keep other processes off those cores. A pinned process cannot move away, so it
+The bench pinned each dispatcher and engine to a core, but did not keep other processes off those cores. A pinned process cannot move away, so it
 waits. On a third with 11 cores, about as full as `fifth.toml` is, `/proc/PID/schedstat` gave these shares of the time spent waiting for a core:
 
 | The fleet runs | An engine | A dispatcher | A shard | Tokens/s, seeds 11 and 12 |
@@ -55,8 +55,9 @@ waits. On a third with 11 cores, about as full as `fifth.toml` is, `/proc/PID/sc
 | Anywhere | 10%, 11% | 4%, 5% | 1%, 1% | 3,634, 4,220 |
 | Only on the unpinned cores | 4%, 4% | 2%, 2% | 4%, 4% | 3,982, 4,121 |
 
-So the waste is real, but part of it only moves to the shards, and two pairs do not show a gain. The same trial on 32 cores failed: its script
-confined nothing. The bench is unchanged.
+So the waste is real, but part of it only moves to the shards, and two pairs do not show a gain. On 32 cores, with the rebuilt dispatcher,
+a layer of `fifth.toml` took 20.1 ms with the fleet anywhere, 20.5 with nothing pinned, and 18.2 with the fleet on the unpinned cores (one run of 22 s each). So the
+bench now keeps it there. **That tenth is the bench's gain, not the product's**, so a release that is compared must get it too.
 
 Every role is also dearer on the full machine. A row cost a dispatcher 226 µs there and 163 on a third, an engine 77 and 58, and the fleet 158 and 121.
 Virtual cores that share real ones would explain that; it was not tested.

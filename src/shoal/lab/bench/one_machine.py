@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import os
 import time
 from pathlib import Path
 
@@ -59,6 +60,7 @@ async def run_here(scenario: Scenario, options: BenchOptions, out: Path, folder:
             async with Fleet(
                 FleetPlan(scenario, run.urls, run.toy_slice_bytes, shards), out / "fleet"
             ) as fleet:
+                _keep_off_pinned_cores(fleet.pids, plan)
                 await _warm_up(run, stage, fleet)
                 clock = Clock(time.time() + LEAD_S + scenario.ramp_s)
                 await _play(run, clock, stage, fleet, clients)
@@ -79,6 +81,19 @@ def _plan(scenario: Scenario, options: BenchOptions, folder: Path, proxied: bool
             for at, own in enumerate(hosts)
         ]
     return plan_cluster(folder, [options.over(common | own) for own in hosts])
+
+
+def _keep_off_pinned_cores(shards: list[int], plan: list[Settings]) -> None:
+    """A pinned process can't move away, so it would wait for devices that really have their own cores."""
+    pinned = {
+        settings.pinned_core(kind, index)
+        for settings in plan
+        for kind in ("dispatcher", "engine")
+        for index in range(settings.count(kind))
+    }
+    if len(shards) <= len(free := set(core_numbers()) - pinned) < usable_cores():
+        for shard in shards:
+            os.sched_setaffinity(shard, free)
 
 
 async def _warm_up(run: Run, stage: Stage, fleet: Fleet) -> None:
