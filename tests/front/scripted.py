@@ -227,6 +227,10 @@ class Rig:
             role.map = cluster_map
             follow(cluster_map)
 
+    def unmap(self, engine: ScriptedEngine) -> None:
+        self._processes = [process for process in self._processes if process.name != engine.name]
+        self.serve(self.models[0])
+
     def script(self, **changes: Any) -> None:
         for engine in self.engines:
             vars(engine).update(changes)

@@ -43,3 +43,16 @@ async def test_engines_that_are_lost_together_count_as_one_loss(rig: Rig):
     stream.engine.die()
     (await rig.next_stream()).send()
     assert (await asked)[0] == 200
+
+
+async def test_an_engine_that_leaves_the_map_is_no_loss(rig: Rig):
+    rig.script(automatic=False)
+    asked = asyncio.create_task(rig.ask(chat()))
+    stream = await rig.next_stream()
+    await asyncio.sleep(0.05)
+    stream.engine.die()
+    stream = await rig.next_stream()
+    await asyncio.sleep(0.05)
+    rig.unmap(stream.engine)
+    (await rig.next_stream()).send()
+    assert (await asked)[0] == 200

@@ -24,7 +24,7 @@ IDLE_CONNECTION_S = 75.0
 UNREAD_S = 60.0  # The kernel ends a connection whose peer takes nothing for this long.
 SWEEP_S = 1.0
 # What the process spends outside the code that is timed.
-HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.001, 0.00005, 0.00005
+HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.003, 0.00005, 0.00005
 ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
 
 

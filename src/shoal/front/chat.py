@@ -177,6 +177,11 @@ class RemoteChat:
         else:
             self._attach()
 
+    def on_unmapped(self) -> None:
+        """This front let go of an engine that may be well, which is no chat's doing."""
+        self._leave()
+        self._attach()
+
     def _leave(self) -> None:
         assert self._engine is not None
         self._passed.add(self._engine)

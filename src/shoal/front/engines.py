@@ -35,6 +35,7 @@ class StreamListener(Protocol):
     def on_waiting(self, slice_name: str) -> None: ...
     def on_failed(self, failure: Failed) -> None: ...
     def on_lost(self) -> None: ...
+    def on_unmapped(self) -> None: ...
 
 
 class RemoteEngine(EngineLoad):
@@ -42,6 +43,7 @@ class RemoteEngine(EngineLoad):
         super().__init__(process.name, process.coordinator)
         self.work_tokens = 0  # Since this front began to watch it.
         self._on_bulletin = on_bulletin
+        self._is_unmapped = False
         self._numbers = itertools.count()
         self._listeners: dict[int, StreamListener] = {}
         self._unanswered: dict[int, int] = {}  # By stream, the tokens that are reserved for it.
@@ -70,6 +72,7 @@ class RemoteEngine(EngineLoad):
             self._dialer.link.send(message)
 
     def close(self) -> None:
+        self._is_unmapped = True
         self._dialer.close()
 
     def _forget(self, stream: int) -> StreamListener | None:
@@ -86,7 +89,7 @@ class RemoteEngine(EngineLoad):
             log.warning("lost engine %s; moving its %d streams", self.name, len(self._listeners))
         for stream in list(self._listeners):
             if listener := self._forget(stream):
-                listener.on_lost()
+                (listener.on_unmapped if self._is_unmapped else listener.on_lost)()
 
     def _on_message(self, link: Link, message: FromEngine) -> None:
         if isinstance(message, Load):

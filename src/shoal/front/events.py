@@ -7,6 +7,7 @@ known already, such as a stored answer, is made only as fast as it is read.
 
 import asyncio
 from collections.abc import Callable, Iterable, Iterator
+from functools import lru_cache
 from typing import Self
 
 import msgspec
@@ -21,6 +22,12 @@ TURN_BYTES = 64 << 10  # Made in one turn of the loop.
 
 _HEADERS = {"Cache-Control": "no-cache", "X-Accel-Buffering": "no"}
 _encode = msgspec.json.Encoder().encode
+
+
+@lru_cache(1)
+def _turnstile(loop: asyncio.AbstractEventLoop) -> asyncio.Lock:
+    """Large responses go one to a turn of the loop, so that a turn is short however many there are."""
+    return asyncio.Lock()
 
 
 class OpenResponse:
@@ -55,7 +62,8 @@ class OpenResponse:
                 await self._drain()
         except TimeoutError:
             self._transport.abort()
-        await asyncio.sleep(0)
+        async with _turnstile(asyncio.get_running_loop()):
+            await asyncio.sleep(0)
         if self._transport.is_closing():
             raise ConnectionResetError
 
