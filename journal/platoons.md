@@ -66,3 +66,7 @@ All 64 dispatchers changed their rules every 11 or 12 s within one run. The host
 The earlier trial had missed this since it held answers without making their rows share calls, so the devices' packets stayed. On loopback the same
 settings cost 4 ms of a 16 ms layer. So they follow one measure, how long engines' frames queue, and are off where nothing does. We first blamed BBR's
 pacing, and then pure acknowledgements; the first changed nothing, and the second came from counting the tunnel's own TCP.
+
+**Thrift stays out.** We also let a dispatcher's own lag count as crowding, and grew batches with it. On four layers of `real-chat-fifth.toml` and of
+`small-gpus-fifth.toml`, as the medians of 20 VMs that each ran both, it gave p99 gaps of 0.107 s against 0.099 and 0.119 against 0.120, and work of 5,391 against 6,281
+and 4,000 against 3,978. The ration was not tried again, since the engines' window now does its job.
