@@ -176,6 +176,17 @@ def test_holders_next_door_get_rows_together_and_bring_their_proofs():
     assert HEADER.unpack_from(work)[::3] == (20, BOTH)
 
 
+@pytest.mark.parametrize("cpu_share", [0.2, 0.9])
+def test_engines_hear_how_busy_the_dispatcher_is(cpu_share):
+    rig = Rig()
+    rig.station.cpu_share = cpu_share
+    rig.device()
+    rig.warm_up()
+    asker = Asker(rig)
+    rig.run(5)
+    assert asker.health.busy == pytest.approx(cpu_share, rel=0.05)
+
+
 def test_the_tables_empty_and_shrink_once_the_work_is_over():
     rig = Rig()
     devices = [rig.device(), *rig.phones(copies=2)]

@@ -1,0 +1,92 @@
+"""Whom the kernels choose for a row. test_twins.py shows only that C and Python choose alike."""
+
+from math import inf
+
+import numpy as np
+import pytest
+
+from shoal.dispatch import _kernels
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.tables import ITEM, Tables
+from tests.dispatch.made_up import Member, make_pool, make_row
+
+NOW, WHOLE = 100.0, {0, 1, 2, 3}
+
+
+def holder(slices, trip_s, **columns):
+    paces = {"trip_s": trip_s, "quickest_s": trip_s, "sum_s": 0.001, "proof_s": 1e-4, "expert_s": 1e-6}
+    return slices, paces | columns
+
+
+class Layer:
+    """Every row picks one expert of each slice. The holders' seats are their places in the arguments."""
+
+    def __init__(self, *holders, slices=4, **rules):
+        self.tables, self._row = Tables(), make_row(range(slices))
+        self.pool = make_pool(self.tables, 1, slices, 1, slices, Rules(**rules))
+        for held, columns in holders:
+            seat = self.tables.seats.claim()
+            for name, value in columns.items():
+                getattr(self.tables.seats, name)[seat] = value
+            self.pool.add(Member(seat, (at in held for at in range(slices))))
+        self.pool.arrange(NOW)
+
+    def cover(self, rows=1, avoided=-1):
+        return self._place(_kernels.cover, rows, avoided)
+
+    def fill(self, rows=1, units=2.0):
+        return self._place(_kernels.fill, rows, units)
+
+    def _place(self, kernel, rows, argument):
+        """For each seat that gets any work, its picks of each row."""
+        tables, pool, head = self.tables, self.pool, self.tables.rows.claim(rows)
+        _kernels.load(tables.bound, pool.bound, head, rows * self._row, NOW, True)
+        calls, _ = kernel(tables.bound, pool.bound, head + np.arange(rows), rows, argument, NOW)
+        picks = {}
+        for place, items in calls:
+            picks.setdefault(pool.lineup.seats.item(place), []).extend(np.frombuffer(items, ITEM)["picks"])
+        return picks
+
+
+@pytest.mark.parametrize(("trip_s", "calls"), [(0.012, 1), (0.02, 4)])
+def test_a_row_waits_a_little_to_need_fewer_holders(trip_s, calls):
+    phones = [holder({at}, 0.01) for at in WHOLE]
+    assert len(Layer(*phones, holder(WHOLE, trip_s)).cover()) == calls
+
+
+@pytest.mark.parametrize("state", [{"handicap_s": inf}, {"handicap_s": 2.0}, {"uplink_at": NOW + 0.5}])
+def test_a_far_holder_is_better_than_one_that_is_stopped_doubted_or_busy(state):
+    assert Layer(holder(WHOLE, 0.01, **state), holder(WHOLE, 0.1)).cover() == {1: [0b1111]}
+
+
+def test_the_only_holder_gets_no_endless_queue():
+    only = Layer(holder({0}, 0.01, sum_s=0.001), slices=1)
+    longest_s = Rules().longest_queue_units * only.pool.lineup.unit_s
+    assert len(only.cover(1000)[0]) == pytest.approx(longest_s / 0.001, abs=1)
+
+
+def test_a_row_is_placed_whole_or_not_at_all():
+    most = holder({0, 1, 2}, 0.01)
+    assert Layer(most, holder({3}, 0.02)).cover() == {0: [0b0111], 1: [0b1000]}
+    assert Layer(most, holder({3}, 0.02)).cover(avoided=1) == {}
+    assert Layer(most, holder({3}, 0.02, uplink_at=NOW + 0.5)).fill() == {}
+
+
+def test_prompts_fill_one_batch_before_the_next_and_spare_those_who_serve_replies():
+    def rows_by_seat(rows):
+        holders = holder({0}, 0.005, short_until=NOW + 1), holder({0}, 0.005), holder({0}, 0.0051)
+        return {seat: len(picks) for seat, picks in Layer(*holders, slices=1).fill(rows).items()}
+
+    assert [rows_by_seat(rows) for rows in (10, 20, 100)] == [{1: 10}, {1: 10, 2: 10}, {0: 2, 1: 10, 2: 10}]
+
+
+@pytest.mark.parametrize(("call_cost_rows", "calls"), [(0.0, 2), (0.2, 1)])
+def test_rows_share_a_call_if_that_costs_them_less_than_a_call_costs(call_cost_rows, calls):
+    rules = {"call_cost_rows": call_cost_rows, "queue_weight": 0.0}
+    assert len(Layer(holder({0}, 0.01), holder({0}, 0.0101), slices=1, **rules).cover(2)) == calls
+
+
+@pytest.mark.parametrize(("queue_weight", "chosen"), [(0.0, 0), (2.0, 1)])
+def test_a_row_goes_a_little_farther_rather_than_lengthen_a_queue(queue_weight, chosen):
+    holders = holder({0}, 0.01, uplink_at=NOW + 0.002), holder({0}, 0.013)
+    assert Layer(*holders, slices=1, queue_weight=queue_weight).cover() == {chosen: [1]}
