@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import subprocess
 import sys
 import tempfile
@@ -15,6 +16,7 @@ from checks.clients import Clients
 from checks.coordinator import SHOAL
 from checks.device import FLEETS, Plan
 from checks.fleet import ROOT, Fleet, debts_folder, plan_droughts
+from checks.greed import Greed
 from checks.local import CHECKS, FAULTS, PRIVATE, Run, model_folders
 from checks.records import Journal, now_ms
 from checks.web import open_session
@@ -52,7 +54,12 @@ def main() -> None:
 @click.option("--users", default=16)
 @_crowd
 @click.option(
-    "--api-key", "api_keys", multiple=True, envvar="CHECK_API_KEYS", show_envvar=True, help="Of two accounts."
+    "--api-key",
+    "api_keys",
+    multiple=True,
+    envvar="CHECK_API_KEYS",
+    show_envvar=True,
+    help="Of two accounts. `local` adds a third, which it revokes.",
 )
 def clients(
     urls: tuple[str, ...],
@@ -109,6 +116,27 @@ def devices(
 
     with Journal(out / f"fleet-{seed}.log.gz") as journal, tempfile.TemporaryDirectory() as scratch:
         asyncio.run(record(journal, scratch))
+
+
+@main.command()
+@_urls
+@_ca
+@_seed
+@_seconds
+@_out
+@click.option(
+    "--api-key", envvar="CHECK_GREEDY_KEY", show_envvar=True, required=True, help="Of its own account."
+)
+def greed(urls: tuple[str, ...], ca: Path | None, seed: int, seconds: float, out: Path, api_key: str) -> None:
+    """Send your own cluster costly requests and connections. Use an address that no other recorder has."""
+
+    async def record(journal: Journal) -> None:
+        async with open_session(ca, reuse=False) as session:
+            await Greed(session, ca, journal, api_key, seed).run(list(urls), seconds)
+
+    logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of each write to a dropped connection.
+    with Journal(out / f"greed-{seed}.log.gz") as journal:
+        asyncio.run(record(journal))
 
 
 @main.command()

@@ -33,6 +33,7 @@ class Clients:
         self, session: aiohttp.ClientSession, journal: Journal, urls: list[str], keys: list[str], seed: int
     ) -> None:
         self._session, self._journal, self._urls, self._keys = session, journal, urls, keys
+        self._revoked_key = keys[2] if len(keys) > 2 else ""
         self._rng = random.Random(seed)
         self._prompts = Prompts(self._rng)
         # A second run on one cluster must not find its ids bound.
@@ -49,21 +50,30 @@ class Clients:
             self._journal.add(Unsought(["accounts"]))
         watchers.append(asyncio.create_task(self._watch_self()))
         async with asyncio.TaskGroup() as group:
+            # These may outlast the devices, so recovery does not wait for them.
             if crowd:
-                group.create_task(_cut_short(self._throng(crowd, until), until))
-            group.create_task(_cut_short(self._rush(until), until))
-            for _ in range(users):
-                group.create_task(self._use(until))
-            while now_ms() < until:
-                deadline_s = self._rng.choice([3, 12])
-                group.create_task(
-                    self._ask(next(self._ids), self._prompts.short(), "probe", deadline_s=deadline_s)
-                )
-                await asyncio.sleep(PROBE_GAP_S)
-        await asyncio.gather(*map(self._await_recovery, self._urls))
+                group.create_task(self._throng(crowd, until))
+            group.create_task(self._rush(until))
+            if self._revoked_key:
+                group.create_task(self._return_revoked(until))
+            await asyncio.gather(self._probe(until), *(self._use(until) for _ in range(users)))
+            await asyncio.gather(*map(self._await_recovery, self._urls))
         await asyncio.gather(*(self._revisit() for _ in range(LAST_REVISITS)))
         for watcher in watchers:
             watcher.cancel()
+
+    async def _probe(self, until: int) -> None:
+        async with asyncio.TaskGroup() as group:
+            while now_ms() < until:
+                content, deadline_s = self._prompts.probe(), self._rng.choice([3, 12])
+                group.create_task(self._ask(next(self._ids), content, "probe", deadline_s=deadline_s))
+                await asyncio.sleep(PROBE_GAP_S)
+
+    async def _return_revoked(self, until: int) -> None:
+        async with asyncio.TaskGroup() as group:
+            while now_ms() < until:
+                group.create_task(self._ask(next(self._ids), self._prompts.short(), "revoked", deadline_s=6))
+                await asyncio.sleep(PROBE_GAP_S)
 
     async def _use(self, until: int) -> None:
         habits = [self._converse, self._race, self._race_contents, self._hang_up, self._hurry, self._revisit]
@@ -188,6 +198,7 @@ class Clients:
         url = url or self._rng.choice(self._urls)
         attempt = Attempt(request, url, content, stream, deadline_s, now_ms(), purpose, purpose == "prying")
         key = self._keys[attempt.stranger] if self._keys and purpose != "keyless" else ""
+        key = self._revoked_key if purpose == "revoked" else key
         stalled_before_ms = self._count_stalls()
         try:
             await exchange.send(self._session, attempt, key, hang_up_s)
@@ -198,7 +209,7 @@ class Clients:
         finally:
             attempt.stalled_ms = self._count_stalls() - stalled_before_ms
             self._journal.add(attempt)
-        if attempt.status == 200 and purpose not in ("prying", "hog"):
+        if attempt.status == 200 and purpose not in ("prying", "hog", "revoked"):
             self._accepted.setdefault(request, content)
         return attempt
 

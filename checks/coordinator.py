@@ -5,6 +5,7 @@ import json
 import os
 import re
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -32,11 +33,12 @@ ROLES = {
 }
 BOOT_MS = 15_000  # A restarted front may stay away this long.
 STATUS_S, STOP_S = 2, 120
+PORT = 8600
 
 
 class Coordinator:
     def __init__(self, host: Host, folder: Path) -> None:
-        self.host, self.folder, self.url = host, folder, f"https://{host.address}:8600"
+        self.host, self.folder, self.url = host, folder, f"https://{host.address}:{PORT}"
         self.name, self.config = folder.name, folder / "shoal.toml"
         self.data, self.old_data = folder / "data", folder / "old-data"
         self.front_due = 0  # When a front that has started again must be listening.
@@ -46,6 +48,11 @@ class Coordinator:
         with (self.folder / "log").open("ab") as log:
             self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log, process_group=0)
         self.front_due = now_ms() + BOOT_MS
+
+    def is_listening(self) -> bool:
+        with contextlib.suppress(OSError), socket.create_connection((self.host.address, PORT), STATUS_S):
+            return True
+        return False
 
     def signal(self, number: int) -> None:
         os.killpg(self._process.pid, number)

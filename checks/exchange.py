@@ -58,6 +58,15 @@ async def _receive(response: aiohttp.ClientResponse, attempt: Attempt) -> None:
             _note(attempt, line[5:])
 
 
+def text_of(choice: dict[str, Any]) -> str:
+    """The content, and then each call's name and arguments."""
+    message = choice["delta"] if "delta" in choice else choice["message"]
+    calls = [call["function"] for call in message.get("tool_calls") or ()]
+    return (message.get("content") or "") + "".join(
+        each.get("name", "") + each["arguments"] for each in calls
+    )
+
+
 def logprobs_of(choice: dict[str, Any]) -> list[float]:
     return [token["logprob"] for token in (choice.get("logprobs") or {}).get("content") or ()]
 
@@ -78,7 +87,9 @@ def _note(attempt: Attempt, data: bytes) -> None:
         attempt.prompt_tokens = usage["prompt_tokens"]
         attempt.cached_tokens = usage["prompt_tokens_details"]["cached_tokens"]
     choice = event["choices"][0]
-    if text := choice.get("delta", choice.get("message")).get("content"):
+    if "role" not in choice.get("delta", ()):
+        attempt.last_token = now_ms()
+    if text := text_of(choice):
         attempt.text += text
         attempt.first_token = attempt.first_token or now_ms()
     attempt.logprobs += logprobs_of(choice)

@@ -16,6 +16,7 @@ from checks.network import Host
 from checks.records import Fault, Journal, now_ms
 
 DEBT_S = 30  # For the creditor to start, and be given work.
+IN_TURN_S = 1.5  # Engines that go within a second count as one loss.
 RECONNECT_MS = 8_000  # After a cut, TCP waits about as long again before it retransmits.
 
 
@@ -45,7 +46,7 @@ class Saboteur:
         for each in self._coordinators:
             began = now_ms()
             each.copy_disk()
-            self._journal.add(Fault(f"snapshot: {each.name}", [each.url], began, now_ms() + 100))
+            self._journal.add(Fault(f"snapshot: {each.name}", [each.url], began, now_ms() + 100, True))
 
     def crash_a_debtor(self, debts: Path) -> None:
         """The deck's kills may all hit dispatchers that are idle and owe nothing. This one can't."""
@@ -61,20 +62,31 @@ class Saboteur:
             time.sleep(0.1)
         raise RuntimeError("no dispatcher gave the creditor any work")
 
+    def crash_engines_in_turn(self) -> None:
+        """As a reply that kills its engines would. It draws nothing, so a seed deals the same faults."""
+        for each in self._coordinators:
+            began, what = now_ms(), f"crash the engines in turn: {each.name}"
+            print(f"{time.strftime('%X')} {what}", flush=True)
+            each.crash("engine")
+            self._journal.add(Fault(what, [], began, now_ms() + 1000, True))
+            time.sleep(IN_TURN_S)
+
     def strike(self, longest_s: float, await_store: Callable[[], None]) -> None:
         self._deck = self._deck or self._rng.sample(list(self._faults), len(self._faults))
         what, victim = self._deck.pop(), self._rng.choice(self._coordinators)
         seconds = min(longest_s, self._rng.choice([2, 4, 8, 14]))
         if what.endswith(("old disk", "empty disk")):
             await_store()  # Two disks lost at once are more than the store promises to survive.
+        is_starting = what == "pause" and victim.front_due > now_ms() and not victim.is_listening()
         began = now_ms()
         print(f"{time.strftime('%X')} {what}: {victim.name}, {seconds:.0f} s", flush=True)
         away = self._faults[what](victim, seconds)
         ended = now_ms() + (BOOT_MS if what.startswith("kill") else RECONNECT_MS if "cut" in what else 1000)
-        if what == "pause" and victim.front_due > began:  # A frozen front can't get on with starting.
+        if is_starting:  # A frozen front can't get on with starting.
             victim.front_due += now_ms() - began
             ended = max(ended, victim.front_due)
-        self._journal.add(Fault(f"{what}: {victim.name}", [each.url for each in away], began, ended))
+        fronts, takes_engine = [each.url for each in away], what != "crash a dispatcher"
+        self._journal.add(Fault(f"{what}: {victim.name}", fronts, began, ended, takes_engine))
         time.sleep(self._rng.uniform(2, 7))
 
     def _kill(self, victim: Coordinator, seconds: float, disk: str) -> list[Coordinator]:

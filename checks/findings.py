@@ -9,6 +9,8 @@ CHECKS = {
     "exact: queued": "a reply that waited in line is the reference's",
     "exact: shared prefix": "and one that began on cached pages",
     "exact: drafted": "and one that repeats itself, while engines kept and rejected drafts",
+    "exact: tools": "and one that has to call a tool",
+    "exact: choices": "and one choice of many, with the seed that is its own",
     "exact: one version": "a reply names one version, which was published",
     "exact: after publishing": "each published version completed a reply",
     "ends: in time": "a request ends before its deadline, unless its front is away",
@@ -22,7 +24,12 @@ CHECKS = {
     "retry: answer kept": "a completed answer lasts a day, unless its front died while saving it",
     "recovers": "once the faults are over, each front completes a new request",
     "keys": "a request without a key is refused",
+    "keys: revoked": "so is one with a revoked key, whichever disk comes back",
     "accounts": "another account's ids and prefixes are not one's own",
+    "greed: all kinds": "each kind of costly request or connection got through to the cluster",
+    "greed: answered": "a costly request gets its reply or a documented error, unless its front is away",
+    "bystanders: in time": "others' requests at that front end before their deadlines meanwhile",
+    "bystanders: served": "and while nothing else is amiss, a short one completes within 8 s at any front",
     "waits": "no token comes while a needed slice has no holder",
     "waits: named": "the refusal names the slice",
     "fenced: expired": "a result sent after its term ran out is not used",
@@ -58,6 +65,7 @@ CHECKS = {
     "workers survive": "no worker crashes, or ends with unsettled calls",
 }
 SPLIT_CHECKS = [name for name in CHECKS if name.startswith("split")]
+CALM_CHECKS = ["exact: choices", "bystanders: served"]  # Only a calm is sure to reach these.
 HARM_CHECKS = ["mends: files", "mends: hangs", "mends: cells"]
 # The docs say seconds. The rest is for a peer that an earlier fault has left starting.
 MENDING_MS = {"mends: files": 40_000, "mends: hangs": 20_000, "mends: cells": 60_000}

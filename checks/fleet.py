@@ -17,7 +17,7 @@ import msgspec
 from checks.device import Plan, sleep_until
 from checks.findings import SPLIT_CHECKS
 from checks.harms import content_of, damage
-from checks.records import Drought, Ended, Journal, Mending, Reading, Unsought, now_ms
+from checks.records import Blackout, Drought, Ended, Journal, Mending, Reading, Unsought, now_ms
 from checks.web import NETWORK_ERRORS
 
 ROOT = Path(__file__).parent.parent
@@ -155,7 +155,9 @@ class Fleet:
         """All devices miss a term at once, so their stale answers are the only ones that there are."""
         pause_s = self._lease_s + 1
         await sleep_until(self._plan.until - CALM_END_MS - int(pause_s * 1000))
+        began = now_ms()
         await _freeze(list(self._running.values()), pause_s)
+        self._journal.add(Blackout(began, now_ms()))
 
     async def _keep_reading(self, session: aiohttp.ClientSession, url: str) -> None:
         while True:

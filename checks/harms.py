@@ -100,7 +100,8 @@ class Harms:
             return retired or all(content_of(path) == content for path, content in whole.items())
 
         self._await_mending("mends: files", what, began, mended)
-        self._journal.add(Fault(what, [victim.url] * ("front" in crashed), began, began + BOOT_MS))
+        fronts = [victim.url] * ("front" in crashed)
+        self._journal.add(Fault(what, fronts, began, began + BOOT_MS, "engine" in crashed))
 
     def _serving_files(self, victim: Coordinator) -> tuple[str, dict[Path, bytes | None]]:
         """The trunk, the tokenizer, the manifest, the slices and their check keys, once it has them all."""
@@ -134,7 +135,8 @@ class Harms:
             self._await_mending("mends: hangs", what, began, replaced)
             if role == "front":
                 victim.front_due = now_ms() + BOOT_MS
-            self._journal.add(Fault(what, [victim.url] * (role == "front"), began, now_ms() + BOOT_MS))
+            fronts = [victim.url] * (role == "front")
+            self._journal.add(Fault(what, fronts, began, now_ms() + BOOT_MS, role == "engine"))
 
     def _change_cells(self) -> None:
         """Raises and lowers it by turns. It takes effect by a rolling restart, or when stewards crash."""
@@ -150,6 +152,7 @@ class Harms:
             began = now_ms()
             if rolling:
                 each.stop()
+                self._journal.add(Fault(f"its engine has stopped: {each.name}", [], now_ms(), now_ms(), True))
                 each.start()
             else:
                 each.crash("steward")

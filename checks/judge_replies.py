@@ -4,17 +4,19 @@ import itertools
 import json
 import re
 from collections import defaultdict
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from checks.findings import Findings
-from checks.records import Attempt, Drought, Fault, Outage, Record
+from checks.records import Attempt, Costly, Drought, Fault, Outage, Record
 
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 PROBE_SLACK_MS = 2000
+NOTICE_MS = 2000  # A front knows this soon that an engine has gone.
+REVOKING_MS = 5000
 SAVING_MS = 30_000  # An answer that is unsaved for longer is not excused, although its front tries on.
 PAGE_TOKENS, PASS_TOKENS = 64, 32
 CHANCE_TOKENS = 12  # Prompts that are not alike share fewer: the chat template's, and a digit or two.
-BRIEF_PURPOSES = ("crowd", "bait", "prying")  # Their prompts may not need every slice.
+BRIEF_PURPOSES = ("crowd", "bait", "prying", "choice")  # Their prompts may not need every slice.
 ERRORS = {
     400: {"context_length_exceeded"},
     401: {"invalid_api_key"},
@@ -51,7 +53,8 @@ def judge_replies(
         by_id[attempt.stranger, attempt.id].append(attempt)
         _judge_text(attempt, reference, versions, _paths(attempt, queued, drafted), out)
         _judge_account(attempt, record, out)
-        _judge_ending(attempt, record, out)
+        if attempt.purpose != "choice":  # Its whole request is judged as a costly one.
+            _judge_ending(attempt, record, out)
     for attempts in by_id.values():
         _judge_retries(attempts, out)
         _judge_refusals(attempts, record, out)
@@ -73,6 +76,8 @@ def _paths(attempt: Attempt, queued: set[str], drafted: bool) -> list[str]:
         "exact: queued": attempt.id in queued,
         "exact: shared prefix": attempt.cached_tokens >= PAGE_TOKENS,
         "exact: drafted": drafted and "logit_bias" in attempt.content,
+        "exact: tools": "tools" in attempt.content,
+        "exact: choices": attempt.purpose == "choice",
     }
     return [check for check, is_taken in taken.items() if is_taken]
 
@@ -81,11 +86,46 @@ def _judge_account(attempt: Attempt, record: Record, out: Findings) -> None:
     """A chat that moves to its mirror finds its own passes there. Another's prefix lacks the last token."""
     if not attempt.stranger or not (attempt.outcome == "done" or attempt.status == 409):
         return
-    troubles: list[Fault | Outage] = [*record.faults, *record.outages]
-    troubled = any(each.began < attempt.ended and attempt.sent < each.ended for each in troubles)
-    if attempt.status == 409 or attempt.prompt_tokens <= PASS_TOKENS or not troubled:
-        own = attempt.cached_tokens < CHANCE_TOKENS or attempt.cached_tokens == attempt.prompt_tokens
+    moved = _may_have_moved(attempt, record)
+    if attempt.status == 409 or attempt.prompt_tokens <= PASS_TOKENS or not moved:
+        own = attempt.cached_tokens < CHANCE_TOKENS or (
+            moved and attempt.cached_tokens == attempt.prompt_tokens
+        )
         out.expect("accounts", attempt.status == 200 and own, attempt)
+
+
+def _may_have_moved(attempt: Attempt, record: Record) -> bool:
+    """An engine also loses its chats when its steward has been silent, and so it leaves the map."""
+    causes: list[Fault | Outage] = [
+        each for each in record.faults if each.takes_engine or "steward" in each.what
+    ]
+    causes += [] if record.faults else record.outages
+    return any(each.began < attempt.ended and attempt.sent < each.ended for each in causes)
+
+
+def lost_two_engines(began: int, ended: int, record: Record) -> bool:
+    """If the faults are on record, one is never enough, even if it takes two engines at once."""
+    losses = sum(each.takes_engine and began - NOTICE_MS <= each.began <= ended for each in record.faults)
+    return not record.faults or losses >= 2
+
+
+def _deserves_engines_lost(attempt: Attempt, record: Record) -> bool:
+    """Both losses must follow the chat's last token. A retry shares the chat of an attempt that it joins."""
+    same = (each for each in record.attempts if (each.id, each.url) == (attempt.id, attempt.url))
+    joined = [each for each in same if each.sent <= attempt.sent <= each.ended]
+    quiet_since = min(each.last_token or each.sent for each in joined)
+    return attempt.error.get("code") == "engines_lost" and lost_two_engines(
+        quiet_since, attempt.ended, record
+    )
+
+
+def is_documented(status: int, error: dict[str, Any]) -> bool:
+    return error.get("code") in ERRORS.get(status, ())
+
+
+def ended_in_time(attempt: Attempt) -> bool:
+    allowed_ms = attempt.deadline_s * 1000 + DEADLINE_SLACK_MS + attempt.stalled_ms
+    return attempt.ended - attempt.sent <= allowed_ms and attempt.outcome in ("done", "error", "hung_up")
 
 
 def _judge_text(
@@ -110,25 +150,28 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
         out.expect("ends: once", attempt.endings == 1 and not attempt.events_after_ending, attempt)
     if attempt.outcome == "error":
         status = attempt.error.get("status", 0)
-        known = attempt.error.get("code") in ERRORS.get(status, ()) and attempt.status in (200, status)
+        known = (
+            _deserves_engines_lost(attempt, record) if status == 422 else is_documented(status, attempt.error)
+        )
+        known = known and attempt.status in (200, status)
         advised = attempt.retry_after or attempt.status not in (429, 503)
-        keyed = (status == 401) <= (attempt.purpose == "keyless")
+        keyed = (status == 401) <= (attempt.purpose in ("keyless", "revoked"))
         deserved = (status == 400) <= (attempt.purpose == "endless")
         out.expect("ends: explicit errors", known and advised and keyed and deserved, attempt)
     if attempt.error.get("code") == "slice_uncovered":
         out.expect("waits: named", re.search(r"layer \d+, experts \d+", attempt.error["message"]), attempt)
     if attempt.purpose == "keyless":
         out.expect("keys", attempt.status == 401, attempt)
+    revoked = any(each.at + REVOKING_MS < attempt.sent for each in record.revocations)
+    if attempt.purpose == "revoked" and revoked and attempt.status not in (0, 503):
+        out.expect("keys: revoked", attempt.status == 401, attempt)
     if attempt.purpose == "endless":
         out.expect("ends: too long", attempt.status == 400, attempt.url, attempt.status, attempt.error)
-    if not _front_was_away(attempt, record):
-        in_time = (
-            attempt.ended - attempt.stalled_ms <= attempt.sent + attempt.deadline_s * 1000 + DEADLINE_SLACK_MS
-        )
-        out.expect("ends: in time", in_time and attempt.outcome in ("done", "error", "hung_up"), attempt)
+    if not front_was_away(attempt, record):
+        out.expect("ends: in time", ended_in_time(attempt), attempt)
 
 
-def _front_was_away(attempt: Attempt, record: Record) -> bool:
+def front_was_away(attempt: Attempt | Costly, record: Record) -> bool:
     began, ended = attempt.sent - PROBE_SLACK_MS, attempt.ended + PROBE_SLACK_MS
     return _is_explained(attempt.url, attempt.sent, attempt.ended, record) and any(
         each.url == attempt.url and each.began < ended and began < each.ended for each in record.outages

@@ -6,16 +6,17 @@ import subprocess
 import sys
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks import network
 from checks.coordinator import SHOAL, Coordinator
 from checks.faults import Saboteur
-from checks.findings import HARM_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS
 from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT, debts_folder
 from checks.harms import Harms
 from checks.network import Host
-from checks.records import Death, Journal, Unsought
+from checks.records import Death, Journal, Revocation, Unsought, now_ms
 
 CHECKS = [sys.executable, "-m", "checks"]
 # When the first process of these namespaces ends, the kernel ends all the others.
@@ -24,7 +25,9 @@ TOY = ["--layers", "3", "--experts", "32", "--experts-per-slice", "8"]
 START_S, STORE_S = 120, 90
 DEVICES_OUTLAST_S = 15
 SHORTEST_FAULT_S = 2
-FAULTS = {"all": ("harm", "node", "node"), "nodes": ("node",), "harms": ("harm",)}  # Dealt by turns.
+LEAST_CALM_S = 40  # For a fault to wear off, and a spell of greed to follow.
+# Dealt by turns.
+FAULTS = {"all": ("harm", "node", "node") * 2 + ("engines",), "nodes": ("node",), "harms": ("harm",)}
 
 
 def model_folders(out: Path) -> list[Path]:
@@ -38,7 +41,7 @@ class Run:
         network.start_router()
         self._coordinators = [Coordinator(Host(index), self._site / f"c{index}") for index in range(3)]
         self._urls = [each.url for each in self._coordinators]
-        self._load = Host(9)
+        self._load, self._greed = Host(9), Host(8)
 
     def play(self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int) -> None:
         self._found_cluster()
@@ -50,9 +53,14 @@ class Run:
             self._on_load_host(
                 [*CHECKS, "clients", *common, f"--seconds={seconds + calm_s}", f"--crowd={crowd}"]
             ),
+            subprocess.Popen(
+                [*self._greed.enter, *CHECKS, "greed", *common, f"--seconds={seconds + calm_s}"], cwd=ROOT
+            ),
         ]
         blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
         with Journal(self._out / "record" / "faults.log.gz") as journal:
+            if calm_s < LEAST_CALM_S:
+                journal.add(Unsought(CALM_CHECKS))
             self._sabotage(journal, FAULTS[faults], time.monotonic() + blackout_in_s - 8)
             if any(recorder.wait() for recorder in recorders):
                 raise RuntimeError("a recorder failed")
@@ -76,8 +84,12 @@ class Run:
                 raise RuntimeError(f"the cluster did not start: see the logs in {self._site}")
         _run([*SHOAL, "model", "publish", str(self._models[0])])
         unlimited = ["--chats", "0", "--requests-per-minute", "0"]
-        keys = [_run([*SHOAL, "keys", "create", name, *unlimited]).strip() for name in ("check", "stranger")]
-        os.environ["CHECK_API_KEYS"] = " ".join(keys)
+        names = "check", "stranger", "former", "greedy"
+        with ThreadPoolExecutor() as pool:
+            keys = list(
+                pool.map(lambda name: _run([*SHOAL, "keys", "create", name, *unlimited]).strip(), names)
+            )
+        os.environ["CHECK_API_KEYS"], os.environ["CHECK_GREEDY_KEY"] = " ".join(keys[:3]), keys[3]
 
     def _sabotage(self, journal: Journal, turns: Sequence[str], until: float) -> None:
         began = time.monotonic()
@@ -87,16 +99,28 @@ class Run:
         if "harm" not in turns:
             journal.add(Unsought(HARM_CHECKS))
         saboteur.snapshot_disks()
+        self._revoke_a_key(journal)
         saboteur.crash_a_debtor(debts_folder(self._out / "record", self._seed))
         time.sleep(max(0, began + (FIRST_DROUGHT_MS + DROUGHT_MS / 2) / 1000 - time.monotonic()))
         publisher, kinds = None, itertools.cycle(turns)
         while (left_s := until - time.monotonic()) > SHORTEST_FAULT_S:
             if not publisher and left_s < (until - began) * 0.6:
                 publisher = self._on_load_host([*CHECKS, "publish", str(self._models[1]), *self._urls])
-            if next(kinds) == "harm":
-                harms.strike(left_s)
-            else:
-                saboteur.strike(left_s, self._await_store)
+            match next(kinds):
+                case "harm":
+                    harms.strike(left_s)
+                case "engines":
+                    saboteur.crash_engines_in_turn()
+                case _:
+                    saboteur.strike(left_s, self._await_store)
+
+    def _revoke_a_key(self, journal: Journal) -> None:
+        """After the snapshots, so that every old disk has the key still good."""
+        until = time.monotonic() + STORE_S
+        while subprocess.run([*SHOAL, "keys", "revoke", "former"], capture_output=True).returncode:
+            if time.monotonic() > until:
+                raise RuntimeError("a key could not be revoked")
+        journal.add(Revocation(now_ms()))
 
     def _await_store(self) -> None:
         for each in self._coordinators:

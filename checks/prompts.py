@@ -13,6 +13,10 @@ LETTERS = range(ord("a"), ord("z") + 1)  # Tokens of any toy.
 Content = dict[str, Any]
 
 
+def held_to(schema: Content) -> Content:
+    return {"response_format": {"type": "json_schema", "json_schema": {"name": "sea", "schema": schema}}}
+
+
 class Prompts:
     def __init__(self, rng: random.Random) -> None:
         self._rng = rng
@@ -54,8 +58,14 @@ class Prompts:
             "required": list(fields),
             "additionalProperties": False,
         }
-        form = {"type": "json_schema", "json_schema": {"name": "sea", "schema": schema}}
-        return self.usual() | {"response_format": form, "max_tokens": 64}
+        tool = {"type": "function", "function": {"name": "dive", "parameters": schema}}
+        form = self._rng.choice([held_to(schema), {"tools": [tool], "tool_choice": "required"}])
+        return self.usual() | form | {"max_tokens": 64}
+
+    def probe(self) -> Content:
+        """Some have a schema that is new to the cluster, and so must be compiled."""
+        schema = {"type": "string", "maxLength": self._rng.randrange(10, 10_000)}
+        return self.short() | (held_to(schema) if self._rng.random() < 0.25 else {})
 
     def short(self, words: int = PROMPT_WORDS) -> Content:
         """It is the reply that is short."""

@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from checks.findings import HARM_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS
 from checks.work import BOTH
 
 Outcome = Literal["done", "error", "hung_up", "unreachable", "broken", "silent", "overdue"]
@@ -36,6 +36,7 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     status: int = 0  # Of the HTTP response.
     queued: bool = False  # It was told that it waits in line.
     first_token: int = 0
+    last_token: int = 0
     prompt_tokens: int = 0  # Only a whole reply says,
     cached_tokens: int = 0  # and how many of them were not computed again.
     text: str = ""
@@ -67,6 +68,36 @@ class Fault(msgspec.Struct, tag=True):
     fronts: list[str]
     began: int
     ended: int
+    takes_engine: bool = False  # Some front lost an engine as it began.
+
+
+class Costly(msgspec.Struct, tag=True):
+    """A request of the greedy account. Its status is 0 if no whole response came."""
+
+    kind: str
+    url: str
+    sent: int
+    ended: int = 0
+    status: int = 0
+    error: dict[str, Any] = {}
+
+
+class Spell(msgspec.Struct, tag=True):
+    """The greedy account was at this front. So many requests or connections of each kind got through."""
+
+    url: str
+    began: int
+    ended: int
+    reached: dict[str, int]
+
+    def count(self, kind: str) -> None:
+        self.reached[kind] = self.reached.get(kind, 0) + 1
+
+
+class Revocation(msgspec.Struct, tag=True):
+    """By this time, the cluster had acknowledged the end of the key that `revoked` attempts carry."""
+
+    at: int
 
 
 class Mending(msgspec.Struct, tag=True):
@@ -104,6 +135,13 @@ class Reading(msgspec.Struct, tag=True):
 
 class Drought(msgspec.Struct, tag=True):
     """No device of this recorder served a slice that every prompt needs."""
+
+    began: int
+    ended: int
+
+
+class Blackout(msgspec.Struct, tag=True):
+    """All devices of this recorder were frozen."""
 
     began: int
     ended: int
@@ -188,7 +226,9 @@ class Told(Event):
 DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
-Entry = Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought
+Entry = (Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought) | (
+    Costly | Spell | Revocation | Blackout
+)
 
 
 def encode_line(entry: msgspec.Struct) -> bytes:
@@ -228,6 +268,10 @@ class Record(msgspec.Struct):
     mendings: list[Mending] = []
     drafts: list[Drafts] = []
     deaths: list[Death] = []
+    costly: list[Costly] = []
+    spells: list[Spell] = []
+    revocations: list[Revocation] = []
+    blackouts: list[Blackout] = []
 
 
 def load(folder: Path) -> Record:
@@ -241,11 +285,15 @@ def load(folder: Path) -> Record:
         record.deaths += [each for each in entries if isinstance(each, Death)]
         record.drafts += [each for each in entries if isinstance(each, Drafts)]
         record.readings += [each for each in entries if isinstance(each, Reading)]
+        record.costly += [each for each in entries if isinstance(each, Costly)]
+        record.spells += [each for each in entries if isinstance(each, Spell)]
+        record.revocations += [each for each in entries if isinstance(each, Revocation)]
+        record.blackouts += [each for each in entries if isinstance(each, Blackout)]
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
     if not record.faults:  # They came from outside, so nobody watched what they harmed.
-        record.unsought += [*HARM_CHECKS, "roles survive"]
+        record.unsought += [*HARM_CHECKS, *CALM_CHECKS, "roles survive", "keys: revoked"]
     lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]
     record.lives = [life for life in lives if isinstance(life[0], Started)]
     record.attempts.sort(key=lambda attempt: attempt.sent)

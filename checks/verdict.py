@@ -9,9 +9,10 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from checks.exchange import logprobs_of
+from checks.exchange import logprobs_of, text_of
 from checks.findings import CHECKS, MENDING_MS, Findings
 from checks.judge_devices import judge_devices
+from checks.judge_greed import judge_greed
 from checks.judge_replies import Answer, Question, Reference, judge_replies, question
 from checks.judge_splits import judge_splits
 from checks.records import Record, Told
@@ -45,15 +46,14 @@ def _ask(model: Path, questions: list[Question]) -> Reference:
     answers = {}
     for asked, completion in zip(questions, map(json.loads, lines), strict=True):
         choice, digest = completion["choices"][0], completion["shoal"]["logits_digest"]
-        answers[asked] = Answer(
-            choice["message"]["content"], digest, choice["finish_reason"], logprobs_of(choice)
-        )
+        answers[asked] = Answer(text_of(choice), digest, choice["finish_reason"], logprobs_of(choice))
     return answers
 
 
 def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
     findings = Findings(record.unsought)
     judge_replies(record, truth[1], truth[0], skew_ms, findings)
+    judge_greed(record, findings)
     judge_devices(record, skew_ms, findings)
     judge_splits(record, skew_ms, findings)
     for each in record.mendings:
@@ -70,6 +70,8 @@ def describe(record: Record, findings: Findings) -> str:
     for event in (event for life in record.lives for event in life if isinstance(event, Told)):
         fates[event.fate] += len(event.ids)
     lines = [f"attempts: {dict(outcomes.most_common())}", f"fates: {dict(fates.most_common())}"]
+    costly = Counter(f"{each.kind} {each.status}" for each in record.costly)
+    lines.append(f"costly requests: {dict(sorted(costly.items()))}")
     for name, meaning in CHECKS.items():
         violations = findings.violations[name]
         word = "IDLE" if name in findings.idle else "ok" if findings.cases[name] else "unsought"

@@ -8,7 +8,16 @@ from msgspec.structs import replace
 from checks import records
 from checks.findings import HARM_CHECKS, MENDING_MS, Findings
 from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation, orphaned
-from checks.judge_replies import CHANCE_TOKENS, DEADLINE_SLACK_MS, PAGE_TOKENS, PASS_TOKENS, PROBE_SLACK_MS
+from checks.judge_greed import KINDS, SERVED_MS, calm_probes
+from checks.judge_replies import (
+    CHANCE_TOKENS,
+    DEADLINE_SLACK_MS,
+    NOTICE_MS,
+    PAGE_TOKENS,
+    PASS_TOKENS,
+    PROBE_SLACK_MS,
+    REVOKING_MS,
+)
 from checks.judge_splits import halves
 from checks.records import Answered, Claimed, Leased, Told
 from checks.work import PROOFS, SUMS
@@ -16,7 +25,7 @@ from checks.work import PROOFS, SUMS
 
 def doctored(record, doctor, pick):
     lists = {"attempts": list(record.attempts), "readings": list(record.readings)}
-    lists["mendings"] = list(record.mendings)
+    lists |= {name: list(getattr(record, name)) for name in ("mendings", "costly", "spells")}
     copy = replace(record, lives=[list(life) for life in record.lives], **lists)
     doctor(copy, pick)
     return copy
@@ -282,11 +291,46 @@ def prying(attempt):
     return attempt.stranger and done(attempt) and attempt.prompt_tokens <= PASS_TOKENS
 
 
-def share_pages(record, pick):
-    changes = {"stranger": True, "prompt_tokens": 150, "cached_tokens": PAGE_TOKENS}
-    attempt = in_calm(record, pick)
-    sent = max(attempt.sent, *(each.ended for each in record.faults), 0)
-    record.attempts.append(replace(attempt, sent=sent, ended=sent + 1, **changes))
+def after_faults(**changes):
+    def doctor(record, pick):
+        attempt = in_calm(record, pick)
+        sent = max(attempt.sent, *(each.ended + NOTICE_MS + 1 for each in record.faults), 0)
+        record.attempts.append(replace(attempt, sent=sent, last_token=0, ended=sent + 1, **changes))
+
+    return doctor
+
+
+def honour_revoked_key(record, pick):
+    late = record.revocations[0].at + REVOKING_MS
+    change_attempt(lambda each: each.purpose == "revoked" and each.sent > late, status=200)(record, pick)
+
+
+def drop_greed(record, pick):
+    kind = pick(KINDS)
+    record.spells = [replace(each, reached=each.reached | {kind: 0}) for each in record.spells]
+
+
+def fail_costly(status):
+    def doctor(record, pick):
+        sent = in_calm(record, pick).sent
+        record.costly.append(replace(pick(record.costly), sent=sent, ended=sent + 1, status=status, error={}))
+
+    return doctor
+
+
+def stall_front(record, pick):
+    """A spell keeps its front from ending another account's request in time."""
+    end_late(record, pick)
+    late = record.attempts[-1]
+    record.spells.append(replace(pick(record.spells), url=late.url, began=late.sent, ended=late.ended))
+
+
+def starve_bystander(after_ms, **changes):
+    def doctor(record, pick):
+        probe = pick([probe for spell in record.spells for probe in calm_probes(spell, record)])
+        record.attempts.append(replace(probe, id="new", ended=probe.sent + after_ms, stalled_ms=0, **changes))
+
+    return doctor
 
 
 DOCTORS = [
@@ -298,7 +342,18 @@ DOCTORS = [
     ("ends: too long", change_attempt(lambda each: each.purpose == "endless", status=200)),
     ("ends: explicit errors", change_attempt(lambda each: each.purpose == "endless", purpose="chat")),
     ("accounts", change_attempt(prying, cached_tokens=CHANCE_TOKENS)),
-    ("accounts", share_pages),
+    ("accounts", after_faults(stranger=True, prompt_tokens=150, cached_tokens=PAGE_TOKENS)),
+    ("accounts", after_faults(stranger=True, prompt_tokens=150, cached_tokens=150)),
+    ("exact: tools", change_attempt(lambda each: done(each) and "tools" in each.content, text="?")),
+    ("exact: choices", change_attempt(lambda each: each.purpose == "choice", digest="0" * 64)),
+    ("ends: explicit errors", after_faults(outcome="error", error={"status": 422, "code": "engines_lost"})),
+    ("keys: revoked", honour_revoked_key),
+    ("greed: all kinds", drop_greed),
+    ("greed: answered", fail_costly(0)),
+    ("greed: answered", fail_costly(500)),
+    ("bystanders: in time", stall_front),
+    ("bystanders: served", starve_bystander(SERVED_MS + 1)),
+    ("bystanders: served", starve_bystander(1, outcome="error", error={"status": 429, "code": "overloaded"})),
     ("accounts", change_attempt(prying, status=409, outcome="error")),
     ("credit: declined", retell(lambda sent: sent.trick == "declined", "claims_credited")),
     ("credit: probes", call_all_probes),

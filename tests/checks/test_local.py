@@ -4,7 +4,7 @@ from operator import itemgetter
 import pytest
 
 from checks import records, verdict
-from checks.findings import CHECKS, HARM_CHECKS, SPLIT_CHECKS
+from checks.findings import CALM_CHECKS, CHECKS, HARM_CHECKS, SPLIT_CHECKS
 from checks.fleet import ROOT
 from checks.local import CHECKS as COMMAND
 from checks.local import model_folders
@@ -16,7 +16,7 @@ from tests.checks.sweep import unnoticed
 @pytest.mark.parametrize(
     ("fleet", "unsought"),
     [
-        (["--fleet=whole", "--faults=harms", "--calm-s=20"], SPLIT_CHECKS),
+        (["--fleet=whole", "--faults=harms", "--calm-s=20"], SPLIT_CHECKS + CALM_CHECKS),
         (["--fleet=mixed", "--faults=nodes", "--calm-s=40"], HARM_CHECKS),
     ],
     ids=["harms", "nodes"],

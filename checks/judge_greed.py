@@ -1,0 +1,51 @@
+"""Holds what others saw, while one account and address asked for all that it could, against the promises."""
+
+from checks.findings import Findings
+from checks.judge_replies import ended_in_time, front_was_away, is_documented, lost_two_engines
+from checks.records import Attempt, Blackout, Costly, Drought, Fault, Record, Spell
+
+KINDS = ("references", "patterns", "choices", "unread retries", "uploads", "chatter")
+SERVED_MS = 8_000
+
+
+def judge_greed(record: Record, out: Findings) -> None:
+    for kind in KINDS if record.spells else ():
+        out.expect("greed: all kinds", any(each.reached.get(kind) for each in record.spells), kind)
+    for asked in record.costly:
+        if not front_was_away(asked, record):
+            out.expect("greed: answered", _is_answered(asked, record), asked)
+    for spell in record.spells:
+        others = [each for each in record.attempts if each.purpose != "choice"]
+        for attempt in (each for each in others if each.sent < spell.ended and spell.began < each.ended):
+            if attempt.url == spell.url and not front_was_away(attempt, record):
+                out.expect("bystanders: in time", ended_in_time(attempt), attempt, spell)
+        for probe in calm_probes(spell, record):
+            out.expect("bystanders: served", _was_served(probe), probe, spell)
+
+
+def _is_answered(asked: Costly, record: Record) -> bool:
+    if asked.status == 422:
+        return asked.error["code"] == "engines_lost" and lost_two_engines(asked.sent, asked.ended, record)
+    refused = (asked.status, asked.error.get("code")) == (400, "bad_input")
+    return asked.status == 200 or refused or is_documented(asked.status, asked.error)
+
+
+def _was_served(probe: Attempt) -> bool:
+    return probe.outcome == "done" and probe.ended - probe.stalled_ms - probe.sent <= SERVED_MS
+
+
+def calm_probes(spell: Spell, record: Record) -> list[Attempt]:
+    """Those that only the spell can have held up: since the last trouble, their front has served another."""
+    if not record.faults:
+        return []
+    troubles: list[Fault | Drought | Blackout] = [*record.faults, *record.blackouts]
+    troubles += [each for droughts in record.droughts for each in droughts]
+    probes = [each for each in record.attempts if each.purpose == "probe"]
+    calm = []
+    for probe in probes:
+        if spell.began <= probe.sent < spell.ended and probe.deadline_s * 1000 > SERVED_MS:
+            since = max((each.ended for each in troubles if each.began < probe.sent + SERVED_MS), default=0)
+            earlier = (each for each in probes if each.url == probe.url and since < each.sent)
+            if any(each.ended <= probe.sent and _was_served(each) for each in earlier):
+                calm.append(probe)
+    return calm
