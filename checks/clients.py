@@ -201,7 +201,9 @@ class Clients:
         key = self._revoked_key if purpose == "revoked" else key
         stalled_before_ms = self._count_stalls()
         try:
-            await exchange.send(self._session, attempt, key, hang_up_s)
+            await exchange.send(
+                self._session, attempt, key, lambda: self._count_stalls() - stalled_before_ms, hang_up_s
+            )
         except asyncio.CancelledError:
             if not attempt.endings:
                 attempt.outcome, attempt.ended = "hung_up", now_ms()

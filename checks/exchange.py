@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from collections.abc import Callable
 from typing import Any
 
 import aiohttp
@@ -14,15 +15,30 @@ OVERDUE_S = 2.0
 
 
 async def send(
-    session: aiohttp.ClientSession, attempt: Attempt, key: str, hang_up_s: float | None = None
+    session: aiohttp.ClientSession,
+    attempt: Attempt,
+    key: str,
+    stalled_ms: Callable[[], int],
+    hang_up_s: float | None = None,
 ) -> None:
+    """`stalled_ms` says for how long this process has not run since. That is no part of a front's time."""
     headers = {"Idempotency-Key": attempt.id, "X-Deadline-Seconds": str(attempt.deadline_s)}
     if key:
         headers["Authorization"] = f"Bearer {key}"
     body = attempt.content | {"model": "any", "stream": attempt.stream}
+    patience = asyncio.timeout(hang_up_s)
+
+    async def give_up() -> None:
+        allowed_ms = (attempt.deadline_s + OVERDUE_S) * 1000
+        while (left_ms := attempt.sent + allowed_ms + stalled_ms() - now_ms()) > 0:
+            await asyncio.sleep(left_ms / 1000)
+        if not patience.expired():
+            patience.reschedule(0)
+
+    watcher = asyncio.create_task(give_up())
     try:
         async with (
-            asyncio.timeout(hang_up_s or attempt.deadline_s + OVERDUE_S),
+            patience,
             session.post(f"{attempt.url}/v1/chat/completions", json=body, headers=headers) as response,
         ):
             await _receive(response, attempt)
@@ -33,6 +49,8 @@ async def send(
                 attempt.outcome = "hung_up" if hang_up_s else "overdue"
             elif not isinstance(error, aiohttp.ClientConnectorError | aiohttp.ConnectionTimeoutError):
                 attempt.outcome = "broken"
+    finally:
+        watcher.cancel()
     attempt.ended = attempt.ended or now_ms()
 
 

@@ -2,7 +2,7 @@
 
 from checks.findings import Findings
 from checks.judge_replies import ended_in_time, front_was_away, is_documented, lost_two_engines
-from checks.records import Attempt, Blackout, Costly, Drought, Fault, Record, Spell
+from checks.records import Attempt, Costly, Record, Spell
 
 KINDS = ("references", "patterns", "choices", "unread retries", "uploads", "chatter")
 SERVED_MS = 8_000
@@ -38,13 +38,16 @@ def calm_probes(spell: Spell, record: Record) -> list[Attempt]:
     """Those that only the spell can have held up: since the last trouble, their front has served another."""
     if not record.faults:
         return []
-    troubles: list[Fault | Drought | Blackout] = [*record.faults, *record.blackouts]
-    troubles += [each for droughts in record.droughts for each in droughts]
+    troubles = [(each.began, each.ended) for each in record.faults]
+    troubles += [(each.began, each.ended) for each in record.blackouts]
+    troubles += [(each.began, each.ended) for droughts in record.droughts for each in droughts]
+    # An account's chats keep their order, so a probe stands in line behind its own account's crowd.
+    troubles += [(each.sent, each.ended) for each in record.attempts if each.purpose == "crowd"]
     probes = [each for each in record.attempts if each.purpose == "probe"]
     calm = []
     for probe in probes:
         if spell.began <= probe.sent < spell.ended and probe.deadline_s * 1000 > SERVED_MS:
-            since = max((each.ended for each in troubles if each.began < probe.sent + SERVED_MS), default=0)
+            since = max((ended for began, ended in troubles if began < probe.sent + SERVED_MS), default=0)
             earlier = (each for each in probes if each.url == probe.url and since < each.sent)
             if any(each.ended <= probe.sent and _was_served(each) for each in earlier):
                 calm.append(probe)

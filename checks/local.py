@@ -59,7 +59,7 @@ class Run:
         ]
         blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
         with Journal(self._out / "record" / "faults.log.gz") as journal:
-            if calm_s < LEAST_CALM_S:
+            if calm_s < LEAST_CALM_S or crowd:
                 journal.add(Unsought(CALM_CHECKS))
             self._sabotage(journal, FAULTS[faults], time.monotonic() + blackout_in_s - 8)
             if any(recorder.wait() for recorder in recorders):
