@@ -1,5 +1,6 @@
 """What the join page does for its volunteer, against a scripted dispatcher."""
 
+import asyncio
 import json
 import re
 
@@ -36,6 +37,24 @@ async def test_stored_slices_can_be_removed_and_the_identity_stays(phone, script
     await page.tap("#start")
     hello = (await script.welcome()).hello
     assert (hello.key, hello.holdings.cached) == (peer.hello.key, [])
+
+
+async def test_a_tab_that_has_stopped_dials_no_more_while_its_storage_is_slow(phone, script, rng):
+    hold_the_database = """() => new Promise((held) => {
+      indexedDB.open("shoal").onsuccess = ({ target }) => {
+        const store = target.result.transaction("receipts", "readwrite").objectStore("receipts");
+        const hold = () => window.letGo || (store.get(0).onsuccess = hold);
+        held(void hold());
+      };
+    })"""
+    page, peer = await serving(phone, script, make_files(rng, 1))
+    await page.evaluate(hold_the_database)
+    await page.tap("#stop")
+    await eventually(lambda: peer.closed)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(script.next_peer(), 2)
+    await page.evaluate("window.letGo = true")
+    await expect(page.locator("#start")).to_be_visible()
 
 
 async def test_a_tab_that_takes_over_shows_what_the_first_had_earned(phone, script, rng):

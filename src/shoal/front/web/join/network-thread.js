@@ -69,7 +69,7 @@ function keepUnsettled() {
 
 /** Tells the page how many pieces are not settled, and whether the next spell will claim them. */
 async function end(failure) {
-  volunteer?.redial();
+  volunteer?.close();
   const unsettled = volunteer?.receipts.unsettled;
   const kept = unsettled && (await saveUnsettled(device, unsettled));
   tell(self, "ended", { failure, kept, pieces: piecesIn(unsettled?.receipts ?? []) });

@@ -30,6 +30,7 @@ export class Volunteer {
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #fronts = []; // As the cluster names them.
   #claiming = false;
+  #closed = false;
   #credentials;
   #deed;
   #introduction;
@@ -79,6 +80,12 @@ export class Volunteer {
   /** Drops every connection. Those that are assigned are dialled again. */
   redial() {
     for (const line of this.#lines.values()) line.close();
+  }
+
+  /** Drops every connection for good, so that its receipts change no more. */
+  close() {
+    this.#closed = true;
+    this.redial();
   }
 
   reportHoldings() {
@@ -148,6 +155,7 @@ export class Volunteer {
   }
 
   async #converse(url, relay) {
+    if (this.#closed) await new Promise(() => {});
     const line = new Line(url, relay, this);
     this.#lines.set(url, line);
     await line.ended;
