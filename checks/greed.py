@@ -27,6 +27,7 @@ REFERENCES, CLASSES, LONG_PATTERN_CLASSES = (1000, 2500), 200, 4700
 CHOICES, ALTERNATIVES, SCORED_WORDS, UNREAD_RETRIES = 128, 20, 100, 30
 UPLOADS, UPLOAD_BYTES = 100, 1_000_000
 CHATTERERS, HEARTBEATS, HEARTBEAT_GAP_S = 200, 100, 0.2
+CLOSE = {"Connection": "close"}
 HEARTBEAT = b'{"type":"heartbeat"}'
 
 
@@ -88,13 +89,16 @@ class Greed:
         try:
             async with (
                 asyncio.timeout(DEADLINE_S + OVERDUE_S),
-                self._session.post(url, json=body, headers=headers) as response,
+                # Without chunks, a body that breaks off can still be read to its last line.
+                aiohttp.ClientSession(version=aiohttp.HttpVersion10) as session,
+                session.post(url, json=body, headers=headers | CLOSE, ssl=self._tls) as response,
             ):
                 data = await response.read()
-            asked.status, reply = response.status, json.loads(data)
+            reply = _read_whole(data)
             asked.error = reply.get("error", {})
+            asked.status = asked.error.get("status", response.status)
             spell.count(kind)
-        except NETWORK_ERRORS as error:
+        except (*NETWORK_ERRORS, ValueError) as error:
             asked.error = {"message": repr(error)[:120]}
         asked.ended = now_ms()
         self._journal.add(asked)
@@ -203,6 +207,14 @@ async def _crowd(spell: Spell, size: int, act: Callable[[Spell], Awaitable[None]
         async with asyncio.timeout((spell.ended - now_ms()) / 1000), asyncio.TaskGroup() as group:
             for _ in range(size):
                 group.create_task(one())
+
+
+def _read_whole(data: bytes) -> Any:
+    """A reply that fails after its headers were sent ends in `error: {…}`."""
+    try:
+        return json.loads(data)
+    except ValueError:
+        return json.loads(data.rpartition(b"error: ")[2])
 
 
 def _encode(message: Content) -> bytes:
