@@ -35,6 +35,8 @@ async def served(tmp_path):
         until_s = time.thread_time() + 0.005
         while time.thread_time() < until_s:
             pass
+        if "preempted" in request.query:
+            time.sleep(0.012)
         served.burnt_s += 0.005
         return web.Response()
 
@@ -73,9 +75,10 @@ def count_ended(readers):
     return sum(reader.at_eof() or reader.exception() is not None for reader in readers)
 
 
-async def test_a_flood_gets_its_share_of_the_core_and_waits_alone(served):
+@pytest.mark.parametrize("path", ["/burn", "/burn?preempted"])
+async def test_a_flood_gets_its_share_of_the_core_and_waits_alone(served, path):
     began_s = time.monotonic()
-    flood = asyncio.gather(*(served.get(GREEDY, "/burn") for _ in range(200)))
+    flood = asyncio.gather(*(served.get(GREEDY, path) for _ in range(200)))
     await eventually(lambda: served.burnt_s > 0.1)
     assert await served.get(OTHER) == await served.get(GREEDY, Key="k") == 200
     assert served.burnt_s < 0.5  # They did not wait for the flood.

@@ -17,6 +17,7 @@ from aiohttp import web
 from shoal.addresses import Address
 
 CORE_SHARE, BURST_S = 1 / 3, 0.06
+MOST_STRETCH = 8  # On a shared core a step holds the loop for longer than its CPU time. A pause is no step's.
 RETRY_SPREAD_S = 0.0005  # For each that waits, so that waking them costs little.
 MAX_OWED_S, DEAR_READ_S = 1.0, 0.001  # An address that far behind loses a connection for one such read.
 MAX_CONNECTIONS, MAX_IDLE_CONNECTIONS, IDLE_S = 4096, 512, 5.0
@@ -63,13 +64,14 @@ class Stranger:
                 yield from self.turn().__await__()
             except BaseException as error:
                 failure = error
-            began_s = time.thread_time()
+            began_s, began_cpu_s = time.monotonic(), time.thread_time()
             try:
                 awaited = (steps.throw(failure) if failure else steps.send(None),)  # type: ignore[assignment]
             except StopIteration as stop:
                 return cast(T, stop.value)
             finally:
-                self.charge(time.thread_time() - began_s)
+                cpu_s = time.thread_time() - began_cpu_s
+                self.charge(min(time.monotonic() - began_s, MOST_STRETCH * cpu_s))
 
     def hold(self, size_bytes: int) -> None:
         self.unfinished_bytes += size_bytes
