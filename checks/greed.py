@@ -13,12 +13,13 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import aiohttp
+import httpx2
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from checks import exchange
 from checks.prompts import Content, Prompts, held_to
 from checks.records import Attempt, Costly, Journal, Spell, now_ms
-from checks.web import NETWORK_ERRORS
+from checks.web import NETWORK_ERRORS, post_whole
 
 FIRST_SPELL_S, SPELL_S, REST_S = 10.0, 12.0, 6.0
 DEADLINE_S, OVERDUE_S = 12, 5.0  # This process is busy, so only a gross delay is the front's.
@@ -27,7 +28,6 @@ REFERENCES, CLASSES, LONG_PATTERN_CLASSES = (1000, 2500), 200, 4700
 CHOICES, ALTERNATIVES, SCORED_WORDS, UNREAD_RETRIES = 128, 20, 100, 30
 UPLOADS, UPLOAD_BYTES = 100, 1_000_000
 CHATTERERS, HEARTBEATS, HEARTBEAT_GAP_S = 200, 100, 0.2
-CLOSE = {"Connection": "close"}
 HEARTBEAT = b'{"type":"heartbeat"}'
 
 
@@ -87,18 +87,11 @@ class Greed:
         asked, reply = Costly(kind, spell.url, now_ms()), None
         url, headers = f"{spell.url}/v1/{route}", self._headers(request or secrets.token_hex(8))
         try:
-            async with (
-                asyncio.timeout(DEADLINE_S + OVERDUE_S),
-                # Without chunks, a body that breaks off can still be read to its last line.
-                aiohttp.ClientSession(version=aiohttp.HttpVersion10) as session,
-                session.post(url, json=body, headers=headers | CLOSE, ssl=self._tls) as response,
-            ):
-                data = await response.read()
-            reply = _read_whole(data)
+            async with asyncio.timeout(DEADLINE_S + OVERDUE_S):
+                asked.status, reply, asked.broke_off = await post_whole(url, body, headers, self._tls)
             asked.error = reply.get("error", {})
-            asked.status = asked.error.get("status", response.status)
             spell.count(kind)
-        except (*NETWORK_ERRORS, ValueError) as error:
+        except (OSError, httpx2.HTTPError, ValueError, KeyError) as error:
             asked.error = {"message": repr(error)[:120]}
         asked.ended = now_ms()
         self._journal.add(asked)
@@ -207,14 +200,6 @@ async def _crowd(spell: Spell, size: int, act: Callable[[Spell], Awaitable[None]
         async with asyncio.timeout((spell.ended - now_ms()) / 1000), asyncio.TaskGroup() as group:
             for _ in range(size):
                 group.create_task(one())
-
-
-def _read_whole(data: bytes) -> Any:
-    """A reply that fails after its headers were sent ends in `error: {…}`."""
-    try:
-        return json.loads(data)
-    except ValueError:
-        return json.loads(data.rpartition(b"error: ")[2])
 
 
 def _encode(message: Content) -> bytes:

@@ -1,11 +1,13 @@
 """Holds what others saw, while one account and address asked for all that it could, against the promises."""
 
 from checks.findings import Findings
+from checks.greed import DEADLINE_S
 from checks.judge_replies import ended_in_time, front_was_away, is_documented, lost_two_engines
 from checks.records import Attempt, Costly, Record, Spell
 
 KINDS = ("references", "patterns", "choices", "unread retries", "uploads", "chatter")
 SERVED_MS = 8_000
+EARLY_MS = 1_000  # A front gives up so much sooner, for its error to arrive in time.
 
 
 def judge_greed(record: Record, out: Findings) -> None:
@@ -24,6 +26,9 @@ def judge_greed(record: Record, out: Findings) -> None:
 
 
 def _is_answered(asked: Costly, record: Record) -> bool:
+    if asked.broke_off:
+        is_due = asked.ended - asked.sent >= DEADLINE_S * 1000 - EARLY_MS
+        return is_due and (asked.status, asked.error.get("code")) == (504, "deadline")
     if asked.status == 422:
         return asked.error["code"] == "engines_lost" and lost_two_engines(asked.sent, asked.ended, record)
     refused = (asked.status, asked.error.get("code")) == (400, "bad_input")

@@ -59,8 +59,10 @@ class Run:
         ]
         blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
         with Journal(self._out / "record" / "faults.log.gz") as journal:
-            if calm_s < LEAST_CALM_S or crowd:
+            if calm_s < LEAST_CALM_S:
                 journal.add(Unsought(CALM_CHECKS))
+            elif crowd:
+                journal.add(Unsought(["bystanders: served"]))  # Probes may all stand behind a crowd.
             self._sabotage(journal, FAULTS[faults], time.monotonic() + blackout_in_s - 8)
             if any(recorder.wait() for recorder in recorders):
                 raise RuntimeError("a recorder failed")

@@ -80,6 +80,7 @@ class Costly(msgspec.Struct, tag=True):
     ended: int = 0
     status: int = 0
     error: dict[str, Any] = {}
+    broke_off: bool = False  # After status 200. The status and the error are those of its last line.
 
 
 class Spell(msgspec.Struct, tag=True):

@@ -318,6 +318,15 @@ def fail_costly(status):
     return doctor
 
 
+def break_off_costly(status, code):
+    def doctor(record, pick):
+        sent = in_calm(record, pick).sent
+        asked = replace(pick(record.costly), sent=sent, ended=sent + 1, broke_off=True)
+        record.costly.append(replace(asked, status=status, error={"code": code}))
+
+    return doctor
+
+
 def stall_front(record, pick):
     """A spell keeps its front from ending another account's request in time."""
     end_late(record, pick)
@@ -351,6 +360,8 @@ DOCTORS = [
     ("greed: all kinds", drop_greed),
     ("greed: answered", fail_costly(0)),
     ("greed: answered", fail_costly(500)),
+    ("greed: answered", break_off_costly(504, "deadline")),
+    ("greed: answered", break_off_costly(503, "unavailable")),
     ("bystanders: in time", stall_front),
     ("bystanders: served", starve_bystander(SERVED_MS + 1)),
     ("bystanders: served", starve_bystander(1, outcome="error", error={"status": 429, "code": "overloaded"})),
