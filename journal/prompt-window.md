@@ -36,6 +36,19 @@ Metering chats as well would cost their first tokens many seconds, to protect a 
 With `benchmarks.engine.long_prompts burst`, twelve prompts of 1,900 tokens took a Granite chat's median gap from 0.039 to 0.070 s, and its p99 from 0.044 to 0.19 s. That is
 more than the three times that we aimed for. The prompts were read in 62 s. On 8 cores, a prompt of 4,000 tokens on the idle fifth took 3.6 s, against 3.3 s for `e50028a`.
 
+## What the window costs under overload
+
+Twenty fresh seeds of the family, 8227 to 8246, at load 1.5 on 8-core VMs, one run each. Ratios are the median of each seed's ratio to `e50028a`, whose work was 0.92 of the bound.
+
+| `lasting_slowdown` | p99 gap | Work over the bound; worst two | Work | First token, p99 |
+| --- | --- | --- | --- | --- |
+| **1.4** | 0.73 | 0.89; 0.46, 0.59 | 0.97 | 1.64 |
+| 2.2 | 0.69 | 0.90; 0.54, 0.75 | 0.98 | 1.41 |
+| 3.5, on 18 seeds | 0.76 | 0.93; 0.62, 0.75 | 0.99 | 1.40 |
+
+Seed 8233 fell from 0.86 of its bound to 0.46. A looser limit looks better here. It stays at 1.4, since a looser one lets a lasting queue slow replies past 1.5 times calm, and was not run against bursts or real chats.
+At load 0.5 the gap was 0.76 of the old one, at the same work.
+
 ## The long lane
 
 Serving accounts by turns, a pass each, would make every document late. So a prompt is due when it would have ended under such turns, and the first that is due is read, even

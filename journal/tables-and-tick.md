@@ -78,3 +78,15 @@ take most of the memory, so the 13 hot slices have 10 holders each. Those are 10
 
 This is the benchmark's own placement, which copies the market's reserve of three holders. The market was not changed: fewer copies of cold slices trade
 against outages, and that was not measured.
+
+## Where it ended
+
+[The performance page](../docs/performance.md) has the final figures. The first release's speed is won back, by 4 to 14% of tokens, and the gap is not halved.
+
+- **Once the dispatcher was cheap, the devices were the layer.** They take 13 of its 18 ms on `fifth.toml`, so by arithmetic even free coordinators would give a median gap of 0.16 s, against 0.22.
+- **A row in `fifth.toml` still costs 150 µs**, and not the 107 of the one-layer benchmark. The busiest dispatcher runs at 0.84 of a core. The difference was not traced.
+- **The bench itself cost a tenth.** The emulated fleet ran on the coordinators' pinned cores. Keeping it off them took a layer from 20.1 to 18.2 ms. The first release was given the same.
+  Before that, on seeds 5201 to 5203, the gaps were 0.297, 0.321 and 0.283 s against its 0.479, 0.313 and 0.273, and the tokens 3,657, 3,478 and 3,599 against 2,982, 3,740 and 3,656.
+- **At full scale the gap belongs to the slowest coordinator.** Within a reply, the p99 gap is only 1.11 times the mean. The slow replies all lived on the one or two VMs whose hosts
+  took 10 to 19% of their CPU. In the one run with no such VM, the gap was 2.21 s. A front that steered chats away from a slow engine is the next thing to try.
+- **Coordinators' memory rose** steadily through a full-scale run, from 22 to 35 GB in all. We did not find out why.
