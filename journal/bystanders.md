@@ -68,7 +68,13 @@ All four are at `f7e0e58`, side by side on 18 cores, whose load reached 60. None
 | `--seed 703 --seconds 300 --calm-s 40 --lease-s 11 --fleet small` | Failed `greed: answered`, 2 of 97; and `ends: in time`, 3 of 2,653, all of them bystanders |
 
 Each of the five costly requests was a large whole answer that broke off at about its deadline. The front then writes `error: {…}`, but the recorder's
-HTTP library dropped a body that broke off, so the records can't show that it came. The recorder now reads to the last line, and the API's page names the case. These seeds were not run again.
+HTTP library dropped a body that broke off, so the records can't show that it came. The recorder now reads to the last line, and the API's page names the case.
 
-**Not mended:** the three bystanders had deadlines of 0.5 and 1 s, and ended 0.28 to 0.70 s after them, at the front that had the spell. How much is the
+A second reader found that recorder too lax: it passed any documented error at any time, and its HTTP/1.0 skipped the chunks. Now only 504 `deadline`, when it is due, may
+break off an answer. One laxity stays: a run with `--crowd` need not reach `bystanders: served`, as its probes share the crowd's account.
+
+Seeds 405, 701 and 703 then ran once more at `adb3123`, side by side and beside the test suite, at a load of about 57 on 32 cores. Every costly request was answered.
+**Each run still failed `ends: in time`, with one request of 3,100 to 3,800.** No other promise broke.
+
+**Not mended:** all six late requests had deadlines of 0.5 to 3 s, and got their 504 from 0.27 to 0.70 s after them, at the front that had the spell. Five were constrained replies. How much is the
 crowded machine's was not measured. On an idle one, 30 retries that arrive together still hold a new connection for 110 to 200 ms.
