@@ -112,6 +112,17 @@ ONE_TURN = [
 ]
 
 
+def called(question, name, arguments, result, answer):
+    """The messages of a turn that took one call."""
+    call = {"id": "1", "type": "function", "function": {"name": name, "arguments": json.dumps(arguments)}}
+    return [
+        {"role": "user", "content": question},
+        {"role": "assistant", "tool_calls": [call]},
+        {"role": "tool", "tool_call_id": "1", "content": json.dumps(result)},
+        {"role": "assistant", "content": answer},
+    ]
+
+
 def cases():
     """Each with its group, and what the call must hold."""
     for each, question in ONE_TURN:
@@ -122,34 +133,12 @@ def cases():
     for _, question in ONE_TURN:
         yield "one turn, all tools", every_tool, [{"role": "user", "content": question}], ""
     for city in CITIES:
-        call = {
-            "id": "1",
-            "type": "function",
-            "function": {"name": "find_home", "arguments": '{"person": "Ann"}'},
-        }
-        messages = [
-            {"role": "user", "content": "Where does Ann live?"},
-            {"role": "assistant", "tool_calls": [call]},
-            {"role": "tool", "tool_call_id": "1", "content": json.dumps({"city": city})},
-        ]
-        again = [
-            {"role": "assistant", "content": "I found it."},
-            {"role": "user", "content": "Get the weather there."},
-        ]
-        yield "after a result", [LOCATE, WEATHER], messages + again, city
-        call = {
-            "id": "1",
-            "type": "function",
-            "function": {"name": "get_weather", "arguments": '{"city": "Oslo"}'},
-        }
-        messages = [
-            {"role": "user", "content": "What is the weather in Oslo?"},
-            {"role": "assistant", "tool_calls": [call]},
-            {"role": "tool", "tool_call_id": "1", "content": '{"degrees": 4}'},
-            {"role": "assistant", "content": "It is 4 degrees in Oslo."},
-            {"role": "user", "content": f"And in {city}?"},
-        ]
-        yield "second call", [WEATHER], messages, city
+        found = called("Where does Ann live?", "find_home", {"person": "Ann"}, {"city": city}, "I found it.")
+        again = {"role": "user", "content": "Get the weather there."}
+        yield "after a result", [LOCATE, WEATHER], [*found, again], city
+        question, answer = "What is the weather in Oslo?", "It is 4 degrees in Oslo."
+        told = called(question, "get_weather", {"city": "Oslo"}, {"degrees": 4}, answer)
+        yield "second call", [WEATHER], [*told, {"role": "user", "content": f"And in {city}?"}], city
 
 
 def valid_calls(text, tools):
