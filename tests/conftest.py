@@ -1,4 +1,5 @@
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,24 @@ MONGO_FROM_MAKE = Path(__file__).parent.parent / ".tools" / "mongo" / "bin"
 
 def pytest_configure():
     os.environ["PATH"] += os.pathsep + str(MONGO_FROM_MAKE)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_fixture_setup(fixturedef, request):
+    """A shared fixture's folders go when it does, as a test's own do, unless a test has failed meanwhile."""
+    if "tmp_path_factory" not in fixturedef.argnames or fixturedef.argname == "tmp_path":
+        return (yield)
+    base = request.getfixturevalue("tmp_path_factory").getbasetemp()
+    before, failed_before, made = set(base.iterdir()), request.session.testsfailed, set()
+
+    def remove():
+        for folder in made if request.session.testsfailed == failed_before else ():
+            shutil.rmtree(folder, ignore_errors=True)
+
+    request.addfinalizer(remove)  # Before the fixture's own, so it runs after them.
+    value = yield
+    made.update(set(base.iterdir()) - before)
+    return value
 
 
 @pytest.fixture(autouse=True)

@@ -24,7 +24,7 @@ def cluster(tmp_path):
     subprocess.run([*SHOAL, "model", "import", GRANITE, tmp_path / "model"], check=True)
     with Cluster(tmp_path / "up", "--model", tmp_path / "model", "--workers", 4) as started:
         yield started
-    shutil.rmtree(tmp_path)  # Pytest would keep these gigabytes for three runs.
+    shutil.rmtree(tmp_path)  # Pytest would keep these gigabytes after a failure.
 
 
 @pytest.mark.cluster
