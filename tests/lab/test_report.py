@@ -39,7 +39,7 @@ def test_a_journal_outlives_a_torn_line(tmp_path):
 def test_a_missing_coordinator_does_not_flatter_the_others():
     scenario = load_scenario(SMOKE, coordinators=2)
     cpu_s = {"c0/engine-0": 0.25, "c0/mongod-0": 0.25, "fleet-0": 1}
-    samples = [Usage(second, second + 1, cpu_s, {"c0": 10**8}) for second in range(-2, 20)]
+    samples = [Usage(second, second + 1, cpu_s, {"c0": {"engine": 10**8}}) for second in range(-2, 20)]
     fields = usage_fields(scenario, samples, 1500)
     assert (fields["coordinator_sampled_share"], fields["pieces_per_core_s"]) == (0.5, 100)
     assert fields["cpu_s"] == {"engine": 3.75, "mongod": 3.75, "fleet": 15}

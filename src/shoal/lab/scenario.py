@@ -221,6 +221,11 @@ class PauseCoordinator(CoordinatorEvent, frozen=True, kw_only=True, tag="pause_c
     pass
 
 
+class SlowCoordinator(CoordinatorEvent, frozen=True, kw_only=True, tag="slow_coordinator"):
+    share: Annotated[float, msgspec.Meta(gt=0, lt=1)]
+    spell_ms: Annotated[float, msgspec.Meta(ge=1, le=1000)] = 10.0
+
+
 class IsolateCoordinator(CoordinatorEvent, frozen=True, kw_only=True, tag="isolate_coordinator"):
     pass
 
@@ -236,6 +241,7 @@ Event = (
     | StopOrigin
     | KillCoordinator
     | PauseCoordinator
+    | SlowCoordinator
     | IsolateCoordinator
 )
 

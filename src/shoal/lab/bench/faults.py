@@ -23,7 +23,8 @@ def seen_faults(scenario: Scenario, entries: list[AnyEntry]) -> list[Fault]:
 
 def excuses(scenario: Scenario, entries: list[AnyEntry]) -> list[Absence]:
     """When a front was frozen or killed. Failed probes don't show that: it may have hung by itself."""
-    absences = [absence for do, absence in _played(scenario, entries) if do != "isolate_coordinator"]
+    awake = "isolate_coordinator", "slow_coordinator"
+    absences = [absence for do, absence in _played(scenario, entries) if do not in awake]
     unreachable = only(Unreachable, entries)
     for restart in only(Restarted, entries):
         # It was killed after the last sign of life from its part, and after the last from its front.

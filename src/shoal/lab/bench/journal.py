@@ -19,7 +19,7 @@ class Usage(Entry):
     from_s: float
     until_s: float
     cpu_s: dict[str, float]  # By process, such as "c0/engine-1" or "fleet-3".
-    memory_bytes: dict[str, int]  # Resident, for each coordinator that the part runs.
+    memory_bytes: dict[str, dict[str, int]]  # Resident, for each coordinator that the part runs, by role.
 
 
 class Struck(Entry):

@@ -15,7 +15,7 @@ from shoal.lab.bench.journal import Healed, Journal, Struck
 from shoal.lab.bench.observer import POLL_S, newest_status
 from shoal.lab.bench.switchboard import Switchboard
 from shoal.lab.clock import Clock
-from shoal.lab.scenario import CoordinatorEvent, KillCoordinator, PauseCoordinator, Scenario
+from shoal.lab.scenario import CoordinatorEvent, KillCoordinator, PauseCoordinator, Scenario, SlowCoordinator
 
 log = logging.getLogger(__name__)
 
@@ -105,6 +105,12 @@ class Stage:
             elif isinstance(event, PauseCoordinator):
                 with _frozen(coordinator):
                     await clock.sleep_until(heal_s)
+            elif isinstance(event, SlowCoordinator):
+                draws = self._scenario.stream("spells", number)
+                while clock.now_s() < heal_s:
+                    with _frozen(coordinator):
+                        await asyncio.sleep(draws.expovariate(1000 / event.spell_ms))
+                    await asyncio.sleep(draws.expovariate(1000 / event.spell_ms) * (1 / event.share - 1))
             else:
                 self.switchboard.isolated.append(index)
                 await clock.sleep_until(heal_s)

@@ -36,9 +36,9 @@ class Meter:
             journal.add(Usage(from_s, until_s, cpu_s, memory_bytes))
             from_s = until_s
 
-    def _sample(self) -> tuple[dict[str, float], dict[str, int]]:
+    def _sample(self) -> tuple[dict[str, float], dict[str, dict[str, int]]]:
         spent_ms: Counter[str] = Counter()
-        memory_bytes = dict.fromkeys(self._names, 0)
+        memory_bytes: dict[str, dict[str, int]] = {name: Counter() for name in self._names}
         totals_s = {}
         own = psutil.Process()
         for process in (own, *own.children(recursive=True)):
@@ -47,7 +47,7 @@ class Meter:
                 totals_s[process] = sum(process.cpu_times()[:2])
                 spent_ms[label] += round(1000 * (totals_s[process] - self._cpu_s.get(process, 0.0)))
                 if (coordinator := label.partition("/")[0]) in memory_bytes:
-                    memory_bytes[coordinator] += process.memory_info().rss
+                    memory_bytes[coordinator][_role(label)] += process.memory_info().rss
         self._cpu_s = totals_s
         return {label: ms / 1000 for label, ms in spent_ms.items() if ms}, memory_bytes
 
@@ -72,11 +72,15 @@ def _role(label: str) -> str:
     return label.rpartition("/")[2].partition("-")[0]
 
 
+def _peaks(by_second: list[int]) -> list[int]:
+    return [max(by_second[at : at + MEMORY_STEP_S]) for at in range(0, len(by_second), MEMORY_STEP_S)]
+
+
 def usage_fields(scenario: Scenario, samples: Sequence[Usage], pieces_used: int) -> dict[str, Any]:
     """Where a coordinator's samples are missing, it is taken to have worked as hard as the others."""
     duration_s, seconds = scenario.duration_s, math.ceil(scenario.duration_s)
     by_process: defaultdict[str, float] = defaultdict(float)
-    memory_bytes: list[dict[str, int]] = [{} for _ in range(seconds)]
+    memory_bytes: list[dict[str, dict[str, int]]] = [{} for _ in range(seconds)]
     cores, sampled_s = [0.0] * seconds, 0.0
     for sample in samples:
         from_s, until_s = max(sample.from_s, 0), min(sample.until_s, duration_s)
@@ -95,8 +99,8 @@ def usage_fields(scenario: Scenario, samples: Sequence[Usage], pieces_used: int)
     sampled_share = min(1.0, sampled_s / duration_s / scenario.coordinators)
     rows = pieces_used / scenario.model.top_k
     shares = {_role(label): sampled_share for label in by_process if "/" in label}
-    total_mb = [round(sum(each.values()) / 1e6) for each in memory_bytes]
-    steps = range(0, seconds, MEMORY_STEP_S)
+    role_bytes = [sum(map(Counter, each.values()), Counter[str]()) for each in memory_bytes]
+    total_mb = [round(each.total() / 1e6) for each in role_bytes]
     return {
         "pieces_per_core_s": pieces_used * sampled_share / sum(cores) if any(cores) else None,
         "cpu_s": {role: round(sum(spent_s), 2) for role, spent_s in by_role.items()},
@@ -108,6 +112,9 @@ def usage_fields(scenario: Scenario, samples: Sequence[Usage], pieces_used: int)
         "busiest_process_cores": {role: round(max(each) / duration_s, 2) for role, each in by_role.items()},
         "coordinator_sampled_share": sampled_share,
         "coordinator_peak_mb": max(total_mb),
-        "coordinator_mb_over_time": [max(total_mb[step : step + MEMORY_STEP_S]) for step in steps],
+        "coordinator_mb_over_time": _peaks(total_mb),
+        "role_mb_over_time": {
+            role: _peaks([round(each[role] / 1e6) for each in role_bytes]) for role in shares
+        },
         "series": {"coordinator_cores": cores, "coordinator_mb": total_mb},
     }
