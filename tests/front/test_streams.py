@@ -11,7 +11,7 @@ from shoal.front import admission, completions
 from shoal.front import events as event_stream
 from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.front.exchange import Exchange
-from shoal.wire.chat_messages import Load
+from shoal.wire.chat_messages import Failed, Load
 from tests.front.scripted import Rig, chat, events, text_of, until
 
 
@@ -36,6 +36,40 @@ def test_full_and_crowded_engines_are_passed_over():
     ranked[0].report(Load(10, 0, []))
     ranked[1].report(Load(60, 100, []))
     assert choose(ranked, Wish()) is ranked[2]
+
+
+def test_a_slow_engine_gets_one_chat_and_the_conversations_that_no_quicker_one_has():
+    ranked = slow, second, third, last = loads(4, per_coordinator=1)
+    slow.report(Load(10, 100, [], is_slow=True))
+    assert choose(ranked, Wish()) is second
+    assert choose(ranked, Wish(4000, ("e0", "e2"), {}, True)) is third
+    assert choose(ranked, Wish(4000, ("e0",), {}, True)) is slow
+    assert mirror_of(last, ranked) == "e1"
+    slow.report(Load(0, 100, [], is_slow=True))
+    assert choose(ranked, Wish()) is slow
+    slow.reserve(0)
+    assert choose(ranked, Wish()) is second
+
+
+@pytest.mark.parametrize("full", [Load(10, 0, []), Load(10, 100, [], lacks_memory=True)])
+def test_a_slow_engine_is_better_than_a_full_one(full):
+    ranked = slow, other = loads(2)
+    slow.report(Load(10, 100, [], is_slow=True))
+    other.report(full)
+    assert choose(ranked, Wish()) is slow
+
+
+async def test_a_reply_follows_its_mirrors_however_often_engines_are_slow(rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True)) as response:
+        stream = await rig.next_stream()
+        for moves in range(1, 6):
+            stream.send(1)
+            stream.link.send(Failed(stream.start.stream, "slow"))
+            mirror, stream = stream.start.mirror, await rig.next_stream()
+            assert (stream.engine.name, len(stream.start.reply)) == (mirror, moves)
+        stream.send()
+        assert not any("error" in chunk for chunk in [chunk async for chunk in events(response)])
 
 
 def test_room_counts_what_the_engine_has_not_reported_yet():

@@ -19,6 +19,7 @@ CASES = {
     "it stays hung after a pause": ([*played("pause_coordinator"), HUNG], [(0, 10, 15)]),
     "it hangs after a kill": ([*played("kill_coordinator"), HUNG], [(0, 10, 15)]),
     "it hangs while isolated": ([*played("isolate_coordinator"), HUNG], []),
+    "it hangs while it limps": ([*played("slow_coordinator"), HUNG], []),
     "a power cut": ([Restarted(0, 9, 20), HUNG], [(0, 10, 20)]),
     "it hung long before its power cut": ([Restarted(0, 40, 45), HUNG], [(0, 40, 45)]),
     "other clients still reached it": ([Restarted(0, 9, 45), HUNG, Unreachable(0, 30, 50)], [(0, 30, 45)]),

@@ -44,6 +44,7 @@ def test_a_missing_coordinator_does_not_flatter_the_others():
     assert (fields["coordinator_sampled_share"], fields["pieces_per_core_s"]) == (0.5, 100)
     assert fields["cpu_s"] == {"engine": 3.75, "mongod": 3.75, "fleet": 15}
     assert fields["cpu_us_per_row"] == {"engine": 20_000, "mongod": 20_000, "fleet": 40_000}
+    assert fields["role_mb_over_time"] == {"engine": [100, 100], "mongod": [0, 0]}
     assert usage_fields(scenario, [], 1500)["pieces_per_core_s"] is None
 
 

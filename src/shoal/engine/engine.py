@@ -144,6 +144,8 @@ class Engine:
             busy=self._busy,
             slowdown=door.window.slowdown,
             is_holding=door.window.is_holding,
+            stride_s=chats.pace.stride_s,
+            is_slow=chats.pace.is_slow,
             lacks_memory=door.lacks_memory,
             idle_layer_s=self._gauge.row_s,
             fullness=self._routes.fullness(),
@@ -159,6 +161,7 @@ class Engine:
         self._gauge = FleetUnits.read(self._routes.health())
         self._jobs.offer_stuck()
         self._chats.review(self._gauge, self._busy, self._others.values(), elapsed_s, now)
+        self._chats.even_out(self._others, elapsed_s, now)
         self._report()
 
     def _report(self) -> None:

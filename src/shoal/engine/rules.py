@@ -70,6 +70,13 @@ class Rules:
     most_unsent_bytes: int = 16 << 20
     most_copies_again: int = 4  # A mirror that is short of memory would lose the chat for ever.
 
+    # Evening out the engines' strides.
+    slow_lateness: float = 0.06  # Beyond this, fronts spare the engine,
+    moving_lateness: float = 0.12  # and beyond this, its replies move to their mirrors:
+    moving_gain: float = 0.5  # each stride, this share of them times the excess.
+    most_lateness: float = 0.4  # Relief shows two strides later, so more would overshoot.
+    lateness_strides: float = 4.0  # Its memory.
+
 
 TICK_S = 0.1  # Every other one is a review.
 TIMER_S = 0.001  # The event loop's resolution.

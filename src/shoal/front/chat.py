@@ -162,6 +162,8 @@ class RemoteChat:
             return
         if failure.cause == "busy":
             self._busy_for_s.append(failure.retry_after_s)
+        elif failure.cause == "slow":
+            self._passed.clear()  # Its mirror may be an engine that it once left.
         self._leave()
         self._attach()
 

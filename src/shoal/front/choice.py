@@ -6,6 +6,8 @@ Where nothing is known, all fronts rank the engines alike for one conversation (
 A conversation goes to the engine of its last turn, or else to that one's mirror. A new one goes to an engine
 that holds its prefix, unless that is much busier than the alternative. Otherwise a long prompt goes where the
 fewest tokens wait. A crowded engine gets only its own long conversations.
+
+A slow engine gets only the conversations that no quicker one has, and one chat by which to show its recovery.
 """
 
 import hashlib
@@ -34,6 +36,10 @@ class EngineLoad:
     backlog_tokens: int = field(default=0, init=False)
     _unconfirmed: int = field(default=0, init=False)
     _unconfirmed_tokens: int = field(default=0, init=False)
+
+    @property
+    def is_spared(self) -> bool:
+        return self.load.is_slow and self.chats > 0
 
     def report(self, load: Load) -> None:
         self.up, self.load = True, load
@@ -89,13 +95,17 @@ def choose(ranked: Sequence[E], wish: Wish) -> E | None:
     with_room = [engine for engine in ranked if engine.room > 0]
     if not with_room:
         return None
-    crowded = CROWDED_FACTOR * sum(engine.chats for engine in ranked) / len(ranked) + CROWDED_SLACK
+    sharing = [engine for engine in ranked if not engine.is_spared] or ranked
+    crowded = CROWDED_FACTOR * sum(engine.chats for engine in sharing) / len(sharing) + CROWDED_SLACK
     calm = [engine for engine in with_room if engine.chats <= crowded] or with_room
     is_long = wish.tokens >= LONG_PROMPT_TOKENS
     # Reading a long conversation again is worse than any crowd.
     bearable = with_room if is_long and wish.is_later_turn else calm
     if homes := [engine for name in wish.home for engine in bearable if engine.name == name]:
-        return homes[0]
+        return min(homes, key=lambda engine: engine.is_spared)
+    # A slow reply is better than one that waits for memory.
+    if not all(engine.is_spared or engine.load.lacks_memory for engine in calm):
+        calm = [engine for engine in calm if not engine.is_spared]
     # A popular prefix draws chats only until its holders are busier, so it comes to be held everywhere.
     most_chats = calm[0].chats + CROWDED_SLACK
     fair = [engine for engine in calm if engine.chats <= most_chats]
@@ -109,7 +119,7 @@ def choose(ranked: Sequence[E], wish: Wish) -> E | None:
 
 
 def mirror_of(engine: E, ranked: Sequence[E]) -> str | None:
-    """The next engine in the order that would outlive this one's coordinator."""
+    """The next engine in the order that would outlive this one's coordinator. Slow ones come last."""
     place = ranked.index(engine)
-    following = [*ranked[place + 1 :], *ranked[:place]]
+    following = sorted([*ranked[place + 1 :], *ranked[:place]], key=lambda other: other.load.is_slow)
     return next((other.name for other in following if other.coordinator != engine.coordinator), None)

@@ -13,7 +13,7 @@ from shoal.model.text.body import Request
 
 OPENING_LENGTH = 1024  # Of a plain prompt, in characters or tokens.
 FIRST_PREFIX_TOKENS = 128
-KEPT_S = 600.0  # As long as an engine keeps an idle prefix.
+KEPT_S = 600.0  # After that, a conversation is looked for where its hash points.
 MAX_MARKS = 200_000
 
 

@@ -188,7 +188,8 @@ class Mongod:
 
     def _options(self, port: int) -> list[str]:
         settings = self._settings
-        memory_gb = psutil.virtual_memory().total / 2**30
+        # Any cache fills up, mostly with the log of writes, which is read only once.
+        default_cache_gb = min(1.0, max(0.25, psutil.virtual_memory().total / 2**30 / 32))
         options = [
             f"--dbpath={self._data.resolve()}",
             "--bind_ip_all" if settings.listen == EVERY_ADDRESS else f"--bind_ip={settings.listen}",
@@ -196,7 +197,7 @@ class Mongod:
             f"--replSet={REPLICA_SET}",
             f"--keyFile={self._key_file}",
             f"--oplogSize={settings.oplog_mb}",
-            f"--wiredTigerCacheSizeGB={settings.cache_gb or min(4.0, max(0.25, memory_gb / 32)):.2f}",
+            f"--wiredTigerCacheSizeGB={settings.cache_gb or default_cache_gb:.2f}",
             "--nounixsocket",
             "--noscripting",
             "--networkMessageCompressors=disabled",

@@ -4,7 +4,7 @@ The first copy has only tokens. The mirror answers with how much of their KV it 
 """
 
 from collections import OrderedDict
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from weakref import WeakSet
 
 from shoal.engine.kv.pages import Pages
@@ -77,6 +77,18 @@ class Mirrors:
         """The rest is still copied, since the conversation's next turn may need it."""
         if copying := self._copyings.get(sequence.key):
             copying.ended = True
+
+    def hand_over(self, sequence: Sequence, heirs: Container[Link]) -> bool:
+        """Sends the rest and stops copying, if its mirror is among `heirs` and lacks under a pass."""
+        copying = self._copyings.get(sequence.key)
+        if copying is None or copying.link not in heirs or copying.kv_tokens is None:
+            return False
+        if sequence.known - copying.kv_tokens > self._rules.pass_tokens:
+            return False
+        copying.ended = True
+        self._send_copy(copying)
+        self._copyings.pop(sequence.key, None)
+        return True
 
     def on_close(self, link: Link) -> None:
         self.links = {name: other for name, other in self.links.items() if other is not link}

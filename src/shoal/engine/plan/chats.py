@@ -1,6 +1,6 @@
 """An engine's chats, from their start to their end: joining, resuming, refusing and stopping them."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from typing import Literal
 
 from shoal.engine.chat import Chat, Recipient
@@ -14,6 +14,7 @@ from shoal.engine.plan.door import Door
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.plan.headroom import Strides
 from shoal.engine.plan.outlet import Outlet
+from shoal.engine.plan.pace import Pace
 from shoal.engine.plan.scheduler import Scheduler
 from shoal.engine.plan.window import Replies
 from shoal.engine.remote.gauge import FleetUnits
@@ -39,6 +40,7 @@ class Chats:
         self.scheduler = Scheduler(rules, routes, self.pages, self._cadence, self._drafting, self)
         self.door = Door(rules, self.pages, self.scheduler)
         self.outlet = Outlet(self._cadence, self._end)
+        self.pace = Pace(rules)
         self._rules, self._wake = rules, wake
         self._listening: dict[Recipient, Chat] = {}
         self._refusals = 0
@@ -134,6 +136,20 @@ class Chats:
         door.window.review(gauge, Replies(jobs.reply_jobs, jobs.away_s + jobs.inside_s), others, elapsed_s)
         door.review(elapsed_s, now)
 
+    def even_out(self, others: Mapping[Link, Load], elapsed_s: float, now: float) -> None:
+        """Those move that have just had a token, since a move costs the reader a whole pass."""
+        moves = self.pace.review(self._cadence.stride_s, self.door.running, others.values(), elapsed_s)
+        if not moves:
+            return
+        heirs = {
+            link for link, load in others.items() if load.room and not (load.is_slow or load.lacks_memory)
+        }
+        replies = [chat for chat in self.by_key.values() if chat.released_at <= now and not chat.sampled_all]
+        for chat in sorted(replies, key=lambda chat: -chat.released_at):
+            if moves and self.mirrors.hand_over(chat.sequence, heirs):
+                moves -= 1
+                self._fail(chat, "slow", now)
+
     def metrics(self) -> dict[str, float]:
         unpaced_gaps_s = self._cadence.unpaced_gaps.sorted()
         return {
@@ -157,6 +173,7 @@ class Chats:
             "drafts_kept_total": self._drafting.kept_drafts,
             "draft_bar": min(self._drafting.bar, 1.0),
             "stride_seconds": self._cadence.stride_s,
+            "stride_lateness": self.pace.lateness,
             "release_delay_seconds": self._cadence.delay_s,
             "unpaced_gap_p50_seconds": quantile(unpaced_gaps_s, 0.5),
             "unpaced_gap_p99_seconds": quantile(unpaced_gaps_s, 0.99),
@@ -213,7 +230,7 @@ class Chats:
                 chat.unheard_since = now
         return chat
 
-    def _fail(self, chat: Chat, cause: Literal["version", "grammar"], now: float) -> None:
+    def _fail(self, chat: Chat, cause: Literal["version", "grammar", "slow"], now: float) -> None:
         chat.say(lambda stream: Failed(stream, cause))
         self._end(chat, now)
 

@@ -1,0 +1,70 @@
+"""A slow engine says so, and hands its replies to quicker mirrors without losing any work."""
+
+import pytest
+from msgspec.structs import replace
+
+from shoal.engine.plan.pace import Pace
+from shoal.engine.rules import Rules
+from shoal.wire.chat_messages import Load
+from tests.engine.fleet import Pair
+from tests.promises.toys import Reply
+
+
+def others(*strides_s, chats=100):
+    return [Load(chats, 1, [], stride_s=stride_s) for stride_s in strides_s]
+
+
+def moves_in(pace, strides, stride_s, loads, running=100):
+    return sum(pace.review(stride_s, running, loads, stride_s / 10) for _ in range(round(10 * strides)))
+
+
+@pytest.mark.parametrize(
+    ("stride_s", "loads"),
+    [(2.05, others(2, 1.95, 2.1)), (3, others(3, 3, 1)), (3, others(1, 1, chats=0)), (3, []), (0, others(2))],
+    ids=["alike", "one is quick", "the others are idle", "alone", "no reply yet"],
+)
+def test_an_engine_that_is_no_slower_than_most_gives_nothing_away(stride_s, loads):
+    pace = Pace(Rules())
+    assert moves_in(pace, 50, stride_s, loads) == 0
+    assert not pace.is_slow
+
+
+def test_a_hiccup_moves_nothing_and_recovery_counts_at_once():
+    pace = Pace(Rules())
+    assert moves_in(pace, 1, 8, others(2, 2)) == 0
+    assert moves_in(pace, 10, 2.7, others(2, 2)) > 50
+    assert pace.is_slow
+    assert moves_in(pace, 10, 2.7, others(2, 2), running=1) == 0
+    assert moves_in(pace, 0.1, 2, others(2, 2)) == 0
+    assert not pace.is_slow
+
+
+def slow_pair(**heirs_load):
+    pair = Pair()
+    pair.deliver()
+    replies = [pair.start(Reply([number] * 100, max_tokens=200)) for number in range(4)]
+    pair.fleet.run_until(lambda: all(reply.tokens for reply in replies))
+    pair.fleet.engine.handle(pair.link, replace(Load(1, 1, [], stride_s=0.001), **heirs_load), 0)
+    return pair, replies
+
+
+def play(pair, replies, copying=True):
+    while not any(reply.failure or reply.done for reply in replies):
+        pair.fleet.turn()
+        if copying:
+            pair.deliver()
+    assert pair.fleet.engine.load().is_slow
+    return [reply for reply in replies if reply.failure]
+
+
+def test_a_reply_moves_to_its_mirror_and_nothing_is_computed_again():
+    pair, replies = slow_pair()
+    moved, *_ = play(pair, replies)
+    assert moved.failure == "slow"
+    assert pair.take_over(moved) == 0
+
+
+@pytest.mark.parametrize("trouble", [{"is_slow": True}, {"lacks_memory": True}, {"room": 0}, {}], ids=str)
+def test_no_reply_moves_to_a_mirror_that_is_in_trouble_or_lacks_its_copy(trouble):
+    pair, replies = slow_pair(**trouble)
+    assert play(pair, replies, copying=bool(trouble)) == []
