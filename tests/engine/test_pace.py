@@ -29,13 +29,13 @@ def test_an_engine_that_is_no_slower_than_most_gives_nothing_away(stride_s, load
     assert not pace.is_slow
 
 
-def test_a_hiccup_moves_nothing_and_recovery_counts_at_once():
+def test_a_hiccup_moves_nothing_and_recovery_stops_the_moves_at_once():
     pace = Pace(Rules())
     assert moves_in(pace, 1, 8, others(2, 2)) == 0
     assert moves_in(pace, 10, 2.7, others(2, 2)) > 50
     assert pace.is_slow
     assert moves_in(pace, 10, 2.7, others(2, 2), running=1) == 0
-    assert moves_in(pace, 0.1, 2, others(2, 2)) == 0
+    assert moves_in(pace, 10, 2, others(2, 2)) == 0
     assert not pace.is_slow
 
 

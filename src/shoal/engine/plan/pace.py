@@ -13,9 +13,8 @@ from shoal.wire.chat_messages import Load
 class Pace:
     def __init__(self, rules: Rules) -> None:
         self.stride_s = 0.0
-        self.lateness = 0.0  # By what share its stride is longer than the median engine's.
+        self.lateness = 0.0  # By what share its stride is longer than the median engine's, lately.
         self._rules = rules
-        self._lasting = 0.0
         self._due_moves = 0.0
 
     @property
@@ -29,9 +28,8 @@ class Pace:
             return 0
         usual_s = median_low([stride_s, *(load.stride_s for load in others if load.chats and load.stride_s)])
         latest, strides = min(stride_s / usual_s - 1, rules.most_lateness), min(elapsed_s / stride_s, 1.0)
-        self._lasting += (latest - self._lasting) * strides / rules.lateness_strides
+        self.lateness += (latest - self.lateness) * strides / rules.lateness_strides
         # A hiccup is over before it counts, but relief counts at once, so that moves don't overshoot.
-        self.lateness = min(latest, self._lasting)
-        excess = max(self.lateness - rules.moving_lateness, 0.0)
+        excess = max(min(latest, self.lateness) - rules.moving_lateness, 0.0)
         self._due_moves = self._due_moves % 1 + running * excess * rules.moving_gain * strides
         return min(int(self._due_moves), max(running - 1, 0))

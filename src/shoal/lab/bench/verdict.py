@@ -28,6 +28,7 @@ def missed_limits(report: dict[str, Any], expect: Expect) -> list[str]:
 
 def summary(report: dict[str, Any]) -> str:
     shown = {field: value for field, value in report.items() if value not in (None, [], {})}
+    shown.pop("role_mb_over_time", None)  # Too long to read here.
     width = max(map(len, shown))
     return "\n".join(f"{field:<{width}}  {_show(value)}" for field, value in shown.items())
 
