@@ -60,7 +60,7 @@ def play(pair, replies, copying=True):
 def test_a_reply_moves_to_its_mirror_and_nothing_is_computed_again():
     pair, replies = slow_pair()
     moved, *_ = play(pair, replies)
-    assert moved.failure == "slow"
+    assert moved.failure == "busy"
     assert pair.take_over(moved) == 0
 
 

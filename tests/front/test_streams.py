@@ -65,7 +65,7 @@ async def test_a_reply_follows_its_mirrors_however_often_engines_are_slow(rig: R
         stream = await rig.next_stream()
         for moves in range(1, 6):
             stream.send(1)
-            stream.link.send(Failed(stream.start.stream, "slow"))
+            stream.link.send(Failed(stream.start.stream, "busy"))
             mirror, stream = stream.start.mirror, await rig.next_stream()
             assert (stream.engine.name, len(stream.start.reply)) == (mirror, moves)
         stream.send()

@@ -160,10 +160,10 @@ class RemoteChat:
         if failure.cause == "grammar":
             self.fail(RequestError(str(GrammarFailed())))
             return
-        if failure.cause == "busy":
+        if failure.cause == "busy" and self.tokens:
+            self._passed.clear()  # A slow engine hands it to its mirror, which it may once have left.
+        elif failure.cause == "busy":
             self._busy_for_s.append(failure.retry_after_s)
-        elif failure.cause == "slow":
-            self._passed.clear()  # Its mirror may be an engine that it once left.
         self._leave()
         self._attach()
 

@@ -66,13 +66,14 @@ class Load(Message):
     busy: float = 0.0  # The share of its processors' time that the engine uses.
     slowdown: float = 0.0  # What its replies, if any, take at a layer, over what they take without prompts.
     is_holding: bool = False  # Prompts wait for its window.
-    stride_s: float = 0.0  # What a reply's pass has lately taken.
-    is_slow: bool = False  # That is clearly longer than at other engines.
     # For the status:
     lacks_memory: bool = False  # A chat waits for room in the KV cache.
     idle_layer_s: float = 0.0  # What a reply's row would take if nothing queued.
     fullness: list[float] = msgspec.field(default_factory=list)  # Of each layer's uplinks.
     dispatchers_busy: dict[str, float] = msgspec.field(default_factory=dict)
+    # For evening out the engines:
+    stride_s: float = 0.0  # What a reply's pass has lately taken.
+    is_slow: bool = False  # That is clearly longer than at other engines.
 
 
 class Queued(Message):
@@ -107,8 +108,8 @@ class Failed(Message):
     """This engine will not run the chat; another may, unless its grammar is at fault."""
 
     stream: int
-    # "full": it can never fit this engine's memory. "slow": its mirror is quicker, and has all of it.
-    cause: Literal["full", "version", "busy", "grammar", "slow"]
+    # "full": it can never fit this engine's memory. "busy", after a token: its mirror is quicker.
+    cause: Literal["full", "version", "busy", "grammar"]
     retry_after_s: float = 0.0  # If "busy", when it should be let in.
 
 

@@ -148,7 +148,7 @@ class Chats:
         for chat in sorted(replies, key=lambda chat: -chat.released_at):
             if moves and self.mirrors.hand_over(chat.sequence, heirs):
                 moves -= 1
-                self._fail(chat, "slow", now)
+                self._fail(chat, "busy", now)
 
     def metrics(self) -> dict[str, float]:
         unpaced_gaps_s = self._cadence.unpaced_gaps.sorted()
@@ -230,7 +230,7 @@ class Chats:
                 chat.unheard_since = now
         return chat
 
-    def _fail(self, chat: Chat, cause: Literal["version", "grammar", "slow"], now: float) -> None:
+    def _fail(self, chat: Chat, cause: Literal["version", "grammar", "busy"], now: float) -> None:
         chat.say(lambda stream: Failed(stream, cause))
         self._end(chat, now)
 

@@ -4,7 +4,7 @@ Each engine judges itself, so all fronts hear one verdict, and only one party me
 """
 
 from collections.abc import Collection
-from statistics import median_low
+from statistics import median
 
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Load
@@ -13,7 +13,7 @@ from shoal.wire.chat_messages import Load
 class Pace:
     def __init__(self, rules: Rules) -> None:
         self.stride_s = 0.0
-        self.lateness = 0.0  # By what share its stride is longer than the median engine's, lately.
+        self.lateness = 0.0  # By what share its stride is longer than the others' median, lately.
         self._rules = rules
         self._due_moves = 0.0
 
@@ -26,7 +26,7 @@ class Pace:
         rules, self.stride_s = self._rules, stride_s
         if not stride_s:
             return 0
-        usual_s = median_low([stride_s, *(load.stride_s for load in others if load.chats and load.stride_s)])
+        usual_s = median([load.stride_s for load in others if load.chats and load.stride_s] or [stride_s])
         latest, strides = min(stride_s / usual_s - 1, rules.most_lateness), min(elapsed_s / stride_s, 1.0)
         self.lateness += (latest - self.lateness) * strides / rules.lateness_strides
         # A hiccup is over before it counts, but relief counts at once, so that moves don't overshoot.
