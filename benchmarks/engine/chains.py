@@ -1,8 +1,9 @@
 """What drafts and their pacing do for a reader, in virtual time. The acceptance is emulated.
 
-    python -m benchmarks.engine.chains --acceptance 0.7 --draft-strides 0.1 --wait --rule burst_stretch=0.4
+    python -m benchmarks.engine.chains --acceptance 0.7 --network-ms 15 --rule burst_stretch=0.4
 
-It is the real engine, before a fleet that never queues and with a trunk that computes nothing.
+It is the real engine with a trunk that computes nothing, and a 32nd of the main job's chats and uplinks.
+A layer's time is fitted to real runs: it grows with a job's rows, and with the fleet's fullness.
 """
 
 import argparse
@@ -17,14 +18,17 @@ import numpy as np
 from shoal.engine.drafter import Guess
 from shoal.engine.engine import Engine
 from shoal.engine.rules import TICK_S, Rules
+from shoal.lab.scenario import LogNormal
 from shoal.model.experts.packing import pack
 from shoal.wire.chat_messages import Start, Token
 from shoal.wire.cluster_map import Cell, layer_of
 from shoal.wire.row_messages import CellHealth, Health, Mixed, Priority, Rows, Verdict
 from tests.engine.hosting import Link, step
 
-LAYERS, CHATS, REPLIES, REPLY_TOKENS = 60, 12, 8, (50, 160)
-ROW_S, ROW_SPREAD_S, HEDGED_SHARE, HEDGE_S, PROOF_S = 0.014, 0.002, 0.01, 0.03, (0.1, 0.35)
+LAYERS, RAMP_S, WARM_UP_S, WINDOW_S = 60, 90, 120, 30
+PROMPT_TOKENS, REPLY_TOKENS, THINK_S = LogNormal(16, 60), LogNormal(50, 160), LogNormal(3, 10)
+ROW_S, ROW_SPREAD_S, HEDGED_SHARE, HEDGE_S, PROOF_S = 0.0095, 0.003, 0.01, 0.03, (0.1, 0.45)
+QUEUE_S, PROMPT_WAIT_S = 0.02, 0.02
 STRIDE_S = LAYERS * (ROW_S + ROW_SPREAD_S)
 RIGHT, WRONG = 0, 1
 HIDDEN = 32
@@ -54,11 +58,12 @@ class World:
     def __init__(self, options):
         self.options, self.now, self.rng = options, 0.0, random.Random(options.seed)
         self.rows, self.jobs, self.replies = 0, 0, []
+        self.fullness = self._booked_s = self._free_at = 0.0
         self._events, self._order, self._streams = [], itertools.count(), itertools.count()
         rules = Rules(
             **{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)}
         )
-        self.engine = Engine(1 << 30, rules, self)
+        self.engine = Engine(1 << 30, rules, self if options.acceptance else None)
         shape = SimpleNamespace(layers=LAYERS, hidden=HIDDEN, vocab=2, context=1 << 20)
         words = SimpleNamespace(end_tokens=lambda options: [])
         self.engine.add_version(
@@ -81,9 +86,9 @@ class World:
 
     def run(self):
         self._tick()
-        for _ in range(CHATS):
-            self.after(self.rng.uniform(1, 20), self._chat)
-        while len(self.replies) < CHATS * REPLIES:
+        for _ in range(self.options.chats):
+            self.after(self.rng.uniform(1, RAMP_S), self._chat)
+        while self.now < WARM_UP_S + self.options.seconds:
             self.now, _, action, arguments = heapq.heappop(self._events)
             action(*arguments)
             step(self.engine, self.now)
@@ -103,10 +108,12 @@ class World:
             self.after(self.options.draft_strides * STRIDE_S, offer, guesses)
 
     def _tick(self):
-        cells = [
-            CellHealth(layer, 1, ROW_S, ROW_S, 1e4, 0.0, self.options.fullness) for layer in range(LAYERS)
-        ]
-        self._tell(Health(cells))
+        options = self.options
+        self.fullness += (min(self._booked_s - TICK_S * self.fullness, TICK_S * (1 - self.fullness))) / 2
+        self._booked_s = 0.0
+        gauges = (0.0, 0.0) if options.no_gauges else (self.fullness, 0.35 + 0.55 * self.fullness)
+        health = 1, ROW_S + ROW_SPREAD_S, 3 * ROW_S, options.rows_per_s, 0.0, *gauges
+        self._tell(Health([CellHealth(layer, *health) for layer in range(LAYERS)]))
         self.engine.tick(self.now)
         self.after(TICK_S, self._tick)
 
@@ -122,7 +129,14 @@ class World:
         extras_s = (
             rng.expovariate(1 / ROW_SPREAD_S) + HEDGE_S * (rng.random() < HEDGED_SHARE) for _ in rows.rows
         )
-        took_s = ROW_S + max(extras_s)
+        work_s = len(rows.rows) / LAYERS / self.options.rows_per_s
+        self._booked_s += work_s
+        self._free_at = max(self._free_at, self.now) + work_s
+        took_s = (
+            ROW_S + self.fullness * rng.expovariate(1 / QUEUE_S) + max(extras_s) + self._free_at - self.now
+        )
+        took_s += self.options.network_ms / 1000 * rng.gammavariate(2, 1 / 2)
+        took_s += 0 if is_reply else PROMPT_WAIT_S
         if self.options.wait and is_reply and layer_of(rows.cell) == 0:
             took_s += self.options.draft_strides * STRIDE_S  # As if the pass had waited for its drafts.
         self.after(took_s, self._tell, Mixed(rows.job, False, ZEROS * len(rows.rows)))
@@ -133,34 +147,40 @@ class World:
             if isinstance(message, Token):
                 times.append(self.now)
                 if len(times) > tokens:
-                    self.replies.append(times)
-                    self.after(self.rng.uniform(1, 3), self._chat)
+                    self.after(THINK_S.draw(self.rng), self._chat)
 
-        times, tokens, stream = [self.now], self.rng.randint(*REPLY_TOKENS), next(self._streams)
-        start = Start(
-            stream, b"%d" % stream, str(stream), "", [WRONG] * 8, 0, 0.0, 1.0, tokens, [], b"", None
-        )
+        times, tokens, stream = [self.now], REPLY_TOKENS.draw_count(self.rng), next(self._streams)
+        self.replies.append(times)
+        prompt = [WRONG] * PROMPT_TOKENS.draw_count(self.rng)
+        start = Start(stream, b"%d" % stream, str(stream), "", prompt, 0, 0.0, 1.0, tokens, [], b"", None)
         self.engine.handle(Link(hear), start, self.now)
 
 
 def report(world):
-    replies = world.replies[2 * CHATS :]  # The first ones teach the cadence.
-    gaps = np.concatenate([np.diff(times[1:]) for times in replies])
+    ends = np.concatenate([times[2:] for times in world.replies])
+    gaps = np.concatenate([np.diff(times[1:]) for times in world.replies])[ends > WARM_UP_S]
+    windows = (ends[ends > WARM_UP_S] - WARM_UP_S) // WINDOW_S
+    p99s = [np.quantile(gaps[windows == at], 0.99) for at in range(int(world.options.seconds // WINDOW_S))]
+    firsts = [times[1] - times[0] for times in world.replies if times[1:] and times[1] > WARM_UP_S]
     tokens = world.engine.metrics()["tokens_total"] * LAYERS
     print(
-        f"{len(gaps) / sum(times[-1] - times[0] for times in replies):.2f} tokens/s,",
-        f"gap {np.median(gaps):.2f} s, p99 {np.quantile(gaps, 0.99):.2f} s,",
-        f"first token {np.median([times[1] - times[0] for times in replies]):.1f} s,",
+        f"{len(gaps) / world.options.seconds:.1f} tokens/s,",
+        f"gap {np.median(gaps):.2f} s, p99 {np.quantile(gaps, 0.99):.2f} s, at worst {max(p99s):.2f} s,",
+        f"first token {np.median(firsts):.1f} s, p99 {np.quantile(firsts, 0.99):.1f} s,",
         f"{world.rows / tokens:.2f} rows and {world.jobs / tokens:.2f} jobs a token",
     )
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--acceptance", type=float, default=0.7)
+    parser.add_argument("--acceptance", type=float, default=0.7, help="0 for no drafter")
     parser.add_argument("--draft-strides", type=float, default=0, help="how long a chain takes to draft")
     parser.add_argument("--wait", action="store_true", help="a pass waits for its drafts")
-    parser.add_argument("--fullness", type=float, default=0.65, help="what the fleet reports")
+    parser.add_argument("--chats", type=int, default=156)
+    parser.add_argument("--network-ms", type=float, default=0, help="what the coordinators' adds to a layer")
+    parser.add_argument("--rows-per-s", type=float, default=400, help="what a layer can carry")
+    parser.add_argument("--no-gauges", action="store_true", help="dispatchers don't know how full it is")
+    parser.add_argument("--seconds", type=float, default=180)
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--seed", type=int, default=1)
     world = World(parser.parse_args())

@@ -6,14 +6,16 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from shoal.engine.drafter import Guess
-from shoal.engine.plan.drafting import Drafting
+from shoal.engine.plan.drafting import Conditions, Drafting
 from shoal.engine.rules import Rules
 from shoal.model.experts.work import read_rows
 from shoal.wire.row_messages import Priority
 from tests.engine.drafters import Oracle, true_tokens
-from tests.engine.fleet import Fleet, Pair
+from tests.engine.fleet import TURN_S, Fleet, Pair
+from tests.engine.hosting import Link
 from tests.engine.test_memory import pages_bytes
 from tests.promises.toys import HIDDEN, LAYERS, TEMPERATURE, TOP_P, Reply, toy
 
@@ -150,6 +152,40 @@ def test_drafts_cost_nothing_where_rows_are_scarce_and_no_gauge_says_so():
     assert tokens_of(drafted_fleet(acceptance=0.7, chance=0.7)) > 0.97 * tokens_of(Fleet())
 
 
+def test_a_network_that_is_slow_only_under_load_does_not_shut_drafts_out():
+    def tokens_of(fleet):
+        fleet.finish(fleet.start(Reply(max_tokens=50)))
+        replies = [fleet.start(Reply([5], 400, seed)) for seed in range(12)]
+        for _ in range(600):
+            fleet.now += 1.5 * TURN_S
+            fleet.turn()
+        assert fleet.engine._chats.door.headroom.of_idle > 2
+        return sum(len(reply.tokens) for reply in replies)
+
+    assert tokens_of(drafted_fleet(acceptance=0.8, chance=0.8)) > 1.5 * tokens_of(Fleet())
+
+
+@pytest.mark.parametrize(("chats", "is_drafted"), [(1, True), (4, False)])
+def test_where_a_pass_is_mostly_computing_only_a_chat_or_two_get_drafts(chats, is_drafted):
+    fleet = drafted_fleet()
+    fleet.health["reply_s"] = 1e-4
+    fleet.finish(fleet.start(Reply(max_tokens=200)))
+    before = fleet.metric("drafts_total")
+    replies = [fleet.start(Reply([seed] * 9, 100)) for seed in range(chats)]
+    fleet.run_until(lambda: any(len(reply.tokens) > 50 for reply in replies))
+    assert (fleet.metric("drafts_total") > before) == is_drafted
+
+
+@pytest.mark.parametrize(("wait_s", "is_drafted"), [(0.01, True), (60.0, False)])
+def test_drafts_give_way_only_to_prompts_that_wait_for_long(wait_s, is_drafted):
+    fleet = drafted_fleet()
+    fleet.engine.handle(Link(None), replace(fleet.engine.load(), is_holding=True, wait_s=wait_s), fleet.now)
+    fleet.finish(fleet.start(Reply(max_tokens=1000)))
+    before = fleet.metric("drafts_total")
+    fleet.finish(fleet.start(Reply(max_tokens=50, seed=2)))
+    assert (fleet.metric("drafts_total") > before) == is_drafted
+
+
 @pytest.mark.parametrize("scarce", ["fullness", "busy", "the engine"])
 def test_a_drafter_hears_of_no_chat_while_something_is_scarce(scarce):
     fleet = drafted_fleet()
@@ -185,11 +221,11 @@ def test_bursts_reach_the_reader_as_a_steady_stream():
 
 @pytest.mark.parametrize(("slowing", "least", "most"), [(0.0, 0.0, 0.1), (0.6, 0.4, 0.7)])
 def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
-    drafting, rng = Drafting(Rules(), None), random.Random(0)
+    drafting, rng = Drafting(Rules(), None, ()), random.Random(0)
     for _ in range(200):
         drafts = rng.choice([0, 0, 0, 1, 3])
         drafting.add_stride(SimpleNamespace(drafts=drafts), 1 + slowing * drafts + rng.gauss(0, 0.2))
-    drafting.review(0.0, 1.0, 1.0)
+    drafting.review(Conditions(0.0, 1.0, 1.0, 0.0, 0.0), 1.0)
     assert least < drafting.bar < most
 
 

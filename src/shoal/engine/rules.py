@@ -52,15 +52,19 @@ class Rules:
     most_stretch: float = 0.4  # and by what share more while it is too small for the checks.
     stretch_memory: float = 0.98  # What is left of that after each review.
     first_burst_strides: float = 1.5  # Where drafts bring tokens in bursts, the delays grow by these,
-    burst_strides: float = 2.0
-    burst_stretch: float = 0.25  # and the gap by this share.
+    burst_strides: float = 3.0
+    burst_stretch: float = 0.15  # and the gap by this share.
+    longest_stride_s: float = 3.0  # That counts for those delays.
 
     # Drafts.
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
     drafts_end_at: float = 0.95  # How full the fleet, its dispatchers or the engine are.
+    full_wait_strides: float = 4.0  # The fleet counts as full once the window holds prompts for so long.
     bar_power: float = 5.0
     split_trunk_share: float = 1 / 100  # With few chats and so light a trunk, each draft has its own pass.
+    computing_share: float = 1 / 8  # Once the trunk's batch takes this share of the devices' time,
+    computing_chats: int = 2  # there are drafts only with so few chats.
 
     # Mirrors.
     mirrored: bool = True
@@ -94,7 +98,7 @@ USUAL_OVER_LUCKY = 1.5  # An idle fleet's time for a row, over its quickest,
 QUICKEST_FADES = 1.0001  # which grows by this with each answer.
 
 # A record of guesses counts for as much as trust in the drafter when it has so many expected hits.
-CHAT_DOUBT, ENGINE_DOUBT = 4.0, 16.0
+DOUBT = 16.0
 CHAT_MEMORY, ENGINE_MEMORY = 0.98, 0.998  # What is left of a record after one of its passes.
 MATCH_TOKENS = (2, 3, 4, 6, 9, 14)  # The lengths that lookup looks for.
 EVEN_ODDS_TOKENS = 3.0  # A match of this length goes on in the same way half of the time.

@@ -113,7 +113,7 @@ class Cadence:
         if is_complete:
             return soonest
         burstiness = min(chat.mean_burst - 1, 1)
-        burst_s = burstiness * min(self.stride_s, 2 * rules.longest_first_delay_s)
+        burst_s = burstiness * min(self.stride_s, rules.longest_stride_s)
         if last_at == math.inf:
             delay_s = self.first_delay_s + rules.first_burst_strides * burst_s
         else:
@@ -122,5 +122,5 @@ class Cadence:
         return max(soonest, min(sampled_at + delay_s, last_at + self._longest_gap_s(chat)))
 
     def _longest_gap_s(self, chat: Chat) -> float:
-        stretch = 1 + max(self._stretch, min(chat.mean_burst - 1, 1) * self._rules.burst_stretch)
+        stretch = 1 + self._stretch + min(chat.mean_burst - 1, 1) * self._rules.burst_stretch
         return self._long_stride_s * stretch / chat.mean_burst

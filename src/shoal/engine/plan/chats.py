@@ -1,6 +1,8 @@
 """An engine's chats, from their start to their end: joining, resuming, refusing and stopping them."""
 
+import math
 from collections.abc import Callable, Collection, Mapping
+from statistics import fmean
 from typing import Literal
 
 from shoal.engine.chat import Chat, Recipient
@@ -11,7 +13,7 @@ from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
 from shoal.engine.plan.cadence import Cadence, quantile
 from shoal.engine.plan.door import Door
-from shoal.engine.plan.drafting import Drafting
+from shoal.engine.plan.drafting import Conditions, Drafting
 from shoal.engine.plan.headroom import Strides
 from shoal.engine.plan.outlet import Outlet
 from shoal.engine.plan.pace import Pace
@@ -36,7 +38,7 @@ class Chats:
         self.mirrors = Mirrors(rules)
         self._copies = Copies(self.pages, self.versions)
         self._cadence = Cadence(rules)
-        self._drafting = Drafting(rules, drafter)
+        self._drafting = Drafting(rules, drafter, self.by_key)
         self.scheduler = Scheduler(rules, routes, self.pages, self._cadence, self._drafting, self)
         self.door = Door(rules, self.pages, self.scheduler)
         self.outlet = Outlet(self._cadence, self._end)
@@ -124,12 +126,8 @@ class Chats:
                 self._end(chat, now)
         self.pages.expire(now - self._rules.idle_kept_s)
         self._cadence.review(now)
-        stride_s = self._cadence.stride_s
-        fullness = 1.0 if self.door.window.is_holding else max(gauge.fullness, gauge.busy, busy)
-        weight = elapsed_s / (elapsed_s + 2 * stride_s or 1)  # A change of the bar shows a stride later.
-        self._drafting.review(fullness, self.door.headroom.of_idle, weight)
-        ready = self.scheduler.ready
-        self._drafting.review_splitting(self.door.running, ready.trunk_share(gauge.row_s))
+        self._review_drafts(gauge, busy, others, elapsed_s)
+        stride_s, ready = self._cadence.stride_s, self.scheduler.ready
         door, jobs = self.door, self.scheduler.jobs
         strides = Strides(stride_s, self._cadence.mean_burst, jobs.quickest_s, ready.costs[True].batch_s)
         door.headroom.review(gauge, strides, door.running, door.starting, elapsed_s)
@@ -192,6 +190,23 @@ class Chats:
 
     def on_late_drafts(self) -> None:
         self._wake()
+
+    def _review_drafts(
+        self, gauge: FleetUnits, busy: float, others: Collection[Load], elapsed_s: float
+    ) -> None:
+        door, ready, stride_s = self.door, self.scheduler.ready, self._cadence.stride_s
+        waits_s = [load.wait_s * load.is_holding for load in others]
+        wait_s = fmean([*waits_s, door.longest_wait_s * door.window.is_holding])
+        waiting = wait_s / (self._rules.full_wait_strides * stride_s or math.inf)
+        seen = Conditions(
+            max(gauge.fullness, gauge.busy, busy, waiting),
+            door.headroom.of_idle,
+            self._cadence.mean_burst,
+            ready.trunk_share(gauge.row_s),
+            ready.costs[True].batch_s / (gauge.row_s or math.inf),
+        )
+        # A change of the bar shows a stride later.
+        self._drafting.review(seen, elapsed_s / (elapsed_s + 2 * stride_s or 1))
 
     def _open(self, request: Start, version: Version, now: float) -> Chat:
         """Goes on from the front's tokens or from an earlier attempt here, whichever got further."""

@@ -1,7 +1,8 @@
-"""Which guesses are worth their rows. The bar for a chain's chance rises as the fleet fills.
+"""Which guesses are worth their rows. A chain is cut where its chance of being right falls below a bar.
 
-It is never below the share by which a draft slows its pass, which is large where devices are next door, nor
-below the share of a pass that is spent in queues, which shows whatever is scarce and has no gauge.
+Rows slow every pass by about the share of it that is spent in queues, whatever is scarce. So a draft pays if
+its chance exceeds that share of what a row yields now. The bar is higher still if a draft slows its own pass
+by more, or if a gauge is nearly full.
 
 A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a job
 of their own.
@@ -9,11 +10,12 @@ of their own.
 
 import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
+from typing import NamedTuple
 
 from shoal.engine.chat import Chat, GuessRecord
 from shoal.engine.drafter import Drafter, Guess, Offer
-from shoal.engine.rules import CHAT_DOUBT, CHAT_MEMORY, ENGINE_DOUBT, ENGINE_MEMORY, Rules
+from shoal.engine.rules import CHAT_MEMORY, DOUBT, ENGINE_MEMORY, Rules
 
 log = logging.getLogger(__name__)
 
@@ -22,50 +24,57 @@ class Slope:
     """A fading least-squares fit of y to x. It is 0 until x has varied."""
 
     def __init__(self) -> None:
-        self._mean_x = self._mean_y = self._xx = self._xy = 0.0
+        self.mean_x = self._mean_y = self._xx = self._xy = 0.0
         self._count = 0.0
 
     def add(self, x: float, y: float) -> None:
         self._count = ENGINE_MEMORY * self._count + 1
-        dx = x - self._mean_x
-        self._mean_x += dx / self._count
+        dx = x - self.mean_x
+        self.mean_x += dx / self._count
         self._mean_y += (y - self._mean_y) / self._count
-        self._xx = ENGINE_MEMORY * self._xx + dx * (x - self._mean_x)
+        self._xx = ENGINE_MEMORY * self._xx + dx * (x - self.mean_x)
         self._xy = ENGINE_MEMORY * self._xy + dx * (y - self._mean_y)
 
     @property
     def value(self) -> float:
-        return self._xy / (self._xx + CHAT_DOUBT)
+        return self._xy / (self._xx + DOUBT)
 
-    @property
-    def at_zero(self) -> float:
-        return self._mean_y - self.value * self._mean_x
+
+class Conditions(NamedTuple):
+    fullness: float  # Of whatever is fullest.
+    of_idle: float  # A stride, over an idle fleet's.
+    burst: float  # The tokens that a stride yields.
+    row_share: float  # The trunk's time for a lone row, over the devices',
+    batch_share: float  # and its time for a batch.
 
 
 class Drafting:
-    def __init__(self, rules: Rules, drafter: Drafter | None) -> None:
+    def __init__(self, rules: Rules, drafter: Drafter | None, chats: Sized) -> None:
         self.bar = rules.least_bar
         self.splits_chains = False
         self.drafts = self.kept_drafts = 0
-        self._rules, self._drafter = rules, drafter
+        self._rules, self._drafter, self._chats = rules, drafter, chats
         self._record = GuessRecord()
         self._fullness = 0.0
+        self._most_chats = math.inf
         self._slowing = Slope()  # The share by which each draft lengthens a stride.
 
-    def review_splitting(self, chats: int, trunk_share: float) -> None:
-        """A chain in one job waits for its slowest row at every layer, even if its first draft is wrong."""
-        rules = self._rules
-        is_cheap = chats <= rules.few_chats and trunk_share < rules.split_trunk_share
-        self.splits_chains = is_cheap and self._fullness < rules.drafts_end_at / 2
+    @property
+    def is_wanted(self) -> bool:
+        return self.bar <= 1 and len(self._chats) <= self._most_chats
 
-    def review(self, fullness: float, of_idle: float, weight: float) -> None:
-        """`of_idle` is a stride over an idle fleet's, and `weight` the share of the past to forget."""
+    def review(self, seen: Conditions, weight: float) -> None:
+        """`weight` is the share of the past to forget."""
         rules = self._rules
-        crowding = max(of_idle * min(self._slowing.at_zero, 1.0), 1.0)  # That of a pass without drafts.
-        self._fullness += weight * (min(max(fullness, crowding - 1), 2.0) - self._fullness)
+        self._fullness += weight * (min(seen.fullness, 1.0) - self._fullness)
         risen = (self._fullness / rules.drafts_end_at) ** rules.bar_power
-        least = min(max(rules.least_bar, self._slowing.value, 1 - 1 / crowding), 1.0)
-        self.bar = math.inf if risen >= 1 else least + (1 - least) * risen
+        queueing = (1 - 1 / seen.of_idle) * seen.burst / (1 + self._slowing.mean_x)
+        self.bar = math.inf if risen >= 1 else max(rules.least_bar, queueing, self._slowing.value, risen)
+        # Where a pass is mostly computing, other chats fill its batches better than guesses, and for free.
+        self._most_chats = rules.computing_chats if seen.batch_share > rules.computing_share else math.inf
+        # A chain in one job waits for its slowest row at every layer, even if its first draft is wrong.
+        is_cheap = len(self._chats) <= rules.few_chats and seen.row_share < rules.split_trunk_share
+        self.splits_chains = is_cheap and self._fullness < rules.drafts_end_at / 2
 
     def add_stride(self, chat: Chat, of_usual: float) -> None:
         self._slowing.add(chat.drafts, min(of_usual, self._rules.most_drafts + 1))
@@ -73,7 +82,7 @@ class Drafting:
 
     def open(self, chat: Chat) -> None:
         """A drafter may read the whole prompt, so it hears of a chat only once drafts are wanted."""
-        if self._drafter and self.bar <= 1 and chat.most_tokens - chat.sequence.known > 2:
+        if self._drafter and self.is_wanted and chat.most_tokens - chat.sequence.known > 2:
             chat.is_drafted = True
             try:
                 chat.guesser = self._drafter.open(chat.request)
@@ -124,4 +133,4 @@ class Drafting:
             record.expected += chance
 
     def _trust(self, chat: Chat) -> float:
-        return chat.record.trust(self._record.trust(1.0, ENGINE_DOUBT), CHAT_DOUBT)
+        return chat.record.trust(self._record.trust(1.0, DOUBT), DOUBT)

@@ -130,7 +130,7 @@ class Scheduler:
                 self._events.on_outgrown(chat, now)
             return
         chat.stride_start = now, tape.sampled
-        if self._drafting.bar <= 1:
+        if self._drafting.is_wanted:
             self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
         self._start_chain(chat)
 
