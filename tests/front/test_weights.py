@@ -12,7 +12,7 @@ from shoal.front.accounts import Account
 from shoal.front.errors import ApiError
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
 from shoal.model.text import completion
-from tests.front.scripted import chat, until
+from tests.front.scripted import PATIENCE_S, chat, until
 
 SCORED = {"logprobs": True, "top_logprobs": 20, "ignore_eos": True}
 
@@ -35,6 +35,19 @@ async def test_a_reply_that_is_sent_as_it_is_made_is_the_same(rig, monkeypatch, 
     monkeypatch.setattr(events, "TURN_BYTES", 100)
     response = await rig.post(body, "same", front=1)
     assert response.content_length is None and await response.read() == at_once
+
+
+@pytest.mark.parametrize("body", [chat(n=3, max_tokens=200, **SCORED), chat(stream=True)])
+async def test_a_reply_without_a_length_ends_its_http_1_0_connection(rig, monkeypatch, body):
+    monkeypatch.setattr(exchange, "LARGE_BYTES", 0)
+    reader, writer = await asyncio.open_connection("127.0.0.1", rig.roles[0].public_port)
+    data = json.dumps(body).encode()
+    head = b"POST /v1/chat/completions HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n"
+    writer.write(head % len(data) + data)
+    with contextlib.closing(writer):
+        async with asyncio.timeout(PATIENCE_S):
+            reply = (await reader.read()).partition(b"\r\n\r\n")[2]
+    assert reply.endswith(b"[DONE]\n\n") if body.get("stream") else len(json.loads(reply)["choices"]) == 3
 
 
 @pytest.mark.parametrize("stream", [False, True])

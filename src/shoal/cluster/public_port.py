@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler
 
 from shoal.addresses import EVERY_ADDRESS, Address, block_of
 from shoal.cluster.forwarding import Forwarding
-from shoal.cluster.strangers import MAX_CONNECTIONS, Stranger, Visit
+from shoal.cluster.strangers import MAX_CONNECTIONS, Stranger, Visit, last_heard_s
 
 log = logging.getLogger(__name__)
 
@@ -42,7 +42,7 @@ class PublicPort:
         visit, forwarded = Visit.of(request), ",".join(request.headers.getall("X-Forwarded-For", []))
         visit.address = self._forwarding.observe(request.remote or "", forwarded)
         stranger, was_new = self._stranger(visit.address), visit.is_new
-        visit.is_new = False
+        visit.begin_request()
         if self._has_key(request):
             visit.count_for(None)
             stranger.charge(-self._opening_cpu_s * was_new)
@@ -108,7 +108,7 @@ class PublicPort:
             if stranger and len(stranger.visits) >= MAX_CONNECTIONS:
                 accepted.close()
                 continue
-            visit = Visit(runner.server(), address)
+            visit = Visit(runner.server(), address, last_heard_s(accepted))
             visit.count_for(stranger)
             greeting = asyncio.create_task(self._greet(accepted, visit, tls))
             self._greetings.add(greeting)

@@ -5,8 +5,11 @@ share of the core an address waits. Past its share of memory it loses the connec
 """
 
 import asyncio
+import contextlib
 import math
 import random
+import socket
+import struct
 import time
 import types
 from collections.abc import Awaitable, Generator
@@ -24,8 +27,20 @@ MAX_CONNECTIONS, MAX_IDLE_CONNECTIONS, IDLE_S = 4096, 512, 5.0
 FIRST_REQUEST_S = 30.0
 MAX_UNFINISHED_BYTES = 16 << 20
 GRACE_S = 0.02  # In which the requests that have a key show it.
+KERNEL_TICK_S = 0.01  # At most.
 
 T = TypeVar("T")
+
+_LAST_DATA_MS = struct.Struct("52xI")  # In Linux's `tcp_info`.
+
+
+def last_heard_s(connection: socket.socket) -> float:
+    """When its last bytes reached this machine, which may be long before a busy process reads them."""
+    ago_ms = 0
+    with contextlib.suppress(AttributeError, OSError, struct.error):
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
+        (ago_ms,) = _LAST_DATA_MS.unpack(info)
+    return time.monotonic() - max(ago_ms / 1000 - KERNEL_TICK_S, 0.0)
 
 
 class Stranger:
@@ -97,12 +112,13 @@ class Stranger:
 class Visit(asyncio.Protocol):
     """One connection. It stands before aiohttp's protocol, to count what that is given."""
 
-    def __init__(self, inner: asyncio.Protocol, address: Address) -> None:
+    def __init__(self, inner: asyncio.Protocol, address: Address, dialled_s: float) -> None:
         self.address = address  # Behind a proxy, that of its last request.
         self.stranger: Stranger | None = None  # None for one with a key, and for a proxy before its request.
         self.unfinished_bytes = 0  # Read, and not known to be dealt with.
         self.active_s = time.monotonic()
         self.is_new = True
+        self.asked_s = self._opened_s = dialled_s  # When its client began to wait for its last request.
         self._inner = inner
         self._transport: asyncio.Transport | None = None
 
@@ -111,6 +127,13 @@ class Visit(asyncio.Protocol):
         if request.transport is None or not isinstance(visit := request.transport.get_protocol(), Visit):
             raise web.HTTPBadRequest  # Its client has gone, and never sees this.
         return visit
+
+    def begin_request(self) -> None:
+        """The first has also waited for its connection to be accepted, and for the handshake."""
+        assert self._transport
+        heard_s = last_heard_s(self._transport.get_extra_info("socket"))
+        self.asked_s = self.asked_s + max(heard_s - self._opened_s, 0.0) if self.is_new else heard_s
+        self.is_new = False
 
     def count_for(self, stranger: Stranger | None) -> None:
         self.advance(self.unfinished_bytes)
@@ -147,6 +170,7 @@ class Visit(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._opened_s = time.monotonic()
         self._inner.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:

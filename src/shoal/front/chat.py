@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from shoal.front import errors
 from shoal.front.bulletins import Bulletins
 from shoal.front.checkpoints import ReplyProgress
 from shoal.front.choice import choose, mirror_of
+from shoal.front.chores import Chores
 from shoal.front.engines import Engines, RemoteEngine
 from shoal.front.homes import Marks
 from shoal.front.traffic import Traffic
@@ -30,10 +32,11 @@ class ChatSurroundings(NamedTuple):
     engines: Engines
     bulletins: Bulletins
     traffic: Traffic
+    chores: Chores
 
 
 class RemoteChat:
-    """Tokens go from the engine's link to `on_piece` in one call chain, with no task in between."""
+    """Plain tokens go from the engine's link to `on_piece` in one call chain, with no task in between."""
 
     def __init__(
         self,
@@ -53,7 +56,7 @@ class RemoteChat:
         self.answered = asyncio.Event()  # An engine has taken it, or it has ended.
         self.on_piece: OnPiece = lambda text, scored: None
         self._start, self._marks = start, marks
-        self._engines, self._bulletins, self._traffic = around
+        self._engines, self._bulletins, self._traffic, self._chores = around
         for token in self.tokens:
             transcript.push(token, b"")
         self._digest, self._resumed_tokens = progress.digest, len(progress.tokens)
@@ -137,13 +140,22 @@ class RemoteChat:
             self.cached_tokens = min(cached_tokens, len(self._start.prompt))
 
     def on_token(self, token: Token) -> None:
+        self.waiting_for = None
+        if token.scores:  # They are dear, and those of a cached prompt all come at once.
+            self._chores.add(partial(self._take, token, self._engine))
+        else:
+            self._take(token, self._engine)
+
+    def _take(self, token: Token, sender: RemoteEngine | None) -> None:
+        if sender is not self._engine or token.stream != self._stream:
+            return
         if self._repeats:
             self._repeats -= 1
             return
         now_s = time.monotonic()
         (self._traffic.gaps if self.tokens else self._traffic.first_tokens).add(now_s - self.heard_s)
         self._traffic.tokens += 1
-        self.heard_s, self.waiting_for, self._digest = now_s, None, token.digest
+        self.heard_s, self._digest = now_s, token.digest
         self._losses = 0
         self.tokens.append(token.token)
         self.on_piece(*self.transcript.push(token.token, token.scores))

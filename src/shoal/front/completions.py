@@ -12,7 +12,6 @@ from shoal.front.accounts import Accounts
 from shoal.front.admission import Admission, Asked
 from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints
-from shoal.front.errors import ApiError
 from shoal.front.exchange import Exchange
 from shoal.front.http import as_api_error, bearer_key, read_body
 from shoal.front.orphans import Orphan, likeness
@@ -20,7 +19,6 @@ from shoal.front.quotas import Quotas
 from shoal.front.records import Records, request_key
 from shoal.model.text.body import Kind, parse_request
 
-MAX_EARLY_S = 1.0  # The error has to reach the client before the deadline.
 MAX_OPEN_REQUESTS = 20_000
 MAX_LANES = 16  # How many of one request's choices run at once.
 CUT_OFF_STALL_S = 5.0
@@ -41,7 +39,7 @@ class Completions:
         self.open: set[Exchange] = set()
         self.draining = False
         self._role, self._accounts, self._admission = role, accounts, admission
-        self._engines, self._bulletins, self._traffic = around
+        self._engines, self._bulletins, self._traffic, _ = around
         self._records, self._checkpoints, self._quotas = records, checkpoints, quotas
 
     def routes(self) -> list[web.RouteDef]:
@@ -84,16 +82,13 @@ class Completions:
 
     async def _handle(self, request: web.Request, kind: Kind) -> web.StreamResponse:
         exchange = Exchange(request, self._checkpoints)
-        outcome = "hung_up"
         try:
             response = await self._answer_in_time(exchange, kind)
-            outcome = "completed" if exchange.computed else "replayed"
+            exchange.outcome = exchange.outcome or ("completed" if exchange.computed else "replayed")
         except Exception as failure:
-            error = as_api_error(failure)
-            outcome = error.code
-            response = exchange.fail(error)
+            response = exchange.fail(as_api_error(failure))
         finally:
-            self._traffic.outcomes[outcome] += 1
+            self._traffic.outcomes[exchange.outcome or "hung_up"] += 1
         if exchange.outlet:
             await exchange.outlet.close()
         return response
@@ -105,18 +100,14 @@ class Completions:
             raise errors.overloaded()
         self.open.add(exchange)
         try:
-            async with asyncio.timeout(exchange.deadline_s - min(MAX_EARLY_S, exchange.deadline_s / 10)):
+            async with exchange.in_time():
                 return await self._answer(exchange, kind)
-        except TimeoutError:
-            if exchange.waiting_for:
-                raise errors.uncovered(exchange.waiting_for) from None
-            message = f"The reply was not finished within its deadline of {exchange.deadline_s:g} s."
-            raise ApiError(504, "deadline", message) from None
         finally:
             self.open.remove(exchange)
 
     async def _answer(self, exchange: Exchange, kind: Kind) -> web.StreamResponse:
         account = await self._accounts.authenticate(bearer_key(exchange.request))
+        exchange.is_authenticated = True
         key = request_key(account.name, exchange.request_id)
         self._quotas.enter(account, key, time.monotonic())
         try:

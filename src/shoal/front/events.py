@@ -39,17 +39,20 @@ class OpenResponse:
         self._transport, self._chunked = request.transport, request.version >= HttpVersion11
         self._drain = request.writer.drain
         self._quiet_ticks = self._turn_bytes = 0
+        self._has_failed = False
 
     @classmethod
     async def open(cls, request: web.Request, headers: dict[str, str]) -> Self:
         response = web.StreamResponse(headers=_HEADERS | headers | {"Content-Type": cls.content_type})
+        if request.version < HttpVersion11:
+            response.force_close()  # Only that ends its body, and aiohttp would keep it alive if asked to.
         await response.prepare(request)
         return cls(response, request)
 
     def write(self, data: bytes) -> None:
         self._quiet_ticks = 0
         self._turn_bytes += len(data)
-        if not self._transport.is_closing():
+        if not (self._has_failed or self._transport.is_closing()):
             self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._chunked else data)
 
     async def pace(self) -> None:
@@ -80,6 +83,11 @@ class OpenResponse:
         raise NotImplementedError
 
     def fail(self, error: Json) -> None:
+        """Nothing follows it, though the reply may take some turns of the loop to stop."""
+        self._send_error(error)
+        self._has_failed = True
+
+    def _send_error(self, error: Json) -> None:
         raise NotImplementedError
 
     async def close(self) -> None:
@@ -109,7 +117,7 @@ class EventStream(OpenResponse):
     def keep_alive(self, note: str) -> None:
         self.write(f": {note}\n\n".encode())
 
-    def fail(self, error: Json) -> None:
+    def _send_error(self, error: Json) -> None:
         self.send([error])
 
 
@@ -134,7 +142,7 @@ class PaddedJson(OpenResponse):
         if not self._has_begun:
             self.write(b"\n")
 
-    def fail(self, error: Json) -> None:
+    def _send_error(self, error: Json) -> None:
         """The status is sent already. So that every client raises, this is no JSON, and it breaks off."""
         self.write(b"error: %b\n" % _encode(error))
         self._transport.close()

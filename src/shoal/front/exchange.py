@@ -4,12 +4,16 @@ import asyncio
 import contextlib
 import math
 import re
+import time
 import uuid
+from collections.abc import AsyncIterator
 from functools import partial
 
 from aiohttp import web
 
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S
+from shoal.cluster.strangers import Visit
+from shoal.front import errors
 from shoal.front.admission import Admitted
 from shoal.front.chat import OnPiece, RemoteChat
 from shoal.front.checkpoints import Checkpoints
@@ -23,6 +27,8 @@ from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.response import Format, format_of
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 
+# The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
+EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0
 MAX_QUEUED_S = 600.0  # A request that could not start within this is refused.
 ENGINE_ANSWER_S = 2.0  # How long the headers wait to hear whether an engine takes the chat.
 SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.
@@ -92,6 +98,8 @@ class Exchange:
         self.running: list[RemoteChat] = []
         self.computed: list[ChoiceAnswer] = []
         self.outlet: OpenResponse | None = None
+        self.is_authenticated = False
+        self.outcome: str | None = None
         self._checkpoints = checkpoints
         self._format: Format | None = None
         self._is_large = False
@@ -104,8 +112,25 @@ class Exchange:
         if self.outlet:
             self.outlet.tick(self._note)
 
+    @contextlib.asynccontextmanager
+    async def in_time(self) -> AsyncIterator[None]:
+        """An open response gets its error from a timer, since its tasks take several turns to stop."""
+        early_s = min(max(EARLY_SHARE * self.deadline_s, MIN_EARLY_S), MAX_EARLY_S, self.deadline_s / 2)
+        left_s = Visit.of(self.request).asked_s + self.deadline_s - early_s - time.monotonic()
+        timer = asyncio.get_running_loop().call_later(
+            left_s, lambda: self.outlet and self.fail(self._overdue())
+        )
+        try:
+            async with asyncio.timeout(left_s):
+                yield
+        except TimeoutError:
+            raise self._overdue() from None
+        finally:
+            timer.cancel()
+
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
+        self.outcome = self.outcome or error.code
         if self.outlet is None or self._format is None:
             raise error from None
         self.outlet.fail(self._format.failure(error.body()))
@@ -196,6 +221,14 @@ class Exchange:
             answer = await chat.begin()
         self.running.remove(chat)  # One that broke off stays, to say what it was waiting for.
         return answer
+
+    def _overdue(self) -> ApiError:
+        if not self.is_authenticated:
+            return errors.unavailable("the API key could not be looked up in time")
+        if self.waiting_for:
+            return errors.uncovered(self.waiting_for)
+        message = f"The reply was not finished within its deadline of {self.deadline_s:g} s."
+        return ApiError(504, "deadline", message)
 
     def _note(self) -> str:
         if self.waiting_for:

@@ -75,7 +75,7 @@ def _answer_key(key: str, binding: Binding) -> str:
 class Records:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._saving: set[asyncio.Task[None]] = set()
+        self._saving: dict[str, asyncio.Task[None]] = {}
 
     async def bind(self, key: str, binding: Binding) -> Binding:
         """Returns the binding that won, which is an earlier one if there is one."""
@@ -100,17 +100,17 @@ class Records:
 
     def save_soon(self, key: str, binding: Binding, seal: Seal, answers: list[ChoiceAnswer]) -> None:
         """Nobody waits for this. If it fails, a retry computes the same answers again."""
-        if len(plain := msgspec.msgpack.encode(answers)) > MAX_VALUE_BYTES:
+        store_key = _answer_key(key, binding)
+        if store_key in self._saving or len(plain := msgspec.msgpack.encode(answers)) > MAX_VALUE_BYTES:
             return
         value = msgspec.msgpack.encode(_Kept(time.time(), seal.close(plain, _PURPOSE)))
         if len(self._saving) < MAX_UNSAVED and len(value) <= MAX_VALUE_BYTES:
-            task = asyncio.create_task(self._save(_answer_key(key, binding), value))
-            self._saving.add(task)
-            task.add_done_callback(self._saving.discard)
+            task = self._saving[store_key] = asyncio.create_task(self._save(store_key, value))
+            task.add_done_callback(lambda _: self._saving.pop(store_key))
 
     async def finish_saving(self, timeout_s: float) -> None:
         if self._saving:
-            await asyncio.wait(self._saving, timeout=timeout_s)
+            await asyncio.wait(self._saving.values(), timeout=timeout_s)
 
     async def sweep(self, now_s: float) -> None:
         """Delete the answers that are over a day old. Safe to run on several fronts at once."""

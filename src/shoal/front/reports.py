@@ -37,7 +37,7 @@ class ReadRoutes:
         completions: Completions,
     ) -> None:
         self._role, self._accounts, self._prompts, self._completions = role, accounts, prompts, completions
-        self._engines, self._bulletins, self._traffic = around
+        self._engines, self._bulletins, self._traffic, _ = around
         self._statuses: Cache[bytes] = Cache(STATUS_FRESH_S)
 
     def routes(self) -> list[web.RouteDef]:

@@ -19,6 +19,7 @@ from shoal.front.admission import Admission
 from shoal.front.bulletins import Bulletins
 from shoal.front.chat import ChatSurroundings
 from shoal.front.checkpoints import Checkpoints
+from shoal.front.chores import Chores
 from shoal.front.completions import Completions
 from shoal.front.credits import Credits
 from shoal.front.deeds import Deeds
@@ -56,7 +57,7 @@ class Front:
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
         self._bulletins, quotas = Bulletins(role.settings.name, engines), Quotas(self._usage.add)
-        around = ChatSurroundings(engines, self._bulletins, traffic)
+        around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
         admission = Admission(role, around, records, checkpoints, prompts, quotas)
         self._completions = Completions(role, around, accounts, admission, records, checkpoints, quotas)
         credits = Credits(store, lambda: role.bans)

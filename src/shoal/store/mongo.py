@@ -37,6 +37,13 @@ class Overtaken(Exception):
     """The record or the primary changed during an attempt."""
 
 
+class _Unquoted(Document):
+    """The driver's error for a taken key spells out the document, which holds the loop for a large one."""
+
+    def __repr__(self) -> str:
+        return repr(self["_id"])
+
+
 def follow_certificate(client: pymongo.AsyncMongoClient[Document], options: dict[str, Any]) -> None:
     """The driver reads its own certificate once, and has no public way to replace it."""
     if path := options.get("tlsCertificateKeyFile"):
@@ -153,7 +160,7 @@ class MongoStore:
         """False for each whose key was taken."""
         taken = set()
         try:
-            await self._records.insert_many(documents, ordered=False)
+            await self._records.insert_many(map(_Unquoted, documents), ordered=False)
         except BulkWriteError as error:
             outcome = error.details
             taken = {each["index"] for each in outcome["writeErrors"] if each["code"] == DUPLICATE_KEY}

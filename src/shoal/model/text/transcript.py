@@ -12,7 +12,7 @@ _pack = msgspec.msgpack.Encoder().encode
 _unpack = msgspec.msgpack.Decoder(list[tuple[bytes, float]]).decode
 
 
-class Scored(msgspec.Struct, frozen=True, array_like=True):
+class Scored(msgspec.Struct, frozen=True, array_like=True, gc=False):
     spelling: bytes
     logprob: float | None  # None for a prompt's first token.
     packed_likeliest: msgspec.Raw  # As objects they would take seven times the memory.

@@ -1,0 +1,93 @@
+"""A busy front counts a deadline from the client's side, and sends its error without delay."""
+
+import asyncio
+import json
+import socket
+import time
+
+import pytest
+
+from shoal.front import chores
+from shoal.front.exchange import MAX_EARLY_S, Exchange
+from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
+
+BODY = json.dumps(chat()).encode()
+REQUEST = b"POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nX-Deadline-Seconds: 2\r\n"
+REQUEST += b"Content-Length: %d\r\n\r\n%b" % (len(BODY), BODY)
+CONNECTIONS = "unaccepted", "accepted", "used"
+
+
+async def receive(connection):
+    async with asyncio.timeout(PATIENCE_S):
+        return await asyncio.get_running_loop().sock_recv(connection, 4096)
+
+
+async def connect(rig: Rig, state):
+    """The front shares this loop, so it does nothing while the test does not await."""
+    connection = socket.create_connection(("127.0.0.1", rig.roles[0].public_port))
+    connection.setblocking(False)
+    if state == "accepted":
+        await asyncio.sleep(0.1)
+    elif state == "used":
+        connection.sendall(b"OPTIONS / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        await receive(connection)
+    return connection
+
+
+@pytest.mark.parametrize("state", CONNECTIONS)
+async def test_the_time_for_which_a_request_lay_unread_counts(rig: Rig, state):
+    with await connect(rig, state) as connection:
+        connection.sendall(REQUEST)
+        time.sleep(2)
+        assert (await receive(connection)).startswith(b"HTTP/1.1 504")
+
+
+@pytest.mark.parametrize("state", CONNECTIONS)
+async def test_the_time_for_which_its_connection_was_idle_does_not(rig: Rig, state):
+    rig.script(automatic=False)
+    with await connect(rig, state) as connection:
+        time.sleep(2)
+        sent_s = time.monotonic()
+        connection.sendall(REQUEST)
+        assert (await receive(connection)).startswith(b"HTTP/1.1 504")
+    assert time.monotonic() - sent_s > 2 - MAX_EARLY_S
+
+
+async def test_a_streams_error_does_not_wait_for_its_chats_to_stop_and_nothing_follows_it(
+    rig: Rig, monkeypatch
+):
+    run, has_error = Exchange._run, asyncio.Event()
+
+    async def stop_slowly(exchange, chat, seal):
+        try:
+            return await run(exchange, chat, seal)
+        finally:
+            await has_error.wait()
+            chat.on_piece("late", None)
+
+    monkeypatch.setattr(Exchange, "_run", stop_slowly)
+    rig.script(automatic=False)
+    chunks = []
+    async with (
+        asyncio.timeout(PATIENCE_S),
+        await rig.post(chat(stream=True), X_Deadline_Seconds="4") as response,
+    ):
+        async for chunk in events(response):
+            chunks.append(chunk)
+            if "error" in chunk:
+                has_error.set()
+    assert [chunk["error"]["code"] for chunk in chunks if "error" in chunk] == ["deadline"]
+    assert "error" in chunks[-1]
+    await until(lambda: rig.roles[0].read_metrics()["open_requests"] == 0)
+
+
+async def test_a_burst_of_scored_tokens_is_read_over_many_turns(rig: Rig, monkeypatch):
+    monkeypatch.setattr(chores, "TURN_S", 0)
+    rig.script(automatic=False)
+    reply = asyncio.create_task(rig.ask(chat(max_tokens=300, logprobs=True)))
+    (await rig.next_stream()).send()
+    counts = set()
+    while not reply.done():
+        counts.add(rig.roles[0].read_metrics()["streamed_tokens_total"])
+        await asyncio.sleep(0)
+    assert counts == set(range(301)) and (await reply)[1]["usage"]["completion_tokens"] == 300
