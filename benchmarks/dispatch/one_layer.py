@@ -2,6 +2,7 @@
 
     python -m benchmarks.dispatch.one_layer scenarios/fifth.toml
     python -m benchmarks.dispatch.one_layer 7 --load 1.5 --rule batch_units=1
+    python -m benchmarks.dispatch.one_layer 7 --load 1.5 --market 40
 
 A number is a seed of the family. The scenario's chats pass through this layer, and take what it recently
 took for each of the others. Its first fault of devices is played in the middle of the timed part. This shows
@@ -149,23 +150,28 @@ def figures(world, chats, scenario, devices, seconds):
     return {name: round(float(value), 3) for name, value in found.items()}
 
 
-def run(scenario, rules, make_policy, seconds, even):
+def run(scenario, rules, make_policy, seconds, even=False, market_s=0.0):
     random.seed(scenario.seed)
     with tempfile.TemporaryDirectory() as folder:
         model = Model.open(make_versions(scenario, Path(folder))[0])
         world = World(scenario, model, rules, make_policy)
         chats = Chats(world, scenario, model)
+    if market_s:
+        world.open_market(model)
     devices = gather_devices(world, scenario, defaultdict(lambda: 1) if even else chats.demand)
-    world.run(WARM_UP_S)
+    world.run(WARM_UP_S * (2 if market_s else 1))
+    placed = world.downloads
     for kind in scenario.chats:
         for _ in range(kind.sessions):
             world.at(world.now + world.rng.uniform(0, seconds / 2), chats.resume, chats.session(kind))
-    world.run(world.now + seconds * 2 / 3)
+    world.run(world.now + seconds * 2 / 3 + market_s)
+    settled = world.downloads
     world.counts, world.cpu_s, chats.took = Counter(), 0.0, defaultdict(list)
     for event in [event for event in scenario.events if isinstance(event, DeviceEvent)][:1]:
         world.at(world.now + seconds / 3, inflict, world, devices, event, seconds / 4)
     world.run(world.now + seconds)
-    return figures(world, chats, scenario, devices, seconds)
+    moves = {"moves_before": settled - placed, "moves": world.downloads - settled} if market_s else {}
+    return figures(world, chats, scenario, devices, seconds) | moves, devices
 
 
 def main():
@@ -178,6 +184,13 @@ def main():
     parser.add_argument("--seconds", type=float, default=24)
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=NUMBER")
     parser.add_argument("--even", action="store_true", help="place slices as if nothing were known of demand")
+    parser.add_argument(
+        "--market",
+        type=float,
+        default=0,
+        metavar="SECONDS",
+        help="the real market places slices, and has so long to follow the load",
+    )
     parser.add_argument("--policy", default="shoal.dispatch.planning.policy:Policy")
     options = parser.parse_args()
     if options.scenario.isdigit():
@@ -186,9 +199,9 @@ def main():
         scenario = load_scenario(Path(options.scenario))
         scenario = msgspec.structs.replace(scenario, seed=options.seed or scenario.seed)
     rules = Rules(**{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)})
-    print(
-        json.dumps(run(scenario, rules, pkgutil.resolve_name(options.policy), options.seconds, options.even))
-    )
+    policy = pkgutil.resolve_name(options.policy)
+    found, _ = run(scenario, rules, policy, options.seconds, options.even, options.market)
+    print(json.dumps(found))
 
 
 if __name__ == "__main__":

@@ -12,9 +12,12 @@ from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.lab.fleet.charges import Charges
 from shoal.lab.fleet.roster import deal, draw_roster
+from shoal.lab.fleet.scale import Scale
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.scenario import Slow
 from shoal.ledger.writer import CreditWriter
+from shoal.market.catalogue import Offering
+from shoal.market.market import Market
 from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.proof import Checker
 from shoal.model.experts.work import HEADER, PROOFS
@@ -27,12 +30,15 @@ SECRET = bytes(32)
 LOOP_LATENESS_S = 0.0005  # The mean of what busy event loops add to a result.
 TIMER_S = 0.001
 LEAST_HOLDERS = 3
+DOWNLOAD_S = 2.0  # For all of a device's slices.
 
 
 class World:
-    """The clock, the dispatcher with its timer, and a market that has nothing to say after its grants."""
+    """The clock, the dispatcher with its timer, and the market's link."""
 
     def __init__(self, scenario, model, rules, make_policy):
+        self.market, self.downloads, self._serials = None, 0, itertools.count(1)
+        self.scale = Scale(scenario, max(info.size_bytes for info in model.manifest.slices[0]))
         self.now, self.rng, self.charges = 0.0, scenario.stream("one layer"), Charges(scenario.model)
         self.counts, self.cpu_s = Counter(), 0.0
         self.slices = {info.hash: Slice.load(model.path(info.hash)) for info in model.manifest.slices[0]}
@@ -46,8 +52,16 @@ class World:
         self.dispatcher.follow(Duties("d", cluster, lambda _: model.manifest), 0.0)
         self.tell(self, Lead(1))
 
+    def open_market(self, model):
+        self.market = Market()
+        self.market.origin_bytes_per_s = 1e18
+        self.market.follow(Offering([0], {model.version: model.manifest.slices[:1]}, model.version), 0.0)
+
     def send(self, report):
-        pass
+        if self.market:
+            self.market.report("d", report, self.now)
+            grants = self.market.clear(self.now).get("d", [])
+            self.at(self.now, self.tell, self, Grants(next(self._serials), grants))
 
     def at(self, due, action, *arguments):
         heapq.heappush(self._events, (due, next(self._order), action, arguments))
@@ -85,10 +99,13 @@ class Emulated:
         self.silent_until = 0.0
         self.timeline = Timeline(profile, world.rng)
         self._slices, self._credentials = tuple(map(world.slices.get, hashes)), Credentials(profile.secret)
+        self.cached, self._wanted, self._loading = hashes, hashes, None
         self._session = world.dispatcher.connect(self, profile.network, world.now)
-        self._say(self._credentials.hello(0, messages.Holdings(hashes)))
-        grant = Grant(self._credentials.id, [(0, held) for held in hashes])
-        world.at(2.0, world.tell, world, Grants(1, [grant]))
+        budget_bytes = world.scale.budget_bytes(profile.group.budget_gb)
+        self._say(self._credentials.hello(budget_bytes, messages.Holdings(self.cached)))
+        if not world.market:
+            grant = Grant(self._credentials.id, [(0, held) for held in hashes])
+            world.at(2.0, world.tell, world, Grants(1, [grant]))
         world.at(world.rng.uniform(2, 5), self._heartbeat)
 
     def send(self, frame):
@@ -114,6 +131,21 @@ class Emulated:
             self._say(messages.Pong(message.nonce))
         elif isinstance(message, messages.Challenge):
             self._say(self._credentials.sign("", message))
+        elif isinstance(message, messages.Assignment) and self.world.market:
+            self._wanted = [offer.hash for offer in message.slices]
+            if not self._loading:
+                self._download()
+
+    def _download(self):
+        """Keeps the slice that has arrived, and begins the next."""
+        if self._loading:
+            self.world.downloads += 1
+            self._slices = tuple({*self._slices, self.world.slices[self._loading]})
+        self.cached = [held for held in self._wanted if held in self.cached or held == self._loading]
+        self._loading = next((held for held in self._wanted if held not in self.cached), None)
+        self._say(messages.Holdings(self.cached, self._loading))
+        if self._loading:
+            self.world.at(self.world.now + DOWNLOAD_S / len(self._wanted), self._download)
 
     def _answer(self, frame):
         world, charges, group = self.world, self.world.charges, self.profile.group
@@ -134,7 +166,7 @@ class Emulated:
 
 
 def gather_devices(world, scenario, demand):
-    """Within each size, each device takes the slices with the fewest holders for their demand."""
+    """Without a market, each device takes the slices with the fewest holders of its size for their demand."""
     shape, hashes, devices = scenario.model, list(world.slices), []
     holders = {group.name: Counter() for group in scenario.devices}
     profiles = deal(draw_roster(scenario), shape.layers // 2, shape.layers)
@@ -145,7 +177,7 @@ def gather_devices(world, scenario, demand):
             at for *_, at in sorted(need)[: int(profile.group.budget_gb * 1e9 // shape.full_slice_bytes)]
         ]
         held.update(taken)
-        devices.append(Emulated(world, profile, [hashes[at] for at in sorted(taken)]))
+        devices.append(Emulated(world, profile, [] if world.market else [hashes[at] for at in sorted(taken)]))
     return devices
 
 

@@ -8,7 +8,7 @@ from shoal.wire.row_messages import Drop, Keep
 from tests.dispatch.asking import Asker
 from tests.promises.lies import add_to_sums
 from tests.promises.rig import Rig
-from tests.promises.toys import TOP_K
+from tests.promises.toys import TOP_K, toy
 
 
 def pieces(devices, wants):
@@ -74,6 +74,22 @@ def test_a_short_prompt_passes_a_long_one_and_a_reply_passes_both():
     assert asker.health.rows_per_s == pytest.approx(1 / (2 * TOP_K * 0.001), rel=0.3)
     assert list(asker.checked_at) == [reply, short, long]
     assert asker.answered_at[reply] - asker.asked_at[reply] < 0.05
+
+
+def test_the_market_hears_how_long_rows_really_wait_for_one_busy_slice():
+    rig = Rig()
+    for phone in [rig.device([at]) for at in [0, 1, 2] * 12 + [3]]:
+        throttle(phone, 0.01)
+    rig.warm_up()
+    asker = Asker(rig)
+    job = asker.ask(*(asker.row([0, 2, 4, 6]) for _ in range(300)), prompt_tokens=300)
+    rig.run(2)
+    heard_at, unit_s = rig.now, asker.health.unit_s
+    waits_s = {held: units * unit_s for _, held, units in rig.station.reports[-1].waits}
+    rig.run_until(lambda: job in asker.answered_at)
+    busy = toy().manifest.slices[0][3].hash
+    assert waits_s.pop(busy) == pytest.approx(rig.now - heard_at, rel=0.5)
+    assert max(waits_s.values(), default=0) < 0.1
 
 
 def test_a_verdict_on_kept_rows_does_not_wait_for_the_others_which_are_still_credited():

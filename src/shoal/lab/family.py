@@ -28,19 +28,14 @@ def draw_scenario(seed: int, load: float, bursts: bool = False) -> Table:
     rng = random.Random(seed)
     model = _draw_model(rng)
     devices = _draw_devices(rng, model)
-    shape, groups = msgspec.convert(model, ModelShape), msgspec.convert(devices, list[DeviceGroup])
-    best = groups[-1]
-    gap_s = LAYERS * (best.rtt_ms.p95 / 1000 + shape.full_hidden * VALUE_BYTES / best.up_bytes_per_s)
+    best = devices[-1]["name"]
     events: list[Table] = [
         {"do": "outage", "network": "carrier-0", "wiped": 0.1},
-        {"do": "slow", "group": best.name, "share": 0.5, "factor": 8},
-        {"do": "pause", "group": best.name, "share": 0.3},
+        {"do": "slow", "group": best, "share": 0.5, "factor": 8},
+        {"do": "pause", "group": best, "share": 0.3},
     ]
     event = {"at_s": 35, "for_s": 20, **rng.choice(events)}
-    bound = bound_tokens_per_s(shape, groups)
-    chats = _draw_chats(rng, load * bound, gap_s)
-    if bursts:
-        chats += _draw_bursts(rng, bound, chats[0])
+    chats = draw_chats(rng, model, devices, load, bursts)
     return {
         "seed": seed,
         "coordinators": 1,
@@ -116,8 +111,15 @@ def _draw_devices(rng: random.Random, model: Table) -> list[Table]:
     return groups
 
 
-def _draw_chats(rng: random.Random, tokens_per_s: float, gap_s: float) -> list[Table]:
-    """Enough sessions to ask for so many tokens a second, if tokens came `gap_s` apart."""
+def draw_chats(
+    rng: random.Random, model: Table, devices: list[Table], load: float, bursts: bool = False
+) -> list[Table]:
+    """Enough sessions to ask for `load` times the bound, if the last group of devices set their pace."""
+    shape, groups = msgspec.convert(model, ModelShape), msgspec.convert(devices, list[DeviceGroup])
+    best = groups[-1]
+    gap_s = LAYERS * (best.rtt_ms.p95 / 1000 + shape.full_hidden * VALUE_BYTES / best.up_bytes_per_s)
+    bound = bound_tokens_per_s(shape, groups)
+    tokens_per_s = load * bound
 
     def kind(name: str, share: float, prompt: list[int], reply: list[int], system_tokens: int) -> Table:
         turn_s = _mean(*THINK_S) + (5 + _mean(*prompt) / 50 + _mean(*reply)) * gap_s
@@ -136,10 +138,11 @@ def _draw_chats(rng: random.Random, tokens_per_s: float, gap_s: float) -> list[T
         }
 
     long_share = rng.uniform(0.1, 0.6)
-    return [
+    chats = [
         kind("chat", 1 - long_share, [20, 90], [40, 120], rng.choice([0, 100, 400])),
         kind("documents", long_share, [500, 1500], [30, 80], 0),
     ]
+    return chats + _draw_bursts(rng, bound, chats[0]) if bursts else chats
 
 
 def _draw_bursts(rng: random.Random, bound: float, usual: Table) -> list[Table]:

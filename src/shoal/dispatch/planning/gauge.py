@@ -34,7 +34,8 @@ def waits_s(pool: Pool, now: float) -> Floats:
     proofs_s = np.maximum(pool.queued / pool.lineup.slice_pieces_per_s, now - pool.served_at) * (
         pool.queued > 0
     )
-    rows_s = (pool.waiting_replies + pool.waiting_prompts) * pool.layer.top_k / pool.lineup.pieces_per_s
+    # At the pace at which rows really leave, which one busy slice can hold far below the pool's capacity.
+    rows_s = (pool.waiting_replies + pool.waiting_prompts) / max(pool.rows_per_s, 1 / pool.lineup.unit_s)
     return np.asarray(np.maximum(proofs_s, pool.scarcity * rows_s))
 
 
