@@ -27,8 +27,8 @@ import uvloop
 
 from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cluster.local import wait_for_status
-from shoal.cluster.secrets import write_private
 from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.durable import write_private
 from shoal.model.experts.expert import compute
 from shoal.wire import messages, sockets
 from shoal.wire.credentials import Credentials

@@ -10,8 +10,9 @@ import psutil
 
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import new_secret, write_private
+from shoal.cluster.secrets import new_secret
 from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.durable import write_private
 from shoal.model.toy import make_toy
 
 

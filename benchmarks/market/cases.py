@@ -9,9 +9,9 @@ from concurrent.futures import ProcessPoolExecutor
 
 import msgspec
 
+from shoal.lab.bench.verdict import missed_limits
 from shoal.lab.scenario import Scenario
 from shoal.lab.simulator.cases import KINDS, draw_case
-from shoal.lab.simulator.figures import missed_limits
 from shoal.lab.simulator.simulation import Simulation
 
 SHOWN = [
@@ -29,7 +29,7 @@ SHOWN = [
 def play(seed: int) -> tuple[dict[str, float], list[str]]:
     scenario = msgspec.convert(draw_case(seed), Scenario)
     figures = Simulation(scenario).run()
-    return figures, missed_limits(scenario.expect, figures)
+    return figures, missed_limits(figures, scenario.expect)
 
 
 def main() -> None:

@@ -8,11 +8,11 @@ import pytest
 
 from shoal.cluster.local import SHOAL, ProcessGroup
 from shoal.cluster.ports import reserve_ports
-from shoal.cluster.secrets import write_private
 from shoal.cluster.settings import load_settings
 from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.cluster.site.deployment import add_coordinators
 from shoal.cluster.tls import peer_security, public_tls
+from shoal.durable import write_private
 from shoal.model.toy import make_toy
 from shoal.wire.tls import client_context
 from tests.cluster.sites import HOSTS, shoal

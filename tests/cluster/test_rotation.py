@@ -6,9 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.cluster.secrets import GRACE_S, Secrets, read_secrets, write_private
+from shoal.cluster.secrets import GRACE_S, Secrets, read_secrets
 from shoal.dispatch.devices.handshake import Handshake, Venue
 from shoal.dispatch.devices.tickets import Tickets, verify_ticket
+from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.front.sealing import Sealing
 from shoal.model.experts.work import BOTH, HEADER

@@ -15,6 +15,7 @@ import aiohttp
 from shoal.cluster import secrets
 from shoal.cluster.bans import Bans
 from shoal.cluster.local import plan_coordinator
+from shoal.durable import write_private
 from shoal.front.accounts import ANONYMOUS
 from shoal.front.records import request_key
 from shoal.front.sealing import Seal, Sealing
@@ -275,7 +276,7 @@ class Rig:
     def _role(self, name: str, overrides: dict[str, Any]) -> SimpleNamespace:
         settings = plan_coordinator(self.folder, name, overrides)
         settings.secret_file.parent.mkdir()
-        secrets.write_private(settings.secret_file, "s" * 64)
+        write_private(settings.secret_file, "s" * 64)
 
         async def status() -> bytes:
             return json.dumps(self.status).encode()

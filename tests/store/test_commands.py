@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from shoal.cluster.ports import reserve_ports
-from shoal.cluster.secrets import write_private
+from shoal.durable import write_private
 from shoal.store.sqlite import SqliteStore
 from tests.store.test_backup import put, shoal_store
 

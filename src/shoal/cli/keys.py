@@ -57,13 +57,14 @@ def _standing(account: dict[str, Any]) -> str:
     return "revoked" if account["revoked"] else "valid"
 
 
-_chats = click.option("--chats", type=int, help="Chats at once on each coordinator; 0 for no limit.")
-_rate = click.option("--requests-per-minute", type=int, help="On each coordinator; 0 for no limit.")
-_tokens = click.option(
-    "--tokens-per-minute",
-    type=int,
-    help="Computed for prompts and replies, on each coordinator; 0 for no limit.",
-)
+def _limits(action: Callable[..., None]) -> Callable[..., None]:
+    for name, meaning in (
+        ("--tokens-per-minute", "Computed for prompts and replies, on"),
+        ("--requests-per-minute", "On"),
+        ("--chats", "Chats at once on"),
+    ):
+        action = click.option(name, type=int, help=f"{meaning} each coordinator; 0 for no limit.")(action)
+    return action
 
 
 @click.group("keys")
@@ -73,9 +74,7 @@ def command() -> None:
 
 @command.command()
 @click.argument("account")
-@_chats
-@_rate
-@_tokens
+@_limits
 @as_admin
 def create(send: Send, account: str, **limits: int | None) -> None:
     """Create ACCOUNT, and print its key. By default it gets 16 chats and 120 requests a minute."""
@@ -103,9 +102,7 @@ def list_accounts(send: Send, as_json: bool) -> None:
 
 @command.command()
 @click.argument("account")
-@_chats
-@_rate
-@_tokens
+@_limits
 @as_admin
 def rotate(send: Send, account: str, **limits: int | None) -> None:
     """Replace ACCOUNT's key, and any limits given. Its request ids stay valid."""
@@ -122,9 +119,7 @@ def revoke(send: Send, account: str) -> None:
 
 @command.command()
 @click.option("--credit", type=click.IntRange(min=1), help="The credit that earns one share.")
-@_chats
-@_rate
-@_tokens
+@_limits
 @click.option("--off", is_flag=True, help="Give no more keys, and stop those that were given.")
 @as_admin
 def volunteers(send: Send, off: bool, **terms: int | None) -> None:

@@ -29,6 +29,7 @@ from shoal.cluster.local import (
 from shoal.cluster.ports import check_free
 from shoal.cluster.publishing import publish
 from shoal.cores import usable_cores
+from shoal.durable import write_private, write_whole
 from shoal.errors import BadInput
 from shoal.model.format import Damaged, Model
 from shoal.model.toy import make_toy
@@ -83,7 +84,7 @@ class LoopbackCluster:
             self._reaper.watch(coordinator.pgid, turn=2)
         with passing_on_complaints([each.log for each in self.coordinators], self._say):
             status = await wait_until_ready(self.coordinators)
-        secrets.write_private(self._choices_file, msgspec.json.encode(self._choices).decode())
+        write_private(self._choices_file, msgspec.json.encode(self._choices))
         # What was published into the cluster since the last run stays, unless a model is asked for.
         if self._wishes.model or status["wanted"] in (None, self._model.version):
             self._say(f"Publishing {self._model.manifest.name}")
@@ -203,7 +204,7 @@ class LoopbackCluster:
             check_free(settings.listen, [settings.port, *settings.ports])
         secret = last_secret(plan)
         coordinators = [LocalCoordinator(settings, secret) for settings in plan]
-        secrets.write_private(self._folder / "admin.key", secrets.admin_key(plan[0]))
+        write_private(self._folder / "admin.key", secrets.admin_key(plan[0]))
         return coordinators
 
     def _make_room_beside(self, serving: str | None) -> None:
@@ -257,9 +258,7 @@ class LoopbackCluster:
                 for each, folder in zip(self.workers, self._worker_dirs, strict=True)
             ],
         }
-        draft = self._index_file.with_suffix(".draft")
-        draft.write_text(json.dumps(index, indent=2))
-        draft.replace(self._index_file)
+        write_whole(self._index_file, json.dumps(index, indent=2).encode())
 
 
 def worker_budget_bytes(model: Model, workers: int) -> int:

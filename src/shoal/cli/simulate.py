@@ -7,8 +7,8 @@ from typing import TextIO
 import click
 
 from shoal.lab.baselines.naive_placement import NaiveMarket
+from shoal.lab.bench.verdict import missed_limits
 from shoal.lab.scenario import load_scenario
-from shoal.lab.simulator.figures import missed_limits
 from shoal.lab.simulator.simulation import Simulation
 from shoal.market.market import Market
 
@@ -40,6 +40,6 @@ def command(
         report.write(json.dumps(figures, indent=2) + "\n")
     if unjudged := sorted((scenario.expect.max | scenario.expect.min).keys() - figures.keys()):
         click.echo(f"not judged here: {', '.join(unjudged)}")
-    if missed := missed_limits(scenario.expect, figures):
+    if missed := missed_limits(figures, scenario.expect):
         click.echo("\n".join(missed))
         raise SystemExit(1)

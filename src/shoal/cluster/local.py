@@ -17,8 +17,8 @@ import aiohttp
 from msgspec.structs import replace
 
 from shoal.cluster.ports import reserve_ports
-from shoal.cluster.secrets import write_private
 from shoal.cluster.settings import STORE_MEMBERS, Address, Settings, parse_settings, save_settings
+from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.wire.tls import client_context
 
@@ -84,7 +84,6 @@ class LocalCoordinator(ProcessGroup):
 
     def __init__(self, settings: Settings, secret: str) -> None:
         folder = settings.secret_file.parent
-        folder.mkdir(parents=True, exist_ok=True)
         self.settings, self.config = settings, folder / "shoal.toml"
         write_private(settings.secret_file, secret)
         save_settings(settings, self.config)

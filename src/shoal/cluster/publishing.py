@@ -9,9 +9,9 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from shoal.cluster.origin.depot import CHUNK_BYTES, hash_file
+from shoal.cluster.origin.depot import CHUNK_BYTES
 from shoal.errors import BadInput
-from shoal.model.format import Damaged, Model
+from shoal.model.format import Damaged, Model, hash_file
 from shoal.wire.tls import client_context
 
 PATIENCE_S = 60.0  # Of failures with no progress in between.

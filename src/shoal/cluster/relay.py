@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 import itertools
-import ssl
 from collections.abc import Callable
 from functools import lru_cache
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -19,6 +17,7 @@ from shoal.cluster.role import Role
 from shoal.cluster.strangers import Visit, has_room
 from shoal.wire.cluster_map import Process
 from shoal.wire.frames import MAX_FRAME_BYTES
+from shoal.wire.tls import client_context
 
 # Relayed work shares the front's core with the replies' streams.
 MAX_RELAYED = 2048
@@ -34,7 +33,8 @@ class Relay:
         self._role = role
         self._forwarding = Forwarding(role.settings.trusted_proxies, role.secret("relay"))
         self._relayed: list[Address] = []  # Each connection's block.
-        self._tls = _trusting(role.settings.ca_file) if role.settings.uses_tls else None
+        # A dispatcher shows either a public certificate or the cluster's own.
+        self._tls = client_context(role.settings.ca_file) if role.settings.uses_tls else None
         self._slices_of = lru_cache(8)(self._read_slices)
 
     def routes(self) -> list[web.RouteDef]:
@@ -100,10 +100,3 @@ async def _pump(source: Socket, sink: Socket, on_sent: Callable[[int], None]) ->
             if not count % FRAMES_A_TURN:
                 await asyncio.sleep(0)
     await sink.close()
-
-
-def _trusting(ca_file: Path | None) -> ssl.SSLContext:
-    """A dispatcher shows either a public certificate or the cluster's own."""
-    context = ssl.create_default_context()
-    context.load_verify_locations(ca_file)
-    return context

@@ -107,17 +107,6 @@ def admin_key(settings: Settings) -> str:
     return derive(settings.secret_file, "admin").hex()
 
 
-def write_private(path: Path, text: str) -> None:
-    """At once, since a running coordinator may read it."""
-    draft = path.with_name(f"{path.name}.draft")
-    draft.unlink(missing_ok=True)
-    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(text.encode())
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-
-
 def read_private(path: Path) -> str:
     try:
         if path.stat().st_mode & 0o077:

@@ -13,9 +13,10 @@ import tomli_w
 from msgspec import Meta
 
 from shoal.addresses import local_host
-from shoal.cluster.memory import usable_memory_bytes
 from shoal.cores import usable_cores
+from shoal.durable import write_private
 from shoal.errors import BadInput
+from shoal.memory import usable_memory_bytes
 
 Kind = Literal["front", "engine", "dispatcher", "steward", "origin", "store"]
 WORKING_KINDS: tuple[Kind, ...] = "front", "engine", "dispatcher"  # Those that a request passes through.
@@ -246,7 +247,4 @@ def save_settings(settings: Settings, path: Path) -> None:
         return str(value.relative_to(folder) if value.is_relative_to(folder) else value)
 
     values = msgspec.to_builtins(settings, enc_hook=write_path)
-    draft = path.with_suffix(".draft")
-    draft.touch(0o600)  # A store's URI may hold a password.
-    draft.write_text(tomli_w.dumps(values), "utf-8")
-    draft.replace(path)
+    write_private(path, tomli_w.dumps(values))  # A store's URI may hold a password.

@@ -6,6 +6,7 @@ from typing import Annotated, Self
 
 import msgspec
 
+from shoal.durable import write_whole
 from shoal.errors import BadInput
 
 # Rises with any change to the bits that a folder yields.
@@ -202,6 +203,11 @@ class Damaged(BadInput):
         self.path = path
 
 
+def hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
 def read_verified(path: Path) -> bytes:
     """A file that is named by its hash. The copy is hashed, and not the file, which may yet change."""
     try:
@@ -263,7 +269,7 @@ class FolderWriter:
 
     def add(self, data: bytes) -> FileInfo:
         info = FileInfo(hashlib.sha256(data).hexdigest(), len(data))
-        _replace(self.path(info.hash), data)
+        write_whole(self.path(info.hash), data)
         return info
 
     def add_slice(self, data: bytes, layer: int, first_expert: int, experts: int) -> SliceInfo:
@@ -274,12 +280,5 @@ class FolderWriter:
         path = self._folder / MANIFEST_NAME
         if path.exists() and path.read_bytes() != model.manifest_bytes:
             raise BadInput(f"{self._folder} holds another model: remove it, or choose another folder")
-        _replace(path, model.manifest_bytes)
+        write_whole(path, model.manifest_bytes)
         return model
-
-
-def _replace(path: Path, data: bytes) -> None:
-    """Never writes in place: a running process may have the old file mapped."""
-    partial = path.with_suffix(".partial")
-    partial.write_bytes(data)
-    partial.replace(path)

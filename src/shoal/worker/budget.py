@@ -3,20 +3,18 @@
 import logging
 from pathlib import Path
 
-import psutil
-
 from shoal.errors import BadInput
+from shoal.memory import usable_memory_bytes
 from shoal.worker.disk_shelf import disk_room_bytes, stored_files
 
 log = logging.getLogger(__name__)
 
 MEMORY_SHARE = 0.8  # The rest is for the system, and for calls.
-CONTAINER_LIMIT = Path("/sys/fs/cgroup/memory.max")
 
 
 def fit_budget(budget_bytes: int, folder: Path, *, for_gpu: bool) -> int:
     """Refuses one that can never fit. A disk fills and empties, so that only lowers it."""
-    if not for_gpu and budget_bytes > (lendable_bytes := int(MEMORY_SHARE * _memory_bytes())):
+    if not for_gpu and budget_bytes > (lendable_bytes := int(MEMORY_SHARE * usable_memory_bytes())):
         raise BadInput(f"this device's memory has room for {lendable_bytes // 10**6}MB: lower --budget")
     folder.mkdir(parents=True, exist_ok=True)
     room_bytes = disk_room_bytes(folder) + sum(path.stat().st_size for path in stored_files(folder))
@@ -25,9 +23,3 @@ def fit_budget(budget_bytes: int, folder: Path, *, for_gpu: bool) -> int:
     if room_bytes < budget_bytes:
         log.warning("Lending only %.1fMB, since the disk of %s has no more room.", room_bytes / 10**6, folder)
     return min(budget_bytes, room_bytes)
-
-
-def _memory_bytes() -> int:
-    total_bytes: int = psutil.virtual_memory().total
-    limit = CONTAINER_LIMIT.read_text().strip() if CONTAINER_LIMIT.exists() else ""
-    return min(total_bytes, int(limit)) if limit.isdigit() else total_bytes

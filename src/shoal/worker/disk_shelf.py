@@ -16,6 +16,7 @@ import aiohttp
 
 from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice
+from shoal.model.format import hash_file
 from shoal.wire.messages import Offer
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import CannotConnect
@@ -120,8 +121,7 @@ class DiskShelf:
     def _load(self, path: Path) -> Slice:
         try:
             if self._for_gpu and path.stat().st_size >= MIN_MAPPED_BYTES:
-                with path.open("rb") as file:
-                    _expect_hash(path, hashlib.file_digest(file, "sha256").hexdigest())
+                _expect_hash(path, hash_file(path))
                 return Slice.load(path)
             data = path.read_bytes()
             _expect_hash(path, hashlib.sha256(data).hexdigest())

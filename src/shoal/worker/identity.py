@@ -6,10 +6,10 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.wire.credentials import Credentials, id_of_secret
 from shoal.wire.messages import Hash
-from shoal.worker.files import write_private
 
 FILE_NAME = "identity.json"
 MAX_FILE_BYTES = 4096

@@ -12,8 +12,8 @@ from xml.sax.saxutils import escape
 
 import click
 
+from shoal.durable import write_private
 from shoal.errors import BadInput
-from shoal.worker.files import write_private
 from shoal.worker.upgrading import command_line
 
 NAME = "shoal-worker"

@@ -10,9 +10,9 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from shoal.durable import write_private
 from shoal.model.experts.expert import Slice
 from shoal.wire.messages import Name
-from shoal.worker.files import write_private
 from shoal.worker.receipts import Receipt, Receipts, split_hashes
 
 log = logging.getLogger(__name__)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import hashlib
 import logging
 import math
 import os
@@ -14,6 +13,7 @@ from pathlib import Path
 
 from shoal.cluster.library import Library
 from shoal.errors import BadInput
+from shoal.model.format import hash_file
 
 log = logging.getLogger(__name__)
 
@@ -36,11 +36,6 @@ class ShortOfDisk(BadInput):
         needed_gb, free_gb = needed_bytes / 1e9, free_bytes / 1e9
         super().__init__(f"not enough disk: {folder} needs {needed_gb:.2f} GB, and {free_gb:.2f} GB is free")
         self.missing_bytes = math.ceil(needed_bytes - free_bytes)
-
-
-def hash_file(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 class Vouched:

@@ -14,6 +14,7 @@ import tomli_w
 from shoal.cluster import secrets
 from shoal.cluster.settings import STORE_MEMBERS, Address, Settings, load_settings, parse_settings
 from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.durable import write_private
 from shoal.errors import BadInput
 
 DATA_DIR = "/var/lib/shoal"
@@ -42,7 +43,7 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     added = [_write_coordinator(folder, values | store) for values in drafts]
     if existing and not existing[0].store_members and added[0].store_members:
         [config] = (path for path in folder.glob("*/shoal.toml") if load_settings(path) == existing[0])
-        secrets.write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
+        write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
     return added
 
 
@@ -87,7 +88,7 @@ def _store_settings(existing: Sequence[Settings], planned: Sequence[Settings]) -
 
 def write_authority(folder: Path) -> None:
     certificate, key = make_authority()
-    secrets.write_private(folder / "ca.key", key)
+    write_private(folder / "ca.key", key)
     (folder / "ca.pem").write_text(certificate)
 
 
@@ -96,13 +97,13 @@ def write_certificate(folder: Path, settings: Settings) -> None:
     hosts = [settings.peer_host, settings.public_host, settings.local_host, "localhost"]
     certificate = make_certificate(settings.name, hosts, authority, secrets.read_private(folder / "ca.key"))
     (home / "ca.pem").write_text(authority)
-    secrets.write_private(home / "coordinator.pem", certificate)
+    write_private(home / "coordinator.pem", certificate)
 
 
 def _found(folder: Path) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     write_authority(folder)
-    secrets.write_private(folder / "secret", secrets.new_secret())
+    write_private(folder / "secret", secrets.new_secret())
 
 
 def _write_coordinator(folder: Path, values: dict[str, Any]) -> Settings:
@@ -110,7 +111,7 @@ def _write_coordinator(folder: Path, values: dict[str, Any]) -> Settings:
     settings = parse_settings(values, home)
     home.mkdir(mode=0o700)
     write_certificate(folder, settings)
-    secrets.write_private(home / "secret", secrets.read_private(folder / "secret"))
-    secrets.write_private(home / "shoal.toml", tomli_w.dumps(values))  # A store's URI may hold a password.
-    secrets.write_private(folder / "admin.key", secrets.admin_key(settings))
+    write_private(home / "secret", secrets.read_private(folder / "secret"))
+    write_private(home / "shoal.toml", tomli_w.dumps(values))  # A store's URI may hold a password.
+    write_private(folder / "admin.key", secrets.admin_key(settings))
     return settings

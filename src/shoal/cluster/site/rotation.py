@@ -3,9 +3,10 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from shoal.cluster.secrets import Secrets, read_secrets, write_private
+from shoal.cluster.secrets import Secrets, read_secrets
 from shoal.cluster.settings import Settings
 from shoal.cluster.site.deployment import coordinators_in, write_authority, write_certificate
+from shoal.durable import write_private
 from shoal.errors import BadInput
 
 

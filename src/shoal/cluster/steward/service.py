@@ -17,6 +17,7 @@ from shoal.cluster.steward.heartbeat import CoordinatorHeartbeat
 from shoal.cluster.steward.hub import Hub
 from shoal.cluster.steward.leader import Leader
 from shoal.cluster.tls import first_expiry
+from shoal.durable import write_whole
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.service import MarketService
@@ -195,9 +196,7 @@ class Steward:
 def _save(path: Path, value: bytes) -> None:
     """For a start while the store is away."""
     try:
-        draft = path.with_suffix(".draft")
-        draft.write_bytes(value)
-        draft.replace(path)
+        write_whole(path, value)
     except OSError as error:
         log.error("cannot save %s: %s", path, error)
 

@@ -26,8 +26,6 @@ allows time to notice a loss.
 
 from dataclasses import asdict, dataclass
 
-from shoal.lab.scenario import Expect
-
 
 @dataclass
 class Figures:
@@ -61,11 +59,3 @@ class Figures:
         return fields | {
             name: max(0.0, value) / bound for name, (value, bound) in ratios.items() if bound > 0
         }
-
-
-def missed_limits(expect: Expect, figures: dict[str, float]) -> list[str]:
-    over = [(name, "most", limit) for name, limit in expect.max.items() if figures.get(name, limit) > limit]
-    under = [(name, "least", limit) for name, limit in expect.min.items() if figures.get(name, limit) < limit]
-    return [
-        f"missed: {name} is {figures[name]:g}, not at {end} {limit:g}" for name, end, limit in over + under
-    ]

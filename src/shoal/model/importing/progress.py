@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.model.format import FileInfo, FolderWriter, SliceInfo
+from shoal.model.format import FileInfo, FolderWriter, SliceInfo, hash_file
 
 PROGRESS_FOLDER = "importing"
 
@@ -67,7 +67,4 @@ class Progress:
 
 
 def _is_whole(path: Path) -> bool:
-    if not path.exists():
-        return False
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest() == path.name
+    return path.exists() and hash_file(path) == path.name
