@@ -77,7 +77,7 @@ take most of the memory, so the 13 hot slices have 10 holders each. Those are 10
 | The same, passing over 256 rows that don't fit and not 32 | | 0.61 | 0.79 |
 
 This is the benchmark's own placement, which copies the market's reserve of three holders. The market was not changed: fewer copies of cold slices trade
-against outages, and that was not measured.
+against outages, and that was not measured. With the real market, [the cause was another](narrow-slices.md).
 
 ## Where it ended
 
