@@ -4,8 +4,9 @@
 
 A token is 60 round trips, whatever the dispatcher does. Drafts make several tokens a pass, but they come in bursts, cost rows, and take time to make.
 
-All acceptances here are emulated. Unless said, figures are from `benchmarks/engine/chains.py`: the real engine in virtual time, with 60 layers of
-16 ms, 1% of rows hedged, replies of 50 to 160 tokens, and a bar of 0.19. Tokens a second include the first token's wait.
+All acceptances here are emulated. Unless said, figures are from `benchmarks/engine/chains.py`: the real engine in virtual time, as that
+benchmark first was: 60 layers of 16 ms that never queue, 1% of rows hedged, replies of 50 to 160 tokens, and a bar of 0.19. Tokens a second include
+the first token's wait. [Drafts under load](drafts-under-load.md) tells what changed later.
 
 ## Acceptance
 

@@ -29,6 +29,7 @@ LAYERS, RAMP_S, WARM_UP_S, WINDOW_S = 60, 90, 120, 30
 PROMPT_TOKENS, REPLY_TOKENS, THINK_S = LogNormal(16, 60), LogNormal(50, 160), LogNormal(3, 10)
 ROW_S, ROW_SPREAD_S, HEDGED_SHARE, HEDGE_S, PROOF_S = 0.0095, 0.003, 0.01, 0.03, (0.1, 0.45)
 QUEUE_S, PROMPT_WAIT_S = 0.02, 0.02
+SUM_SHARE = 20 / 110  # Of a row's bytes. The rest are proofs.
 STRIDE_S = LAYERS * (ROW_S + ROW_SPREAD_S)
 RIGHT, WRONG = 0, 1
 HIDDEN = 32
@@ -36,7 +37,7 @@ ZEROS = pack(np.zeros(HIDDEN, np.int64))
 
 
 class Trunk:
-    """A row is one byte, and the next token is always RIGHT."""
+    """A row is its token, in one byte, and the next token is always RIGHT."""
 
     page_bytes = kv_bytes_per_token = 1
     new_page = copy_page = bytearray
@@ -48,7 +49,7 @@ class Trunk:
         return tokens
 
     def advance(self, steps):
-        return [bytes(len(hidden)) for _, hidden, *_ in steps]
+        return [bytes(hidden) for _, hidden, *_ in steps]
 
     def logits(self, lasts):
         return np.zeros((sum(len(mixed) // (4 * HIDDEN) for _, mixed in lasts), 2), np.float32)
@@ -58,7 +59,7 @@ class World:
     def __init__(self, options):
         self.options, self.now, self.rng = options, 0.0, random.Random(options.seed)
         self.rows, self.jobs, self.replies = 0, 0, []
-        self.fullness = self._booked_s = self._free_at = 0.0
+        self.fullness = self._booked_s = self._free_at = self._stride_s = 0.0
         self._events, self._order, self._streams = [], itertools.count(), itertools.count()
         rules = Rules(
             **{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)}
@@ -115,6 +116,7 @@ class World:
         health = 1, ROW_S + ROW_SPREAD_S, 3 * ROW_S, options.rows_per_s, 0.0, *gauges
         self._tell(Health([CellHealth(layer, *health) for layer in range(LAYERS)]))
         self.engine.tick(self.now)
+        self._stride_s = self.engine.load().stride_s
         self.after(TICK_S, self._tick)
 
     def _tell(self, message):
@@ -129,7 +131,10 @@ class World:
         extras_s = (
             rng.expovariate(1 / ROW_SPREAD_S) + HEDGE_S * (rng.random() < HEDGED_SHARE) for _ in rows.rows
         )
-        work_s = len(rows.rows) / LAYERS / self.options.rows_per_s
+        proved, sample = len(rows.rows), self.options.prove_rejected
+        if is_reply and sample is not None and WRONG in rows.rows[1:]:
+            proved -= (len(rows.rows) - rows.rows.index(WRONG, 1)) * (1 - sample)
+        work_s = (SUM_SHARE * len(rows.rows) + (1 - SUM_SHARE) * proved) / LAYERS / self.options.rows_per_s
         self._booked_s += work_s
         self._free_at = max(self._free_at, self.now) + work_s
         took_s = (
@@ -140,6 +145,9 @@ class World:
         if self.options.wait and is_reply and layer_of(rows.cell) == 0:
             took_s += self.options.draft_strides * STRIDE_S  # As if the pass had waited for its drafts.
         self.after(took_s, self._tell, Mixed(rows.job, False, ZEROS * len(rows.rows)))
+        if is_reply and sample is not None and rows.rows[1:2] == bytes([RIGHT]):
+            # Nobody knows that its draft is kept until the pass has crossed the other layers.
+            took_s += (LAYERS - 1 - layer_of(rows.cell)) * self._stride_s / LAYERS
         self.after(took_s + rng.uniform(*PROOF_S), self._tell, Verdict(rows.job, True))
 
     def _chat(self):
@@ -180,6 +188,9 @@ if __name__ == "__main__":
     parser.add_argument("--network-ms", type=float, default=0, help="what the coordinators' adds to a layer")
     parser.add_argument("--rows-per-s", type=float, default=400, help="what a layer can carry")
     parser.add_argument("--no-gauges", action="store_true", help="dispatchers don't know how full it is")
+    parser.add_argument(
+        "--prove-rejected", type=float, metavar="SHARE", help="prove drafts once kept, and so many others"
+    )
     parser.add_argument("--seconds", type=float, default=180)
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--seed", type=int, default=1)

@@ -2,13 +2,16 @@
 
     python -m benchmarks.engine.drafts MODEL_DIR DRAFTER_DIR
 
-Each way has a cluster of its own, whose workers are 10 to 20 ms away. All three start each prompt together,
-and every reply must have the reference's text and digest. Times run from the request to the last token.
+Each way has a cluster of its own. Its two workers are 15 ms away and hold every slice, so clusters are alike.
+All three ways start each prompt together, and every reply must have the reference's text and digest.
+Times run from the request to the last token.
 """
 
 import asyncio
 import contextlib
 import json
+import os
+import shutil
 import sys
 import tempfile
 import time
@@ -20,10 +23,8 @@ from pathlib import Path
 
 import aiohttp
 import click
-import numpy as np
 
 from benchmarks.engine.granite import load_reference
-from shoal.cli.loopback import worker_budget_bytes
 from shoal.client import Client
 from shoal.cluster.local import ProcessGroup
 from shoal.cores import usable_cores
@@ -32,8 +33,7 @@ from shoal.model.text.request import parse_request, resolve
 from tests.clusters import Cluster, status_when
 
 PROMPTS = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())
-ROUND_TRIPS_MS = np.linspace(10, 20, 4)
-WORKER_THREADS = 4
+WORKERS, WORKER_THREADS, ROUND_TRIP_MS = 2, 4, 15
 
 
 def bodies(seed: int, every: int, max_tokens: int) -> list[tuple[str, dict]]:
@@ -55,12 +55,19 @@ def right_reply(model_dir: Path, body: dict) -> tuple[str, str, str]:
 
 @contextlib.contextmanager
 def far_cluster(model_dir: Path, *options, **settings):
-    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+    slices = [info for layer in Model.open(model_dir).manifest.slices for info in layer]
+    with tempfile.TemporaryDirectory(dir=model_dir.parent) as name, contextlib.ExitStack() as stack:
+        # Links spare the disk nine copies of the model.
+        shutil.copytree(model_dir / "files", f"{name}/c0/data/library/files", copy_function=os.link)
         options = ("--model", model_dir, "--workers", 0, *options)
         cluster = stack.enter_context(Cluster(Path(name), *options, **settings))
-        budget = worker_budget_bytes(Model.open(model_dir), len(ROUND_TRIPS_MS))
-        for number, round_trip_ms in enumerate(ROUND_TRIPS_MS):
-            words = ["-m", "benchmarks.engine.far_worker", round_trip_ms, cluster.url, "--budget", budget]
+        budget = len(slices) * max(info.size_bytes for info in slices)
+        for number in range(WORKERS):
+            shelf = Path(name, f"worker-{number}", "slices")
+            shelf.mkdir(parents=True)
+            for info in slices:
+                os.link(model_dir / "files" / info.hash, shelf / f"{info.hash}.slice")
+            words = ["-m", "benchmarks.engine.far_worker", ROUND_TRIP_MS, cluster.url, "--budget", budget]
             words += ["--dir", f"{name}/worker-{number}", "--cores", WORKER_THREADS]
             worker = ProcessGroup([sys.executable, *map(str, words)], Path(name) / f"worker-{number}.log")
             worker.start()
@@ -69,7 +76,7 @@ def far_cluster(model_dir: Path, *options, **settings):
 
 
 def has_settled(status: dict) -> bool:
-    return status["devices"] == len(ROUND_TRIPS_MS) and status["settled"] and not status["uncovered_slices"]
+    return status["devices"] == WORKERS and status["settled"] and not status["uncovered_slices"]
 
 
 async def measure(urls: dict[str, str], asked: list[tuple[str, dict]], answers: list) -> dict[str, Counter]:
