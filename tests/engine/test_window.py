@@ -16,19 +16,24 @@ class Crowd:
     """Replies whose time at a layer is `slowdown` of the prompts' share, times the calm one."""
 
     def __init__(self):
-        self.window, self._totals = PromptWindow(Rules()), Replies()
+        self.window, self._totals, self._queue = PromptWindow(Rules()), Replies(), 1e6
         self.run(5, lambda share: 1, has_prompts=False)
 
-    def run(self, seconds, slowdown, has_prompts=True, backlog_s=0.0, others=()):
+    @property
+    def tokens(self):
+        return self.window.allowances[True].tokens
+
+    def run(self, seconds, slowdown, has_prompts=True, backlog_s=0.0, others=(), left=0.99, idle_s=CALM_S):
+        """`left` is what remains of the queue after each review."""
         gauge, slowdowns = FleetUnits(LAYERS, 2 * CALM_S, CALM_S, CAPACITY, backlog_s), []
         for _ in range(round(seconds / REVIEW_S)):
             slowdowns.append(slowdown(self.window.share))
-            self._totals = Replies(
-                self._totals.jobs + 200, self._totals.layers_s + 200 * CALM_S * slowdowns[-1]
-            )
+            layers_s = self._totals.layers_s + 200 * CALM_S * slowdowns[-1]
+            self._totals = Replies(self._totals.jobs + 200, layers_s, LAYERS * idle_s)
+            self._queue *= left
             if not has_prompts:
                 self.window.on_free()
-            self.window.review(gauge, self._totals, others, REVIEW_S)
+            self.window.review(gauge, self._totals, has_prompts * round(self._queue), others, REVIEW_S)
         return slowdowns
 
 
@@ -46,17 +51,50 @@ def test_prompts_are_not_blamed_for_a_fleet_that_has_become_slower():
     crowd = Crowd()
     crowd.run(3, lambda share: 2)
     assert crowd.window.share < 0.1
-    crowd.run(30, lambda share: 2)
+    crowd.run(30, lambda share: 2, left=1, idle_s=2 * CALM_S)
     assert crowd.window.share > 1
+
+
+def test_a_burst_that_drains_never_slows_replies_by_more_than_a_quarter():
+    assert max(Crowd().run(60, lambda share: 1 + share)[50:]) < 1.3
+
+
+@pytest.mark.parametrize(("cost", "share"), [(0.6, Rules().most_share), (2, 0.5)])
+def test_a_queue_that_lasts_gets_the_fleet_until_replies_take_twice_their_idle_time(cost, share):
+    crowd = Crowd()
+    assert max(crowd.run(90, lambda share: 1 + cost * share, left=1)) < 2.1
+    assert crowd.window.share == pytest.approx(share, rel=0.1)
+
+
+def test_an_engine_without_a_queue_hears_that_anothers_lasts():
+    crowd, other = Crowd(), Load(1, 1, [], waiting=9, backlog_tokens=9000, is_holding=True)
+    crowd.run(40, lambda share: 1.5, has_prompts=False, others=[other])
+    assert crowd.window.slowdown < 1.1
+
+
+def test_short_prompts_keep_up_with_replies_however_slow_those_are():
+    crowd = Crowd()
+    crowd.run(10, lambda share: 3)
+    replies_per_s = 200 / LAYERS / REVIEW_S
+    assert [allowance.tokens_per_s / replies_per_s for allowance in crowd.window.allowances] == pytest.approx(
+        [2, 0.5]
+    )
+
+
+def test_an_engine_whose_share_fell_behind_the_others_catches_up():
+    crowd = Crowd()
+    crowd.run(3, lambda share: 2)
+    crowd.run(5, lambda share: Rules().most_slowdown, others=[Load(1, 1, [], is_holding=True, share=0.5)] * 3)
+    assert crowd.window.share > 0.3
 
 
 @pytest.mark.parametrize("trouble", [{"backlog_s": 1.0}, {"others": [Load(1, 1, [], slowdown=2.0)]}])
 def test_a_backlog_or_another_engines_slow_replies_shrink_the_window(trouble):
     crowd = Crowd()
     crowd.run(2, lambda share: 1)
-    calm_tokens = crowd.window.tokens
+    calm_tokens = crowd.tokens
     crowd.run(1, lambda share: 1, **trouble)
-    assert crowd.window.tokens < calm_tokens / 10
+    assert crowd.tokens < calm_tokens / 10
 
 
 def test_one_unlucky_engine_among_many_does_not():
@@ -70,7 +108,7 @@ def test_an_engine_takes_the_shares_of_those_whose_prompts_do_not_wait():
         crowd = Crowd()
         crowd.window.engines = 4
         crowd.run(1, lambda share: 1, others=[Load(1, 1, [], is_holding=is_holding)] * 3)
-        return crowd.window.tokens
+        return crowd.tokens
 
     assert tokens(False) == pytest.approx(4 * tokens(True))
 

@@ -146,6 +146,7 @@ class Engine:
             is_holding=door.window.is_holding,
             stride_s=chats.pace.stride_s,
             is_slow=chats.pace.is_slow,
+            share=door.window.share,
             lacks_memory=door.lacks_memory,
             idle_layer_s=self._gauge.row_s,
             fullness=self._routes.fullness(),

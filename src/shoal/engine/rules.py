@@ -17,7 +17,7 @@ class Rules:
 
     # The door.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
-    long_share: float = 0.25  # Of the work on prompts, what short ones can never take from long ones.
+    long_share: float = 0.25  # Long prompts' pace over short ones', and what those must leave them.
     promised_tokens: int = 1024  # How much of a reply's memory is set aside at a time.
     longest_wait_s: float = 600.0
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
@@ -30,11 +30,11 @@ class Rules:
     first_share: float = 1 / 80  # and what the first one beside replies starts from.
     most_share: float = 1.2
     most_slowdown: float = 1.25  # Of replies. Beyond it, the share shrinks.
-    lasting_slowdown: float = 1.4  # The same, once prompts have queued for a minute or two.
-    calm_slowdown: float = 1.08
-    calm_memory_s: float = 5.0  # Of what replies take without prompts.
+    calm_memory_s: float = 5.0  # Of their usual pace.
+    lasting_s: float = 16.0  # A queue that stands for so long, and hardly drains, is no burst.
+    lasting_slowdown: float = 2.0  # It may slow replies to so many times an idle fleet's pace.
     most_backlog_units: float = 15.0  # The share also shrinks while more than this waits at any layer.
-    least_of_replies: float = 0.5  # Prompts may always take so many tokens for each of a reply.
+    least_of_replies: float = 0.5  # Long prompts may always take so many tokens for each of a reply.
     window_units: float = 5.0  # A prompt's time in flight at each layer. Its last check takes two more.
 
     # Waiting for others.

@@ -64,7 +64,7 @@ class Load(Message):
     capacity_tokens_per_s: float = 0.0  # What the whole fleet can compute.
     layer_s: list[float] = msgspec.field(default_factory=list)  # A reply's row at each layer, lately.
     busy: float = 0.0  # The share of its processors' time that the engine uses.
-    slowdown: float = 0.0  # What its replies, if any, take at a layer, over what they take without prompts.
+    slowdown: float = 0.0  # What its replies, if any, take at a layer, over what they usually take.
     is_holding: bool = False  # Prompts wait for its window.
     # For the status:
     lacks_memory: bool = False  # A chat waits for room in the KV cache.
@@ -74,6 +74,8 @@ class Load(Message):
     # For evening out the engines:
     stride_s: float = 0.0  # What a reply's pass has lately taken.
     is_slow: bool = False  # That is clearly longer than at other engines.
+    # For other engines' windows:
+    share: float = 0.0  # Of the fleet, that its window gives to long prompts.
 
 
 class Queued(Message):

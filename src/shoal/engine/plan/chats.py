@@ -131,7 +131,9 @@ class Chats:
         door, jobs = self.door, self.scheduler.jobs
         strides = Strides(stride_s, self._cadence.mean_burst, jobs.quickest_s, ready.costs[True].batch_s)
         door.headroom.review(gauge, strides, door.running, door.starting, elapsed_s)
-        door.window.review(gauge, Replies(jobs.reply_jobs, jobs.away_s + jobs.inside_s), others, elapsed_s)
+        replies = Replies(jobs.reply_jobs, jobs.away_s + jobs.inside_s, door.headroom.idle_stride_s)
+        queue = door.backlog_tokens if door.waiting or door.window.is_holding else 0
+        door.window.review(gauge, replies, queue, others, elapsed_s)
         door.review(elapsed_s, now)
 
     def even_out(self, others: Mapping[Link, Load], elapsed_s: float, now: float) -> None:
@@ -155,7 +157,7 @@ class Chats:
             "waiting_chats": len(self.door.waiting),
             "refusals_total": self._refusals,
             "door_wait_seconds": self.door.longest_wait_s,
-            "window_tokens": self.door.window.tokens,
+            "window_tokens": self.door.window.allowances[True].tokens,
             "window_share": self.door.window.share,
             "reply_slowdown": self.door.window.slowdown,
             "kv_bytes": self.pages.used_bytes,

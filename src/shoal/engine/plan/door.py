@@ -1,7 +1,7 @@
 """Who is let in, and when. A chat waits here, holding no memory, until the fleet can read its prompt.
 
 Only a window of prompt tokens is in flight, so prompts finish in order, and not all late.
-Short ones have their own lane, and leave long ones a share.
+Short ones have their own lane and a quicker pace, and leave long ones a share.
 """
 
 import math
@@ -35,7 +35,6 @@ class Door:
         self._lanes: dict[str, Lanes] = {}  # By version, so that one without holders holds up no other.
         self._sharing: list[Chat] = []  # They wait, outside their lanes, for a prefix that is being read.
         self._kept: dict[bytes, tuple[float, Turn]] = {}  # For a retry, each with its expiry.
-        self._owed_tokens = 0.0  # To long prompts.
 
     @property
     def starting(self) -> int:
@@ -115,7 +114,10 @@ class Door:
         for chat in sharing:
             self._pages.reuse(chat.sequence, now)
             self._join(chat, now)
-        if not sum(self._fill(lanes, now) for lanes in self._lanes.values()):
+        is_held = False
+        for short, long in self._lanes.values():
+            is_held |= self._fill(long, short.flying_tokens, now) | self._fill(short, 0, now)
+        if not is_held:
             self.window.on_free()
 
     def review(self, elapsed_s: float, now: float) -> None:
@@ -123,7 +125,7 @@ class Door:
         self.lacks_memory = any(lane.lacks_memory for lane in self._every_lane())
         stale_at = now - self._rules.notice_period_s
         for lane in self._every_lane():
-            lane.review(elapsed_s, self.window.tokens)
+            lane.review(elapsed_s, self.window.allowances[lane.is_long].tokens)
             for chat, ahead in lane.with_tokens_ahead():
                 if self.waiting[chat] <= stale_at:
                     self._tell(chat, self._time_s(lane, ahead), now)
@@ -140,27 +142,22 @@ class Door:
     def retire(self, versions: set[str]) -> None:
         self._lanes = {version: lanes for version, lanes in self._lanes.items() if version in versions}
 
-    def _fill(self, lanes: Lanes, now: float) -> bool:
-        """Starts passes while the window allows. Returns whether it holds any back."""
-        rules, is_held = self._rules, False
-        wanting = [lane for lane in lanes if lane.waiting or lane.unfed]
-        while wanting:
-            lane = wanting[-1 if self._owed_tokens > 0 else 0]
-            opens_at = self.window.opens_at(lanes.short.flying_tokens + lane.is_long * lane.flying_tokens)
-            least_tokens = rules.pass_tokens * (1 if lane.is_long else 2)  # These never wait for the window.
+    def _fill(self, lane: Lane, beside_tokens: int, now: float) -> bool:
+        """Starts passes while the window allows, beside others in flight. Returns whether any is held."""
+        rules, allowance = self._rules, self.window.allowances[lane.is_long]
+        least_tokens = rules.pass_tokens * (1 if lane.is_long else 2)  # These never wait for the window.
+        taken_tokens = min(beside_tokens, (1 - rules.long_share) * allowance.tokens)
+        while lane.waiting or lane.unfed:
+            opens_at = allowance.opens_at(taken_tokens + lane.flying_tokens)
             if opens_at > now and lane.flying_tokens >= least_tokens:
-                self.due_at, is_held = min(self.due_at, opens_at), True
-            elif chat := self._next_to_read(lane, now):
-                fed = self._scheduler.read(chat)
-                lane.on_fed(chat, fed)
-                self.window.spend(fed, now)
-                if all(each.waiting or each.unfed for each in lanes):
-                    self._owed_tokens += fed * (rules.long_share - lane.is_long)
-                    self._owed_tokens = min(max(self._owed_tokens, -rules.pass_tokens), rules.pass_tokens)
-                if lane.waiting or lane.unfed:
-                    continue
-            wanting.remove(lane)
-        return is_held
+                self.due_at = min(self.due_at, opens_at)
+                return True
+            if not (chat := self._next_to_read(lane, now)):
+                break
+            fed = self._scheduler.read(chat)
+            lane.on_fed(chat, fed)
+            allowance.spend(fed, now)
+        return False
 
     def _next_to_read(self, lane: Lane, now: float) -> Chat | None:
         """A long prompt that waits for the trunk is not passed, since that would not be any quicker."""
