@@ -54,7 +54,7 @@ class Traffic:
         for place, items in calls:
             self._send(pool, place, rng.choice([SUMS, SUMS, BOTH]), items)
         queued = self._rows(pool, tables.rows.queued)
-        for place, items, _ in kernels.deal(tables.bound, pool.bound, queued, rng.choice([0, 0.3]), self.now):
+        for place, items in kernels.deal(tables.bound, pool.bound, queued, rng.choice([0, 0.3]), self.now):
             self._send(pool, place, PROOFS, items)
         for _ in range(rng.randint(0, len(self.owed))):
             self._answer(*self.owed.pop(rng.randrange(len(self.owed))))
@@ -100,8 +100,7 @@ class Traffic:
     def _answer(self, call, wants, items):
         rng, tables, rows, each = self.rng, self.tables, self.tables.rows, np.frombuffer(items, ITEM)
         if rng.random() < 0.2:  # It is passed on, and may still be answered.
-            for masks in (rows.queued, rows.hedged) if wants == PROOFS else (rows.unplaced,):
-                np.bitwise_or.at(masks, each["row"], each["picks"])
+            np.bitwise_or.at(rows.queued if wants == PROOFS else rows.unplaced, each["row"], each["picks"])
         self.kernels.note_answer(tables.bound, call, self.now)
         if wants & PROOFS:
             terms = [rng.getrandbits(60) for _ in range(np.bitwise_count(each["picks"]).sum())]

@@ -1,9 +1,12 @@
 """Who gets which work, in what order; and that no jam outlasts its cause."""
 
+from functools import partial
+
 import pytest
 
 from shoal.dispatch.tables import LEAST_SLOTS
 from shoal.model.experts.work import BOTH, HEADER, PROOFS, SUMS
+from shoal.wire import frames
 from shoal.wire.row_messages import Drop, Keep
 from tests.dispatch.asking import Asker
 from tests.promises.lies import add_to_sums
@@ -54,6 +57,33 @@ def test_large_devices_prove_what_the_small_cannot_keep_up_with():
     rig.run(10)
     assert pieces([large], PROOFS) > pieces(phones, PROOFS) > 0.6 * 10 * len(phones) / 0.02
     assert max(asker.checked_at[job] - asker.asked_at[job] for job in asker.checked_at) < 1
+
+
+@pytest.mark.parametrize(("prompt_tokens", "expected"), [(0, 1), (1, 0)])
+def test_only_a_replys_overdue_proofs_get_a_call_of_their_own_and_not_to_who_sums(prompt_tokens, expected):
+    rig, hedged = Rig(), []
+    large, phones = rig.device(), rig.phones(copies=3)
+    rig.warm_up()
+    asker = Asker(rig)
+    asker.chat(2)
+    rig.run(3)
+    asker.chats = 0
+    rig.run(0.1)
+
+    def note_hedges(device, receive, wire, frame):
+        if frame[0] == frames.CALL and frames.unpack_call(frame)[1] & frames.HEDGE:
+            hedged.append(device)
+        receive(wire, frame)
+
+    for device in rig.devices:
+        device.receive = partial(note_hedges, device, device.receive)
+    for phone in phones:
+        phone.withholds = lambda wants: not any(each.withheld for each in phones)
+    job = asker.ask(asker.row(), prompt_tokens=prompt_tokens)
+    rig.run_until(lambda: job in asker.checked_at)
+    (silent,) = (phone for phone in phones if phone.withheld)
+    assert len(hedged) == expected
+    assert not {large, silent} & set(hedged)
 
 
 def test_a_short_prompt_passes_a_long_one_and_a_reply_passes_both():

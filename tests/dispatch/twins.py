@@ -59,7 +59,7 @@ def load(tables, pool, head, data, order, wanted):
             pool.asked[pool.slice_of[expert]] += wanted
         rows.data[row], rows.offset[row], rows.head[row] = data, offset, head
         rows.pool[row], rows.order[row] = pool.number, order
-        rows.unproved[row], rows.queued[row], rows.hedged[row] = every_pick, 0, 0
+        rows.unproved[row], rows.queued[row] = every_pick, 0
         for masks in rows.unplaced, rows.unsummed, rows.unasked, rows.unchecked:
             masks[row] = every_pick * wanted
     rows.unsummed_rows[head] = len(offsets)
@@ -333,7 +333,7 @@ def deal(tables, pool, rows, standing_share, now):
     queues = [[] for _ in range(pool.slice_count)]
     for row in map(int, rows):
         for pick, its_slice in _picks(tables, tables.rows.queued, row).items():
-            queues[its_slice].append((row, pick, pick in bits(tables.rows.hedged[row])))
+            queues[its_slice].append((row, pick))
 
     def wait_s(at):
         return max(len(queues[at]) / pool.slice_pieces_per_s[at], now - pool.served_at[at])
@@ -344,8 +344,7 @@ def deal(tables, pool, rows, standing_share, now):
         return holder.holds[at] and (not holder.handicap_s or pool.uncovered[at]) and is_its_turn
 
     def is_due(at):
-        has_hedges = any(is_hedge for *_, is_hedge in queues[at])
-        return has_hedges or now - pool.served_at[at] >= pool.linger_batches * pool.batch_s
+        return now - pool.served_at[at] >= pool.linger_batches * pool.batch_s
 
     calls, reserved, holders = [], set(), _holders(tables, pool, inf, now)
     for place, rank in zip(pool.provers, pool.ranks, strict=True):
@@ -367,9 +366,9 @@ def deal(tables, pool, rows, standing_share, now):
             offers.pop()
             pool.served_at[longest], room = now, size - len(batch)
             batch, queues[longest] = batch + queues[longest][:room], queues[longest][room:]
-        items = [(row, mask_of(pick for _, pick, _ in its)) for row, its in groupby(batch, itemgetter(0))]
+        items = [(row, mask_of(pick for _, pick in its)) for row, its in groupby(batch, itemgetter(0))]
         for row, picks in items:
             clear(tables.rows.queued, row, picks)
-        calls.append((place, write_items(items), 2 * sum(is_hedge for *_, is_hedge in batch) > len(batch)))
+        calls.append((place, write_items(items)))
     pool.queued[:] = [len(queue) for queue in queues]
     return calls

@@ -42,8 +42,8 @@ def fill(
 
 def deal(
     tables: BoundTables, pool: BoundPool, rows: Ints | array[int], standing_share: float, now: float, /
-) -> list[tuple[int, bytes, bool]]:
-    """Offers queued proofs to each free prover in turn. Returns (holder, items, is a hedge) for each call."""
+) -> list[tuple[int, bytes]]:
+    """Offers queued proofs to each free prover in turn. Returns (holder, items) for each call."""
 
 def write_call(
     tables: BoundTables,

@@ -188,7 +188,6 @@ class Rows(Table):
     unsummed: Words = column(np.uint64)  # have no sum,
     unasked: Words = column(np.uint64)  # have never had their proofs queued,
     queued: Words = column(np.uint64)  # have their proofs waiting for a holder,
-    hedged: Words = column(np.uint64)  # have had them asked for before,
     unproved: Words = column(np.uint64)  # have no proof,
     unchecked: Words = column(np.uint64)  # and are wanted, but have no sum that is known to be right.
 

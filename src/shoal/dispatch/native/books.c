@@ -36,7 +36,7 @@ KERNEL(load) {
         const Picks all = t->rows.unproved[row] = all_picks(l->top_k);
         t->rows.unplaced[row] = t->rows.unsummed[row] = wanted ? all : 0;
         t->rows.unasked[row] = t->rows.unchecked[row] = wanted ? all : 0;
-        t->rows.queued[row] = t->rows.hedged[row] = 0;
+        t->rows.queued[row] = 0;
     }
     t->rows.unsummed_rows[head] = (int32_t)count;
     Py_RETURN_NONE;

@@ -3,7 +3,6 @@
 
 typedef struct {
     Item *next, *end;
-    Size hedged;
     bool reserved; /* A holder waits for it to fill. */
 } Queue;
 
@@ -17,10 +16,8 @@ static Item *sort_by_slice(const Plan *p, const int64_t *rows, Size count, Queue
         l->queued[slice] = 0;
     }
     for (const int64_t *row = rows; row < rows + count; row++) {
-        EACH_PICK(pick, t->rows.queued[*row] & all_picks(l->top_k)) {
-            const Size slice = t->rows.slices[*row * t->width + pick];
-            l->queued[slice]++, total++, queues[slice].hedged += t->rows.hedged[*row] >> pick & 1;
-        }
+        EACH_PICK(pick, t->rows.queued[*row] & all_picks(l->top_k))
+            l->queued[t->rows.slices[*row * t->width + pick]]++, total++;
     }
     Item *items = PyMem_Malloc((total + l->max_pieces) * sizeof(Item)), *start = items + l->max_pieces;
     if (!items) return NULL;
@@ -51,10 +48,10 @@ static Size find_offers(const Plan *p, const Queue *queues, Size prover, double 
     return found;
 }
 
-/* Takes up to `size` proofs, from the longest wait first. Returns (holder, items, whether most are hedges). */
+/* Takes up to `size` proofs, from the longest wait first. Returns (holder, items). */
 static PyObject *take_batch(const Plan *p, Queue *queues, Size holder, Size *offers, Size found, Size size,
                             Item *batch) {
-    Size count = 0, pieces = 0, hedged = 0;
+    Size count = 0, pieces = 0;
     while (found && pieces < size) {
         Size *longest = offers;
         for (Size *offer = offers + 1; offer < offers + found; offer++)
@@ -64,14 +61,13 @@ static PyObject *take_batch(const Plan *p, Queue *queues, Size holder, Size *off
         p->l->served_at[slice] = p->now;
         for (Queue *queue = &queues[slice]; queue->next < queue->end && pieces < size; pieces++) {
             const Item item = *queue->next++;
-            const bool is_hedge = p->t->rows.hedged[item.row] & item.picks;
             p->t->rows.queued[item.row] &= ~item.picks;
-            p->l->queued[slice]--, queue->hedged -= is_hedge, hedged += is_hedge;
+            p->l->queued[slice]--;
             if (count && batch[count - 1].row == item.row) batch[count - 1].picks |= item.picks;
             else batch[count++] = item;
         }
     }
-    return Py_BuildValue("ny#N", holder, batch, count * (Size)sizeof(Item), PyBool_FromLong(2 * hedged > pieces));
+    return Py_BuildValue("ny#", holder, batch, count * (Size)sizeof(Item));
 }
 
 static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share, Item *batch) {
@@ -85,10 +81,10 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
         const double fit = batch_s(p, holder) / later(SEAT(proof_s, holder), SEAT(expert_s, holder));
         const Size size = (Size)fmin(later(fit + 0.5, 1), (double)l->max_pieces);
         Size offered = 0;
-        bool is_due = false; /* A hedge has waited once for its batch to fill, and does not wait again. */
+        bool is_due = false;
         for (const Size *slice = offers; slice < offers + found; slice++) {
             offered += l->queued[*slice];
-            is_due |= queues[*slice].hedged || p->now - l->served_at[*slice] >= l->linger_batches * l->batch_s;
+            is_due |= p->now - l->served_at[*slice] >= l->linger_batches * l->batch_s;
         }
         if (offered >= size || is_due) {
             if (!append(calls, take_batch(p, queues, holder, offers, found, size, batch))) Py_CLEAR(calls);

@@ -33,7 +33,7 @@ typedef struct {
 #define ROWS(X)                                                                                           \
     X(Object, data, 1) X(int64_t, offset, 1) X(int32_t, head, 1) X(int32_t, pool, 1) X(double, order, 1)   \
     X(int32_t, unsummed_rows, 1) X(Picks, unplaced, 1) X(Picks, unsummed, 1) X(Picks, unasked, 1)          \
-    X(Picks, queued, 1) X(Picks, hedged, 1) X(Picks, unproved, 1) X(Picks, unchecked, 1)                   \
+    X(Picks, queued, 1) X(Picks, unproved, 1) X(Picks, unchecked, 1)                                       \
     X(uint16_t, slices, width) X(uint64_t, terms, width) X(Object, parts, width)
 #define SUMS_TO_JUDGE(X)                                                                                  \
     X(int32_t, row, 1) X(Picks, picks, 1) X(uint64_t, fingerprint, 1) X(int32_t, call, 1) X(bool, used, 1)

@@ -10,7 +10,7 @@ from shoal.dispatch.planning.calls import BATCH, REPLY, TRIAL, Call, Caller, Pur
 from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.planning.trials import Trials
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.tables import ITEM, Ints, Tables
+from shoal.dispatch.tables import ITEM, Ints, Tables, Words, each_pick, pack_items
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 
 NOBODY = -1  # In place of a seat.
@@ -46,8 +46,8 @@ class Policy:
         # Large devices leave a standing queue to the small only while they have rows to sum. Otherwise a
         # long prompt's proofs would stay at its back, with devices idle.
         standing_share = 0.0 if len(prompts) else self.rules.standing_share
-        for place, items, hedge in _kernels.deal(self.tables.bound, pool.bound, proofs, standing_share, now):
-            self.caller.send(pool.lineup.holders[place], PROOFS, items, BATCH, now, hedge)
+        for place, items in _kernels.deal(self.tables.bound, pool.bound, proofs, standing_share, now):
+            self.caller.send(pool.lineup.holders[place], PROOFS, items, BATCH, now)
         pool.waiting_prompts = len(prompts) and self._serve_prompts(prompts, now)
 
     def place_again(self, call: Call, now: float) -> bool:
@@ -58,8 +58,9 @@ class Policy:
             picks = items["picks"] & rows.unproved[slots]
             if self.pool.lineup.lacks_holders:  # Then not for credit alone: a sum's device can claim that.
                 picks &= rows.unchecked[slots]
-            np.bitwise_or.at(rows.queued, slots, picks)
-            np.bitwise_or.at(rows.hedged, slots, picks)
+            holds_up_a_token = picks & rows.unchecked[slots] * rows.is_reply[rows.head[slots]]
+            np.bitwise_or.at(rows.queued, slots, picks ^ holds_up_a_token)
+            self._hedge_proofs(slots, holds_up_a_token, call.holder.seat, now)
             return False
         rows.unplaced[slots] |= items["picks"] & rows.unsummed[slots]
         if call.purpose is REPLY:
@@ -79,6 +80,19 @@ class Policy:
     def wants_of(self, holder: Holder) -> int:
         """Next door, sending a sum's proofs costs far less than computing them again."""
         return BOTH if self.tables.seats.next_door[holder.seat] else SUMS
+
+    def _hedge_proofs(self, slots: Ints, picks: Words, avoided_seat: int, now: float) -> None:
+        """In a second batch they would double their check, and every first token waits for such checks."""
+        rows = self.tables.rows
+        at, pick = np.nonzero(each_pick(picks, rows.width))
+        slots, bits = slots[at], np.uint64(1) << pick.astype(np.uint64)
+        slices = rows.slices[slots, pick]
+        for wanted in set(slices.tolist()):
+            its = np.flatnonzero(slices == wanted)
+            if holder := self.pool.lineup.soonest_prover(wanted, len(its), avoided_seat, now):
+                self.caller.send(holder, PROOFS, pack_items(slots[its], bits[its]), BATCH, now, hedge=True)
+            else:
+                np.bitwise_or.at(rows.queued, slots[its], bits[its])
 
     def _serve_replies(self, rows: Slots, now: float) -> int:
         """Returns how many are left."""
