@@ -65,22 +65,24 @@ def test_only_a_replys_overdue_proofs_get_a_call_of_their_own_and_not_to_who_sum
     large, phones = rig.device(), rig.phones(copies=3)
     rig.warm_up()
     asker = Asker(rig)
-    asker.chat(2)
-    rig.run(3)
-    asker.chats = 0
-    rig.run(0.1)
+
+    def ask_for(seconds):
+        for _ in range(round(seconds / 0.02)):
+            asker.ask(asker.row(), prompt_tokens=prompt_tokens)
+            rig.run(0.02)
 
     def note_hedges(device, receive, wire, frame):
         if frame[0] == frames.CALL and frames.unpack_call(frame)[1] & frames.HEDGE:
             hedged.append(device)
         receive(wire, frame)
 
+    ask_for(3)
     for device in rig.devices:
         device.receive = partial(note_hedges, device, device.receive)
     for phone in phones:
-        phone.withholds = lambda wants: not any(each.withheld for each in phones)
-    job = asker.ask(asker.row(), prompt_tokens=prompt_tokens)
-    rig.run_until(lambda: job in asker.checked_at)
+        phone.withholds = lambda wants: wants == PROOFS and not any(each.withheld for each in phones)
+    ask_for(1)
+    rig.run_until(lambda: asker.checked_at.keys() == asker.asked_at.keys())
     (silent,) = (phone for phone in phones if phone.withheld)
     assert len(hedged) == expected
     assert not {large, silent} & set(hedged)
