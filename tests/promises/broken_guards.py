@@ -1,9 +1,8 @@
 """A role with one guard taken out, for the bench's audit to notice. BROKEN_GUARD names the guard."""
 
-import asyncio
+import contextlib
 import os
 import random
-from types import SimpleNamespace
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from shoal.dispatch.jobs import Jobs
 from shoal.dispatch.judging import sums
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.tables import each_pick
-from shoal.front import completions, records, sealing
+from shoal.front import exchange, records, sealing
 from shoal.front import server as front
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.packing import pack
@@ -62,7 +61,7 @@ def id_binding():
 
 
 def deadline():
-    completions.asyncio = SimpleNamespace(timeout=lambda seconds: asyncio.timeout(None))
+    exchange.Exchange.in_time = lambda self: contextlib.nullcontext()
 
 
 def waiting():
