@@ -21,9 +21,9 @@ def narrow_fleet(**rules):
     return fleet
 
 
-def ask(fleet, tokens, patience_s=1000.0, max_tokens=1, **options):
+def ask(fleet, tokens, patience_s=1000.0, max_tokens=1, party="", **options):
     reply = Reply(fleet.rng.choices(range(200), k=tokens), max_tokens, **options)
-    reply.patience_s = patience_s
+    reply.patience_s, reply.party = patience_s, party
     return fleet.start(reply)
 
 
@@ -64,6 +64,13 @@ def test_accounts_share_the_fleet_by_tokens():
     modest = [ask(fleet, LONG, account="bob") for _ in range(8)]
     run_out(fleet, modest)
     assert 3 <= sum(reply.done for reply in greedy) <= 6
+
+
+def test_the_accounts_of_a_party_get_the_turns_of_one():
+    fleet = narrow_fleet()
+    split = [ask(fleet, LONG, account=str(number), party="volunteers") for number in range(24)]
+    run_out(fleet, [ask(fleet, LONG, account="bob") for _ in range(8)])
+    assert 6 <= sum(reply.done for reply in split) <= 11
 
 
 def test_the_expected_wait_is_repeated_and_is_about_right():

@@ -63,6 +63,18 @@ async def test_a_key_needs_the_operators_leave_and_credit_and_its_use_is_shown(r
     assert not await works(rig, second)
 
 
+async def test_volunteers_stand_in_line_as_one_party_but_keep_their_own_accounts(rig, tmp_path):
+    await keys(rig, "volunteers", "--credit", 1)
+    given = [await keys(rig, "create", "device-lab")]
+    for folder in tmp_path / "a", tmp_path / "b":
+        await earn(rig, load_identity(folder).id, 1)
+        given.append((await ask(rig, folder)).stdout)
+    assert all([await works(rig, key.strip()) for key in given])
+    named, first, second = [(await rig.next_stream()).start for _ in given]
+    assert first.in_line_as == second.in_line_as != named.in_line_as == "device-lab"
+    assert first.account != second.account
+
+
 async def test_a_volunteer_undoes_no_revocation_and_no_ban(rig, tmp_path):
     device = load_identity(tmp_path).id
     await earn(rig, device, 1)

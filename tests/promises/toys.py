@@ -52,6 +52,7 @@ class Reply:
         self.cached_tokens = self.failure = self.waiting_for = None
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
+        self.party = ""
 
     @property
     def done(self):
@@ -69,6 +70,7 @@ class Reply:
             self.options,
             self.patience_s,
             self.waited_s,
+            party=self.party,
         )
         engine.handle(self, request, now)
         return self

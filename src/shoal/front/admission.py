@@ -20,6 +20,7 @@ from shoal.front.prompts import Prompt, Prompts
 from shoal.front.quotas import Quotas
 from shoal.front.records import Binding, Records, patiently
 from shoal.front.sealing import Seal, Sealing
+from shoal.front.shares import party_of
 from shoal.front.weights import Weight, weigh, weigh_stored
 from shoal.model.text.body import Defaults, Request
 from shoal.model.text.fields import RequestError
@@ -212,6 +213,7 @@ class Admission:
         self, asked: Asked, binding: Binding, prompt: Prompt, found: dict[bytes, ReplyProgress]
     ) -> list[RemoteChat]:
         chats, n = [], asked.request.extras.n
+        party = party_of(asked.account.name)
         pack = functools.cache(Options.pack)  # A grammar can be long, and all choices share it.
         for index, resolved in enumerate(choices(prompt.batch, n, binding.seed)):
             assert resolved.seed is not None
@@ -229,6 +231,7 @@ class Admission:
                 digest=FIRST_DIGEST,
                 mirror=None,
                 options=pack(resolved.options),
+                party=party,
             )
             copies = (binding.engine, binding.mirror) if index < n else (None, None)
             progress = found.get(start.key) or ReplyProgress([], FIRST_DIGEST, *copies)

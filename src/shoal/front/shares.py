@@ -1,9 +1,10 @@
 """The operator's terms for volunteers' API keys.
 
 Limits grow in step with credit, and have no ceiling. So several identities never get more than one would
-that had done all their work.
+that had done all their work. Turns in an engine's line go by account, so there all volunteers count as one.
 """
 
+import re
 from typing import Annotated
 
 import msgspec
@@ -11,10 +12,15 @@ from msgspec import Meta
 
 KEY = "volunteer-terms"
 ACCOUNT_PREFIX = "device-"
+PARTY = "(volunteers)"  # No account can have this name.
 MAX_LIMIT, MAX_TOKEN_LIMIT = 10**6, 10**9
 
 Limit = Annotated[int, Meta(ge=0, le=MAX_LIMIT)]
 TokenLimit = Annotated[int, Meta(ge=0, le=MAX_TOKEN_LIMIT)]
+
+
+def party_of(account: str) -> str:
+    return PARTY if re.fullmatch(rf"{ACCOUNT_PREFIX}[0-9a-f]{{24}}", account) else ""
 
 
 class ShareTerms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

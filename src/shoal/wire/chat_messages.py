@@ -35,6 +35,11 @@ class Start(Message):
     options: bytes = b""  # The sampler's other settings, which only it reads.
     patience_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
     waited_s: float = 0.0  # In line at an engine that was lost.
+    party: str = ""  # Accounts of one party take their turns in line as one.
+
+    @property
+    def in_line_as(self) -> str:
+        return self.party or self.account
 
 
 class Mirror(Message):

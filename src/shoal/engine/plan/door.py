@@ -221,7 +221,7 @@ class Door:
         if (kept := self._kept.get(request.key)) and kept[1].is_long == is_long:
             return kept[1]
         lane, since = self._lanes[chat.version.id][is_long], now - request.waited_s
-        due = lane.next_due(request.account, self._tokens_to_promise(chat) - chat.sequence.settled)
+        due = lane.next_due(request.in_line_as, self._tokens_to_promise(chat) - chat.sequence.settled)
         return Turn(is_long, min(due, lane.due_of_later(since)) if request.waited_s else due, since)
 
     def _lane(self, chat: Chat) -> Lane:

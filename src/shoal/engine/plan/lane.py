@@ -43,7 +43,7 @@ class Lane:
         return next((chat.turn.due for chat in self.waiting if chat.turn.since > since), math.inf)
 
     def join(self, chat: Chat) -> None:
-        account = chat.request.account
+        account = chat.request.in_line_as
         self._last_dues[account] = max(chat.turn.due, self._last_dues.get(account, 0.0))
         chat.new_tokens = chat.unread_tokens
         insort(self.waiting, chat, key=_turn_of)
@@ -87,4 +87,4 @@ class Lane:
         self._fed_tokens *= left
         self._busy_s = left * self._busy_s + busy * elapsed_s
         # No account is charged for chats that have left.
-        self._last_dues = {chat.request.account: chat.turn.due for chat in self.unfed + self.waiting}
+        self._last_dues = {chat.request.in_line_as: chat.turn.due for chat in self.unfed + self.waiting}
