@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import socket
 import ssl
 import time
+from collections import Counter
 from types import SimpleNamespace
 
 import aiohttp
 import pytest
+import uvloop
 from aiohttp import web
 
 from shoal.cluster import public_port, strangers
@@ -149,6 +152,47 @@ async def test_handshakes_that_fail_or_hang_leave_no_place_taken(monkeypatch):
                 await reader.read()
         await eventually(lambda: not port._strangers)
     await runner.cleanup()
+
+
+def test_handshakes_that_come_together_are_spread_over_turns_however_slow():
+    turn, turns = 0, []
+
+    async def count_turns():
+        nonlocal turn
+        while True:
+            turn += 1
+            await asyncio.sleep(0)
+
+    class Slow(ssl.SSLObject):
+        def do_handshake(self):
+            time.sleep(0.01)  # As on a crowded core.
+            try:
+                super().do_handshake()
+            except ssl.SSLWantReadError:
+                raise
+            except ssl.SSLError:
+                turns.append(turn)
+                raise
+
+    async def greet_all():
+        port, number = public_port.PublicPort(Forwarding([], None), lambda request: False), reserve_ports(1)
+        runner, tls = web.AppRunner(web.Application()), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.sslobject_class, counting = Slow, asyncio.create_task(count_turns())
+        await runner.setup()
+        async with port.listening(runner, "127.0.0.1", number, tls):
+            with contextlib.ExitStack() as stack:
+                dialled = [
+                    stack.enter_context(socket.create_connection(("127.0.0.1", number))) for _ in range(60)
+                ]
+                await asyncio.sleep(1.5)
+                for connection in dialled:
+                    connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
+                await eventually(lambda: len(turns) == len(dialled))
+        counting.cancel()
+        await runner.cleanup()
+
+    uvloop.run(greet_all())
+    assert max(Counter(turns).values()) <= 2 * strangers.HANDSHAKES_A_TURN
 
 
 @pytest.mark.cluster

@@ -28,6 +28,16 @@ HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.003, 0.00005, 0.00005
 ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
 
 
+async def _until_readable(connection: socket.socket) -> None:
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(connection.fileno(), readable.set)
+    try:
+        async with asyncio.timeout(HANDSHAKE_S):
+            await readable.wait()
+    finally:
+        loop.remove_reader(connection.fileno())
+
+
 class PublicPort:
     def __init__(self, forwarding: Forwarding, has_key: Callable[[web.Request], bool]) -> None:
         """`has_key` must be cheap, and may err: a request that then gets 401 is charged after all."""
@@ -116,10 +126,11 @@ class PublicPort:
 
     async def _greet(self, accepted: socket.socket, visit: Visit, tls: ssl.SSLContext | None) -> None:
         try:
-            if visit.stranger:
-                if tls:
-                    await visit.stranger.turn()
-                visit.stranger.charge(self._opening_cpu_s)
+            if (stranger := visit.stranger) and tls:
+                await _until_readable(accepted)  # Or handshakes that began in turn could all come at once.
+                await stranger.pay_for_handshake(HANDSHAKE_CPU_S)
+            elif stranger:
+                stranger.charge(CONNECTION_CPU_S)
             await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: visit, accepted, ssl=tls, ssl_handshake_timeout=HANDSHAKE_S if tls else None
             )

@@ -24,6 +24,7 @@ MOST_STRETCH = 8  # On a shared core a step holds the loop for longer than its C
 RETRY_SPREAD_S = 0.0005  # For each that waits, so that waking them costs little.
 MAX_OWED_S, DEAR_READ_S = 1.0, 0.001  # An address that far behind loses a connection for one such read.
 MAX_CONNECTIONS, MAX_IDLE_CONNECTIONS, IDLE_S = 4096, 512, 5.0
+HANDSHAKES_A_TURN = 8
 FIRST_REQUEST_S = 30.0
 MAX_UNFINISHED_BYTES = 16 << 20
 GRACE_S = 0.02  # In which the requests that have a key show it.
@@ -49,6 +50,7 @@ class Stranger:
     def __init__(self) -> None:
         self.visits: set[Visit] = set()
         self.unfinished_bytes = 0
+        self._greeting = asyncio.Semaphore(HANDSHAKES_A_TURN)
         self._paid_at = 0.0
         self._waiting = 0
         self._trimming = False
@@ -67,6 +69,13 @@ class Stranger:
                 await asyncio.sleep(owed_s + random.random() * self._waiting * RETRY_SPREAD_S)
         finally:
             self._waiting -= 1
+
+    async def pay_for_handshake(self, cpu_s: float) -> None:
+        """On a crowded core the time that a turn takes would pay for ever more of them."""
+        async with self._greeting:
+            await self.turn()
+            self.charge(cpu_s)
+            await asyncio.sleep(0)
 
     @types.coroutine
     def paced(self, work: Awaitable[T]) -> Generator[Any, None, T]:
