@@ -148,7 +148,7 @@ class Dispatcher:
             elif now >= self._serve_at():
                 planner.serve_waiting(now)
             due_at = min(due_at, self._step_at, self._serve_at())
-        self.due_at = min(due_at, planner.caller.alarm_at, self._jobs.release_platoons(now))
+        self.due_at = min(due_at, planner.caller.alarm_at, self._jobs.platoons.release_due(now))
         self._timer_at = max(self.due_at, now)
 
     def sweep(self, now: float) -> None:
@@ -178,12 +178,12 @@ class Dispatcher:
         return {
             "devices": len(self._lessor.devices),
             "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
-            "crowding": jobs.crowding.share,
+            "crowding": jobs.platoons.crowding,
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
             "reply_jobs_total": jobs.replies,
-            "reply_seconds_total": jobs.replies_s + jobs.held_s,
-            "reply_queued_seconds_total": self._planner.queued_s + jobs.held_s,
+            "reply_seconds_total": jobs.replies_s + jobs.platoons.held_s,
+            "reply_queued_seconds_total": self._planner.queued_s + jobs.platoons.held_s,
             "sum_calls_total": self._sum_calls,
             "sum_call_seconds_total": self._sum_calls_s,
         }
@@ -222,7 +222,7 @@ class Dispatcher:
             is_urgent = pool.has_changed and (lacks_holders or pool.waiting_replies)
             is_due = self._tables.rows.in_use or pool.has_changed or now > pool.arranged_at + rules.round_s
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
-                pool.arrange(now, self._jobs.crowding.share)
+                pool.arrange(now, self._jobs.platoons.crowding)
                 policy.trials.review(now - self._lessor.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             self.sweep(now)
@@ -234,9 +234,9 @@ class Dispatcher:
         rules, held = self._rules, [pool for pool in pools if pool.lineup.holders]
         self._unit_s = min([rules.review_s, *(pool.lineup.unit_s for pool in held)])
         row_s = min((pool.lineup.reply_s for pool in held), default=0.0)
-        self._jobs.crowding.review(row_s)
+        self._jobs.platoons.review(row_s)
         # Platoons bring their own company.
-        self.rest_s = min(rules.rest_rows * row_s, rules.least_slack_s) * (1 - self._jobs.crowding.share)
+        self.rest_s = min(rules.rest_rows * row_s, rules.least_slack_s) * (1 - self._jobs.platoons.crowding)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)

@@ -1,13 +1,10 @@
 """Engines' jobs, from when their rows are loaded until they are answered, and confirmed or taken back."""
 
-from collections import deque
-from math import inf
-
 import msgspec
 import numpy as np
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.outbox import Crowding, Link, Outbox
+from shoal.dispatch.outbox import Link, Outbox, Platoons
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Tables, each_pick
@@ -40,9 +37,7 @@ class Jobs:
     def __init__(self, tables: Tables, rules: Rules) -> None:
         self.clients: dict[Link, EngineClient] = {}
         self.replies, self.replies_s = 0, 0.0  # Those answered, and how long that took.
-        self.held_s = 0.0  # How long they then waited in platoons.
-        self.crowding = Crowding(rules)
-        self._platoons: deque[tuple[float, EngineClient]] = deque()  # Each with when it must leave.
+        self.platoons = Platoons(rules)
         self._tables, self._rules = tables, rules
 
     def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Job:
@@ -61,7 +56,7 @@ class Jobs:
         rows.is_reply[head] = is_reply
         client.replies_owed += is_reply
         if request.sent_at:
-            self.crowding.on_trip(client, now - request.sent_at)
+            self.platoons.on_trip(client, now - request.sent_at)
         pool.recent_jobs.append(request.rows)
         return job
 
@@ -82,7 +77,7 @@ class Jobs:
 
     def detach(self, link: Link) -> None:
         if client := self.clients.pop(link, None):
-            self.crowding.quickest_s.pop(client, None)
+            self.platoons.quickest_s.pop(client, None)
             for job in list(client.jobs.values()):
                 self.drop(job)
 
@@ -121,17 +116,6 @@ class Jobs:
             if client.held and not client.replies_owed:
                 client.flush()
 
-    def release_platoons(self, now: float) -> float:
-        """Returns when to look again."""
-        while self._platoons:
-            due_at, client = self._platoons[0]
-            if due_at == client.held_until:
-                if due_at > now:
-                    return due_at
-                self._release(client, now)
-            self._platoons.popleft()
-        return inf
-
     def tell_stuck(self, now: float) -> None:
         rows = self._tables.rows
         for client in self.clients.values():
@@ -151,20 +135,10 @@ class Jobs:
         parts = self._tables.rows.parts[job.head : job.head + job.count]
         totals = add_up([[*filter(None, row)] for row in parts.tolist()], job.pool.layer.hidden)
         parts.fill(None)
-        client, rules = job.client, self._rules
-        client.held.append(Mixed(job.id, checked, totals))
+        job.client.held.append(Mixed(job.id, checked, totals))
         if job.is_reply:
             self.replies += 1
             self.replies_s += now - job.arrived_at
-            client.replies_owed -= 1
-            client.platoon.append(now)
-            if self.crowding.share and client.replies_owed and len(client.platoon) < rules.platoon_jobs:
-                if client.held_until == inf:
-                    client.held_until = now + self.crowding.share * rules.hold_rows * job.pool.lineup.reply_s
-                    self._platoons.append((client.held_until, client))
-                return
-        self._release(client, now)
-
-    def _release(self, client: EngineClient, now: float) -> None:
-        self.held_s += now * len(client.platoon) - sum(client.platoon)
-        client.flush()
+            self.platoons.join(job.client, job.pool.lineup.reply_s, now)
+        else:
+            self.platoons.release(job.client, now)

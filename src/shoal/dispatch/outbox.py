@@ -5,6 +5,7 @@ its engine's other replies here. Those that leave together come back together at
 calls there. So chats form platoons by themselves, and a late row is left behind.
 """
 
+from collections import deque
 from math import inf
 from typing import Protocol
 
@@ -47,13 +48,40 @@ class Outbox:
         self.held_until = inf
 
 
-class Crowding:
-    """How long engines' frames queue: their trip, less the quickest. The two clocks need not agree."""
+class Platoons:
+    """They form as engines' frames queue: by their trip, less the quickest. The two clocks need not agree."""
 
     def __init__(self, rules: Rules) -> None:
-        self.share = 0.0  # 0 while packets are cheap, and 1 when they are what replies wait for.
+        self.crowding = 0.0  # 0 while packets are cheap, and 1 when they are what replies wait for.
         self.quickest_s: dict[Outbox, float] = {}
+        self.held_s = 0.0  # How long replies have waited in them.
+        self._waiting: deque[tuple[float, Outbox]] = deque()  # Each with when it must leave.
         self._rules, self._frames, self._frames_s, self._queued_s = rules, 0, 0.0, 0.0
+
+    def join(self, engine: Outbox, row_s: float, now: float) -> None:
+        """A reply's answer has been put in its outbox. `row_s` is what an idle row takes."""
+        engine.replies_owed -= 1
+        engine.platoon.append(now)
+        if not (self.crowding and engine.replies_owed and len(engine.platoon) < self._rules.platoon_jobs):
+            self.release(engine, now)
+        elif engine.held_until == inf:
+            engine.held_until = now + self.crowding * self._rules.hold_rows * row_s
+            self._waiting.append((engine.held_until, engine))
+
+    def release(self, engine: Outbox, now: float) -> None:
+        self.held_s += now * len(engine.platoon) - sum(engine.platoon)
+        engine.flush()
+
+    def release_due(self, now: float) -> float:
+        """Returns when to look again."""
+        while self._waiting:
+            due_at, engine = self._waiting[0]
+            if due_at == engine.held_until:
+                if due_at > now:
+                    return due_at
+                self.release(engine, now)
+            self._waiting.popleft()
+        return inf
 
     def on_trip(self, engine: Outbox, trip_s: float) -> None:
         quickest_s = self.quickest_s.get(engine, inf)
@@ -65,10 +93,9 @@ class Crowding:
             self._frames_s += min(trip_s - quickest_s, 2 * self._rules.least_unit_s)
 
     def review(self, row_s: float) -> None:
-        """`row_s` is what an idle row takes."""
         rules = self._rules
         self._queued_s += rules.crowding_gain * (self._frames_s / max(self._frames, 1) - self._queued_s)
         self._frames, self._frames_s = 0, 0.0
-        self.share = min(max(self._queued_s / (rules.crowding_rows * row_s or inf) - 1, 0.0), 1.0)
+        self.crowding = min(max(self._queued_s / (rules.crowding_rows * row_s or inf) - 1, 0.0), 1.0)
         for engine in self.quickest_s:
             self.quickest_s[engine] += rules.clock_drift * rules.review_s
