@@ -179,7 +179,7 @@ def test_where_a_pass_is_mostly_computing_only_a_chat_or_two_get_drafts(chats, i
 @pytest.mark.parametrize(("wait_s", "is_drafted"), [(0.01, True), (60.0, False)])
 def test_drafts_give_way_only_to_prompts_that_wait_for_long(wait_s, is_drafted):
     fleet = drafted_fleet()
-    fleet.engine.handle(Link(None), replace(fleet.engine.load(), is_holding=True, wait_s=wait_s), fleet.now)
+    fleet.engine.handle(Link(None), replace(fleet.engine.load(), wait_s=wait_s), fleet.now)
     fleet.finish(fleet.start(Reply(max_tokens=1000)))
     before = fleet.metric("drafts_total")
     fleet.finish(fleet.start(Reply(max_tokens=50, seed=2)))
@@ -225,7 +225,7 @@ def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
     for _ in range(200):
         drafts = rng.choice([0, 0, 0, 1, 3])
         drafting.add_stride(SimpleNamespace(drafts=drafts), 1 + slowing * drafts + rng.gauss(0, 0.2))
-    drafting.review(Conditions(0.0, 1.0, 1.0, 0.0, 0.0), 1.0)
+    drafting.review(Conditions(0.0, 1.0, 1.0, 0.0, 0.0), 1.0, 1.0)
     assert least < drafting.bar < most
 
 

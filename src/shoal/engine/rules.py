@@ -60,7 +60,7 @@ class Rules:
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
     drafts_end_at: float = 0.95  # How full the fleet, its dispatchers or the engine are.
-    full_wait_strides: float = 4.0  # The fleet counts as full once the window holds prompts for so long.
+    full_wait_strides: float = 4.0  # The fleet counts as full once prompts wait for so long.
     bar_power: float = 5.0
     split_trunk_share: float = 1 / 100  # With few chats and so light a trunk, each draft has its own pass.
     computing_share: float = 1 / 8  # Once the trunk's batch takes this share of the devices' time,

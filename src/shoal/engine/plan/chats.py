@@ -197,8 +197,7 @@ class Chats:
         self, gauge: FleetUnits, busy: float, others: Collection[Load], elapsed_s: float
     ) -> None:
         door, ready, stride_s = self.door, self.scheduler.ready, self._cadence.stride_s
-        waits_s = [load.wait_s * load.is_holding for load in others]
-        wait_s = fmean([*waits_s, door.longest_wait_s * door.window.is_holding])
+        wait_s = fmean([door.longest_wait_s, *(load.wait_s for load in others)])
         waiting = wait_s / (self._rules.full_wait_strides * stride_s or math.inf)
         seen = Conditions(
             max(gauge.fullness, gauge.busy, busy, waiting),
@@ -207,8 +206,7 @@ class Chats:
             ready.trunk_share(gauge.row_s),
             ready.costs[True].batch_s / (gauge.row_s or math.inf),
         )
-        # A change of the bar shows a stride later.
-        self._drafting.review(seen, elapsed_s / (elapsed_s + 2 * stride_s or 1))
+        self._drafting.review(seen, stride_s, elapsed_s)
 
     def _open(self, request: Start, version: Version, now: float) -> Chat:
         """Goes on from the front's tokens or from an earlier attempt here, whichever got further."""

@@ -63,10 +63,11 @@ class Drafting:
     def is_wanted(self) -> bool:
         return self.bar <= 1 and len(self._chats) <= self._most_chats
 
-    def review(self, seen: Conditions, weight: float) -> None:
-        """`weight` is the share of the past to forget."""
-        rules = self._rules
-        self._fullness += weight * (min(seen.fullness, 1.0) - self._fullness)
+    def review(self, seen: Conditions, stride_s: float, elapsed_s: float) -> None:
+        rules, rise = self._rules, min(seen.fullness, 1.0) - self._fullness
+        # A change shows a stride later. Drafts return slowly, or the window would blame prompts for them.
+        memory_s = 2 * stride_s + (rise < 0) * rules.calm_memory_s
+        self._fullness += rise * elapsed_s / (elapsed_s + memory_s or 1)
         risen = (self._fullness / rules.drafts_end_at) ** rules.bar_power
         queueing = (1 - 1 / seen.of_idle) * seen.burst / (1 + self._slowing.mean_x)
         self.bar = math.inf if risen >= 1 else max(rules.least_bar, queueing, self._slowing.value, risen)
