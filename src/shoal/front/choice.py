@@ -7,7 +7,7 @@ A conversation goes to the engine of its last turn, or else to that one's mirror
 that holds its prefix, unless that is much busier than the alternative. Otherwise a long prompt goes where the
 fewest tokens wait. A crowded engine gets only its own long conversations.
 
-A slow engine gets only the conversations that no quicker one has, and one chat by which to show its recovery.
+A slow engine gets one chat, to show its recovery, and what no quicker engine has the KV of.
 """
 
 import hashlib
@@ -103,9 +103,10 @@ def choose(ranked: Sequence[E], wish: Wish) -> E | None:
     bearable = with_room if is_long and wish.is_later_turn else calm
     if homes := [engine for name in wish.home for engine in bearable if engine.name == name]:
         return min(homes, key=lambda engine: engine.is_spared)
-    # A slow reply is better than one that waits for memory.
-    if not all(engine.is_spared or engine.load.lacks_memory for engine in calm):
-        calm = [engine for engine in calm if not engine.is_spared]
+    # A slow reply is better than waiting for memory, or than reading a long prefix again.
+    if quick := [engine for engine in calm if not (engine.is_spared or engine.load.lacks_memory)]:
+        worthwhile = min(map(wish.new_tokens, quick)) - LONG_PROMPT_TOKENS
+        calm = [engine for engine in calm if not engine.is_spared or wish.new_tokens(engine) <= worthwhile]
     # A popular prefix draws chats only until its holders are busier, so it comes to be held everywhere.
     most_chats = calm[0].chats + CROWDED_SLACK
     fair = [engine for engine in calm if engine.chats <= most_chats]
