@@ -11,7 +11,6 @@ import asyncio
 import contextlib
 import json
 import os
-import shutil
 import sys
 import tempfile
 import time
@@ -57,15 +56,13 @@ def right_reply(model_dir: Path, body: dict) -> tuple[str, str, str]:
 def far_cluster(model_dir: Path, *options, **settings):
     slices = [info for layer in Model.open(model_dir).manifest.slices for info in layer]
     with tempfile.TemporaryDirectory(dir=model_dir.parent) as name, contextlib.ExitStack() as stack:
-        # Links spare the disk nine copies of the model.
-        shutil.copytree(model_dir / "files", f"{name}/c0/data/library/files", copy_function=os.link)
         options = ("--model", model_dir, "--workers", 0, *options)
         cluster = stack.enter_context(Cluster(Path(name), *options, **settings))
         budget = len(slices) * max(info.size_bytes for info in slices)
         for number in range(WORKERS):
             shelf = Path(name, f"worker-{number}", "slices")
             shelf.mkdir(parents=True)
-            for info in slices:
+            for info in slices:  # Links spare the disk six copies of the model.
                 os.link(model_dir / "files" / info.hash, shelf / f"{info.hash}.slice")
             words = ["-m", "benchmarks.engine.far_worker", ROUND_TRIP_MS, cluster.url, "--budget", budget]
             words += ["--dir", f"{name}/worker-{number}", "--cores", WORKER_THREADS]
