@@ -75,7 +75,8 @@ class Pool:
         demand = self.asked_per_s + self.asked_per_s.mean() / slices + 1
         lineup = self.lineup = Lineup(self._members, self._seats, self.layer, rules, demand)
         self._note_rates(now)
-        lineup.keep_nearest_for_replies(now)
+        if self.waiting_prompts:
+            lineup.keep_nearest_for_replies(now)
         lineup.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * self.booked_per_s[0], now)
         self.bound = _kernels.bind_pool(self, lineup, self.layer, rules.when_crowded(crowding))
 
