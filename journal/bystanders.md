@@ -76,5 +76,5 @@ break off an answer. One laxity stays: a run with `--crowd` need not reach `byst
 Seeds 405, 701 and 703 then ran once more at `adb3123`, side by side and beside the test suite, at a load of about 57 on 32 cores. Every costly request was answered.
 **Each run still failed `ends: in time`, with one request of 3,100 to 3,800.** No other promise broke.
 
-**Not mended:** all six late requests had deadlines of 0.5 to 3 s, and got their 504 from 0.27 to 0.70 s after them, at the front that had the spell. Five were constrained replies. How much is the
-crowded machine's was not measured. On an idle one, 30 retries that arrive together still hold a new connection for 110 to 200 ms.
+All six late requests had deadlines of 0.5 to 3 s, and got their 504 from 0.27 to 0.70 s after them, at the front that had the spell.
+[Deadlines](deadlines.md) has the causes and their mending.
