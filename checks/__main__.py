@@ -76,7 +76,7 @@ def clients(
     async def record(journal: Journal) -> None:
         async with open_session(ca, reuse=False) as session, open_session(ca, reuse=True) as health:
             await Clients(session, journal, list(urls), list(api_keys), seed).run(
-                users, crowd, seconds, health
+                users, crowd, seconds, health, ca
             )
 
     with Journal(out / f"clients-{seed}.log.gz") as journal:

@@ -3,16 +3,16 @@
 import asyncio
 import itertools
 import random
-import re
 import secrets
 from collections.abc import Coroutine
+from pathlib import Path
 
 import aiohttp
 
 from checks import exchange
 from checks.prompts import WORDS, Content, Prompts
 from checks.records import Attempt, Drafts, Journal, Outage, Unsought, now_ms
-from checks.web import NETWORK_ERRORS
+from checks.web import NETWORK_ERRORS, open_session, total
 
 PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
 SLOW_HEALTH_MS = 150
@@ -24,6 +24,8 @@ RUSH_PROMPTS, RUSH_DEADLINE_S = 8, 30
 HOGS, HOG_WORDS, HOG_S = 24, 2000, 5.0
 PRYING_WORDS = 16, 150  # Within one pass, and over two pages.
 ENDLESS_WORDS = 20_000  # More than a toy's context.
+IDLE_S, SECOND_DEADLINE_S, SECOND_TOKENS = 1.0, 1.0, 64
+NEIGHBOUR_DEADLINE_S, VOLUNTEER_GAP_S = 12, 0.5
 METRICS_GAP_S = 3.0
 RETRIES, LAST_REVISITS = 5, 60
 
@@ -36,13 +38,18 @@ class Clients:
         self._revoked_key = keys[2] if len(keys) > 2 else ""
         self._rng = random.Random(seed)
         self._prompts = Prompts(self._rng)
+        self._side_rng = random.Random(f"{seed} side")  # For load that must not change the others' draws.
+        self._side_prompts = Prompts(self._side_rng)
+        self._volunteers = False
         # A second run on one cluster must not find its ids bound.
         self._run = secrets.token_hex(4)
         self._ids = (f"{self._run}-{number}" for number in itertools.count())
         self._accepted: dict[str, Content] = {}
         self._stalled_ms, self._awake_at = 0, now_ms()
 
-    async def run(self, users: int, crowd: int, seconds: float, health: aiohttp.ClientSession) -> None:
+    async def run(
+        self, users: int, crowd: int, seconds: float, health: aiohttp.ClientSession, ca: Path | None
+    ) -> None:
         until = now_ms() + int(seconds * 1000)
         watchers = [asyncio.create_task(self._watch(health, url)) for url in self._urls]
         watchers += [asyncio.create_task(self._count_drafts(health, url)) for url in self._urls]
@@ -53,6 +60,8 @@ class Clients:
             # These may outlast the devices, so recovery does not wait for them.
             if crowd:
                 group.create_task(self._throng(crowd, until))
+                group.create_task(self._probe_as_neighbour(until))
+            group.create_task(self._keep_alive(ca, until))
             group.create_task(self._rush(until))
             if self._revoked_key:
                 group.create_task(self._return_revoked(until))
@@ -62,12 +71,43 @@ class Clients:
         for watcher in watchers:
             watcher.cancel()
 
+    async def run_as_volunteers(self, until: int) -> None:
+        self._volunteers = True
+        watcher = asyncio.create_task(self._watch_self())
+        for habit in itertools.cycle([self._pry, self._pry, self._converse]):
+            if now_ms() >= until:
+                break
+            await _cut_short(habit(), until)
+            await asyncio.sleep(VOLUNTEER_GAP_S)
+        watcher.cancel()
+
     async def _probe(self, until: int) -> None:
         async with asyncio.TaskGroup() as group:
             while now_ms() < until:
                 content, deadline_s = self._prompts.probe(), self._rng.choice([3, 12])
                 group.create_task(self._ask(next(self._ids), content, "probe", deadline_s=deadline_s))
                 await asyncio.sleep(PROBE_GAP_S)
+
+    async def _probe_as_neighbour(self, until: int) -> None:
+        async with asyncio.TaskGroup() as group:
+            while now_ms() < until:
+                content, url = self._side_prompts.probe(), self._side_rng.choice(self._urls)
+                group.create_task(self._ask(next(self._ids), content, "neighbour", url, NEIGHBOUR_DEADLINE_S))
+                await asyncio.sleep(PROBE_GAP_S)
+
+    async def _keep_alive(self, ca: Path | None, until: int) -> None:
+        """A reply that can't be over in time, on a connection that has been used and then stood idle."""
+        for url in itertools.cycle(self._urls):
+            if now_ms() >= until:
+                return
+            content = self._side_prompts.short() | {"max_tokens": SECOND_TOKENS, "ignore_eos": True}
+            async with open_session(ca, reuse=True) as session:
+                is_open = await _get(session, f"{url}/healthz", HEALTH_TIMEOUT_S) is not None
+                await asyncio.sleep(IDLE_S)
+                if is_open:
+                    await self._ask(
+                        next(self._ids), content, "second", url, SECOND_DEADLINE_S, session=session
+                    )
 
     async def _return_revoked(self, until: int) -> None:
         async with asyncio.TaskGroup() as group:
@@ -193,16 +233,25 @@ class Clients:
         url: str = "",
         deadline_s: float = 15,
         hang_up_s: float | None = None,
+        session: aiohttp.ClientSession | None = None,
     ) -> Attempt:
-        stream = purpose == "probe" or (purpose != "prying" and self._rng.random() < 0.8)
+        stream = purpose in ("probe", "neighbour", "second") or (
+            purpose != "prying" and self._rng.random() < 0.8
+        )
         url = url or self._rng.choice(self._urls)
         attempt = Attempt(request, url, content, stream, deadline_s, now_ms(), purpose, purpose == "prying")
-        key = self._keys[attempt.stranger] if self._keys and purpose != "keyless" else ""
+        attempt.volunteer = self._volunteers
+        is_other = purpose in ("prying", "neighbour") and len(self._keys) > 1
+        key = self._keys[is_other] if self._keys and purpose != "keyless" else ""
         key = self._revoked_key if purpose == "revoked" else key
         stalled_before_ms = self._count_stalls()
         try:
             await exchange.send(
-                self._session, attempt, key, lambda: self._count_stalls() - stalled_before_ms, hang_up_s
+                session or self._session,
+                attempt,
+                key,
+                lambda: self._count_stalls() - stalled_before_ms,
+                hang_up_s,
             )
         except asyncio.CancelledError:
             if not attempt.endings:
@@ -211,19 +260,14 @@ class Clients:
         finally:
             attempt.stalled_ms = self._count_stalls() - stalled_before_ms
             self._journal.add(attempt)
-        if attempt.status == 200 and purpose not in ("prying", "hog", "revoked"):
+        if attempt.status == 200 and purpose not in ("prying", "neighbour", "second", "hog", "revoked"):
             self._accepted.setdefault(request, content)
         return attempt
 
     async def _watch(self, session: aiohttp.ClientSession, url: str) -> None:
         while True:
             began = now_ms()
-            try:
-                async with asyncio.timeout(HEALTH_TIMEOUT_S), session.get(f"{url}/healthz") as response:
-                    await response.read()
-                failed = False
-            except NETWORK_ERRORS:
-                failed = True
+            failed = await _get(session, f"{url}/healthz", HEALTH_TIMEOUT_S) is None
             if failed or now_ms() - began > SLOW_HEALTH_MS:
                 self._journal.add(Outage(url, began, now_ms(), failed))
             await asyncio.sleep(HEALTH_GAP_S)
@@ -231,12 +275,8 @@ class Clients:
     async def _count_drafts(self, session: aiohttp.ClientSession, url: str) -> None:
         while True:
             await asyncio.sleep(METRICS_GAP_S)
-            try:
-                async with asyncio.timeout(METRICS_GAP_S), session.get(f"{url}/metrics") as response:
-                    metrics = await response.text()
-            except NETWORK_ERRORS:
-                continue
-            self._journal.add(Drafts(url, _total(metrics, "drafts"), _total(metrics, "drafts_kept")))
+            if metrics := await _get(session, f"{url}/metrics", METRICS_GAP_S):
+                self._journal.add(Drafts(url, total(metrics, "drafts"), total(metrics, "drafts_kept")))
 
     async def _watch_self(self) -> None:
         while True:
@@ -260,5 +300,9 @@ async def _cut_short(load: Coroutine[None, None, None], until: int) -> None:
     task.cancel()
 
 
-def _total(metrics: str, counter: str) -> int:
-    return round(sum(map(float, re.findall(rf"(?m)^shoal_{counter}_total\S* (\S+)$", metrics))))
+async def _get(session: aiohttp.ClientSession, url: str, timeout_s: float) -> str | None:
+    try:
+        async with asyncio.timeout(timeout_s), session.get(url) as response:
+            return await response.text()
+    except NETWORK_ERRORS:
+        return None

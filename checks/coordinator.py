@@ -99,9 +99,12 @@ class Coordinator:
 
     def status(self) -> dict[str, Any]:
         """Empty if it gives none."""
+        return dict(json.loads(self.get("/v1/status") or "{}"))
+
+    def get(self, path: str) -> str:
         context = ssl.create_default_context(cafile=self.folder / "ca.pem")
         try:
-            with urllib.request.urlopen(f"{self.url}/v1/status", timeout=STATUS_S, context=context) as reply:
-                return dict(json.load(reply))
+            with urllib.request.urlopen(self.url + path, timeout=STATUS_S, context=context) as reply:
+                return str(reply.read().decode())
         except (OSError, HTTPException):
-            return {}
+            return ""

@@ -1,14 +1,13 @@
 """Sends one request for a reply over plain HTTP, and notes what comes back."""
 
 import asyncio
-import json
 from collections.abc import Callable
 from typing import Any
 
 import aiohttp
 
 from checks.records import Attempt, now_ms
-from checks.web import NETWORK_ERRORS
+from checks.web import NETWORK_ERRORS, read_object
 
 SILENCE_S = 6.0  # Streams promise a comment every 2 to 3 s, and binding an id may take 5 s.
 OVERDUE_S = 2.0
@@ -92,7 +91,7 @@ def logprobs_of(choice: dict[str, Any]) -> list[float]:
 def _note(attempt: Attempt, data: bytes) -> None:
     attempt.events_after_ending += bool(attempt.endings)
     try:
-        event: dict[str, Any] = json.loads(data)
+        event = read_object(data)
     except ValueError:
         event = {"error": {"not_json": data[:200].decode(errors="replace")}}
     if "error" in event:

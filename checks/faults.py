@@ -1,5 +1,6 @@
-"""Faults of whole coordinators: kills, lost disks, pauses, crashes and cuts."""
+"""Faults of whole coordinators: kills, lost disks, pauses, limps, crashes and cuts."""
 
+import contextlib
 import random
 import shutil
 import signal
@@ -9,14 +10,19 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+import psutil
+
 from checks import network
 from checks.conduct import owes
 from checks.coordinator import BOOT_MS, Coordinator
 from checks.network import Host
-from checks.records import Fault, Journal, now_ms
+from checks.records import Fault, Journal, Limp, now_ms
+from checks.web import total
 
 DEBT_S = 30  # For the creditor to start, and be given work.
 IN_TURN_S = 1.5  # Engines that go within a second count as one loss.
+LIMP_S, WHOLE_LIMP_S = 3.0, 5.0
+ENGINE_SPELLS_S, WHOLE_SPELLS_S = (0.06, 0.01), (0.02, 0.02)  # Frozen, and running.
 RECONNECT_MS = 8_000  # After a cut, TCP waits about as long again before it retransmits.
 
 
@@ -27,6 +33,7 @@ class Saboteur:
         self._coordinators, self._load, self._journal = coordinators, load, journal
         self._rng = random.Random(seed)
         self._deck: list[str] = []
+        self._limps = 0
         self._faults: dict[str, Callable[[Coordinator, float], list[Coordinator]]] = {
             "kill, disk kept": partial(self._kill, disk="kept"),
             "kill, old disk": partial(self._kill, disk="old"),
@@ -70,6 +77,21 @@ class Saboteur:
             each.crash("engine")
             self._journal.add(Fault(what, [], began, now_ms() + 1000, True))
             time.sleep(IN_TURN_S)
+
+    def limp_in_turn(self) -> None:
+        """Each engine, so that replies leave it and come back, and then a whole coordinator. No draws."""
+        if not (up := [each for each in self._coordinators if each.is_listening()]):
+            return
+        victim, began, before = up[self._limps % len(up)], now_ms(), _moves(up)
+        self._limps += 1
+        for each in up:
+            _limp(partial(_signal_all, each.processes("engine")), LIMP_S, *ENGINE_SPELLS_S)
+        _limp(victim.signal, WHOLE_LIMP_S, *WHOLE_SPELLS_S)
+        limp = Limp(
+            began, now_ms(), sum(after - before[url] for url, after in _moves(up).items() if url in before)
+        )
+        print(f"{time.strftime('%X')} limped, {victim.name} as a whole: {limp.moves} moves", flush=True)
+        self._journal.add(limp)
 
     def strike(self, longest_s: float, await_store: Callable[[], None]) -> None:
         self._deck = self._deck or self._rng.sample(list(self._faults), len(self._faults))
@@ -131,3 +153,26 @@ class Saboteur:
         time.sleep(seconds)
         network.restore(paths)
         return [victim] * users
+
+
+def _limp(send: Callable[[int], None], seconds: float, frozen_s: float, running_s: float) -> None:
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        send(signal.SIGSTOP)
+        time.sleep(frozen_s)
+        send(signal.SIGCONT)
+        time.sleep(running_s)
+
+
+def _signal_all(processes: list[psutil.Process], number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def _moves(coordinators: list[Coordinator]) -> dict[str, int]:
+    """A front also counts a move when an engine refuses a new chat."""
+    answers = {each.url: each.get("/metrics") for each in coordinators}
+    return {
+        url: total(text, "moved_streams") - total(text, "refusals") for url, text in answers.items() if text
+    }

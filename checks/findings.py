@@ -11,9 +11,12 @@ CHECKS = {
     "exact: drafted": "and one that repeats itself, while engines kept and rejected drafts",
     "exact: tools": "and one that has to call a tool",
     "exact: choices": "and one choice of many, with the seed that is its own",
+    "exact: moved": "and one that was under way while replies left a limping coordinator",
     "exact: one version": "a reply names one version, which was published",
     "exact: after publishing": "each published version completed a reply",
     "ends: in time": "a request ends before its deadline, unless its front is away",
+    "ends: not early": "a deadline's error comes no sooner than is documented",
+    "ends: kept alive": "both hold for a connection's second request",
     "ends: once": "nothing follows a reply's end",
     "ends: explicit errors": "an error is a documented one, and 429 and 503 carry Retry-After",
     "ends: too long": "a prompt that can never fit is refused, and not accepted",
@@ -26,6 +29,7 @@ CHECKS = {
     "keys": "a request without a key is refused",
     "keys: revoked": "so is one with a revoked key, whichever disk comes back",
     "accounts": "another account's ids and prefixes are not one's own",
+    "accounts: volunteers": "nor are another volunteer's, though they share their turns",
     "greed: all kinds": "each kind of costly request or connection got through to the cluster",
     "greed: answered": "a costly request gets its reply or a documented error, unless its front is away",
     "bystanders: in time": "others' requests at that front end before their deadlines meanwhile",
@@ -55,6 +59,7 @@ CHECKS = {
     "split: proved first": "it is credited only after other calls have proved each of its pieces",
     "split: false sums": "a wrong sum without proofs is called wrong",
     "split: false proofs": "so is a wrong proof without sums",
+    "split: hedged proofs": "proofs that were asked again in a call of their own are blamed only if wrong",
     "split: bundles": "several rows' right sums in one call are used, and never blamed",
     "split: false bundles": "a call with a wrong sum among several is called wrong",
     "mends: files": "a coordinator's damaged model files and check keys are whole again",
@@ -66,6 +71,7 @@ CHECKS = {
 }
 SPLIT_CHECKS = [name for name in CHECKS if name.startswith("split")]
 CALM_CHECKS = ["exact: choices", "bystanders: served"]  # Only a calm is sure to reach these.
+LIMP_CHECKS = ["exact: moved"]
 HARM_CHECKS = ["mends: files", "mends: hangs", "mends: cells"]
 # The docs say seconds. The rest is for a peer that an earlier fault has left starting.
 MENDING_MS = {"mends: files": 40_000, "mends: hangs": 20_000, "mends: cells": 60_000}

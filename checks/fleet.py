@@ -14,11 +14,13 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from checks.clients import Clients
+from checks.coordinator import SHOAL
 from checks.device import Plan, sleep_until
 from checks.findings import SPLIT_CHECKS
 from checks.harms import content_of, damage
 from checks.records import Blackout, Drought, Ended, Journal, Mending, Reading, Unsought, now_ms
-from checks.web import NETWORK_ERRORS
+from checks.web import NETWORK_ERRORS, open_session
 
 ROOT = Path(__file__).parent.parent
 DEVICE_ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
@@ -29,6 +31,7 @@ CALM_END_MS = 10_000
 SPOIL_GAP_MS = 60_000
 READ_GAP_S, READ_TIMEOUT_S, PAGE = 0.4, 8.0, 10
 LAST_READ_TRIES = 30
+ASK_GAP_S = 3.0
 
 
 def debts_folder(record: Path, seed: int) -> Path:
@@ -66,6 +69,7 @@ class Fleet:
             group.create_task(self._harass(honest))
             group.create_task(self._black_out())
             group.create_task(self._spoil_slices(honest))
+            group.create_task(self._chat_as_volunteers())
             for number, at in enumerate(range(now_ms(), self._plan.until - LIAR_LIFE_MS, LIAR_LIFE_MS)):
                 await sleep_until(at)
                 for role in liars:
@@ -108,6 +112,26 @@ class Fleet:
                     journal.add(Ended(now_ms(), 0, "killed" if killed else "crashed", status))
             finally:
                 _signal([self._running.pop(name)], signal.SIGKILL)
+
+    async def _chat_as_volunteers(self) -> None:
+        """Two devices get keys for their credit, and use them until the last freeze."""
+        until = self._plan.until - CALM_END_MS - int(self._lease_s * 1000)
+        keys = [await self._earn_key(name, until) for name in ("honest-0", "honest-1")]
+        async with open_session(Path(self._plan.ca) if self._plan.ca else None, reuse=False) as session:
+            await Clients(session, self._journal, self._plan.urls, keys, self._plan.seed).run_as_volunteers(
+                until
+            )
+
+    async def _earn_key(self, name: str, until: int) -> str:
+        options = [f"--dir={self._plan.folder}/{name}", *[f"--ca={self._plan.ca}"] * bool(self._plan.ca)]
+        for url in itertools.cycle(self._plan.urls):
+            await asyncio.sleep(ASK_GAP_S)
+            process = await asyncio.create_subprocess_exec(
+                *SHOAL, "identity", "api-key", url, *options, stdout=PIPE, stderr=PIPE
+            )
+            if (key := (await process.communicate())[0]) or now_ms() > until:
+                break
+        return key.decode().strip()
 
     async def _harass(self, honest: int) -> None:
         """Spares the first half of the honest devices, whose totals can then be held to the piece."""

@@ -46,9 +46,15 @@ def calm_probes(spell: Spell, record: Record) -> list[Attempt]:
     troubles = [(each.began, each.ended) for each in record.faults]
     troubles += [(each.began, each.ended) for each in record.blackouts]
     troubles += [(each.began, each.ended) for droughts in record.droughts for each in droughts]
-    # An account's chats keep their order, so a probe stands in line behind its own account's crowd.
-    troubles += [(each.sent, each.ended) for each in record.attempts if each.purpose == "crowd"]
-    probes = [each for each in record.attempts if each.purpose == "probe"]
+    # An account's chats keep their order, so only a neighbour's probe may not stand behind a crowd.
+    crowds = [(each.sent, each.ended) for each in record.attempts if each.purpose == "crowd"]
+    own, others = (
+        [each for each in record.attempts if each.purpose == purpose] for purpose in ("probe", "neighbour")
+    )
+    return _untroubled(own, troubles + crowds, spell) + _untroubled(others, troubles, spell)
+
+
+def _untroubled(probes: list[Attempt], troubles: list[tuple[int, int]], spell: Spell) -> list[Attempt]:
     calm = []
     for probe in probes:
         if spell.began <= probe.sent < spell.ended and probe.deadline_s * 1000 > SERVED_MS:

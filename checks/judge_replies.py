@@ -7,9 +7,10 @@ from collections import defaultdict
 from typing import Any, NamedTuple
 
 from checks.findings import Findings
-from checks.records import Attempt, Costly, Drought, Fault, Outage, Record
+from checks.records import Attempt, Costly, Drought, Fault, Limp, Outage, Record
 
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
+EARLY_SLACK_MS = 20  # For timers, and the rounding of the kernel's times.
 PROBE_SLACK_MS = 2000
 NOTICE_MS = 2000  # A front knows this soon that an engine has gone.
 REVOKING_MS = 5000
@@ -49,9 +50,10 @@ def judge_replies(
     by_id = defaultdict(list)
     queued = {each.id for each in record.attempts if each.queued}
     drafted = any(0 < each.kept < each.sent for each in record.drafts)
+    moving = [each for each in record.limps if each.moves > 0]
     for attempt in record.attempts:
         by_id[attempt.stranger, attempt.id].append(attempt)
-        _judge_text(attempt, reference, versions, _paths(attempt, queued, drafted), out)
+        _judge_text(attempt, reference, versions, _paths(attempt, queued, drafted, moving), out)
         _judge_account(attempt, record, out)
         if attempt.purpose != "choice":  # Its whole request is judged as a costly one.
             _judge_ending(attempt, record, out)
@@ -69,7 +71,7 @@ def judge_replies(
             _judge_drought(attempts, drought, skew_ms, out)
 
 
-def _paths(attempt: Attempt, queued: set[str], drafted: bool) -> list[str]:
+def _paths(attempt: Attempt, queued: set[str], drafted: bool, moving: list[Limp]) -> list[str]:
     """The checks that a completed reply counts for. Each is idle unless some reply took its path."""
     taken = {
         "exact": True,
@@ -78,6 +80,7 @@ def _paths(attempt: Attempt, queued: set[str], drafted: bool) -> list[str]:
         "exact: drafted": drafted and "logit_bias" in attempt.content,
         "exact: tools": "tools" in attempt.content,
         "exact: choices": attempt.purpose == "choice",
+        "exact: moved": any(each.began < attempt.first_token < each.ended for each in moving),
     }
     return [check for check, is_taken in taken.items() if is_taken]
 
@@ -91,7 +94,8 @@ def _judge_account(attempt: Attempt, record: Record, out: Findings) -> None:
         own = attempt.cached_tokens < CHANCE_TOKENS or (
             moved and attempt.cached_tokens == attempt.prompt_tokens
         )
-        out.expect("accounts", attempt.status == 200 and own, attempt)
+        check = "accounts: volunteers" if attempt.volunteer else "accounts"
+        out.expect(check, attempt.status == 200 and own, attempt)
 
 
 def _may_have_moved(attempt: Attempt, record: Record) -> bool:
@@ -169,6 +173,16 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
         out.expect("ends: too long", attempt.status == 400, attempt.url, attempt.status, attempt.error)
     if not front_was_away(attempt, record):
         out.expect("ends: in time", ended_in_time(attempt), attempt)
+    if attempt.error.get("code") == "deadline":
+        waited = attempt.ended - attempt.sent >= soonest_ms(attempt.deadline_s)
+        out.expect("ends: not early", waited, attempt)
+        if attempt.purpose == "second" and not front_was_away(attempt, record):
+            out.expect("ends: kept alive", waited and ended_in_time(attempt), attempt)
+
+
+def soonest_ms(deadline_s: float) -> int:
+    early_s = min(max(deadline_s / 10, 0.25), 1, deadline_s / 2)
+    return round((deadline_s - early_s) * 1000) - EARLY_SLACK_MS
 
 
 def front_was_away(attempt: Attempt | Costly, record: Record) -> bool:

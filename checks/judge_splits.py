@@ -49,6 +49,8 @@ def judge_splits(record: Record, skew_ms: int, out: Findings) -> None:
         if call.wants == PROOFS:
             if answer.trick:
                 out.expect("split: false proofs", told.fate == "wrong", *evidence)
+            if call.hedge:
+                out.expect("split: hedged proofs", (told.fate == "wrong") == bool(answer.trick), *evidence)
         elif answer.trick:
             check = "split: false bundles" if call.rows > 1 else "split: false sums"
             out.expect(check, told.fate == "wrong", *evidence)

@@ -12,7 +12,7 @@ from pathlib import Path
 from checks import network
 from checks.coordinator import SHOAL, Coordinator
 from checks.faults import Saboteur
-from checks.findings import CALM_CHECKS, HARM_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS
 from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT, debts_folder
 from checks.harms import Harms
 from checks.network import Host
@@ -27,7 +27,13 @@ DEVICES_OUTLAST_S = 15
 SHORTEST_FAULT_S = 2
 LEAST_CALM_S = 40  # For a fault to wear off, and a spell of greed to follow.
 # Dealt by turns.
-FAULTS = {"all": ("harm", "node", "node") * 2 + ("engines",), "nodes": ("node",), "harms": ("harm",)}
+FAULTS = {
+    "all": ("harm", "node", "node") * 2 + ("engines",),
+    "all+limps": ("harm", "limp", "node", "node") * 2 + ("engines",),
+    "limps": ("node", "limp"),
+    "nodes": ("node",),
+    "harms": ("harm",),
+}
 
 
 def model_folders(out: Path) -> list[Path]:
@@ -61,8 +67,6 @@ class Run:
         with Journal(self._out / "record" / "faults.log.gz") as journal:
             if calm_s < LEAST_CALM_S:
                 journal.add(Unsought(CALM_CHECKS))
-            elif crowd:
-                journal.add(Unsought(["bystanders: served"]))  # Probes may all stand behind a crowd.
             self._sabotage(journal, FAULTS[faults], time.monotonic() + blackout_in_s - 8)
             if any(recorder.wait() for recorder in recorders):
                 raise RuntimeError("a recorder failed")
@@ -86,6 +90,7 @@ class Run:
                 raise RuntimeError(f"the cluster did not start: see the logs in {self._site}")
         _run([*SHOAL, "model", "publish", str(self._models[0])])
         unlimited = ["--chats", "0", "--requests-per-minute", "0"]
+        _run([*SHOAL, "keys", "volunteers", "--credit=1", *unlimited, "--tokens-per-minute=0"])
         names = "check", "stranger", "former", "greedy"
         with ThreadPoolExecutor() as pool:
             keys = list(
@@ -100,6 +105,8 @@ class Run:
         harms = Harms(self._coordinators, self._models, journal, self._seed, self._await_store)
         if "harm" not in turns:
             journal.add(Unsought(HARM_CHECKS))
+        if "limp" not in turns:
+            journal.add(Unsought(LIMP_CHECKS))
         saboteur.snapshot_disks()
         self._revoke_a_key(journal)
         saboteur.crash_a_debtor(debts_folder(self._out / "record", self._seed))
@@ -113,6 +120,8 @@ class Run:
                     harms.strike(left_s)
                 case "engines":
                     saboteur.crash_engines_in_turn()
+                case "limp":
+                    saboteur.limp_in_turn()
                 case _:
                     saboteur.strike(left_s, self._await_store)
 

@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from checks.findings import CALM_CHECKS, HARM_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS
 from checks.work import BOTH
 
 Outcome = Literal["done", "error", "hung_up", "unreachable", "broken", "silent", "overdue"]
@@ -50,6 +50,7 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     error: dict[str, Any] = {}
     retry_after: bool = False
     detail: str = ""
+    volunteer: bool = False  # Its key is a device's.
 
 
 class Outage(msgspec.Struct, tag=True):
@@ -69,6 +70,14 @@ class Fault(msgspec.Struct, tag=True):
     began: int
     ended: int
     takes_engine: bool = False  # Some front lost an engine as it began.
+
+
+class Limp(msgspec.Struct, tag=True):
+    """Coordinators were slowed, which excuses nothing. So many streams moved that no engine had refused."""
+
+    began: int
+    ended: int
+    moves: int
 
 
 class Costly(msgspec.Struct, tag=True):
@@ -206,6 +215,7 @@ class Called(Event):
     wants: int = BOTH
     rows: int = 0
     pieces: tuple[int, ...] = ()  # Their names, unless both sums and proofs are wanted.
+    hedge: bool = False
 
 
 class Answered(Event):
@@ -228,7 +238,7 @@ DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
 Entry = (Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought) | (
-    Costly | Spell | Revocation | Blackout
+    Costly | Spell | Revocation | Blackout | Limp
 )
 
 
@@ -273,6 +283,7 @@ class Record(msgspec.Struct):
     spells: list[Spell] = []
     revocations: list[Revocation] = []
     blackouts: list[Blackout] = []
+    limps: list[Limp] = []
 
 
 def load(folder: Path) -> Record:
@@ -290,11 +301,12 @@ def load(folder: Path) -> Record:
         record.spells += [each for each in entries if isinstance(each, Spell)]
         record.revocations += [each for each in entries if isinstance(each, Revocation)]
         record.blackouts += [each for each in entries if isinstance(each, Blackout)]
+        record.limps += [each for each in entries if isinstance(each, Limp)]
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
     if not record.faults:  # They came from outside, so nobody watched what they harmed.
-        record.unsought += [*HARM_CHECKS, *CALM_CHECKS, "roles survive", "keys: revoked"]
+        record.unsought += [*HARM_CHECKS, *CALM_CHECKS, *LIMP_CHECKS, "roles survive", "keys: revoked"]
     lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]
     record.lives = [life for life in lives if isinstance(life[0], Started)]
     record.attempts.sort(key=lambda attempt: attempt.sent)

@@ -20,6 +20,7 @@ CALL = struct.Struct("<BBHI16sQI16x")  # Kind, flags, leases, id, run, first pie
 RESULT = struct.Struct("<BxxxII")  # Kind, id, size of the sums.
 CLAIM = struct.Struct("<BxHI16sQI16xII")  # Kind, slices, id, run, first, pieces, sizes of work and sums.
 CALL_KIND, RESULT_KIND, CLAIM_KIND = 1, 2, 3
+HEDGE_FLAG = 1
 
 
 def note(event: records.Event) -> None:
@@ -72,13 +73,14 @@ class Tap:
             self._note_control(json.loads(frame))
             self.line.on_frame(frame)
             return
-        _, _, count, call, run, first, pieces = CALL.unpack_from(frame)
+        _, flags, count, call, run, first, pieces = CALL.unpack_from(frame)
         leases = struct.unpack_from(f"<{count}I", frame, CALL.size)
         self.intervals[call] = run.hex(), first, pieces
         asked = frame[CALL.size + 4 * count :]
         wants, rows = work.read_wants(asked)
         names = () if wants == work.BOTH else work.name_pieces(asked)
-        note(records.Called(now_ms(), self.number, call, self.intervals[call], leases, wants, rows, names))
+        about = self.intervals[call], leases, wants, rows, names, bool(flags & HEDGE_FLAG)
+        note(records.Called(now_ms(), self.number, call, *about))
         if any(self._leases.get(lease) in self._withheld for lease in leases):
             self.send(json.dumps({"type": "decline", "call": call}).encode())
         else:

@@ -1,6 +1,7 @@
 """The recorders' HTTP sessions."""
 
 import json
+import re
 import ssl
 from pathlib import Path
 from typing import Any
@@ -34,6 +35,21 @@ async def post_whole(
             async for part in response.aiter_bytes():
                 data += part
         except httpx2.RemoteProtocolError:
-            failure = json.loads(data.rpartition(b"error: ")[2])
-            return failure["error"]["status"], failure, True
-    return response.status_code, json.loads(data), False
+            match failure := json.loads(data.rpartition(b"error: ")[2]):
+                case {"error": {"status": int(status)}}:
+                    return status, failure, True
+            raise ValueError(f"it broke off without an error: {failure!r}") from None
+    return response.status_code, read_object(data), False
+
+
+def read_object(data: bytes | bytearray) -> dict[str, Any]:
+    """A reply, a stream's event or an error."""
+    value = json.loads(data)
+    if not isinstance(value, dict) or not isinstance(value.get("error", {}), dict):
+        raise ValueError(f"neither a reply nor an error: {value!r}")
+    return value
+
+
+def total(metrics: str, counter: str) -> int:
+    """Over all processes in this answer of /metrics."""
+    return round(sum(map(float, re.findall(rf"(?m)^shoal_{counter}_total\S* (\S+)$", metrics))))

@@ -17,6 +17,7 @@ from checks.judge_replies import (
     PASS_TOKENS,
     PROBE_SLACK_MS,
     REVOKING_MS,
+    soonest_ms,
 )
 from checks.judge_splits import halves
 from checks.records import Answered, Claimed, Leased, Told
@@ -73,13 +74,31 @@ def in_calm(record, pick):
     """A finished attempt, as if made after the last outage. Any real one may have an excuse."""
     attempt = pick(list(filter(done, record.attempts)))
     sent = max(each.ended for each in (*record.attempts, *record.outages)) + PROBE_SLACK_MS
-    return replace(attempt, id="new", sent=sent, ended=sent + 1, stalled_ms=0, stranger=False)
+    return replace(
+        attempt, id="new", sent=sent, ended=sent + 1, stalled_ms=0, stranger=False, volunteer=False
+    )
 
 
 def end_late(record, pick):
     attempt = in_calm(record, pick)
     allowed_ms = int(attempt.deadline_s * 1000) + DEADLINE_SLACK_MS
     record.attempts.append(replace(attempt, ended=attempt.sent + allowed_ms + 1))
+
+
+def miss_deadline(purpose, after_ms):
+    def doctor(record, pick):
+        attempt = replace(in_calm(record, pick), purpose=purpose, deadline_s=2, outcome="error")
+        error = {"status": 504, "code": "deadline"}
+        record.attempts.append(replace(attempt, error=error, ended=attempt.sent + after_ms))
+
+    return doctor
+
+
+def spoil_moved(record, pick):
+    limp = pick([each for each in record.limps if each.moves > 0])
+    change_attempt(lambda each: done(each) and limp.began < each.first_token < limp.ended, text="?")(
+        record, pick
+    )
 
 
 def break_stream(record, pick):
@@ -235,7 +254,7 @@ def crash_role(record, pick):
     record.deaths = [records.Death(pick(record.deaths).line.replace("status -9", "status 1"))]
 
 
-def retell_half(wants, lie, fate, rows=1):
+def retell_half(wants, lie, fate, rows=1, hedge=False):
     """Gives another fate to a result of sums alone, or of proofs alone, and this many rows."""
 
     def doctor(record, pick):
@@ -247,7 +266,7 @@ def retell_half(wants, lie, fate, rows=1):
             ]
         )
         life = record.lives[half.life]
-        life[life.index(half.call)] = replace(half.call, rows=rows)
+        life[life.index(half.call)] = replace(half.call, rows=rows, hedge=hedge)
         give_fate(life, life.index(half.told), half.call.call, fate)
 
     return doctor
@@ -287,8 +306,9 @@ def mend_late(check, after_ms):
     return doctor
 
 
-def prying(attempt):
-    return attempt.stranger and done(attempt) and attempt.prompt_tokens <= PASS_TOKENS
+def prying(attempt, volunteer=False):
+    is_short = attempt.prompt_tokens <= PASS_TOKENS
+    return attempt.stranger and done(attempt) and is_short and attempt.volunteer == volunteer
 
 
 def after_faults(**changes):
@@ -353,6 +373,12 @@ DOCTORS = [
     ("accounts", change_attempt(prying, cached_tokens=CHANCE_TOKENS)),
     ("accounts", after_faults(stranger=True, prompt_tokens=150, cached_tokens=PAGE_TOKENS)),
     ("accounts", after_faults(stranger=True, prompt_tokens=150, cached_tokens=150)),
+    ("accounts: volunteers", after_faults(stranger=True, volunteer=True, cached_tokens=CHANCE_TOKENS)),
+    ("accounts: volunteers", after_faults(stranger=True, volunteer=True, status=409, outcome="error")),
+    ("exact: moved", spoil_moved),
+    ("ends: not early", miss_deadline("chat", soonest_ms(2) - 1)),
+    ("ends: kept alive", miss_deadline("second", soonest_ms(2) - 1)),
+    ("ends: kept alive", miss_deadline("second", 2001 + DEADLINE_SLACK_MS)),
     ("exact: tools", change_attempt(lambda each: done(each) and "tools" in each.content, text="?")),
     ("exact: choices", change_attempt(lambda each: each.purpose == "choice", digest="0" * 64)),
     ("ends: explicit errors", after_faults(outcome="error", error={"status": 422, "code": "engines_lost"})),
@@ -430,6 +456,8 @@ DOCTORS = [
     ("split: proved first", prove_late),
     ("split: false sums", retell_half(SUMS, lie=True, fate="used")),
     ("split: false proofs", retell_half(PROOFS, lie=True, fate="late")),
+    ("split: hedged proofs", retell_half(PROOFS, lie=False, fate="wrong", hedge=True)),
+    ("split: hedged proofs", retell_half(PROOFS, lie=True, fate="used", hedge=True)),
     ("split: bundles", retell_half(SUMS, lie=False, fate="wrong", rows=3)),
     ("split: false bundles", retell_half(SUMS, lie=True, fate="used", rows=3)),
 ]

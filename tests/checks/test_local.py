@@ -4,7 +4,7 @@ from operator import itemgetter
 import pytest
 
 from checks import records, verdict
-from checks.findings import CALM_CHECKS, CHECKS, HARM_CHECKS, SPLIT_CHECKS
+from checks.findings import CALM_CHECKS, CHECKS, HARM_CHECKS, LIMP_CHECKS, SPLIT_CHECKS
 from checks.fleet import ROOT
 from checks.local import CHECKS as COMMAND
 from checks.local import model_folders
@@ -26,7 +26,7 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
     options = ["--seed=1", "--seconds=65", "--lease-s=5", *fleet, f"--out={out}", "--no-judge"]
     subprocess.run([*COMMAND, "local", *options], cwd=ROOT, check=True)
     record = records.load(out / "record")
-    assert set(record.unsought) == set(unsought)
+    assert set(record.unsought) == {*unsought, *LIMP_CHECKS}
     truth = verdict.ask_reference(record, model_folders(out))
     findings = verdict.judge(record, truth)
     assert findings.passed, f"The record is in {out}.\n{verdict.describe(record, findings)}"

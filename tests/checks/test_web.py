@@ -41,6 +41,15 @@ def test_any_other_end_is_no_answer(chunks):
 
 
 @pytest.mark.parametrize(
+    "value", [b"1", b"null", b'"sorry"', b"[]", b'{"error": "sorry"}', b'{"error": null}']
+)
+def test_an_error_that_is_no_object_is_no_answer(value):
+    for chunks in [b'{"a": [1,', b"error: %b\n" % value], [value, b""]:
+        with pytest.raises(ValueError, match="error"):
+            asyncio.run(post_to_server_of(*chunks))
+
+
+@pytest.mark.parametrize(
     ("after_ms", "status", "code", "holds"),
     [(11_000, 504, "deadline", True), (10_000, 504, "deadline", False), (11_000, 503, "unavailable", False)],
 )
