@@ -306,9 +306,10 @@ def mend_late(check, after_ms):
     return doctor
 
 
-def prying(attempt, volunteer=False):
-    is_short = attempt.prompt_tokens <= PASS_TOKENS
-    return attempt.stranger and done(attempt) and is_short and attempt.volunteer == volunteer
+def prying(attempt):
+    return (
+        attempt.stranger and not attempt.volunteer and done(attempt) and attempt.prompt_tokens <= PASS_TOKENS
+    )
 
 
 def after_faults(**changes):
