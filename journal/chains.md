@@ -62,7 +62,7 @@ Without it, the median gap is 0 and the p99 1.34 s, with a first token after 1.6
 | 48 | 0.1 | 0.84 s | 0.56 s |
 | 48 | 0.25 | 0.64 s | 0.64 s |
 
-A third pass costs 1.1 s before the first token, and helps only a pace that is tight. We took 32, 0.25 and 2.
+A third pass costs 1.1 s before the first token, and helps only a pace that is tight. We took 32, 0.25 and 2, and later 0.15 and 3.
 
 ## The bar
 

@@ -54,7 +54,10 @@ Two runs of 20 prompts each, up to 96 tokens, on a busy machine. Times are the s
 | Second run | 658 s | 688 s | 291 s |
 
 Each way has a cluster of its own, in which the market deals the layers to near and far workers anew. That probably explains
-most of lookup's 1.15 and 0.96, but it was not isolated. An earlier try measured nothing: its delay was patched into a module
+most of lookup's 1.15 and 0.96. So now every worker is 15 ms away and holds every slice. One run of 20 prompts, up to 48 tokens, then took
+440 s without drafts, 414 s with lookup and 224 s with SmolLM2. Lookup gave 1.01 to 1.12 times the speed, by the kind of prompt.
+
+An earlier try measured nothing: its delay was patched into a module
 that no longer made the connection, and a token took 0.12 s where 24 round trips need 0.3.
 
 ## The emulated drafter

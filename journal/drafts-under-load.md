@@ -34,9 +34,24 @@ of the main job's chats and uplinks, and a layer's time that is fitted to runs l
 | **q times a row's yield** | 123 | 70.1 | 63.6 |
 
 The last cell is a loss of 5%, and the p99 gap there rose from 2.7 to 4.4 s. One engine cannot tell a queue of rows from a queue of packets, short of trying.
+With full uplinks that a gauge does show, it rose to between 3.0 and 3.5 s, as drafts came and went.
+
+On the two real layers the new bar holds steadily near two drafts. But later runs, on six cores of a much busier machine, gained far less: a layer took 39 to 46 ms
+with them. Two alternate pairs gave 3,376 and 3,223 tokens a second against 2,991 and 3,064, at the same p99 gap. Drafts need spare CPU at the dispatchers.
+
+## While prompts wait
 
 Any prompt that the window held used to count as a full fleet. Drafts save a reply dozens of passes, so now only a wait of four passes does, as the mean of all
 engines: one engine in 32 without drafts would set the p99.
+
+At first a wait counted only while the window was holding. That was wrong: it pauses now and then even before a long queue. Drafts came back at once, and the window
+blamed prompts for the slower replies. Now any wait counts, and drafts return over 5 s. Work a second on two layers of `real-chat-fifth.toml`, in a world
+twice as slow, with each pair run side by side:
+
+| | Before | After, on three seeds | | |
+| --- | --- | --- | --- | --- |
+| No drafter | 4,145 | 4,627 | 4,232 | 3,956 |
+| A drafter | 3,150 | 4,543 | 4,266 | 4,429 |
 
 ## Next door
 
