@@ -36,18 +36,45 @@ Metering chats as well would cost their first tokens many seconds, to protect a 
 With `benchmarks.engine.long_prompts burst`, twelve prompts of 1,900 tokens took a Granite chat's median gap from 0.039 to 0.070 s, and its p99 from 0.044 to 0.19 s. That is
 more than the three times that we aimed for. The prompts were read in 62 s. On 8 cores, a prompt of 4,000 tokens on the idle fifth took 3.6 s, against 3.3 s for `e50028a`.
 
-## What the window costs under overload
+## Under overload
 
-Twenty fresh seeds of the family, 8227 to 8246, at load 1.5 on 8-core VMs, one run each. Ratios are the median of each seed's ratio to `e50028a`, whose work was 0.92 of the bound.
+At load 1.5, that first window did 0.97 of `e50028a`'s work on 20 seeds, with first tokens 1.64 times later, and seed 8233 fell from 0.86 of its bound to 0.46.
+On `real-chat-fifth.toml` short prompts waited 36 s. Letting a lasting queue slow replies by 2.2 or 3.5 times, in place of 1.4, left first tokens 1.4 times later. Traces showed three causes.
 
-| `lasting_slowdown` | p99 gap | Work over the bound; worst two | Work | First token, p99 |
+| Cause | What the trace showed | The rule now |
+| --- | --- | --- |
+| The calm pace was learnt on an empty fleet, and never again while prompts waited. So replies' own load was blamed on prompts | Seed 8233: 27 ms was calm, 34 was too slow, and 700 chats waited before a fleet that was a third full | While a queue stands and hardly drains, the calm pace follows the real one, up to twice the idle time. This replaces the probe and the easing limit |
+| Short prompts shared one pace with long ones | At the least share they got 0.38 tokens for each of a reply, and chats bring more | They have their own pace, four times the long ones'. The lanes no longer count what they owe each other |
+| Each engine scaled its own share by the same signal, so differences lasted | Six engines held shares from 0.02 to 1.2 for 20 s. At the lowest, short prompts waited 16 s | Each moves toward the mean share, within a second |
+
+`real-chat-fifth.toml` on five 8-core VMs, whose network adds 13 ms a layer, one run each:
+
+| | p99 gap, s | Work | First token p99, s: short | Long |
 | --- | --- | --- | --- | --- |
-| **1.4** | 0.73 | 0.89; 0.46, 0.59 | 0.97 | 1.64 |
-| 2.2 | 0.69 | 0.90; 0.54, 0.75 | 0.98 | 1.41 |
-| 3.5, on 18 seeds | 0.76 | 0.93; 0.62, 0.75 | 0.99 | 1.40 |
+| The first two rules, up to 2.5 times idle | 0.76 | 7,889 | 14.6 | 95 |
+| All three, up to twice idle | 0.79 | 7,529 | 3.4 | 51 |
 
-Seed 8233 fell from 0.86 of its bound to 0.46. A looser limit looks better here. It stays at 1.4, since a looser one lets a lasting queue slow replies past 1.5 times calm, and was not run against bursts or real chats.
-At load 0.5 the gap was 0.76 of the old one, at the same work.
+Cut to two layers on six cores, its work went from 7,356 to 11,416 with the first two rules. On a crowded machine, all three took it only from 6,683 to 6,911, and short prompts from 3.4 to 1.2 s.
+
+Twelve fresh seeds, 9100 to 9111, at load 1.5 on 8-core VMs, one run each, alternately with `e50028a`. Each seed's ratio to it:
+
+| | Work | p99 gap | First token p99: short | Long |
+| --- | --- | --- | --- | --- |
+| Median | 0.98 | 0.68 | 0.96 | 1.30 |
+| Worst | 0.84 | 1.32 | 1.90 | 3.1 |
+
+The worst seed, 9106, did 0.63 of its bound against 0.74. Seed 8233 did 0.84. Seed 8227 does 0.64 against 0.61, which is all that its dispatchers report.
+
+Bursts did not change. On fresh seeds 9140 to 9149 and 8-core VMs, the gap stayed within 1.5 times calm on eight of ten, before (worst 1.82) and after (1.90). Every miss was a wave of chats.
+On 4-core VMs, where the one dispatcher is full, 13 of 20 other seeds did. `fifth.toml`, cut to three layers, had p99 gaps of 0.076, 0.090 and 0.073 s against 0.077, 0.112 and 0.071,
+and first tokens of 0.92, 0.97 and 0.89 s against 0.95, 1.08 and 0.91.
+
+What is left:
+
+- A prompt that waits for the trunk does not count as held, so a busy engine takes the fleet for calm, and its share returns to 0.4. We tried counting it, and raising no share while replies are slow.
+  Bursts then held on nine of ten (worst 1.51). But the share stayed whole while no reply ran, so the next reply met all of it, and a short prompt passed a long one later. We took it out.
+- Where short prompts alone fill the fleet, long ones wait over 100 s, as at `e50028a`. Their passes are in flight, but dispatchers put them behind the standing queue at every layer.
+- On `stars-fifth.toml`, six VMs gave a first token of 13 s at p99 with the first two rules. None of it was at the door: conversations are read again under the new version, and that took 10 s.
 
 ## The long lane
 
