@@ -36,6 +36,21 @@ The old mirror guessed what its peer had from earlier turns. Now the first copy 
 A soak of 30 minutes, on a copy of `real-chat-fifth.toml` with a tenth of its devices on 6 layers and `kv_cache_gb = 1`, lost no credit. The coordinator's memory rose to
 1,475 MB in 500 s, as the cache filled, and by 57 MB in the next 1,200 s, at last by 3 MB in 100 s. We did not find what that is.
 
+The main job's coordinators grew from 22 to 35 GB in 330 s. That is this cache, far below its limit. In a small copy with all 60 layers, engines grew by 82 MB in 80 s and all else by 10.
+It came to 19 kB for each token of work: 4.8 kB, a mirror's copy, and as much again, which we put down to the part-filled page that each short turn keeps at both.
+
+A soak of 15 minutes on 2 layers, with three coordinators, `kv_cache_gb = 0.05` and `store_cache_gb = 0.25`, lost no credit. In MB, for all three:
+
+| Minute | 0 | 1 | 5 | 10 | 15 |
+| --- | --- | --- | --- | --- | --- |
+| Engines | 237 | 319 | 337 | 342 | 343 |
+| Fronts | 306 | 315 | 332 | 344 | 350 |
+| Dispatchers | 298 | 301 | 309 | 317 | 321 |
+| `mongod` | 625 | 650 | 738 | 828 | 884 |
+
+The other roles stood still. Fronts and dispatchers had slowed, but not stopped. `mongod` grows until its cache is full, however few its records: with one record rewritten 6,000 times,
+each member rose from 200 to 445 MB and stayed there. So its default cache is now at most 1 GB, not 4.
+
 ## The door
 
 Ordering by size alone would make documents wait several times as long as contexts, when the limit is on the longest wait. So long prompts
