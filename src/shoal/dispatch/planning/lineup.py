@@ -4,16 +4,13 @@ Work is measured in pieces: a device's time, over the time that a proof keeps it
 """
 
 from math import inf
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from shoal.dispatch.planning.layer import ServedLayer
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Flags, Floats, Ints, Objects, Seats
-
-if TYPE_CHECKING:
-    from shoal.dispatch.planning.pool import Holder
 
 
 class Members(NamedTuple):
@@ -80,15 +77,15 @@ class Lineup:
             first = ready[self.holds.take(self.provers[ready], 0).argmax(0)]
             self.lowest_rank = np.where(self.uncovered, 1.0, self.ranks[first])
 
-    def soonest_prover(self, wanted: int, pieces: int, avoided_seat: int, now: float) -> "Holder | None":
-        """Of a slice's holders that serve, have no long queue, and are not kept for replies."""
+    def soonest_prover(self, wanted: int, pieces: int, avoided_seat: int, now: float) -> int | None:
+        """Its place, among a slice's holders that serve, have no long queue, and are not kept for replies."""
         table, places = self._table, np.flatnonzero(self.holds[:, wanted])
         seat = self.seats[places]
         queue_s = np.maximum(np.maximum(table.cpu_at[seat], table.uplink_at[seat]) - now, 0.0)
         may = (table.handicap_s[seat] == 0) & (queue_s < self.batch_s) & (table.short_until[seat] <= now)
         may &= seat != avoided_seat
         takes_s = queue_s + table.trip_s[seat] + pieces * self._piece_s[places]
-        return self.holders[places[may][takes_s[may].argmin()]] if may.any() else None
+        return places[may].item(takes_s[may].argmin()) if may.any() else None
 
     def _measure(self, counts: Flags, shares: Floats) -> None:
         table, seat, top_k = self._table, self.seats, self._layer.top_k

@@ -83,16 +83,17 @@ class Policy:
 
     def _hedge_proofs(self, slots: Ints, picks: Words, avoided_seat: int, now: float) -> None:
         """In a second batch they would double their check, and every first token waits for such checks."""
-        rows = self.tables.rows
+        rows, lineup = self.tables.rows, self.pool.lineup
         at, pick = np.nonzero(each_pick(picks, rows.width))
         slots, bits = slots[at], np.uint64(1) << pick.astype(np.uint64)
         slices = rows.slices[slots, pick]
         for wanted in set(slices.tolist()):
             its = np.flatnonzero(slices == wanted)
-            if holder := self.pool.lineup.soonest_prover(wanted, len(its), avoided_seat, now):
-                self.caller.send(holder, PROOFS, pack_items(slots[its], bits[its]), BATCH, now, hedge=True)
-            else:
+            if (place := lineup.soonest_prover(wanted, len(its), avoided_seat, now)) is None:
                 np.bitwise_or.at(rows.queued, slots[its], bits[its])
+            else:
+                items = pack_items(slots[its], bits[its])
+                self.caller.send(lineup.holders[place], PROOFS, items, BATCH, now, hedge=True)
 
     def _serve_replies(self, rows: Slots, now: float) -> int:
         """Returns how many are left."""
