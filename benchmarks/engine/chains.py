@@ -183,11 +183,15 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--acceptance", type=float, default=0.7, help="0 for no drafter")
     parser.add_argument("--draft-strides", type=float, default=0, help="how long a chain takes to draft")
+    # Waiting halves the jobs, but made 6 to 10% fewer tokens than drafts that follow (journal/chains.md).
+    # Try it where a job's cost is the limit.
     parser.add_argument("--wait", action="store_true", help="a pass waits for its drafts")
     parser.add_argument("--chats", type=int, default=156)
     parser.add_argument("--network-ms", type=float, default=0, help="what the coordinators' adds to a layer")
     parser.add_argument("--rows-per-s", type=float, default=400, help="what a layer can carry")
     parser.add_argument("--no-gauges", action="store_true", help="dispatchers don't know how full it is")
+    # It gives 6 to 10% more tokens, but credit would be exact only by chance, so the product proves all.
+    # Use it to price that promise on fuller uplinks (journal/drafts-under-load.md).
     parser.add_argument(
         "--prove-rejected", type=float, metavar="SHARE", help="prove drafts once kept, and so many others"
     )

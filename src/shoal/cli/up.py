@@ -21,6 +21,8 @@ from shoal.model.format import Model
 @click.option("--coordinators", type=click.IntRange(1, 64), help="Several need `mongod`.  [default: 1]")
 @click.option("--workers", type=click.IntRange(0, 1024), help="[default: 8]")
 @click.option("--model", help="A model folder, or a Hugging Face name.  [default: a toy]")
+# It doubles a lone chat's speed with workers 15 ms away (journal/drafters.md). Here it takes the workers'
+# cores, and gained 3% (journal/drafts-under-load.md). Use it when the workers are elsewhere.
 @click.option("--drafter", help="A small dense model whose guesses speed replies up, named in the same way.")
 @click.option(
     "--set", "assignments", multiple=True, metavar="KEY=VALUE", help="A coordinator setting, in TOML."

@@ -59,6 +59,8 @@ def _own_command(ctx: click.Context) -> list[str]:
 @click.option("--name", callback=_check_name, help="Shown beside this device's credit. It is kept.")
 @click.option("--owner", callback=_check_name, help="Devices of one owner add up. It is kept.")
 @click.option("--cores", type=click.IntRange(min=1), help="Cores to compute on.  [default: half]")
+# An H200 takes 141 µs for a full-size row, and a core 15 ms (journal/arithmetic.md). It needs an extra,
+# and takes the card's memory from its owner. Use it with any NVIDIA card that can be spared.
 @click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
 @click.option("--up-mbit", type=_megabits, help="Limit on results sent, in Mbit/s.")
 @click.option("--down-mbit", type=_megabits, help="Limit on downloads, in Mbit/s.")

@@ -76,13 +76,24 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     lease_s: Annotated[float, Meta(ge=0.5, le=3600)] = 30.0
     away_s: Annotated[float, Meta(ge=3, le=86400)] = 30.0
     drain_s: Annotated[float, Meta(ge=0, le=86400)] = 600.0
+    # More cells share a layer among dispatchers; the gain is not measured. Each has fewer near devices,
+    # so raise it only when one layer fills a dispatcher's core (journal/dispatchers.md).
     cells_per_layer: Count = 1
     origin_gbit: Positive = 10.0
+    # A CDN takes downloads off the origin, whose rate bounds a cold start; no real one has been timed.
+    # It is the operator's to buy. Name one when the origin is full for long (journal/pricing.md).
     origin_url: str | None = None
     front_url: str | None = None
     kv_cache_gb: Positive | None = None
+    # SmolLM2 doubled a lone Granite chat's speed with workers 15 ms away (journal/drafters.md). It is a
+    # second model, and takes cores: beside the workers it gained nothing (journal/drafts-under-load.md).
+    # Set it where devices are far and coordinators have CPU to spare.
     drafter: Path | None = None
+    # Two threads took 16 of Granite's rows from 11.5 to 9.7 ms, and one row gained nothing. So cores go to
+    # more engines, unless chats are few or the trunk's copies don't fit (journal/real-checkpoints.md).
     engine_threads: Count = 1
+    # Pinning saved 15% of dispatchers' and engines' CPU (journal/figures-of-0.1.md). But a pinned process
+    # can't leave a core that others use (journal/emulator.md), so pin only where nothing else runs there.
     pinned_cores: list[Annotated[int, Meta(ge=0)]] = []
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 

@@ -270,6 +270,8 @@ class Scenario(StrictTable, frozen=True, kw_only=True):
     model: ModelShape
     devices: Annotated[list[DeviceGroup], msgspec.Meta(min_length=1)]
     chats: list[ChatKind] = []
+    # An emulated drafter gave up to 1.6 times the tokens, and under a tenth with CPU short. Its acceptance is
+    # assumed, so the main figures are without it. Add it to study drafts (journal/drafts-under-load.md).
     drafts: Drafts | None = None
     events: list[Event] = []
     expect: Expect = Expect()

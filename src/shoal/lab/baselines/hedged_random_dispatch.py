@@ -1,4 +1,8 @@
-"""Each expert goes to a random holder of its slice, and late calls are hedged as the product's are."""
+"""Each expert goes to a random holder of its slice, and late calls are hedged as the product's are.
+
+It gains nothing: the p99 gap was 6.9 times the product's (journal/figures-of-0.1.md).
+Run it to tell what choosing holders is worth from what hedging is.
+"""
 
 from functools import partial
 

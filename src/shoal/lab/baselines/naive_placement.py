@@ -2,6 +2,9 @@
 
 It does not count downloads on the way, caches, networks, demand or the origin, and it moves nobody.
 A new version replaces the old one everywhere at once.
+
+It gains nothing: in a herd it started 2,998 downloads at once, and no reply was completed
+(journal/pricing.md). Run it as the floor for a change to the market.
 """
 
 import dataclasses

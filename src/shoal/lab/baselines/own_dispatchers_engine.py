@@ -1,4 +1,8 @@
-"""An engine that uses only its own coordinator's dispatchers. It goes with `own_dispatchers_steward`."""
+"""An engine that uses only its own coordinator's dispatchers. It goes with `own_dispatchers_steward`.
+
+It saves a row the hop between coordinators, but on loopback it made 13% fewer tokens, at a p99 gap of 0.46 s
+against 0.30 (journal/dispatchers.md). Try it where that hop is slow and coordinators are few.
+"""
 
 from msgspec.structs import replace
 

@@ -1,6 +1,6 @@
 """Every coordinator has its own dispatcher for each cell, and devices dial them all.
 
-It goes with `own_dispatchers_engine`.
+It goes with `own_dispatchers_engine`, which says what the pair gains and loses (journal/dispatchers.md).
 """
 
 from collections.abc import Sequence

@@ -1,4 +1,8 @@
-"""Each expert goes to a random holder of its slice, and only a failed call is sent again."""
+"""Each expert goes to a random holder of its slice, and only a failed call is sent again.
+
+It gains nothing: the p99 gap was 57 times the product's (journal/figures-of-0.1.md).
+Run it as the floor for a change of policy.
+"""
 
 import random
 from functools import partial

@@ -1,4 +1,8 @@
-"""An engine that takes at most one step a millisecond. A row costs it less, and waits longer."""
+"""An engine that takes at most one step a millisecond. A row costs it less, and waits longer.
+
+That is about 40 µs a row in place of 50, for a gap that is 6% longer (journal/engine-cost.md). The gap counts
+more, and an engine that falls behind batches by itself. Use it where other roles need the engines' cores.
+"""
 
 import time
 

@@ -1,4 +1,8 @@
-"""An engine without a drafter, so that each pass yields one token."""
+"""An engine without a drafter, so that each pass yields one token.
+
+It saves rejected drafts' rows, but lookup was 1.01 to 1.12 times as fast (journal/drafters.md).
+Run it to measure a drafter, or on a fleet that is short of CPU and shows a loss from lookup.
+"""
 
 from functools import partial
 

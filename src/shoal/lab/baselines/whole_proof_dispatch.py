@@ -1,4 +1,8 @@
-"""The product's dispatcher, but every call returns its proofs with its sums."""
+"""The product's dispatcher, but every call returns its proofs with its sums.
+
+That saves computing two thirds of each expert twice, but made 31% fewer tokens (journal/split-proofs.md).
+The product already does so for devices next door. Try it where devices lack compute, and not uplink.
+"""
 
 from functools import partial
 
