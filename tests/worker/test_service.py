@@ -3,6 +3,7 @@
 import json
 import plistlib
 import shlex
+import shutil
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -59,6 +60,21 @@ def test_a_manager_that_fails_or_is_missing_is_named_and_nothing_is_left(home):
     (home / "systemctl").unlink()
     assert "no `systemctl`" in shoal(*install).output
     assert not list(home.rglob("*.service"))
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd's own parser")
+def test_systemd_reads_the_unit_without_a_complaint(tmp_path):
+    def complaints(content):
+        (unit := tmp_path / "shoal-worker.service").write_bytes(content)
+        folders = {"HOME": str(tmp_path), "XDG_RUNTIME_DIR": str(tmp_path)}
+        verify = shutil.which("systemd-analyze"), "--user", "verify", unit
+        done = subprocess.run(verify, env=folders, capture_output=True, text=True, check=False)
+        return [line for line in done.stderr.splitlines() if unit.name in line]
+
+    command, proxies = [sys.executable, f"--name={NAME} %z"], {"http_proxy": "http://a:b%zc@127.0.0.1:1"}
+    content = login_service.systemd(command, tmp_path, proxies).content
+    assert complaints(content) == []
+    assert complaints(content.replace(b"%%", b"%")), "it would not notice a lost escape"
 
 
 def test_the_other_systems_files_carry_the_command_whole(home):
