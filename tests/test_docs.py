@@ -66,6 +66,12 @@ def test_named_benchmarks_and_files_exist(page):
     assert [path for path in paths if not (ROOT / path).exists()] == []
 
 
+def test_journal_entries_that_the_source_names_exist():
+    sources = [path for folder in ("src", "benchmarks", "checks") for path in (ROOT / folder).rglob("*.py")]
+    named = {entry for path in sources for entry in re.findall(r"journal/[\w.-]+\.md", path.read_text())}
+    assert named and [entry for entry in named if not (ROOT / entry).exists()] == []
+
+
 @each(MANUAL)
 def test_commands_and_their_options_exist(page):
     code = "\n".join(lines_of_code(page))
