@@ -70,7 +70,7 @@ All four are at `f7e0e58`, side by side on 18 cores, whose load reached 60. None
 Each of the five costly requests was a large whole answer that broke off at about its deadline. The front then writes `error: {…}`, but the recorder's
 HTTP library dropped a body that broke off, so the records can't show that it came. The recorder now reads to the last line, and the API's page names the case.
 
-A second reader found that recorder too lax: it passed any documented error at any time, and its HTTP/1.0 skipped the chunks. Now only 504 `deadline`, when it is due, may
+A second reading found that recorder too lax: it passed any documented error at any time, and its HTTP/1.0 skipped the chunks. Now only 504 `deadline`, when it is due, may
 break off an answer. One laxity stays: a run with `--crowd` need not reach `bystanders: served`, as its probes share the crowd's account.
 
 Seeds 405, 701 and 703 then ran once more at `adb3123`, side by side and beside the test suite, at a load of about 57 on 32 cores. Every costly request was answered.

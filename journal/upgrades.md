@@ -13,3 +13,6 @@ Devices are counted by the market, since each dials two dispatchers and only the
 
 The test of the version compares the shapes of the protocol's and the store's structs, and the frames' layouts. It cannot see a change of meaning, or of a
 key's name. The folders in `tests/upgrade/` catch those.
+
+The upgrade from `e50028a` was played once more at `12bfc6f`, on two cores, since engines' and fronts' messages had changed. The longest waits for a reply were 0.74, 0.71 and 0.52 s at
+the three coordinators and 0.25 s at the workers, against 0.14 s before. All 2,534 replies were exact, and ids and credit were kept.

@@ -10,7 +10,7 @@
 | **Limits in step with credit, and no ceiling** | Chosen. Splitting only loses the remainders |
 
 The account keeps the credit that it had when it got its key, and limits come from the terms of the moment. So a change of terms needs no rewrite,
-and a request never reads the ledger. What many identities do still gain is turns: accounts take turns in an engine's line.
+and a request never reads the ledger. Many identities at first still gained turns in an engine's line, so all volunteers now share one account's turns.
 
 The request is signed for one front's URL and sent only there, so a hostile cluster that names another's URL never sees it. Its nonce is the hash
 of the account's record, which makes a signature good once with no state of its own.
