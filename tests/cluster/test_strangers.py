@@ -13,7 +13,7 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from shoal.cluster import public_port, strangers
+from shoal.cluster import hello, public_port, strangers
 from shoal.cluster.bans import Bans
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin import slice_routes
@@ -49,7 +49,7 @@ async def served(tmp_path):
 
     async def send(request):
         response = slice_routes.send_to_stranger(request, tmp_path / "slice", True, Bans())
-        served.chunks.append(request.transport.get_write_buffer_limits()[1])
+        served.chunks.append((request.remote, request.transport.get_write_buffer_limits()[1]))
         return response
 
     async def dial(source, data=b""):
@@ -118,7 +118,9 @@ async def test_unread_downloads_get_ever_smaller_chunks(served):
     for source in [GREEDY] * 300 + [OTHER]:
         await served.dial(source, b"GET /slice HTTP/1.1\r\nHost: a\r\n\r\n")
     await eventually(lambda: len(served.chunks) == 301)
-    assert sum(served.chunks) < 25 << 20 and max(served.chunks[-200:]) == 1 << 20
+    assert sum(size for _, size in served.chunks) < 25 << 20
+    assert (OTHER, 1 << 20) in served.chunks  # It may pass any number of the flood's, which wait their turns.
+    assert max([size for source, size in served.chunks if source == GREEDY][-200:]) < 1 << 20
 
 
 async def test_a_slash_64_is_one_stranger_and_only_a_trusted_proxy_names_another(served):
@@ -154,8 +156,27 @@ async def test_handshakes_that_fail_or_hang_leave_no_place_taken(monkeypatch):
     await runner.cleanup()
 
 
-def test_handshakes_that_come_together_are_spread_over_turns_however_slow():
+def client_hello(records):
+    sent = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent, server_hostname="a").do_handshake()
+    head, message = sent.read(3), sent.read()[2:]
+    parts = [*(message[at : at + 1] for at in range(records - 1)), message[records - 1 :]]
+    return b"".join(head + len(part).to_bytes(2) + part for part in parts)
+
+
+@pytest.mark.parametrize("records", [1, 2, hello.MAX_RECORDS])
+def test_a_hello_is_partial_until_its_last_byte(records):
+    data = client_hello(records)
+    assert [size for size in range(1, len(data) + 1) if not hello.is_partial(data[:size])] == [len(data)]
+
+
+@pytest.mark.parametrize("records", [0, 1, 2], ids=["silent", "in a record", "in a second record"])
+def test_handshakes_that_come_together_are_spread_over_turns_however_slow(records):
+    """The server has no certificate, so each fails at its first message."""
     turn, turns = 0, []
+    data = client_hello(records) if records else b"GET / HTTP/1.1\r\n\r\n"
+    early, late = (data[:-1], data[-1:]) if records else (b"", data)
 
     async def count_turns():
         nonlocal turn
@@ -184,9 +205,11 @@ def test_handshakes_that_come_together_are_spread_over_turns_however_slow():
                 dialled = [
                     stack.enter_context(socket.create_connection(("127.0.0.1", number))) for _ in range(60)
                 ]
+                for connection in dialled:
+                    connection.sendall(early)
                 await asyncio.sleep(1.5)
                 for connection in dialled:
-                    connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
+                    connection.sendall(late)
                 await eventually(lambda: len(turns) == len(dialled))
         counting.cancel()
         await runner.cleanup()

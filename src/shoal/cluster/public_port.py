@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 
 from shoal.addresses import EVERY_ADDRESS, Address, block_of
 from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.hello import until_hello
 from shoal.cluster.strangers import MAX_CONNECTIONS, Stranger, Visit, last_heard_s
 
 log = logging.getLogger(__name__)
@@ -26,16 +27,6 @@ SWEEP_S = 1.0
 # What the process spends outside the code that is timed.
 HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.003, 0.00005, 0.00005
 ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
-
-
-async def _until_readable(connection: socket.socket) -> None:
-    loop, readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(connection.fileno(), readable.set)
-    try:
-        async with asyncio.timeout(HANDSHAKE_S):
-            await readable.wait()
-    finally:
-        loop.remove_reader(connection.fileno())
 
 
 class PublicPort:
@@ -127,7 +118,8 @@ class PublicPort:
     async def _greet(self, accepted: socket.socket, visit: Visit, tls: ssl.SSLContext | None) -> None:
         try:
             if (stranger := visit.stranger) and tls:
-                await _until_readable(accepted)  # Or handshakes that began in turn could all come at once.
+                async with asyncio.timeout(HANDSHAKE_S):
+                    await until_hello(accepted)  # Or handshakes that began in turn could all come at once.
                 await stranger.pay_for_handshake(HANDSHAKE_CPU_S)
             elif stranger:
                 stranger.charge(CONNECTION_CPU_S)
