@@ -91,3 +91,32 @@ async def test_a_burst_of_scored_tokens_is_read_over_many_turns(rig: Rig, monkey
         counts.add(rig.roles[0].read_metrics()["streamed_tokens_total"])
         await asyncio.sleep(0)
     assert counts == set(range(301)) and (await reply)[1]["usage"]["completion_tokens"] == 300
+
+
+async def test_a_scored_reply_does_not_wait_for_anothers_burst(rig: Rig, monkeypatch):
+    monkeypatch.setattr(chores, "TURN_S", 0)
+    rig.script(automatic=False)
+    long = asyncio.create_task(rig.ask(chat(max_tokens=3000, logprobs=True)))
+    burst = await rig.next_stream()
+    short = asyncio.create_task(rig.ask(chat(logprobs=True)))
+    other = await rig.next_stream()
+    burst.send()
+    await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"])
+    other.send()
+    assert (await short)[0] == 200 and rig.roles[0].read_metrics()["streamed_tokens_total"] < 3000
+    assert (await long)[0] == 200
+
+
+async def test_scored_tokens_that_were_unread_when_their_engine_died_come_once(rig: Rig, monkeypatch):
+    monkeypatch.setattr(chores, "TURN_S", 0)
+    body = chat(max_tokens=1000, logprobs=True, seed=1)
+    _, undisturbed = await rig.ask(body)
+    await rig.next_stream()
+    rig.script(automatic=False)
+    reply = asyncio.create_task(rig.ask(body))
+    stream = await rig.next_stream()
+    stream.send(900)
+    await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"] > 1000)
+    stream.engine.die()
+    (await rig.next_stream()).send()
+    assert (await reply)[1]["choices"] == undisturbed["choices"]

@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import json
 import socket
+import weakref
 
 import pytest
 
-from shoal.front import events, exchange, quotas
+from shoal.front import admission, completions, events, exchange, quotas
 from shoal.front.accounts import Account
+from shoal.front.chat import RemoteChat
 from shoal.front.errors import ApiError
+from shoal.front.sealing import Seal
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
 from shoal.model.text import completion
 from tests.front.scripted import PATIENCE_S, chat, until
@@ -75,6 +78,41 @@ async def test_unread_retries_are_not_made_and_fill_only_their_accounts_room(rig
         assert len(made) < 50_000  # Of 200,000. The sockets' buffers take some.
     await until(lambda: not rig.roles[0].read_metrics()["open_requests"])
     assert (await rig.post(body, "large")).status == 200
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_only_the_choices_that_run_have_a_chat(rig, monkeypatch, stream):
+    alive, counts = weakref.WeakSet(), []
+
+    def make(*parts):
+        alive.add(made := RemoteChat(*parts))
+        counts.append(len(alive))
+        return made
+
+    monkeypatch.setattr(admission, "RemoteChat", make)
+    async with await rig.post(chat(n=128, stream=stream)) as response:
+        assert response.status == 200 and b'"error"' not in await response.read()
+    assert len(counts) == 128 and max(counts) <= 2 * completions.MAX_LANES
+
+
+async def test_attempts_that_end_together_seal_and_save_their_answer_once(rig, monkeypatch):
+    sealed, close = [], Seal.close
+
+    def note(seal, plain, purpose):
+        sealed.append(purpose)
+        return close(seal, plain, purpose)
+
+    monkeypatch.setattr(Seal, "close", note)
+    rig.script(automatic=False)
+    attempts = [asyncio.create_task(rig.ask(chat(), "same")) for _ in range(5)]
+    streams = [await rig.next_stream() for _ in attempts]
+    rig.store.away = True  # So that the first is still unsaved when the last ends.
+    for each in streams:
+        each.send()
+    assert [status for status, _ in await asyncio.gather(*attempts)] == [200] * 5
+    rig.store.away = False
+    await rig.until_answers_kept(1)
+    assert sealed.count(b"answers") == 1
 
 
 def test_accounts_share_a_front_and_ordinary_requests_always_fit():

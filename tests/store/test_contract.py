@@ -53,6 +53,18 @@ async def test_the_first_put_wins(store, key):
     assert await store.put_if_absent(key, b"second") == first == await store.get(key)
 
 
+async def test_a_value_that_loses_is_never_spelled_out(store, key):
+    spelled = []
+
+    class Watched(bytes):
+        def __repr__(self):
+            spelled.append(self)
+            return "watched"
+
+    first = await store.put_if_absent(key, b"first")
+    assert await store.put_if_absent(key, Watched(b"second")) == first and not spelled
+
+
 async def test_racing_puts_agree_on_one_winner(stores, key):
     puts = [stores[index % 4].put_if_absent(key, b"%d" % index) for index in range(16)]
     assert set(await asyncio.gather(*puts)) == {await stores[0].get(key)}

@@ -15,6 +15,7 @@ from shoal.front.accounts import Account
 from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.choice import choose, mirror_of
+from shoal.front.choice_chats import ChoiceChats
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompt, Prompts
 from shoal.front.quotas import Quotas
@@ -49,8 +50,8 @@ class Asked(NamedTuple):
 class Admitted(NamedTuple):
     binding: Binding
     seal: Seal
-    chats: list[RemoteChat]  # One for each choice,
-    answers: list[ChoiceAnswer]  # unless they are all stored.
+    chats: ChoiceChats | None
+    answers: list[ChoiceAnswer]  # In their place, if they are stored.
     weight: Weight
 
 
@@ -106,7 +107,7 @@ class Admission:
         if not bid.is_new:
             return await self._admit_retry(asked, bid.binding, bid.prompt)
         chats = self._chats(asked, bid.binding, bid.prompt, {})
-        chats[0].unread_tokens = bid.unread_tokens
+        chats.open(0).unread_tokens = bid.unread_tokens
         return Admitted(bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt))
 
     async def _admit_retry(self, asked: Asked, binding: Binding, prompt: Prompt | None) -> Admitted:
@@ -115,7 +116,7 @@ class Admission:
         if seal is None or not binding.version.startswith(asked.request.pinned_version or ""):
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
         if answers := await self._stored_answers(asked, binding, seal):
-            return Admitted(binding, seal, [], answers, weigh_stored(answers))
+            return Admitted(binding, seal, None, answers, weigh_stored(answers))
         await self._check_runnable(binding.version)
         vocabulary = await self._prompts.load(binding.version)
         if not is_as_before(asked.request, vocabulary.text, binding.defaults.revision):
@@ -211,11 +212,14 @@ class Admission:
 
     def _chats(
         self, asked: Asked, binding: Binding, prompt: Prompt, found: dict[bytes, ReplyProgress]
-    ) -> list[RemoteChat]:
-        chats, n = [], asked.request.extras.n
+    ) -> ChoiceChats:
+        n = asked.request.extras.n
         party = party_of(asked.account.name)
         pack = functools.cache(Options.pack)  # A grammar can be long, and all choices share it.
-        for index, resolved in enumerate(choices(prompt.batch, n, binding.seed)):
+        every = choices(prompt.batch, n, binding.seed)
+
+        def make(index: int) -> RemoteChat:
+            resolved = every[index]
             assert resolved.seed is not None
             start = Start(
                 stream=0,
@@ -236,5 +240,6 @@ class Admission:
             copies = (binding.engine, binding.mirror) if index < n else (None, None)
             progress = found.get(start.key) or ReplyProgress([], FIRST_DIGEST, *copies)
             transcript = Transcript(prompt.vocabulary, resolved)
-            chats.append(RemoteChat(start, progress, prompt.marks[index // n], transcript, self._around))
-        return chats
+            return RemoteChat(start, progress, prompt.marks[index // n], transcript, self._around)
+
+        return ChoiceChats(len(every), sum(len(each.prompt) for each in prompt.batch), make)

@@ -3,8 +3,8 @@
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Callable
-from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -66,6 +66,7 @@ class RemoteChat:
         self._patience_s = math.inf
         self._engine: RemoteEngine | None = None
         self._stream = self._repeats = 0
+        self._unread: deque[Token] = deque()  # Scored tokens from its present engine.
         self._losses = 0  # Of engines, since its last token. It may be what kills them.
         self._lost_s = -math.inf
         self._is_suspect = False  # Its engine was surely alive when it took the chat.
@@ -87,6 +88,7 @@ class RemoteChat:
         if self._engine is not None:
             self._engine.stop(self._stream)
             self._engine = None
+            self._unread.clear()
 
     def progress(self) -> ReplyProgress | None:
         if not self.tokens or self.transcript.finish_reason or not self._can_resume:
@@ -142,13 +144,18 @@ class RemoteChat:
     def on_token(self, token: Token) -> None:
         self.waiting_for = None
         if token.scores:  # They are dear, and those of a cached prompt all come at once.
-            self._chores.add(partial(self._take, token, self._engine))
+            if not self._unread:
+                self._chores.add(self._take_next)
+            self._unread.append(token)
         else:
-            self._take(token, self._engine)
+            self._take(token)
 
-    def _take(self, token: Token, sender: RemoteEngine | None) -> None:
-        if sender is not self._engine or token.stream != self._stream:
-            return
+    def _take_next(self) -> bool:
+        if self._unread:
+            self._take(self._unread.popleft())
+        return bool(self._unread)
+
+    def _take(self, token: Token) -> None:
         if self._repeats:
             self._repeats -= 1
             return
@@ -200,6 +207,7 @@ class RemoteChat:
         assert self._engine is not None
         self._passed.add(self._engine)
         self._engine = None
+        self._unread.clear()
         self._traffic.moves += 1
 
     @property

@@ -10,10 +10,10 @@ TURN_S = 0.005
 
 class Chores:
     def __init__(self) -> None:
-        self._waiting: deque[Callable[[], None]] = deque()
+        self._waiting: deque[Callable[[], bool]] = deque()
 
-    def add(self, chore: Callable[[], None]) -> None:
-        """They are done in order."""
+    def add(self, chore: Callable[[], bool]) -> None:
+        """Chores take turns. Each does one step, and says whether it has more."""
         if not self._waiting:
             asyncio.get_running_loop().call_soon(self._do_some)
         self._waiting.append(chore)
@@ -22,7 +22,8 @@ class Chores:
         until_s = time.monotonic() + TURN_S
         try:
             while self._waiting:
-                self._waiting.popleft()()
+                if (chore := self._waiting.popleft())():
+                    self._waiting.append(chore)
                 if time.monotonic() >= until_s:
                     return
         finally:

@@ -137,16 +137,16 @@ class Completions:
         admitted = await self._admission.admit(asked)
         account, chats = asked.account, admitted.chats
         # Prompts are charged at once, or any number of them could pass the limit together.
-        charged = sum(chat.prompt_tokens for chat in chats[:: asked.request.extras.n])
+        charged = chats.prompt_tokens if chats else 0
         self._quotas.charge(account, charged, time.monotonic())
         try:
             with (
                 self._quotas.holding(account, asked.key, admitted.weight),
-                self._quotas.lanes(account, min(len(chats), MAX_LANES)) as lanes,
+                self._quotas.lanes(account, min(chats.count if chats else 0, MAX_LANES)) as lanes,
             ):
                 return await exchange.reply(asked.request, admitted, lanes)
         finally:
-            used = sum(chat.used_tokens for chat in chats)
+            used = chats.used_tokens if chats else 0
             self._quotas.charge(account, used - charged, time.monotonic())
             if exchange.computed:
                 self._records.save_soon(asked.key, admitted.binding, admitted.seal, exchange.computed)

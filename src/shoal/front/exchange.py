@@ -154,11 +154,11 @@ class Exchange:
         send = self._stream if request.stream else self._whole
         try:
             if admitted.chats:
-                await _until_taken(admitted.chats[0], min(self.deadline_s, MAX_QUEUED_S))
+                await _until_taken(admitted.chats.open(0), min(self.deadline_s, MAX_QUEUED_S))
             return await send(self._format, headers, admitted, lanes)
         finally:
-            for chat in admitted.chats:
-                chat.stop()
+            if admitted.chats:
+                admitted.chats.close_all()
 
     async def _whole(
         self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: int
@@ -192,28 +192,34 @@ class Exchange:
     async def _compute(
         self, admitted: Admitted, lanes: int, streamer: _Streamer | None
     ) -> list[ChoiceAnswer]:
-        free_lanes = asyncio.Semaphore(lanes)
+        if (chats := admitted.chats) is None:
+            return admitted.answers
+        waiting = iter(range(chats.count))
         answers: dict[int, ChoiceAnswer] = {}  # In the order in which they end.
 
-        async def run(index: int, chat: RemoteChat) -> None:
-            async with free_lanes:
-                if streamer:
-                    chat.on_piece = await streamer.begin(index, chat.transcript)
-                answers[index] = await self._run(chat, admitted.seal)
-                if streamer and len(answers) < len(admitted.chats):
+        async def run_lane() -> None:
+            for index in waiting:
+                chat = chats.open(index)
+                try:
+                    if streamer:
+                        chat.on_piece = await streamer.begin(index, chat.transcript)
+                    answers[index] = await self._run(chat, admitted.seal)
+                finally:
+                    chats.close(index)
+                if streamer and len(answers) < chats.count:
                     streamer.end(index, answers[index])
 
         try:
             async with asyncio.TaskGroup() as group:
-                for index, chat in enumerate(admitted.chats):
-                    group.create_task(run(index, chat))
+                for _ in range(lanes):
+                    group.create_task(run_lane())
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
         self.computed = [answers[index] for index in sorted(answers)]
         # Nothing is awaited from here to the stream's end, so no deadline can fail a finished reply.
-        if streamer and answers:
+        if streamer:
             streamer.end(*answers.popitem())
-        return admitted.answers or self.computed
+        return self.computed
 
     async def _run(self, chat: RemoteChat, seal: Seal) -> ChoiceAnswer:
         self.running.append(chat)
