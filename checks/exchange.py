@@ -58,6 +58,7 @@ async def _receive(response: aiohttp.ClientResponse, attempt: Attempt) -> None:
     attempt.retry_after = "Retry-After" in response.headers
     if seed := response.headers.get("X-Seed"):
         attempt.seed = int(seed)
+        attempt.named.append((response.headers.get("X-Request-Id", ""), attempt.seed))
     if response.content_type != "text/event-stream":
         _note(attempt, await response.read())
         return
@@ -85,7 +86,9 @@ def text_of(choice: dict[str, Any]) -> str:
 
 
 def logprobs_of(choice: dict[str, Any]) -> list[float]:
-    return [token["logprob"] for token in (choice.get("logprobs") or {}).get("content") or ()]
+    """Each token's, and then its alternatives'."""
+    tokens = (choice.get("logprobs") or {}).get("content") or ()
+    return [each["logprob"] for token in tokens for each in (token, *token["top_logprobs"])]
 
 
 def _note(attempt: Attempt, data: bytes) -> None:
@@ -113,4 +116,5 @@ def _note(attempt: Attempt, data: bytes) -> None:
     if choice.get("finish_reason"):
         attempt.outcome, attempt.finish_reason, attempt.ended = "done", choice["finish_reason"], now_ms()
         attempt.seed, attempt.digest = event["shoal"]["seed"], event["shoal"]["logits_digest"]
+        attempt.named.append((event["shoal"]["request_id"], attempt.seed))
         attempt.endings += 1

@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 CHECKS = {
     "exact": "a completed reply has the reference's text, scores, digest and finish reason",
-    "exact: partial": "an unfinished reply is a prefix of the reference's",
+    "exact: partial": "an unfinished reply is a prefix of the reference's, scores and all",
     "exact: queued": "a reply that waited in line is the reference's",
     "exact: shared prefix": "and one that began on cached pages",
     "exact: drafted": "and one that repeats itself, while engines kept and rejected drafts",
@@ -20,6 +20,7 @@ CHECKS = {
     "ends: once": "nothing follows a reply's end",
     "ends: explicit errors": "an error is a documented one, and 429 and 503 carry Retry-After",
     "ends: too long": "a prompt that can never fit is refused, and not accepted",
+    "retry: named": "a completed reply gives its id and its seed in its headers, and again at its end",
     "retry: during": "an attempt that overlaps one on another front has its version and seed",
     "retry: after": "a later attempt has the same version and seed, and so the same answer",
     "retry: other content": "an id is accepted with one content only",

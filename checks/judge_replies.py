@@ -146,12 +146,15 @@ def _judge_text(
         for check in checks:
             out.expect(check, got == right and seeded, attempt, right)
     elif attempt.text:
-        out.expect("exact: partial", right and right.text.startswith(attempt.text), attempt, right)
+        scored = right and right.logprobs[: len(attempt.logprobs)] == attempt.logprobs
+        out.expect("exact: partial", scored and right and right.text.startswith(attempt.text), attempt, right)
 
 
 def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
     if attempt.endings:
         out.expect("ends: once", attempt.endings == 1 and not attempt.events_after_ending, attempt)
+    if attempt.outcome == "done":
+        out.expect("retry: named", attempt.named == [(attempt.id, attempt.seed)] * 2, attempt)
     if attempt.outcome == "error":
         status = attempt.error.get("status", 0)
         known = (

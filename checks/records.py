@@ -51,6 +51,7 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     retry_after: bool = False
     detail: str = ""
     volunteer: bool = False  # Its key is a device's.
+    named: list[tuple[str, int]] = []  # The id and the seed, each time that they were given.
 
 
 class Outage(msgspec.Struct, tag=True):

@@ -403,6 +403,8 @@ DOCTORS = [
     ),
     ("exact", change_attempt(done, digest="0" * 64)),
     ("exact: partial", change_attempt(lambda each: each.text and not done(each), text="?")),
+    ("exact: partial", change_attempt(lambda each: each.text and not done(each), logprobs=[1.0])),
+    ("retry: named", change_attempt(lambda each: done(each) and each.purpose != "choice", named=[])),
     ("exact: one version", change_attempt(done, versions=["one", "another"])),
     ("exact: after publishing", drop_version),
     ("ends: in time", end_late),
