@@ -43,7 +43,6 @@ class World:
         self.counts, self.cpu_s = Counter(), 0.0
         self.slices = {info.hash: Slice.load(model.path(info.hash)) for info in model.manifest.slices[0]}
         self._events, self._order, self._tick_at = [], itertools.count(), inf
-        self._rested_at = 0.0
         checker = Checker(SECRET, scenario.model.hidden, scenario.model.intermediate)
         keyring = Keyring(SECRET, lambda held: checker.make_keys(self.slices[held]))
         parts = CreditWriter(None), keyring, [SECRET], Venue("", SECRET)
@@ -78,7 +77,7 @@ class World:
 
     def tell(self, link, message):
         self.timed(self.dispatcher.on_message, link, message)
-        self._set_timer(max(self._rested_at - self.now, 0.0))
+        self._set_timer(0.0)
 
     def _set_timer(self, least_s):
         due_at = max(self.dispatcher.due_at, self.now + least_s)
@@ -88,9 +87,14 @@ class World:
 
     def _tick(self):
         if self.now == self._tick_at:
-            self.timed(self.dispatcher.tick)
-            self._tick_at, self._rested_at = inf, self.now + self.dispatcher.rest_s
+            self.timed(self._turn)
+            self._tick_at = inf
             self._set_timer(TIMER_S)
+
+    def _turn(self, now):
+        self.dispatcher.tick(now)
+        while self.dispatcher.work(now):
+            pass
 
 
 class Emulated:

@@ -4,11 +4,13 @@ from functools import partial
 
 import pytest
 
+from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.tables import LEAST_SLOTS
 from shoal.model.experts.work import BOTH, HEADER, PROOFS, SUMS
 from shoal.wire import frames
 from shoal.wire.row_messages import Drop, Keep
 from tests.dispatch.asking import Asker
+from tests.promises.invariants import check_tables
 from tests.promises.lies import add_to_sums
 from tests.promises.rig import Rig
 from tests.promises.toys import TOP_K, toy
@@ -269,3 +271,26 @@ def test_a_long_prompts_proofs_do_not_stay_behind_replies_while_a_large_device_i
     job = asker.ask(asker.row(), asker.row(), prompt_tokens=1000)
     rig.run(2)
     assert job in asker.checked_at
+
+
+def test_proofs_that_were_dealt_to_a_device_that_then_leaves_go_to_another(monkeypatch):
+    rig = Rig()
+    _, phones = rig.device(), rig.phones(copies=3)
+    rig.warm_up()
+    rig.after_tick, left, send_dealt = lambda station: check_tables(station.dispatcher), [], Policy.send_dealt
+
+    def leave_first(policy, now):
+        device = policy.dealt[0][0].device
+        if not left and device.id in {phone.id for phone in phones}:
+            left.append(device)
+            rig.station.dispatcher._lessor.remove(device, now)
+        send_dealt(policy, now)
+
+    asker = Asker(rig)
+    asker.chat(4)
+    rig.run(2)
+    monkeypatch.setattr(Policy, "send_dealt", leave_first)
+    rig.run(1)
+    asker.chats = 0
+    rig.run_until(lambda: asker.checked_at.keys() == asker.asked_at.keys())
+    assert left and not left[0].owed

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 from functools import partial
 from types import SimpleNamespace
@@ -145,6 +146,39 @@ async def test_frames_that_come_together_share_one_tick(served):
         line.send(HEARTBEAT)
     await eventually(lambda: served.ticker.metrics()["frames_total"] >= before + 100)
     assert len(ticks) < 20
+
+
+async def test_a_reply_passes_other_work_that_never_ends(served):
+    await served.holder()
+    engine, dispatcher = await served.engine(), served.dispatcher
+    work, turns = dispatcher.work, count_calls(dispatcher, "tick")
+
+    def endless(now):
+        work(now)
+        dispatcher.due_at = now
+        return True
+
+    dispatcher.work = endless
+    await eventually(lambda: len(turns) > 100)
+    await served.ask(*engine)
+    dispatcher.work = work
+
+
+async def test_other_work_gets_as_long_as_a_turns_frames_took(served, monkeypatch):
+    dispatcher, parts, now = served.dispatcher, [], [clock.now() + 1]
+
+    def take(seconds):
+        now[0] += seconds
+        dispatcher.due_at = -math.inf
+        parts.append(seconds)
+        return True
+
+    with monkeypatch.context() as patch:
+        patch.setattr(clock, "now", lambda: now[0])
+        patch.setattr(dispatcher, "tick", lambda _: take(0.0095))
+        patch.setattr(dispatcher, "work", lambda _: take(0.001))
+        served.ticker._turn()
+    assert parts == [0.0095] + 10 * [0.001]
 
 
 async def test_an_idle_dispatcher_wakes_only_for_its_chores(served):

@@ -72,9 +72,12 @@ def test_on_random_tables(compared):
     assert min(compared[name] for name in KERNELS) > 200
 
 
-@pytest.mark.parametrize(("simulation", "seed"), [(Simulation, 1), (Simulation, 2), (ShapesSimulation, 3)])
-def test_on_the_rigs_traffic_under_faults(compared, simulation, seed):
-    simulation(seed).play()
+@pytest.mark.parametrize(
+    ("simulation", "seeds"), [(Simulation, [1, 4]), (Simulation, [2]), (ShapesSimulation, [3])]
+)
+def test_on_the_rigs_traffic_under_faults(compared, simulation, seeds):
+    for seed in seeds:
+        simulation(seed).play()
     assert min(compared[name] for name in KERNELS) > 20
 
 

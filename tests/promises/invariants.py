@@ -18,7 +18,8 @@ def check_tables(dispatcher):
     )
     _check_calls(tables, owed, devices)
     _check_sums(tables)
-    _check_responsibility(tables, owed, planner.caller.alarm_at)
+    dealt = [items for policy in planner.policies.values() for _, items in policy.dealt]
+    _check_responsibility(tables, owed, dealt, planner.caller.alarm_at)
     _check_seats(tables.seats, devices, [policy.pool for policy in planner.policies.values()])
 
 
@@ -78,9 +79,12 @@ def _check_sums(tables):
     assert _within(judged * (rows.unchecked != 0), rows.unchecked), "a sum counts as checked too early"
 
 
-def _check_responsibility(tables, owed, alarm_at):
+def _check_responsibility(tables, owed, dealt, alarm_at):
     rows = tables.rows
     will_come = {SUMS: rows.unplaced.copy(), PROOFS: rows.queued.copy()}
+    items = np.frombuffer(b"".join(dealt), ITEM)
+    assert rows.taken[items["row"]].all(), "a batch outlived its row"
+    np.bitwise_or.at(will_come[PROOFS], items["row"], items["picks"])
     for call in owed:
         if call.purpose in (Purpose.REPLY, Purpose.BATCH) and not call.passed_on:
             assert alarm_at <= tables.calls.overdue_at[call.slot] < inf, "a call would never be hedged"

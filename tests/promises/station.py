@@ -21,6 +21,7 @@ from tests.promises.witness import Witness
 
 SECRET = bytes(range(32))
 RULES = Rules(tick_s=TICK_S, least_slack_s=TICK_S)
+PARTS_A_TURN = 3  # Few, so that frames and faults come between the parts of a step.
 
 
 @cache
@@ -141,4 +142,6 @@ class Station(Actor):
     def _tick(self):
         if self.dispatcher.due_at <= self.rig.now:
             self.dispatcher.tick(self.rig.now)
+            if all(self.dispatcher.work(self.rig.now) for _ in range(PARTS_A_TURN)):
+                self.rig.after(TICK_S / 10, self.act, self._tick)
             self.rig.after_tick(self)

@@ -1,6 +1,7 @@
 """The one door to a dispatcher. Messages and the time come in; messages go out on the links that it is given.
 
-It does no I/O. Whoever drives it calls `tick` when `due_at` has come, and `commit` about once a round.
+It does no I/O. When `due_at` has come, whoever drives it calls `tick`, and then `work` for as long as it
+can spare. It calls `commit` about once a round.
 """
 
 from collections.abc import Callable, Sequence
@@ -24,7 +25,7 @@ from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.calls import Caller
 from shoal.dispatch.planning.gauge import Jams, read_health
 from shoal.dispatch.planning.layer import PoolKey
-from shoal.dispatch.planning.planner import MakePolicy, Planner
+from shoal.dispatch.planning.planner import MakePolicy, Parts, Planner
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.reports import Reports
 from shoal.dispatch.rounds import Rounds
@@ -53,7 +54,6 @@ class Dispatcher:
         cpu_clock: Callable[[], float] = float,
     ) -> None:
         self.due_at = -inf
-        self.rest_s = 0.0  # How long a frame may lie unread, so that it has company.
         self._keyring, self._venue, self._rules = keyring, venue, rules
         tables, patience = self._tables, self._patience = Tables(), Patience(rules)
         self._jobs, self._jams = Jobs(tables, rules), Jams()
@@ -67,7 +67,9 @@ class Dispatcher:
         self._rounds = Rounds(tables.seats, lessor, planner, results, self._reports, patience, rules)
 
         self._chores = 0
+        self._work: Parts | None = None  # What is under way, of all that no reply waits for.
         self._step_at = self._learn_at = self._chore_at = -inf
+        self._release_at = inf  # When a platoon must leave.
         self._timer_at = inf  # When the last tick asked for this one.
         self._unit_s = rules.least_unit_s  # Of the quickest pool that has work.
         self._cpu_clock, self._cpu_s, self._busy, self._reported_at = cpu_clock, cpu_clock(), 0.0, 0.0
@@ -130,7 +132,7 @@ class Dispatcher:
             device.needs_a_visit()
 
     def tick(self, now: float) -> None:
-        """Hedges and new rows leave in every tick. The steps have their own times."""
+        """What replies wait for: hedges, new rows, and answers that were held."""
         rules, planner, overdue_by = self._rules, self._planner, now
         if now > self._timer_at + rules.least_slack_s:
             overdue_by = self._timer_at  # Results may lie unread, and their calls are not late.
@@ -139,26 +141,31 @@ class Dispatcher:
         if overdue_by >= planner.caller.alarm_at:
             self._results.hedge_overdue(overdue_by, now)
         planner.serve_new(now)
-        if now >= self._chore_at:
-            self._do_chore(now)
-        due_at = self._chore_at
-        if self._tables.rows.in_use:
-            if now >= self._step_at:
-                self._step(now)
-            elif now >= self._serve_at():
-                planner.serve_waiting(now)
-            due_at = min(due_at, self._step_at, self._serve_at())
-        self.due_at = min(due_at, planner.caller.alarm_at, self._jobs.platoons.release_due(now))
-        self._timer_at = max(self.due_at, now)
+        self._release_at = self._jobs.platoons.release_due(now)
+        self._set_timer(now)
+
+    def work(self, now: float) -> bool:
+        """One small part of all else. Returns whether more is due."""
+        if not self._work:
+            if now < self._work_at():
+                return False
+            self._work = self._due_work()
+            next(self._work)
+        try:
+            self._work.send(now)
+        except StopIteration:
+            self._work = None
+        self._set_timer(now)
+        return self._work_at() <= now
 
     def sweep(self, now: float) -> None:
-        """Records the credit of all that can be judged, and frees its slots."""
-        self._learn(now)
-        self._step(now)
-        give_up_sums(self._tables, self._credit, now - self._rules.proofs_timeout_s)
-        self._credit.record_judged()
-        self._tables.sweep()
-        self._lessor.free_seats()
+        """Records the credit of all that can be judged, at once."""
+        while self._work:
+            self.work(now)
+        self._work = self._sweep()
+        next(self._work)
+        while self._work:
+            self.work(now)
 
     async def commit(self) -> None:
         """Makes credit durable. Raises StoreAway, and loses nothing by it."""
@@ -188,19 +195,50 @@ class Dispatcher:
             "sum_call_seconds_total": self._sum_calls_s,
         }
 
-    def _serve_at(self) -> float:
-        planner = self._planner
-        if planner.is_cut_short:
-            return planner.served_at
-        return planner.served_at + self._unit_s / self._rules.serves_a_unit if planner.rows_wait else inf
+    def _set_timer(self, now: float) -> None:
+        self.due_at = min(self._work_at(), self._planner.caller.alarm_at, self._release_at)
+        self._timer_at = max(self.due_at, now)
 
-    def _step(self, now: float) -> None:
+    def _work_at(self) -> float:
+        planner = self._planner
+        if self._work or planner.is_cut_short:
+            return -inf
+        if not self._tables.rows.in_use:
+            return self._chore_at
+        serve_s = self._unit_s / self._rules.serves_a_unit if planner.rows_wait else inf
+        return min(self._chore_at, self._step_at, planner.served_at + serve_s)
+
+    def _due_work(self) -> Parts:
+        now = yield
+        if now >= self._chore_at:
+            yield from self._do_chore(now)
+        elif now >= self._step_at:
+            yield from self._step(now)
+        else:
+            yield from self._planner.serve_waiting(now)
+
+    def _step(self, now: float) -> Parts:
         self._step_at = now + self._unit_s / self._rules.steps_a_unit
         if now >= self._learn_at:
             self._learn(now)
+            now = yield
         judge_sums(self._tables, self._jobs, self._credit, now)
+        now = yield
         self._jobs.close_checked(now)
-        self._planner.serve_waiting(now)
+        now = yield
+        yield from self._planner.serve_waiting(now)
+
+    def _sweep(self) -> Parts:
+        """Records the credit of all that can be judged, and frees its slots."""
+        now = yield
+        yield from self._step(now)
+        now = yield
+        self._learn(now)  # No call may be freed before it has taught.
+        give_up_sums(self._tables, self._credit, now - self._rules.proofs_timeout_s)
+        self._credit.record_judged()
+        yield
+        self._tables.sweep()
+        self._lessor.free_seats()
 
     def _learn(self, now: float) -> None:
         calls, self._learn_at = self._tables.calls, now + self._unit_s
@@ -212,7 +250,7 @@ class Dispatcher:
             learn(self._tables.seats, calls, answered[is_fair], self._rules)
             calls.took_s[answered], calls.misleads[answered] = 0.0, False
 
-    def _do_chore(self, now: float) -> None:
+    def _do_chore(self, now: float) -> Parts:
         rules = self._rules
         self._chores += 1
         self._chore_at = now + rules.review_s / CHORES_A_REVIEW
@@ -225,7 +263,7 @@ class Dispatcher:
                 pool.arrange(now, self._jobs.platoons.crowding)
                 policy.trials.review(now - self._lessor.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
-            self.sweep(now)
+            yield from self._sweep()
         elif self._chores % CHORES_A_REVIEW == 1:
             self._report(now)
 
@@ -233,10 +271,7 @@ class Dispatcher:
         pools = [policy.pool for policy in self._planner.policies.values()]
         rules, held = self._rules, [pool for pool in pools if pool.lineup.holders]
         self._unit_s = min([rules.review_s, *(pool.lineup.unit_s for pool in held)])
-        row_s = min((pool.lineup.reply_s for pool in held), default=0.0)
-        self._jobs.platoons.review(row_s)
-        # Platoons bring their own company.
-        self.rest_s = min(rules.rest_rows * row_s, rules.least_slack_s) * (1 - self._jobs.platoons.crowding)
+        self._jobs.platoons.review(min((pool.lineup.reply_s for pool in held), default=0.0))
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 class Rules:
     # How often things are done.
     tick_s: float = 0.001  # What an event loop's timers can resolve.
-    rest_rows: float = 0.06  # Sockets are read no more often than this share of an idle row's time.
+    least_turn_s: float = 2e-4  # Of work that no reply waits for, between two looks at the sockets.
     serves_a_unit: float = 16.0  # While rows wait, all that waits is offered to holders.
     steps_a_unit: float = 3.0  # Sums are held against their proofs, and proofs are dealt.
     review_s: float = 0.2  # Pools are arranged, tables swept, and engines and the market told.

@@ -46,8 +46,10 @@ class DeviceListener:
 
 
 class DispatcherService:
-    def __init__(self, role: Role, dispatcher: Dispatcher, rules: Rules) -> None:
-        self.ticker = Ticker(dispatcher, rules)
+    def __init__(
+        self, role: Role, dispatcher: Dispatcher, rules: Rules, make_ticker: type[Ticker] = Ticker
+    ) -> None:
+        self.ticker = make_ticker(dispatcher, rules)
         self._role, self._dispatcher, self._rules, self._blocks = role, dispatcher, rules, Blocks()
         self._domains = Domains(
             role.settings.trusted_proxies, role.settings.prefix_table, role.secret("relay"), role.settings.dir
@@ -89,7 +91,12 @@ class DispatcherService:
         self._dispatcher.tell_fates()
 
 
-async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy = Policy) -> None:
+async def main(
+    role: Role,
+    rules: Rules | None = None,
+    make_policy: MakePolicy = Policy,
+    make_ticker: type[Ticker] = Ticker,
+) -> None:
     expert.self_test()
     settings, rules = role.settings, rules or Rules()
     keyring = Keyring(role.secret("check"), role.library.keys)
@@ -111,7 +118,7 @@ async def main(role: Role, rules: Rules | None = None, make_policy: MakePolicy =
         make_policy,
         time.process_time,
     )
-    service = DispatcherService(role, dispatcher, rules)
+    service = DispatcherService(role, dispatcher, rules, make_ticker)
     role.follow_map(service.on_map)
     ticker, accepts = service.ticker, ToDispatcher | FromMarket
     role.report_metrics(ticker.metrics)

@@ -1,12 +1,11 @@
-"""Drives a dispatcher from an event loop. Sockets only fill an inbox, and a tick takes all of it at once.
+"""Drives a dispatcher from an event loop. Sockets only fill an inbox, and a turn takes all of it at once.
 
-A tick that had frames rests out its time before sockets are read again, so that all that comes meanwhile
-costs one waking, and shares calls and packets. An idle dispatcher reacts at once.
+Replies come first: all other work is done in small parts, between looks at the sockets. It gets as long as
+the frames of that turn took, so a busy dispatcher starves neither. journal/replies-first.md has the figures.
 """
 
 import asyncio
 import logging
-import time
 from math import inf
 from typing import Any
 
@@ -18,24 +17,26 @@ from shoal.wire import peers
 
 log = logging.getLogger(__name__)
 
+Inbox = list[tuple[Session | peers.Link, Any]]
+
 
 class Ticker:
     def __init__(self, dispatcher: Dispatcher, rules: Rules) -> None:
         self._dispatcher, self._rules, self._loop = dispatcher, rules, asyncio.get_running_loop()
-        self.failure: asyncio.Future[None] = (
-            self._loop.create_future()
-        )  # Its tables can't be trusted after one.
-        self._inbox: list[tuple[Session | peers.Link, Any]] = []
+        # The tables can't be trusted after one.
+        self.failure: asyncio.Future[None] = self._loop.create_future()
+        self._inbox: Inbox = []
         self._outgoing = peers.outgoing_of(self._loop)
         self._timer, self._timer_at = self._loop.call_soon(self._on_timer), -inf
-        self._ticked_at = self._rested_at = 0.0
+        self._is_called = False
+        self._began_at = self._ended_at = 0.0  # The last turn.
         self._frames, self._frames_s = 0, 0.0
 
     def put(self, source: Session | peers.Link, item: Any) -> None:
         """A device's frame or a peer's message; or None when its connection has ended."""
-        if not self._inbox:
-            self._loop.call_soon(self._tick)
         self._inbox.append((source, item))
+        if not self._is_called:
+            self._call_turn()
 
     def metrics(self) -> dict[str, float]:
         return self._dispatcher.metrics() | {
@@ -43,39 +44,52 @@ class Ticker:
             "frame_seconds_total": self._frames_s,
         }
 
+    def _call_turn(self) -> None:
+        self._is_called = True
+        self._loop.call_soon(self._turn)
+
     def _on_timer(self) -> None:
         self._timer_at = inf
-        if not self._inbox:
-            self._tick()
+        if not self._is_called:
+            self._turn()
 
-    def _tick(self) -> None:
+    def _turn(self) -> None:
         inbox, self._inbox, dispatcher, now = self._inbox, [], self._dispatcher, clock.now()
         if self.failure.done():
             return
         try:
-            self._outgoing.is_due = True
-            for source, item in inbox:
-                try:
-                    if type(source) is Session and item is not None:
-                        source.on_frame(item, now)
-                    else:
-                        self._deliver(source, item, now)
-                except Exception:
-                    log.exception("a connection is ended, since its message could not be handled")
-                    source.close()
-            self._outgoing.flush()
+            self._take(inbox, now)
             self._outgoing.is_due = True
             dispatcher.tick(now)
+            worked_s = clock.now() - now
+            if dispatcher.due_at <= now:
+                until = now + worked_s + max(worked_s, self._rules.least_turn_s)
+                while dispatcher.work(now) and clock.now() < until:
+                    pass
             self._outgoing.flush()
         except Exception as error:
             self.failure.set_exception(error)
             return
-        if inbox:
-            self._rest(len(inbox), now)
-        due_at = max(dispatcher.due_at, now + self._rules.tick_s)
-        if due_at < self._timer_at - self._rules.tick_s:
+        self._note_waits(len(inbox), now, worked_s)
+        self._is_called, tick_s = False, self._rules.tick_s
+        if dispatcher.due_at <= now or self._inbox:
+            self._call_turn()
+        elif (due_at := max(dispatcher.due_at, now + tick_s)) < self._timer_at - tick_s:
             self._timer.cancel()
             self._timer, self._timer_at = self._loop.call_later(due_at - now, self._on_timer), due_at
+
+    def _take(self, inbox: Inbox, now: float) -> None:
+        self._outgoing.is_due = True
+        for source, item in inbox:
+            try:
+                if type(source) is Session and item is not None:
+                    source.on_frame(item, now)
+                else:
+                    self._deliver(source, item, now)
+            except Exception:
+                log.exception("a connection is ended, since its message could not be handled")
+                source.close()
+        self._outgoing.flush()
 
     def _deliver(self, source: Session | peers.Link, item: Any, now: float) -> None:
         if isinstance(source, Session):
@@ -85,12 +99,9 @@ class Ticker:
         else:
             self._dispatcher.on_message(source, item, now)
 
-    def _rest(self, frames: int, began_at: float) -> None:
-        worked_s, rest_s = clock.now() - began_at, self._dispatcher.rest_s
-        # If the last tick has only just ended, these frames came while it ran, on average halfway.
-        follows = began_at - self._rested_at < self._rested_at - self._ticked_at
+    def _note_waits(self, frames: int, began_at: float, worked_s: float) -> None:
+        # If the last turn has only just ended, these frames came while it ran, on average halfway.
+        follows = began_at - self._ended_at < self._ended_at - self._began_at
         self._frames += frames
-        self._frames_s += frames * (worked_s + follows * (began_at - self._ticked_at) / 2)
-        if worked_s < rest_s / 2:
-            time.sleep(rest_s - worked_s)
-        self._ticked_at, self._rested_at = began_at, clock.now()
+        self._frames_s += frames * (worked_s + follows * (began_at - self._began_at) / 2)
+        self._began_at, self._ended_at = began_at, clock.now()

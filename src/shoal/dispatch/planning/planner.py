@@ -1,6 +1,6 @@
 """Takes each pool's new and waiting work to its policy."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 
 import numpy as np
 
@@ -12,6 +12,8 @@ from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Ints, Tables
 
 MakePolicy = Callable[[Pool, Tables, Caller, Rules], Policy]
+# Work that lets frames be read at each `yield`, and is sent the time when it goes on.
+Parts = Generator[None, float, None]
 
 
 class Planner:
@@ -57,31 +59,39 @@ class Planner:
                 self.rows_wait = True
         self._with_new_rows.clear()
 
-    def serve_waiting(self, now: float) -> None:
+    def serve_waiting(self, now: float) -> Parts:
         """A row's masks say what it waits for, so no queue is kept."""
-        rows, self.is_cut_short = self._tables.rows, False
-        unplaced = np.flatnonzero(rows.unplaced != 0)
-        is_reply = rows.is_reply[rows.head[unplaced]]
-        waiting = unplaced[is_reply], np.flatnonzero(rows.queued != 0), unplaced[~is_reply]
-        self.queued_s += len(waiting[0]) * min(now - self.served_at, self._rules.review_s)
-        self.served_at, self.rows_wait = now, False
-        for policy, replies, proofs, prompts in zip(
-            self.policies.values(), *map(self._by_pool, waiting), strict=True
-        ):
-            pool, policy.is_cut_short = policy.pool, False
-            if len(replies) or len(proofs) or len(prompts) or pool.waiting_replies or pool.waiting_prompts:
-                policy.serve_waiting(replies, proofs, prompts, now)
-                self.is_cut_short |= policy.is_cut_short
-                self.rows_wait |= bool(pool.waiting_replies or pool.waiting_prompts)
-            else:
-                pool.queued.fill(0)
-
-    def _by_pool(self, slots: Ints) -> list[Ints]:
-        """Each pool's, in order."""
-        if not len(slots):
-            return [slots] * len(self.policies)
         rows = self._tables.rows
+        waited_s, self.served_at = min(now - self.served_at, self._rules.review_s), now
+        self.rows_wait = self.is_cut_short = False
+        for policy, replies in self._by_pool(self._unplaced(of_replies=True)):
+            self.queued_s += len(replies) * waited_s
+            policy.pool.waiting_replies = len(replies) and policy.serve_replies(replies, now)
+        for policy, proofs in self._by_pool(np.flatnonzero(rows.queued != 0)):
+            if len(proofs):
+                policy.deal(proofs, now)
+            else:
+                policy.pool.queued.fill(0)
+            while policy.dealt:
+                now = yield
+                policy.send_dealt(now)
+        for policy, prompts in self._by_pool(self._unplaced(of_replies=False)):
+            pool, policy.is_cut_short = policy.pool, False
+            pool.waiting_prompts = len(prompts) and policy.serve_prompts(prompts, now)
+            self.is_cut_short |= policy.is_cut_short
+            self.rows_wait |= bool(pool.waiting_replies or pool.waiting_prompts)
+
+    def _unplaced(self, of_replies: bool) -> Ints:
+        rows = self._tables.rows
+        slots = np.flatnonzero(rows.unplaced != 0)
+        return slots[rows.is_reply[rows.head[slots]] == of_replies] if len(slots) else slots
+
+    def _by_pool(self, slots: Ints) -> list[tuple[Policy, Ints]]:
+        """Each pool's, in order."""
+        rows, policies = self._tables.rows, self.policies.values()
+        if not len(slots):
+            return [(policy, slots) for policy in policies]
         slots = slots[np.lexsort((rows.order[slots], rows.pool[slots]))]
-        numbers = [policy.pool.number + end for policy in self.policies.values() for end in (0, 1)]
-        edges = rows.pool[slots].searchsorted(numbers).tolist()
-        return [slots[start:end] for start, end in zip(edges[::2], edges[1::2], strict=True)]
+        numbers = [policy.pool.number + end for policy in policies for end in (0, 1)]
+        edges = iter(rows.pool[slots].searchsorted(numbers).tolist())
+        return [(policy, slots[next(edges) : next(edges)]) for policy in policies]

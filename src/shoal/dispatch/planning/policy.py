@@ -1,6 +1,8 @@
 """Decides which holder gets which work, and when: for one pool. A baseline is a subclass."""
 
 from array import array
+from collections import deque
+from math import inf
 from typing import Union
 
 import numpy as np
@@ -24,31 +26,50 @@ class Policy:
         self.pool, self.tables, self.caller, self.rules = pool, tables, caller, rules
         self.trials = Trials(pool, tables, rules)
         self.new_replies, self.new_prompts = array("q"), array("q")  # The rows of this tick.
+        self.dealt: deque[tuple[Holder, bytes]] = deque()  # Batches of proofs that are about to be sent.
         self.is_cut_short = False  # Prompts were left only to let the event loop turn.
 
     def serve_new(self, now: float) -> None:
         """Rows that come together share calls. They leave at once, unless others already wait."""
         pool = self.pool
         if replies := self.new_replies:
-            pool.waiting_replies += (
-                len(replies) if pool.waiting_replies else self._serve_replies(replies, now)
-            )
+            pool.waiting_replies += len(replies) if pool.waiting_replies else self.serve_replies(replies, now)
             del replies[:]
         if prompts := self.new_prompts:
             are_next = not (pool.waiting_replies or pool.waiting_prompts)
-            pool.waiting_prompts += self._serve_prompts(prompts, now) if are_next else len(prompts)
+            pool.waiting_prompts += self.serve_prompts(prompts, now) if are_next else len(prompts)
             del prompts[:]
 
-    def serve_waiting(self, replies: Ints, proofs: Ints, prompts: Ints, now: float) -> None:
-        """Each is the rows that wait for that, in order."""
+    def serve_replies(self, rows: Slots, now: float) -> int:
+        """Returns how many are left."""
+        calls, placed = self.plan_replies(rows, NOBODY, now)
+        self._send_sums(calls, REPLY, now)
+        self.pool.rows_sent += placed
+        return len(rows) - placed
+
+    def serve_prompts(self, rows: Slots, now: float) -> int:
+        calls, placed = self.plan_prompts(rows, now)
+        self._send_sums(calls, BATCH, now)
+        self.pool.rows_sent += placed
+        self.is_cut_short = placed == self.rules.most_rows_a_serve < len(rows)
+        return len(rows) - placed
+
+    def deal(self, rows: Ints, now: float) -> None:
         pool = self.pool
-        pool.waiting_replies = len(replies) and self._serve_replies(replies, now)
         # Large devices leave a standing queue to the small only while they have rows to sum. Otherwise a
         # long prompt's proofs would stay at its back, with devices idle.
-        standing_share = 0.0 if len(prompts) else self.rules.standing_share
-        for place, items in _kernels.deal(self.tables.bound, pool.bound, proofs, standing_share, now):
-            self.caller.send(pool.lineup.holders[place], PROOFS, items, BATCH, now)
-        pool.waiting_prompts = len(prompts) and self._serve_prompts(prompts, now)
+        standing_share = 0.0 if pool.waiting_prompts else self.rules.standing_share
+        batches = _kernels.deal(self.tables.bound, pool.bound, rows, standing_share, now)
+        self.dealt.extend([(pool.lineup.holders[place], items) for place, items in batches])
+
+    def send_dealt(self, now: float) -> None:
+        """One batch. Its holder may have stopped or left since the deal."""
+        holder, items = self.dealt.popleft()
+        if holder in self.pool and self.tables.seats.handicap_s.item(holder.seat) < inf:
+            self.caller.send(holder, PROOFS, items, BATCH, now)
+        else:
+            rows, each = self.tables.rows, np.frombuffer(items, ITEM)
+            np.bitwise_or.at(rows.queued, each["row"], each["picks"] & rows.unproved[each["row"]])
 
     def place_again(self, call: Call, now: float) -> bool:
         """The call is overdue, or has failed. Returns whether rows are left waiting."""
@@ -94,20 +115,6 @@ class Policy:
             else:
                 items = pack_items(slots[its], bits[its])
                 self.caller.send(lineup.holders[place], PROOFS, items, BATCH, now, hedge=True)
-
-    def _serve_replies(self, rows: Slots, now: float) -> int:
-        """Returns how many are left."""
-        calls, placed = self.plan_replies(rows, NOBODY, now)
-        self._send_sums(calls, REPLY, now)
-        self.pool.rows_sent += placed
-        return len(rows) - placed
-
-    def _serve_prompts(self, rows: Slots, now: float) -> int:
-        calls, placed = self.plan_prompts(rows, now)
-        self._send_sums(calls, BATCH, now)
-        self.pool.rows_sent += placed
-        self.is_cut_short = placed == self.rules.most_rows_a_serve < len(rows)
-        return len(rows) - placed
 
     def _send_sums(
         self, calls: list[tuple[int, bytes]], purpose: Purpose, now: float, hedge: bool = False
