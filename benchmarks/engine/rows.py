@@ -4,7 +4,7 @@
 
 Two real engines mirror each other, each on its own core. Each layer has a stand-in dispatcher, which computes
 the experts itself, answers on a tick of 1 ms, and gives its verdicts later. The defaults are an engine's
-share of `fifth.toml`. Every reply is compared with the reference.
+share of `fifth.toml`, with its conversations' lengths. Every reply is compared with the reference.
 """
 
 import argparse
@@ -43,7 +43,8 @@ from shoal.wire.cluster_map import Cell, ClusterMap, Process
 from shoal.wire.row_messages import Attach, CellHealth, Health, Mixed, Priority, Rows, ToDispatcher, Verdict
 
 ENGINES, HOST, SECURITY = 2, "127.0.0.1", peers.Security(b"benchmark")
-HIDDEN, TEMPERATURE, WARM_UP_S = 64, 0.7, 6.0
+HIDDEN, TEMPERATURE, WARM_UP_S = 64, 0.7, 10.0
+PROMPT_TOKENS, REPLY_TOKENS, HISTORY_TOKENS = (16, 60), (50, 160), 450
 TICK_S, REPLY_S, SPREAD_S, PROMPT_S, CHECK_S, VERDICTS_EVERY = 0.001, 0.011, 0.003, 0.04, 0.4, 40
 
 
@@ -118,22 +119,25 @@ class Front:
     def __init__(self, model, cluster, index, chats):
         self.replies, self._open, self._streams = [], {}, itertools.count()
         self._model, self._chats, self._mirror = model, chats, cluster.engines[index - 1].name
+        self._lengths = random.Random(cluster.engines[0].port)  # Both engines get the same.
         port = cluster.engines[index].port
         self._dialer = peers.Dialer(
             HOST, port, SECURITY, FromEngine, self._hear, lambda link: link.send(Watch())
         )
 
-    def _begin(self, link):
-        prompt = random.choices(range(200), k=random.randint(8, 40))
-        asked = self._model.version, prompt, random.randrange(1000), TEMPERATURE, 1.0, random.randint(20, 120)
+    def _begin(self, link, history, reply_tokens):
+        prompt = history + random.choices(range(200), k=self._lengths.randint(*PROMPT_TOKENS))
+        asked = self._model.version, prompt, random.randrange(1000), TEMPERATURE, 1.0, reply_tokens
         start = Start(next(self._streams), random.randbytes(8), "", *asked, [], FIRST_DIGEST, self._mirror)
         self._open[start.stream] = start, [], []
         link.send(start)
 
     def _hear(self, link, message):
         if isinstance(message, Load) and message.context:
-            for _ in range(self._chats):
-                asyncio.get_running_loop().call_later(random.uniform(1, WARM_UP_S - 2), self._begin, link)
+            for _ in range(self._chats):  # Each is somewhere in its conversation.
+                history = random.choices(range(200), k=self._lengths.randrange(HISTORY_TOKENS))
+                left = self._lengths.randint(2, REPLY_TOKENS[1])
+                asyncio.get_running_loop().call_later(random.uniform(0.5, 1), self._begin, link, history, left)
             self._chats = 0
         elif isinstance(message, Token):
             start, tokens, times = self._open[message.stream]
@@ -141,7 +145,8 @@ class Front:
             times.append(time.monotonic())
             if len(tokens) == start.max_tokens:
                 self.replies.append(self._open.pop(message.stream))
-                self._begin(link)
+                history = start.prompt + [token.token for token in tokens]
+                self._begin(link, history * (len(history) < HISTORY_TOKENS), self._lengths.randint(*REPLY_TOKENS))
 
     def all_replies(self):
         return [reply for reply in self.replies + list(self._open.values()) if reply[1]]
