@@ -67,8 +67,7 @@ TARGET static void add_swiglu(Batch *batch) {
 /* `layer` counts those with experts. The dense ones go with the first. */
 TARGET static bool advance(const Trunk *trunk, size_t layer, const Row *rows, size_t count) {
     Batch batch;
-    void *memory = open_batch(&batch, trunk, rows, count);
-    if (!memory) return false;
+    if (!open_batch(&batch, trunk, rows, count)) return false;
     const size_t index = trunk->dense_layers + layer;
     for (const Row *row = rows; layer && row < rows + count; row++) {
         add_experts(row, trunk->layers[index - 1].experts_scale, row->hidden, trunk->hidden);
@@ -80,15 +79,14 @@ TARGET static bool advance(const Trunk *trunk, size_t layer, const Row *rows, si
         if (batch.layer->router.outputs) route(&batch);
         if (batch.layer->down.inputs) add_swiglu(&batch);
     }
-    free(memory);
+    free(batch.allocated);
     return true;
 }
 
 /* The rows' logits follow each other in memory. */
 TARGET static bool logits(const Trunk *trunk, const Row *rows, size_t count) {
     Batch batch;
-    void *memory = open_batch(&batch, trunk, rows, count);
-    if (!memory) return false;
+    if (!open_batch(&batch, trunk, rows, count)) return false;
     for (size_t row = 0; row < count; row++) {
         const float *hidden = rows[row].hidden;
         if (rows[row].mixed) {
@@ -98,6 +96,6 @@ TARGET static bool logits(const Trunk *trunk, const Row *rows, size_t count) {
         set_normed_input(&batch, row, hidden, trunk->norm);
     }
     project_into(&batch, &trunk->head, (float *)rows->out, trunk->vocab);
-    free(memory);
+    free(batch.allocated);
     return true;
 }
