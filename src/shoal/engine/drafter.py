@@ -26,6 +26,7 @@ class Guesser(Protocol):
 
         Call `offer` at most once, on the event loop: at once, and the guesses travel with the newest token,
         or later, and they follow it. Each call's tokens continue the last call's, unless a lie was undone.
+        They are the engine's own, so copy those that you keep.
         """
 
     def close(self) -> None:

@@ -8,6 +8,7 @@ class Tape:
     """prompt_tokens <= released <= checked <= sampled <= drafted. Each counts from the prompt's start.
 
     A lie and a rejected draft are undone alike, by `truncate`. What is checked is never undone.
+    A list of `tokens` only grows, and a cut makes a new one, so a batch's thread needs no copy.
     """
 
     __slots__ = ("checked", "picks", "prompt_tokens", "released", "sampled", "sampled_at", "tokens")
@@ -30,7 +31,8 @@ class Tape:
         """The next sampled token. Returns whether it was drafted. Only then the drafts after it stay."""
         was_drafted = self.sampled < len(self.tokens) and self.tokens[self.sampled] == pick.token
         if not was_drafted:
-            self.tokens[self.sampled :] = [pick.token]
+            self.truncate(self.sampled)
+            self.tokens.append(pick.token)
         self.picks.append(pick)
         self.sampled_at.append(now)
         self.sampled += 1
@@ -44,7 +46,7 @@ class Tape:
 
     def truncate(self, length: int) -> None:
         assert length >= self.checked
-        self.sampled = min(self.sampled, length)
-        del self.tokens[length:]
-        del self.picks[length - self.prompt_tokens :]
-        del self.sampled_at[length - self.prompt_tokens :]
+        if length < len(self.tokens):
+            self.sampled, self.tokens = min(self.sampled, length), self.tokens[:length]
+            del self.picks[length - self.prompt_tokens :]
+            del self.sampled_at[length - self.prompt_tokens :]

@@ -107,7 +107,7 @@ class Drafting:
         bar = self.bar / self._trust(chat)
         if chat.guesser and most > 0 and bar <= 1:
             try:
-                chat.guesser.guess(chat.tape.tokens.copy(), most, bar, offer)
+                chat.guesser.guess(chat.tape.tokens, most, bar, offer)
             except Exception:
                 log.exception("the drafter failed")
                 self.close(chat)

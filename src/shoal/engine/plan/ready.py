@@ -95,9 +95,9 @@ class Ready:
                 steps.append((pass_.cache, pass_.hidden, pass_.start, pass_.layer, pass_.mixed))
                 weight += pass_.weight
             else:
-                chat = pass_.chat
-                assert chat.tape.sampled == pass_.end - pass_.scored + 1
-                samplings.append(Sampling(pass_, chat.tape.tokens.copy(), chat.tape.digest))
+                tape = pass_.chat.tape
+                assert tape.sampled == pass_.end - pass_.scored + 1
+                samplings.append(Sampling(pass_, tape.tokens, tape.digest))
                 weight += (2 + pass_.scored) * version.head_weight
         weight = weight or 1.0
         expected_s = weight * self.costs[is_urgent].unit_s

@@ -18,7 +18,7 @@ class Sampling(NamedTuple):
     """The end of a pass: a token from its first scored row, and another from each draft that is kept."""
 
     pass_: Pass
-    tokens: list[int]  # A copy of the tape's, drafts and all.
+    tokens: list[int]  # The tape's, drafts and all.
     digest: bytes
 
 
