@@ -98,14 +98,18 @@ async def run_needle(url: str, document: str) -> bool:
     return ANSWER in text and max(beside) <= 3 * alone_s
 
 
-async def run_burst(url: str, documents: list[list[int]]) -> bool:
+async def run_burst(url: str, documents: list[list[int]], stop_tokens: list[int]) -> bool:
+    """A token without text sends no piece, and so doubles a gap. The chat is steered away from those."""
+
     async def gaps_s() -> list[float]:
         body = {
             "prompt": f"The story of number {random.randrange(10**6)}:",
             "max_tokens": 200,
-            "ignore_eos": True,
+            "temperature": 0.7,
+            "logit_bias": dict.fromkeys(stop_tokens, -100),
         }
         _, times = await stream(session, body)
+        textless.append(body["max_tokens"] + 1 - len(times))
         return [later - earlier for earlier, later in itertools.pairwise(times[1:])]
 
     async def read() -> list[float]:
@@ -115,12 +119,14 @@ async def run_burst(url: str, documents: list[list[int]]) -> bool:
         )
         return sorted(times[-1] - times[0] for _, times in replies)
 
+    textless: list[int] = []
     async with connect(url) as session:
         await gaps_s()
         alone, beside, reading = await gaps_s(), [], asyncio.create_task(read())
         while not reading.done():
             beside += await gaps_s()
     print(f"documents: first {reading.result()[0]:.1f} s, last {reading.result()[-1]:.1f}")
+    print("tokens without text, by reply:", *textless[1:])
     for name, gaps in ("alone", alone), ("beside them", beside):
         print(f"gap {name}: median, p99 and longest", np.quantile(gaps, [0.5, 0.99, 1]).round(3))
     return np.quantile(beside, 0.99) <= 3 * np.quantile(alone, 0.99)
@@ -165,13 +171,14 @@ def needle(model_dir: Path, up_options: tuple[str, ...], tokens: int) -> None:
 @click.option("--prompts", default=12)
 @click.option("--tokens", default=1900)
 def burst(model_dir: Path, up_options: tuple[str, ...], prompts: int, tokens: int) -> None:
-    manual = Text(Model.open(model_dir)).encode("\n".join(dict.fromkeys(topics.values())))
+    model = Model.open(model_dir)
+    manual = Text(model).encode("\n".join(dict.fromkeys(topics.values())))
     documents = [manual[start : start + tokens] for start in range(0, prompts * tokens, tokens)]
     with (
         tempfile.TemporaryDirectory() as folder,
         Cluster(Path(folder), "--model", model_dir, *up_options) as up,
     ):
-        raise SystemExit(not asyncio.run(run_burst(up.url, documents)))
+        raise SystemExit(not asyncio.run(run_burst(up.url, documents, model.manifest.stop_tokens)))
 
 
 if __name__ == "__main__":
