@@ -124,7 +124,9 @@ def main(folder):
         cluster = ClusterMap(1, 1, "", [], [], dispatchers, [], [model.version], model.version)
         works = [(dispatch, model, cluster, range(at, LAYERS, len(others))) for at in range(len(others))]
         servers = [context.Process(target=run, args=work, daemon=True) for work in works if work[-1]]
-        works = [(measure, name, carry, Relay(model, computes), dispatchers, at, at == cores[0]) for at in cores]
+        works = [
+            (measure, name, carry, Relay(model, computes), dispatchers, at, at == cores[0]) for at in cores
+        ]
         relays = [context.Process(target=run, args=work, daemon=True) for work in works]
         for process in servers:
             process.start()

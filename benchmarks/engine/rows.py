@@ -44,6 +44,7 @@ from shoal.wire.row_messages import Attach, CellHealth, Health, Mixed, Priority,
 
 ENGINES, HOST, SECURITY = 2, "127.0.0.1", peers.Security(b"benchmark")
 HIDDEN, TEMPERATURE, WARM_UP_S = 64, 0.7, 10.0
+OPEN_WINDOW = {"first_share": 0.4, "most_slowdown": 10.0}  # The histories must be read in the warm-up.
 PROMPT_TOKENS, REPLY_TOKENS, HISTORY_TOKENS = (16, 60), (50, 160), 450
 TICK_S, REPLY_S, SPREAD_S, PROMPT_S, CHECK_S, VERDICTS_EVERY = 0.001, 0.011, 0.003, 0.04, 0.4, 40
 
@@ -137,7 +138,9 @@ class Front:
             for _ in range(self._chats):  # Each is somewhere in its conversation.
                 history = random.choices(range(200), k=self._lengths.randrange(HISTORY_TOKENS))
                 left = self._lengths.randint(2, REPLY_TOKENS[1])
-                asyncio.get_running_loop().call_later(random.uniform(0.5, 1), self._begin, link, history, left)
+                asyncio.get_running_loop().call_later(
+                    random.uniform(0.5, 1), self._begin, link, history, left
+                )
             self._chats = 0
         elif isinstance(message, Token):
             start, tokens, times = self._open[message.stream]
@@ -146,7 +149,9 @@ class Front:
             if len(tokens) == start.max_tokens:
                 self.replies.append(self._open.pop(message.stream))
                 history = start.prompt + [token.token for token in tokens]
-                self._begin(link, history * (len(history) < HISTORY_TOKENS), self._lengths.randint(*REPLY_TOKENS))
+                self._begin(
+                    link, history * (len(history) < HISTORY_TOKENS), self._lengths.randint(*REPLY_TOKENS)
+                )
 
     def all_replies(self):
         return [reply for reply in self.replies + list(self._open.values()) if reply[1]]
@@ -159,11 +164,17 @@ async def chat(model, cluster, options):
 
 
 def free_processes(kind, count):
-    sockets = [socket.create_server((HOST, 0)) for _ in range(count)]
-    ports = [each.getsockname()[1] for each in sockets]
-    for each in sockets:
-        each.close()
-    return [Process(f"{kind}-{index}", f"c{index}", HOST, port) for index, port in enumerate(ports)]
+    return [Process(f"{kind}-{index}", f"c{index}", HOST, reserve_port()) for index in range(count)]
+
+
+def reserve_port():
+    """Its socket stays bound, so that the port is given to no one else."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind((HOST, 0))
+    port = holder.getsockname()[1]
+    holder.detach()
+    return port
 
 
 def run(main, *arguments):
@@ -201,7 +212,8 @@ def main(options, folder):
     engines, dispatchers = free_processes("engine", ENGINES), free_processes("dispatcher", options.layers)
     cells = [Cell(layer, (process.name,)) for layer, process in enumerate(dispatchers)]
     cluster = ClusterMap(1, 1, "", [], engines, dispatchers, cells, [model.version], model.version)
-    rules = Rules(**{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)})
+    changes = {name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)}
+    rules = Rules(**OPEN_WINDOW | changes)
     context, others = multiprocessing.get_context("fork"), core_numbers()[ENGINES:]
     counters = context.Queue()
     works = [(engine, model, cluster, index, rules, counters) for index in range(ENGINES)]
