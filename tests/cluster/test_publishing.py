@@ -1,11 +1,13 @@
 import asyncio
 import itertools
 import shutil
+import socket
 from pathlib import Path
 
 import aiohttp
 import pytest
 
+from shoal.cluster import publishing
 from shoal.cluster.library import Library
 from shoal.cluster.origin.depot import Depot, Interrupted, hash_file
 from shoal.cluster.publishing import publish
@@ -133,3 +135,10 @@ async def test_the_origin_resumes_refuses_damage_and_shows_only_slices(up, tmp_p
         from_a_page = {"Origin": "https://page.example"}
         commit = f"{coordinator['publish_url']}/{model.version}/wanted"
         assert (await session.put(commit, headers=from_a_page)).status == 403
+
+
+async def test_a_coordinator_that_never_answers_is_said_to(tmp_path, monkeypatch):
+    monkeypatch.setattr(publishing, "STATUS_TIMEOUT", aiohttp.ClientTimeout(0.1))
+    make_toy(tmp_path / "toy", layers=1, experts=8)
+    with socket.create_server(("127.0.0.1", 0)) as deaf, pytest.raises(BadInput, match="no answer"):
+        await publish(tmp_path / "toy", f"http://127.0.0.1:{deaf.getsockname()[1]}")

@@ -132,7 +132,7 @@ class _Publisher:
                 if not self._contacted or time.monotonic() - self._progressed_at > PATIENCE_S:
                     hint = "; give its CA with --ca" if isinstance(error, aiohttp.ClientSSLError) else ""
                     raise BadInput(
-                        f"cannot publish to {self._urls[0]}: {error or 'no answer'}{hint}"
+                        f"cannot publish to {self._urls[0]}: {str(error) or 'no answer'}{hint}"
                     ) from None
                 await asyncio.sleep(RETRY_S)
 
