@@ -152,9 +152,9 @@ So the front did what [the API](../docs/api.md) says, but **promise 2 fails at t
 | Let a client name the deadline as a time of day | Clocks must agree |
 | Say that the promise holds from arrival | Other clients need a timer of their own, as Shoal's has |
 
-None is built.
+We built the first, since a long deadline can spare it, and the API now says that a longer stall makes the error late. The soak was not repeated.
 
-## Small faults, left as they are
+## Small faults, since mended
 
 - Across machines, `busiest_process_cores` adds up the `fleet` and `bench` processes that share a name. It gave 3.3 for fleet processes that used 0.4.
 - During the large run's jam, `shoal status` said "No device holds the slice … Add devices", and four lines later "Every slice has a holder". No slice was ever uncovered.

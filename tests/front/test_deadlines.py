@@ -8,7 +8,7 @@ import time
 import pytest
 
 from shoal.front import chores
-from shoal.front.exchange import MAX_EARLY_S, Exchange
+from shoal.front.exchange import MAX_EARLY_S, Exchange, allowed_s
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
 
 BODY = json.dumps(chat()).encode()
@@ -120,3 +120,10 @@ async def test_scored_tokens_that_were_unread_when_their_engine_died_come_once(r
     stream.engine.die()
     (await rig.next_stream()).send()
     assert (await reply)[1]["choices"] == undisturbed["choices"]
+
+
+@pytest.mark.parametrize(
+    ("deadline_s", "early_s"), [(0.2, 0.1), (1, 0.25), (5, 0.5), (100, 1), (360, 3.6), (1800, 5)]
+)
+def test_a_long_deadline_allows_for_a_request_that_was_slow_to_arrive(deadline_s, early_s):
+    assert allowed_s(deadline_s) == pytest.approx(deadline_s - early_s)

@@ -29,6 +29,8 @@ from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 
 # The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
 EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0
+# A request's way here is unseen, and two lost SYNs cost it 3 s. A long deadline can spare that.
+LONG_EARLY_SHARE, MAX_LONG_EARLY_S = 0.01, 5.0
 MAX_QUEUED_S = 600.0  # A request that could not start within this is refused.
 ENGINE_ANSWER_S = 2.0  # How long the headers wait to hear whether an engine takes the chat.
 SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.
@@ -64,6 +66,11 @@ async def _until_taken(chat: RemoteChat, patience_s: float) -> None:
             await chat.answered.wait()
     if done.done() and not chat.tokens:
         done.result()
+
+
+def allowed_s(deadline_s: float) -> float:
+    early_s = min(max(EARLY_SHARE * deadline_s, MIN_EARLY_S), MAX_EARLY_S, deadline_s / 2)
+    return deadline_s - max(early_s, min(LONG_EARLY_SHARE * deadline_s, MAX_LONG_EARLY_S))
 
 
 class _Streamer:
@@ -115,8 +122,7 @@ class Exchange:
     @contextlib.asynccontextmanager
     async def in_time(self) -> AsyncIterator[None]:
         """An open response gets its error from a timer, since its tasks take several turns to stop."""
-        early_s = min(max(EARLY_SHARE * self.deadline_s, MIN_EARLY_S), MAX_EARLY_S, self.deadline_s / 2)
-        left_s = Visit.of(self.request).asked_s + self.deadline_s - early_s - time.monotonic()
+        left_s = Visit.of(self.request).asked_s + allowed_s(self.deadline_s) - time.monotonic()
         timer = asyncio.get_running_loop().call_later(
             left_s, lambda: self.outlet and self.fail(self._overdue())
         )
