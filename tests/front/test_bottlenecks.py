@@ -82,11 +82,11 @@ async def test_a_missing_slice(tmp_path):
             await status_when(cluster.url, lambda status: status["chats"]["gap_p50_s"])
             await cluster.kill(cluster.workers[0])
             chats = await until_it_says(
-                cluster.url, r"^No device holds the slice 'layer .*': 4 of 4 chats wait"
+                cluster.url, r"^No device that answers holds the slice 'layer .*': 4 of 4 chats wait"
             )
         assert (chats["capacity_tokens_per_s"], chats["slowest_layer"]) == (0, None)
         shown = subprocess.check_output([*SHOAL, "status", "--url", cluster.url], text=True)
-        assert shown.startswith("No device holds the slice")
+        assert shown.startswith("No device that answers holds the slice")
 
 
 async def test_slow_devices(tmp_path):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import secrets
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
@@ -25,6 +26,7 @@ class Meter:
         modules = (MODULES | settings.modules for settings in coordinators)
         self._roles = {module: kind for by_kind in modules for kind, module in by_kind.items()}
         self._cpu_s: dict[psutil.Process, float] = {}
+        self._part = secrets.token_hex(3)  # Other machines have processes of the same names.
 
     async def run(self, clock: Clock, journal: Journal) -> None:
         await asyncio.to_thread(self._sample)
@@ -44,6 +46,7 @@ class Meter:
         for process in (own, *own.children(recursive=True)):
             with contextlib.suppress(psutil.Error), process.oneshot():
                 label = "bench" if process == own else self._label(process)
+                label += "" if "/" in label else f"-{self._part}"
                 totals_s[process] = sum(process.cpu_times()[:2])
                 spent_ms[label] += round(1000 * (totals_s[process] - self._cpu_s.get(process, 0.0)))
                 if (coordinator := label.partition("/")[0]) in memory_bytes:
