@@ -34,7 +34,25 @@ Seven of eight stay within 1.5 times calm. On four cores, seeds 1 and 2 gave 1.3
 Metering chats as well would cost their first tokens many seconds, to protect a gap of a tenth of a second, so we did not.
 
 With `benchmarks.engine.long_prompts burst`, twelve prompts of 1,900 tokens took a Granite chat's median gap from 0.039 to 0.070 s, and its p99 from 0.044 to 0.19 s. That is
-more than the three times that we aimed for. The prompts were read in 62 s. On 8 cores, a prompt of 4,000 tokens on the idle fifth took 3.6 s, against 3.3 s for `e50028a`.
+more than the three times that we aimed for, but [probably the benchmark's fault](#tokens-without-text). The prompts were read in 62 s. On 8 cores, a prompt of 4,000 tokens on the idle fifth took 3.6 s, against 3.3 s for `e50028a`.
+
+## Tokens without text
+
+We took Granite's miss for the window's, and traced each pass. No pass was slow where the client saw most of its long gaps, and those were two or three passes long.
+The chat sampled at temperature 1, and went on past its end. An end token or part of a character sends no piece, so the next gap is twice as long. One reply had 14 such tokens in 200.
+
+The chat now has a temperature of 0.7 and no end tokens, and the benchmark counts those without text. There were none in three runs on 8 cores of a busy machine. The window did not change.
+
+| Gap, s | Alone: p99 | Beside the prompts: median | p99 | Longest | The prompts took |
+| --- | --- | --- | --- | --- | --- |
+| First run | 0.051 | 0.070 | 0.084 | 0.163 | 61 s |
+| Second | 0.050 | 0.071 | 0.088 | 0.167 | 65 s |
+| Third | 0.053 | 0.062 | 0.077 | 0.155 | 57 s |
+
+That is 1.5 to 1.8 times calm. Two runs with the old chat gave 1.2 and 1.5, so the 4.3 did not come back, and its cause is an inference.
+
+In one trace, the longest pass came as the burst began. The first share is of the capacity that dispatchers report, and that wandered from 7,000 to 49,000 tokens a second
+where under 500 is true. So a burst can start at 50 or at 300 tokens a second, and doubles before replies feel it.
 
 ## Under overload
 
