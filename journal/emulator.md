@@ -62,6 +62,59 @@ bench now keeps it there. **That tenth is the bench's gain, not the product's**,
 Every role is also dearer on the full machine. A row cost a dispatcher 226 µs there and 163 on a third, an engine 77 and 58, and the fleet 158 and 121.
 Virtual cores that share real ones would explain that; it was not tested.
 
+## A second attempt, of which nothing was kept
+
+With the rebuilt dispatcher, each of `fifth.toml`'s twelve shards uses 0.8 of a core, and calls queue to be read. A change had to gain a tenth
+to be kept. Trials ran at `dbd1ca9` on two of its layers, with two shards on five cores of a shared machine, for 10 s each. A shard then has
+5,300 calls a second, of 14 pieces each, and a call costs about 95 µs (79 to 113).
+
+| By `perf` | Share | µs a call |
+| --- | --- | --- |
+| The kernel: a `recv`, a `send` with its delivery over loopback, polling and waking | 21% | 20 |
+| The experts' arithmetic | 10% | 10 |
+| uvloop, picows and aiofastnet | 7% | 6 |
+| **The floor, with these sockets and kernels** | **38%** | **36** |
+| The interpreter, with `malloc` and its C modules | 62% | 59 |
+
+The distance is some forty small functions a call, and none has over 5%. With no sockets and no arithmetic, and calls back to back, the same Python takes
+24 µs. So over half of its cost seems to be cold caches, which shorter code does little for. The machine has no counters to confirm that.
+
+Each variant ran in one shard and its baseline in the other. The first shard is about 2.5% cheaper whatever it runs, so they changed places between runs.
+
+| Variant | Against | Its gain in µs a call, run by run | Mean |
+| --- | --- | --- | --- |
+| **Lean worker:** slots, a flag for `closed`, receipts that the collector doesn't track, no `Counter` | Today's | 0.5%, as the second shard | |
+| **Lean:** that, a tap that remembers the last live lease ids, and a cheaper count of experts | Today's | 4.3, 7.8, 1.3, 8.8% | 5.5% |
+| Far timers in buckets of 4 ms, so that the heap is small | Lean | -2.4, 2.6% | 0 |
+| Huge pages once more, at the end of the ramp. It stalls a shard for 40 to 70 ms | Lean | -0.5, 3.6% | 1.5% |
+| All frames handled in a batch, 4 ms after the first was read | Today's | 6.5%, as the first shard; lag 0.54 ms, from 0.33 | |
+| **Read first:** calls are dated when read, and computed 3 ms later in turns of 0.2 ms | Lean | -1.5, 4.7% | 1.6% |
+| **Together:** lean, huge pages again, and read first with 4 ms and 0.3 ms | Today's | 5.4, 9.9, 9.1, 10.3, 6.5, 9.6% | **8.5%** |
+| Debian's Python, which is built with profile feedback | Today's | 3.9, 5.2% | 4.6% |
+| The shard pinned to a core | Today's | 10.2, 11.4, 12.9% | 11.5% |
+
+Pinning passes the mark and loses all the same. Other processes used that core too, so the shard waited for it 23% of the time instead of 10%, and its lag rose
+from 0.42 to 0.65 ms. It may pay where a shard can have a core to itself.
+
+### Does computing hold up reading?
+
+Yes. Proofs are a quarter of the calls and half of the pieces. One call in eight was dated as the dispatcher wrote it and as the shard read it.
+This is the wait of calls for sums, in ms:
+
+| A shard's load | Today's: mean; p99 | Together |
+| --- | --- | --- |
+| Half a core, side by side | 0.41, 0.45; 3.0, 3.9 | 0.31, 0.38; 2.1, 3.0 |
+| 0.8 of a core, one shard, in turn | 1.28, 1.11; 14.0, 13.3 | 0.52, 0.61; 6.9, 8.8 |
+
+It is queueing, not stalls: collections, the settling of fates and all other pauses of over 1 ms explain about 0.1 ms of the mean.
+
+So at `fifth.toml`'s load the emulator adds about 1.2 ms to a call before it reads it, and 0.2 ms of lag. Reading first takes 0.6 ms off that, which is 3% of a
+layer. Whole runs could not show it: a layer took 17.4 and 18.4 ms before, and 19.1 and 17.8 after. It also takes a hundred more lines, and they were not yet exact.
+A call that waits to be computed would have to be caught up before its device's download or slow spell changes, or it would be charged at the wrong rate.
+
+**The emulator is unchanged, so no gain since `dbd1ca9` is owed to its code.** Not tried: one mapped copy of the weights for all shards. With twelve layers each shard
+has 19 MB of its own, which may be part of why a row costs 146 µs there and 110 here.
+
 ## Splitting a layer's time
 
 [The method](../docs/emulated-fleet.md#a-layers-time) finds the network to the devices as a small difference of two large means, so both must be over
