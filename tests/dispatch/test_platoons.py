@@ -1,5 +1,7 @@
 """While frames queue in the network, an engine's answers leave together and share calls."""
 
+from statistics import fmean
+
 import pytest
 
 from shoal.model.experts.work import HEADER, SUMS
@@ -73,3 +75,19 @@ def test_a_platoon_leaves_a_row_behind_that_has_no_holder():
     assert rig.station.dispatcher.metrics()["crowding"] == 1
     assert asker.answered_at[job] - asker.asked_at[job] < 0.05
     assert len(asker.checked_at) == 400
+
+
+def test_proofs_need_fewer_calls_while_frames_wait_for_the_dispatcher():
+    def proofs_a_call(queued_s):
+        rig = Rig()
+        rig.device(delay_s=0.01)
+        phones = [throttle(rig.device([at % 4], 0.01), 0.01) for at in range(24)]
+        rig.warm_up()
+        Distant(rig, 0.0001, queued_s).chat(16)
+        rig.run(6)
+        for phone in phones:
+            phone.works.clear()
+        rig.run(2)
+        return fmean(HEADER.unpack_from(work)[1] for phone in phones for work in phone.works)
+
+    assert proofs_a_call(0.005) > 2 * proofs_a_call(0)

@@ -185,7 +185,8 @@ class Dispatcher:
         return {
             "devices": len(self._lessor.devices),
             "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
-            "crowding": jobs.platoons.crowding,
+            "crowding": jobs.crowding.network.level,
+            "strain": jobs.crowding.anywhere.level,
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
             "reply_jobs_total": jobs.replies,
@@ -251,7 +252,7 @@ class Dispatcher:
             calls.took_s[answered], calls.misleads[answered] = 0.0, False
 
     def _do_chore(self, now: float) -> Parts:
-        rules = self._rules
+        rules, crowding = self._rules, self._jobs.crowding
         self._chores += 1
         self._chore_at = now + rules.review_s / CHORES_A_REVIEW
         self._rounds.visit(rules.review_s / CHORES_A_REVIEW, now)
@@ -260,7 +261,7 @@ class Dispatcher:
             is_urgent = pool.has_changed and (lacks_holders or pool.waiting_replies)
             is_due = self._tables.rows.in_use or pool.has_changed or now > pool.arranged_at + rules.round_s
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
-                pool.arrange(now, self._jobs.platoons.crowding)
+                pool.arrange(now, crowding.network.level, crowding.anywhere.level)
                 policy.trials.review(now - self._lessor.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()
@@ -271,7 +272,7 @@ class Dispatcher:
         pools = [policy.pool for policy in self._planner.policies.values()]
         rules, held = self._rules, [pool for pool in pools if pool.lineup.holders]
         self._unit_s = min([rules.review_s, *(pool.lineup.unit_s for pool in held)])
-        self._jobs.platoons.review(min((pool.lineup.reply_s for pool in held), default=0.0))
+        self._jobs.crowding.review(min((pool.lineup.reply_s for pool in held), default=0.0))
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)

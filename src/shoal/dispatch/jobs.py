@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from shoal.dispatch import _kernels
+from shoal.dispatch.crowding import Crowding
 from shoal.dispatch.outbox import Link, Outbox, Platoons
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
@@ -37,7 +38,8 @@ class Jobs:
     def __init__(self, tables: Tables, rules: Rules) -> None:
         self.clients: dict[Link, EngineClient] = {}
         self.replies, self.replies_s = 0, 0.0  # Those answered, and how long that took.
-        self.platoons = Platoons(rules)
+        self.crowding = Crowding(rules)
+        self.platoons = Platoons(self.crowding.network, rules)
         self._tables, self._rules = tables, rules
 
     def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Job:
@@ -56,7 +58,7 @@ class Jobs:
         rows.is_reply[head] = is_reply
         client.replies_owed += is_reply
         if request.sent_at:
-            self.platoons.on_trip(client, now - request.sent_at)
+            self.crowding.on_trip(client, now - request.sent_at)
         pool.recent_jobs.append(request.rows)
         return job
 
@@ -77,7 +79,7 @@ class Jobs:
 
     def detach(self, link: Link) -> None:
         if client := self.clients.pop(link, None):
-            self.platoons.quickest_s.pop(client, None)
+            self.crowding.quickest_s.pop(client, None)
             for job in list(client.jobs.values()):
                 self.drop(job)
 

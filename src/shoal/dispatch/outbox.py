@@ -1,4 +1,4 @@
-"""Messages on their way to one engine, and how crowded the network is. A packet costs more than a row does.
+"""Messages on their way to one engine. A packet costs more than a row does.
 
 So a verdict waits for the next answer. And while frames queue in the network, an answer waits a moment for
 its engine's other replies here. Those that leave together come back together at the next layer, and share
@@ -9,6 +9,7 @@ from collections import deque
 from math import inf
 from typing import Protocol
 
+from shoal.dispatch.crowding import Queueing
 from shoal.dispatch.rules import Rules
 from shoal.wire.peers import Message
 
@@ -49,23 +50,22 @@ class Outbox:
 
 
 class Platoons:
-    """They form as engines' frames queue: by their trip, less the quickest. The two clocks need not agree."""
+    """They are for the network alone. Where frames wait for this process, they would make that worse."""
 
-    def __init__(self, rules: Rules) -> None:
-        self.crowding = 0.0  # 0 while packets are cheap, and 1 when they are what replies wait for.
-        self.quickest_s: dict[Outbox, float] = {}
+    def __init__(self, network: Queueing, rules: Rules) -> None:
         self.held_s = 0.0  # How long replies have waited in them.
         self._waiting: deque[tuple[float, Outbox]] = deque()  # Each with when it must leave.
-        self._rules, self._frames, self._frames_s, self._queued_s = rules, 0, 0.0, 0.0
+        self._network, self._rules = network, rules
 
     def join(self, engine: Outbox, row_s: float, now: float) -> None:
         """A reply's answer has been put in its outbox. `row_s` is what an idle row takes."""
         engine.replies_owed -= 1
         engine.platoon.append(now)
-        if not (self.crowding and engine.replies_owed and len(engine.platoon) < self._rules.platoon_jobs):
+        crowding = self._network.level
+        if not (crowding and engine.replies_owed and len(engine.platoon) < self._rules.platoon_jobs):
             self.release(engine, now)
         elif engine.held_until == inf:
-            engine.held_until = now + self.crowding * self._rules.hold_rows * row_s
+            engine.held_until = now + crowding * self._rules.hold_rows * row_s
             self._waiting.append((engine.held_until, engine))
 
     def release(self, engine: Outbox, now: float) -> None:
@@ -82,20 +82,3 @@ class Platoons:
                 self.release(engine, now)
             self._waiting.popleft()
         return inf
-
-    def on_trip(self, engine: Outbox, trip_s: float) -> None:
-        quickest_s = self.quickest_s.get(engine, inf)
-        if trip_s < quickest_s:
-            quickest_s = self.quickest_s[engine] = trip_s
-        # From this machine a frame waits only for this process, and platoons would make that worse.
-        if not 0 <= quickest_s < self._rules.next_door_s:
-            self._frames += 1
-            self._frames_s += min(trip_s - quickest_s, 2 * self._rules.least_unit_s)
-
-    def review(self, row_s: float) -> None:
-        rules = self._rules
-        self._queued_s += rules.crowding_gain * (self._frames_s / max(self._frames, 1) - self._queued_s)
-        self._frames, self._frames_s = 0, 0.0
-        self.crowding = min(max(self._queued_s / (rules.crowding_rows * row_s or inf) - 1, 0.0), 1.0)
-        for engine in self.quickest_s:
-            self.quickest_s[engine] += rules.clock_drift * rules.review_s

@@ -76,6 +76,9 @@ class Rules:
     proof_batch_units: float = 3.0
     batch_gaps: float = 0.5
     most_batch_units: float = 8.0
+    # It also grows once frames queue anywhere for this share of an idle row's time; wholly at twice that.
+    strain_rows: float = 0.1
+    strained_batch_s: float = 1 / 3  # With longer ones, checks outlast the engines' release buffer.
     linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.
     kept_for_sums: float = 3.0  # The largest holders, up to so many times what sums have lately needed.
     rank_units: float = 4.0  # Proofs wait this long, times its rank, before one of those is asked.

@@ -24,7 +24,7 @@ class Members(NamedTuple):
 
 class Lineup:
     def __init__(
-        self, members: Members, seats: Seats, layer: ServedLayer, rules: Rules, demand: Floats
+        self, members: Members, seats: Seats, layer: ServedLayer, rules: Rules, demand: Floats, strain: float
     ) -> None:
         self._table, self._layer, self._rules = seats, layer, rules
         # One that is stopped keeps its place, since it may be back long before the next lineup.
@@ -44,8 +44,10 @@ class Lineup:
         self._measure(counts if counts.any() else ~counts, demand / demand.sum())
 
         # Long batches of proofs save calls, and delay checks.
-        batch_s = min(rules.batch_gaps * layer.depth * self.reply_s, rules.most_batch_units * self.unit_s)
-        self.batch_s = max(batch_s, rules.proof_batch_units * self.unit_s)
+        most_s = rules.most_batch_units * self.unit_s
+        calm_s = min(rules.batch_gaps * layer.depth * self.reply_s, most_s)
+        calm_s = max(calm_s, rules.proof_batch_units * self.unit_s)
+        self.batch_s = calm_s + strain * max(min(most_s, rules.strained_batch_s) - calm_s, 0.0)
 
     def slices_without(self, holders: Flags) -> Flags:
         return np.asarray(~self.holds.compress(holders, 0).any(0))

@@ -65,7 +65,7 @@ class Pool:
     def __contains__(self, holder: Holder) -> bool:
         return holder in self._holders
 
-    def arrange(self, now: float, crowding: float = 0.0) -> None:
+    def arrange(self, now: float, crowding: float = 0.0, strain: float = 0.0) -> None:
         rules, holders, slices = self._rules, self._holders, len(self.layer.slices)
         if self.has_changed:
             holds = np.frombuffer(b"".join([each.holds for each in holders]), np.bool_).reshape(-1, slices)
@@ -73,7 +73,7 @@ class Pool:
             self._members = Members(np.fromiter(holders, object, len(holders)), seats, holds, holds.sum(1))
             self.has_changed = False
         demand = self.asked_per_s + self.asked_per_s.mean() / slices + 1
-        lineup = self.lineup = Lineup(self._members, self._seats, self.layer, rules, demand)
+        lineup = self.lineup = Lineup(self._members, self._seats, self.layer, rules, demand, strain)
         self._note_rates(now)
         if self.waiting_prompts:
             lineup.keep_nearest_for_replies(now)
