@@ -69,4 +69,4 @@ pacing, and then pure acknowledgements; the first changed nothing, and the secon
 
 **Thrift stays out.** We also let a dispatcher's own lag count as crowding, and grew batches with it. On four layers of `real-chat-fifth.toml` and of
 `small-gpus-fifth.toml`, as the medians of 20 VMs that each ran both, it gave p99 gaps of 0.107 s against 0.099 and 0.119 against 0.120, and work of 5,391 against 6,281
-and 4,000 against 3,978. The ration was not tried again, since the engines' window now does its job.
+and 4,000 against 3,978. The ration was not tried again, since the engines' window now does its job. Longer batches [did gain when tried alone](strained-batches.md).
