@@ -48,7 +48,7 @@ Both changes together, side by side with the code before them, on five cores eac
 | 9216 | 0.91; **1.46** | 0.408; 0.410 | 0.38; 0.40 | 27; 16 |
 
 Dispatchers were full on all but 9214. On four earlier seeds where they were not (9201, 9202, 9204, 9205), the p99 gap was 0.84 to 0.92 of what it was, at the same work or a little more.
-At load 0.5 (9206 to 9208) it was 0.92 to 1.03. Those seven ran without the limit in seconds.
+At load 0.5 (9206 to 9208) it was 0.92 to 1.03. Those seven ran without the limit in seconds, and 9201 with half the onset.
 
 **Seed 9216 is worse**, in the window where its best devices slow down: 1.35 to 1.46 s, against 1.03 to 1.06 without longer batches and 0.91 to 1.10 before. Its checks are already near
 what the buffer can hide. Seed 9213's difference did not repeat (0.64 against 0.61). We kept the rule for its gain of 15 to 55% of work elsewhere. Growing batches only while proofs don't queue is the next thing to try.

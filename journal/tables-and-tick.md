@@ -81,7 +81,7 @@ against outages, and that was not measured. With the real market, [the cause was
 
 ## Where it ended
 
-[The performance page](../docs/performance.md) has the final figures. The first release's speed is won back, by 4 to 14% of tokens, and the gap is not halved.
+[These were its figures](figures-of-54de758.md). The first release's speed is won back, by 4 to 14% of tokens, and the gap is not halved.
 
 - **Once the dispatcher was cheap, the devices were the layer.** They take 13 of its 18 ms on `fifth.toml`, so by arithmetic even free coordinators would give a median gap of 0.16 s, against 0.22.
 - **A row in `fifth.toml` still costs 150 µs**, and not the 107 of the one-layer benchmark. The busiest dispatcher runs at 0.84 of a core. The difference was not traced.
