@@ -37,5 +37,8 @@ One run each, traced, on six cores that other work also used.
 The first two runs also had tests beside them, and were the most crowded. Seed 701's 39 failures are all connections that the recorder gave up on after 3 s,
 within the same 7 s and at all three fronts. It had itself stood still for 1.7 to 3.6 s of each, which its limit on connecting does not allow for.
 
-**Left:** the longest turns are now collections, of 120 to 220 ms of CPU. Most find little garbage; the likely cause is 30 attempts at one request, which build 128 chats each.
-Keyless uploads are decrypted uncharged, and a sender that stops in the middle of its first TLS record can still line up handshakes.
+**Since then** a choice's chat is made only when it runs, and a handshake waits for its whole hello. [The independent check](independent-check.md#fixes-in-the-front) has the figures, and there seed 701 passed on cores of its own.
+A deadline of over 100 s now [ends earlier](full-scale.md), by up to 5 s.
+
+**Left:** the longest turns in these runs were collections, of 120 to 220 ms of CPU. Under a smaller load the longest has fallen from 36 to 58 ms to 12 to 23, but the check's fronts were not traced again.
+Keyless uploads are decrypted uncharged, and a client that is asked for a second hello can still line up handshakes.

@@ -21,6 +21,27 @@ From the second run on, the check also compares alternatives' scores and unfinis
 its headers. [Its page](../checks/README.md#not-checked-here) names what it leaves to tests. The largest gap is that outside a calm any documented error in time passes.
 No run was on several machines.
 
+## The runs after the last fixes
+
+These were at `6785283`, whose code is that of `8c7ef30`. Each ran once, all four side by side, on seven or eight cores each. The machine's load reached 69,
+which includes six simulations at idle priority on the same cores.
+
+| options of `python -m checks local` | verdict | exact replies | attempts |
+| --- | --- | --- | --- |
+| `--seed 405 --seconds 420` | Passed | 2,515 | 6,285 |
+| `--seed 821 --seconds 380 --calm-s 40 --lease-s 8 --fleet small --crowd 100 --set kv_cache_gb=0.004` | Passed | 3,123 | 7,864 |
+| `--seed 822 --seconds 380 --calm-s 40 --lease-s 5 --faults all+limps --crowd 60` | Passed | 4,027 | 7,866 |
+| `--seed 823 --seconds 380 --calm-s 40 --lease-s 11 --fleet small --faults all+limps` | Passed | 2,650 | 5,621 |
+
+Runs on one machine form no platoons, and none has a deadline of over 30 s. Only tests guard those, and the longer margin past 100 s.
+
+**Work in parts.** Since [replies come first](replies-first.md), frames and faults can come between the parts of a dispatcher's step. The tests' rig does three parts a turn,
+and meets that only by chance. So the three simulations of `tests/promises/` were also played with one part a turn and longer gaps, by a script that was not kept. It added hang-ups, revocations, declines,
+retired pools and cut links while a step or a sweep was under way, and checked the tables whenever a dealt batch waited. All 145 seeds passed, with 4,412 such faults. 644 dealt batches had lost their holder, and were queued again.
+
+**Left:** only a tick notes when a platoon must leave. One that begins in a step's last turn can so stay until the next step, a third of a unit at most; in the rig the dispatcher asked to wake up to 0.9 ms late.
+That takes a crowded network and a reply that may not run ahead. A retired pool still sends the proofs of a deal that was under way.
+
 ## Tests that were changed
 
 | test | change | as strict? |
@@ -45,6 +66,8 @@ No run was on several machines.
 | `test_takeover`, `test_memory`, `test_pace`, `test_runner`, the simulations, `invariants.py` | New interfaces, with the same limits or more faults | Yes |
 | `test_twins` | One case needs two seeds to call each kernel 20 times | The comparison is the same |
 | `test_strangers`: unread downloads | See below | Stricter |
+| `station.py`, `invariants.py` | Three parts a turn. A dealt batch answers for its proofs, and its rows must be taken | Yes, though nothing there asserts that a step is under way to send it |
+| The dispatcher's `test_strangers`: a far holder | No longer bounds the rest after a tick, which is gone | Yes |
 
 ## Fixes in the front
 
