@@ -1,5 +1,6 @@
 """While frames queue in the network, an engine's answers leave together and share calls."""
 
+import math
 from statistics import fmean
 
 import pytest
@@ -8,6 +9,7 @@ from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire.row_messages import Priority, Rows
 from tests.dispatch.asking import Asker
 from tests.dispatch.test_policy import throttle
+from tests.promises import station
 from tests.promises.rig import Rig
 from tests.promises.toys import toy
 
@@ -91,3 +93,22 @@ def test_proofs_need_fewer_calls_while_frames_wait_for_the_dispatcher():
         return fmean(HEADER.unpack_from(work)[1] for phone in phones for work in phone.works)
 
     assert proofs_a_call(0.005) > 2 * proofs_a_call(0)
+
+
+def test_the_timer_knows_of_a_platoon_that_a_step_began(monkeypatch):
+    monkeypatch.setattr(station, "PARTS_A_TURN", 99)
+    rig, held = Rig(), []
+    rig.device(delay_s=0.01)
+    rig.warm_up()
+    asker, dispatcher = Distant(rig, 50, 0.0012), rig.station.dispatcher
+
+    def look(_):
+        leaves_at = dispatcher._jobs.clients[asker.link].held_until
+        held.append(leaves_at < math.inf)
+        assert dispatcher.due_at <= leaves_at
+
+    rig.after_tick = look
+    for _ in range(400):
+        asker.ask(asker.row(), may_run_ahead=False)
+        rig.run(0.02)
+    assert any(held)

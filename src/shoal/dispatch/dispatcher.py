@@ -69,7 +69,6 @@ class Dispatcher:
         self._chores = 0
         self._work: Parts | None = None  # What is under way, of all that no reply waits for.
         self._step_at = self._learn_at = self._chore_at = -inf
-        self._release_at = inf  # When a platoon must leave.
         self._timer_at = inf  # When the last tick asked for this one.
         self._unit_s = rules.least_unit_s  # Of the quickest pool that has work.
         self._cpu_clock, self._cpu_s, self._busy, self._reported_at = cpu_clock, cpu_clock(), 0.0, 0.0
@@ -141,7 +140,6 @@ class Dispatcher:
         if overdue_by >= planner.caller.alarm_at:
             self._results.hedge_overdue(overdue_by, now)
         planner.serve_new(now)
-        self._release_at = self._jobs.platoons.release_due(now)
         self._set_timer(now)
 
     def work(self, now: float) -> bool:
@@ -197,7 +195,9 @@ class Dispatcher:
         }
 
     def _set_timer(self, now: float) -> None:
-        self.due_at = min(self._work_at(), self._planner.caller.alarm_at, self._release_at)
+        """Platoons that are due leave first. A tick or a step may have begun others."""
+        release_at = self._jobs.platoons.release_due(now)
+        self.due_at = min(self._work_at(), self._planner.caller.alarm_at, release_at)
         self._timer_at = max(self.due_at, now)
 
     def _work_at(self) -> float:
