@@ -55,3 +55,17 @@ Whole fifths on the slow 32 cores, as a layer's ms:
 
 We took both, with 0.2 ms. It gains 5 to 10% where a dispatcher has time to spare, and nothing where its core is full. It spends that spare time: a row costs 5 to 18% more CPU,
 since fewer frames share a waking. The rest is kept as the baseline `resting`.
+
+## A stall after a killed leader
+
+One run of `stars-fifth.toml` (seed 9511) had a p99 gap of 2.43 s after its kill, with 3 s in which hardly a token came. We suspected that a standby with two layers starves its proofs.
+Two shortened runs of that seed gave 0.84 and 0.52 s, and a whole run of seed 9515 gave 0.72. So we killed one of three coordinators on a cut of four layers, with the variants side by side:
+
+| Other work gets | p99 gap, s: two seeds | Two more | A layer without a fault, ms |
+| --- | --- | --- | --- |
+| All that it needs, with the rest and short batches, as before | 0.22, 0.21 | | |
+| All that it needs | 0.16, 0.19 | | |
+| **As long as the frames took** | 0.20, 0.21 | 0.20, 0.19 | 15.1 |
+| Four times that | | 0.25, 0.22 | 15.3 |
+
+None stalled, and more time for other work gave no steady gain. The stall's cause is not known. Other programs were running on that machine, and the run's records were not kept.
