@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import time
 from functools import cache
 from pathlib import Path
@@ -15,6 +16,7 @@ import psutil
 import tomli_w
 
 from shoal.cluster.local import SHOAL, ProcessGroup, wait_for_status
+from shoal.cluster.ports import PAGE_PORTS
 from shoal.cluster.supervisor import MODULES
 from shoal.model.format import Model
 from shoal.model.reference import Reference
@@ -91,19 +93,51 @@ async def eventually(holds):
 def members_of(pgid):
     """The live processes of a process group."""
     members = []
-    for process in psutil.process_iter():
+    for pid in psutil.pids():  # `process_iter` would give the former owner of a pid that is used again.
         with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
-            if os.getpgid(process.pid) == pgid and process.status() != psutil.STATUS_ZOMBIE:
+            if os.getpgid(pid) == pgid and (process := psutil.Process(pid)).status() != psutil.STATUS_ZOMBIE:
                 members.append(process)
     return members
 
 
 def roles_of(coordinator, *kinds):
-    """The processes of these kinds in an entry of cluster.json. One kind is "supervisor"."""
+    """The processes of these kinds in an entry of cluster.json. One kind is "supervisor".
+
+    It waits for a kind that has no process, as between a role's end and its next start.
+    """
     supervisor = psutil.Process(coordinator["pgid"])
-    modules = [MODULES[kind] for kind in kinds if kind != "supervisor"]
-    roles = [child for child in supervisor.children() if child.cmdline()[2] in modules]
-    return [supervisor] * ("supervisor" in kinds) + roles
+    modules = {MODULES[kind] for kind in kinds if kind != "supervisor"}
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        roles = {child: module for child in supervisor.children() if (module := _module_of(child)) in modules}
+        if not (missing := modules - set(roles.values())):
+            return [supervisor] * ("supervisor" in kinds) + list(roles)
+        assert time.monotonic() < deadline, f"no process runs {missing}"
+        time.sleep(0.05)
+
+
+def _module_of(process):
+    """None for a process that has ended, whose command is gone or empty."""
+    with contextlib.suppress(psutil.NoSuchProcess, IndexError):
+        return process.cmdline()[2]
+
+
+def signal_each(processes, number):
+    """For processes that may end by themselves at any time."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+@contextlib.contextmanager
+def sharing_pages(ports):
+    """Keeps the pages of these ports reserved, also after the process that reserved them has ended."""
+    with contextlib.ExitStack() as markers:
+        for port in ports:
+            marker = markers.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            marker.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            marker.bind(("127.0.0.1", port - port % PAGE_PORTS))
+        yield
 
 
 class Cluster:

@@ -2,12 +2,17 @@ import os
 import shutil
 from pathlib import Path
 
+import hypothesis
 import pytest
 
 from shoal.cluster.ports import releasing_ports
 from tests.clusters import Cluster
 
 MONGO_FROM_MAKE = Path(__file__).parent.parent / ".tools" / "mongo" / "bin"
+
+# The same examples in every run, however long a busy machine takes for one.
+hypothesis.settings.register_profile("repeatable", deadline=None, derandomize=True)
+hypothesis.settings.load_profile("repeatable")
 
 
 def pytest_configure():

@@ -1,7 +1,10 @@
+import contextlib
+
 import pytest
 
 from shoal.cluster import ports
 from shoal.errors import BadInput
+from tests.clusters import sharing_pages
 
 
 def test_a_page_is_given_once_until_it_is_released(monkeypatch):
@@ -13,3 +16,13 @@ def test_a_page_is_given_once_until_it_is_released(monkeypatch):
         markers = ports._reservations[-1:]
         assert markers[0].getsockname()[1] == page
     assert markers[0].fileno() == -1
+
+
+def test_a_shared_page_stays_reserved_after_its_first_holder_lets_go(monkeypatch):
+    with contextlib.ExitStack() as sharing:
+        with ports.releasing_ports():
+            page = ports.reserve_ports(4)
+            sharing.enter_context(sharing_pages([page + 1]))
+        monkeypatch.setattr(ports, "SEARCHED_PORTS", range(page, page + ports.PAGE_PORTS))
+        with pytest.raises(BadInput, match="found no 4 free ports"):
+            ports.reserve_ports(4)

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import json
 import os
 import signal
@@ -16,6 +17,7 @@ from tests.clusters import PATIENCE_S, eventually, members_of
 
 pytestmark = pytest.mark.cluster
 KINDS = ("front", "engine", "dispatcher", "steward", "origin")
+FRONT = "tests.cluster.idle_front"
 
 
 def events(coordinator, kind):
@@ -27,15 +29,16 @@ def events(coordinator, kind):
 @pytest.fixture
 async def coordinator(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
-    [settings] = plan_cluster(tmp_path, [{"modules": dict.fromkeys(KINDS, "tests.cluster.idle_role")}])
+    modules = dict.fromkeys(KINDS, "tests.cluster.idle_role") | {"front": FRONT}
+    [settings] = plan_cluster(tmp_path, [{"modules": modules}])
     coordinator = LocalCoordinator(settings, new_secret())
     coordinator.start()
     try:
         await eventually(lambda: len(events(coordinator, "started")) == len(KINDS))
         yield coordinator
     finally:
-        for process in members_of(coordinator.pgid):
-            process.kill()
+        with contextlib.suppress(ProcessLookupError):  # Some tests leave nobody in the group.
+            os.killpg(coordinator.pgid, signal.SIGKILL)
         coordinator.kill()
 
 
@@ -67,7 +70,7 @@ async def test_nothing_outlives_a_killed_supervisor(coordinator):
 
 
 async def test_the_front_stops_first_even_when_the_whole_group_is_interrupted(coordinator):
-    front = max(psutil.Process(coordinator.pgid).children(), key=lambda child: child.pid)
+    [front] = [child for child in psutil.Process(coordinator.pgid).children() if FRONT in child.cmdline()]
     coordinator.signal(signal.SIGINT)
     await eventually(lambda: not coordinator.running)
     stopped = events(coordinator, "stopped")

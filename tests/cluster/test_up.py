@@ -9,9 +9,19 @@ import pytest
 from shoal.cli.loopback import worker_budget_bytes
 from shoal.cluster.local import SHOAL
 from shoal.cluster.ports import reserve_ports
+from shoal.cluster.settings import load_settings
 from shoal.cluster.supervisor import own_folder
 from shoal.model.toy import make_toy
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, members_of, status_when
+from tests.clusters import (
+    PATIENCE_S,
+    Cluster,
+    chat,
+    chat_body,
+    eventually,
+    members_of,
+    sharing_pages,
+    status_when,
+)
 
 
 async def credits(url):
@@ -24,8 +34,9 @@ async def test_it_serves_stops_whole_and_resumes(up):
     port = reserve_ports(1)
     first = up("--port", port)
     assert first.url == f"http://127.0.0.1:{port}"
-    status = await status_when(first.url)
-    assert (status["devices"], {each["holders"] for each in status["slices"]}) == (8, {3})
+    await status_when(
+        first.url, lambda now: (now["devices"], {each["holders"] for each in now["slices"]}) == (8, {3})
+    )
     unseeded = chat_body(seed=None)
     answer = await chat(first.url, unseeded, {"Idempotency-Key": "kept"})
     assert await chat(first.url, chat_body(1)) == first.expected(chat_body(1))
@@ -63,11 +74,12 @@ async def test_it_says_why_it_does_not_come_up(tmp_path):
 async def test_it_resumes_without_a_coordinators_folder_or_its_own_toy(up):
     first, unseeded = up("--coordinators", 3, "--workers", 2), chat_body(seed=None)
     answer = await chat(first.url, unseeded, {"Idempotency-Key": "kept"})
-    first.stop()
-    for lost in "c0", "model":
-        shutil.rmtree(first.folder / lost)
-    second = up()
-    assert await chat(second.url, unseeded, {"Idempotency-Key": "kept"}) == answer
+    with sharing_pages(load_settings(config).first_port for config in first.folder.glob("c*/shoal.toml")):
+        first.stop()
+        for lost in "c0", "model":
+            shutil.rmtree(first.folder / lost)
+        second = up()
+        assert await chat(second.url, unseeded, {"Idempotency-Key": "kept"}) == answer
 
 
 def test_it_makes_no_new_secret_for_old_data(tmp_path):

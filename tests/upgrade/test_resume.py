@@ -4,18 +4,47 @@ The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` hav
 """
 
 import asyncio
+import errno
 import json
 import shutil
+import socket
 import tarfile
+import tomllib
 from pathlib import Path
 
 import aiohttp
 import pytest
 
+from shoal.cluster.ports import PAGE_PORTS, SEARCHED_PORTS
 from shoal.model.toy import make_toy
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body
+from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually
 
 pytestmark = pytest.mark.cluster
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
+async def archive(request):
+    """Every checkout has its ports, so suites on one machine take turns. A UDP port is the lock."""
+    with socket.socket(type=socket.SOCK_DGRAM) as lock:
+        port = min(first_ports(request.param))
+        await eventually(lambda: takes(lock, port))
+        yield request.param
+
+
+def first_ports(archive):
+    with tarfile.open(archive) as packed:
+        configs = [packed.extractfile(each) for each in packed if each.name.endswith("/shoal.toml")]
+        return [tomllib.load(config)["first_port"] for config in configs]
+
+
+def takes(lock, port):
+    try:
+        lock.bind(("127.0.0.1", port))
+    except OSError as error:
+        assert error.errno == errno.EADDRINUSE
+        return False
+    return True
 
 
 def unpack(archive, folder):
@@ -35,9 +64,11 @@ async def read_credits(url):
         return (await response.json())["credits"]
 
 
-@pytest.mark.parametrize(
-    "archive", sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name
-)
+@pytest.mark.parametrize("path", ARCHIVES, ids=lambda path: path.name)
+def test_no_search_for_free_ports_finds_its_ports(path):
+    assert max(first_ports(path)) + PAGE_PORTS <= SEARCHED_PORTS.start
+
+
 async def test_it_resumes(tmp_path, archive):
     recorded = unpack(archive, tmp_path)
     with Cluster(tmp_path) as cluster:

@@ -9,7 +9,8 @@ from shoal.addresses import EVERY_ADDRESS
 from shoal.errors import BadInput
 
 # Below Linux's ephemeral range, so that no outgoing connection takes a stopped server's port.
-SEARCHED_PORTS = range(9024, 32768)
+# Above the ports of the recorded clusters in tests/upgrade.
+SEARCHED_PORTS = range(9216, 32768)
 PAGE_PORTS = 16
 
 # A UDP socket on the first port of each page tells other processes that search that the page is
@@ -27,6 +28,8 @@ def reserve_ports(count: int, host: str = "127.0.0.1", taken: Collection[int] = 
         try:
             for page, marker in enumerate(markers):
                 marker.bind(("127.0.0.1", start + page * PAGE_PORTS))
+                # Only now, so that a process that asks to can share the page, and no search can.
+                marker.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             check_free(host, range(start, start + count))
         except (OSError, BadInput):
             for marker in markers:
