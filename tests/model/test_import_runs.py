@@ -165,3 +165,65 @@ def test_shards_come_from_the_hub_once_each_and_a_few_at_a_time(deepseek, tmp_pa
     names, held = zip(*hub.downloads, strict=True)
     assert len(set(names)) == len(names) == len(list(deepseek.glob("*.safetensors"))) >= 12
     assert max(held) <= 4 and not list(tmp_path.rglob("*.safetensors"))
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("occupant", ["the source", "another checkpoint", "a model", "an import and a note"])
+def test_an_import_replaces_no_folder_of_the_users(checkpoint, tmp_path, monkeypatch, occupant):
+    imports = tmp_path / "imports"
+    monkeypatch.chdir(checkpoint.parent)
+    if occupant == "a model":
+        import_model(checkpoint, imports / "checkpoint", name="mine")
+    elif occupant == "an import and a note":
+        (find_or_import("checkpoint", imports, print) / "notes.txt").write_text("mine")
+        flip_a_late_bit(checkpoint)
+    else:
+        shutil.copytree(checkpoint, imports / "checkpoint")
+    if occupant == "the source":
+        monkeypatch.chdir(imports)
+    before, said = contents(imports / "checkpoint"), []
+    found = find_or_import("checkpoint", imports, said.append)
+    assert contents(imports / "checkpoint") == before
+    assert Model.open(found).manifest.name == "checkpoint"
+    assert find_or_import("checkpoint", imports, said.append) == found and len(said) == 1
+
+
+def test_an_import_leaves_the_users_files_in_its_folder(checkpoint, tmp_path):
+    own = [tmp_path / "model" / name for name in ("importing/notes.txt", "files/" + "a" * 64)]
+    for path in own:
+        path.parent.mkdir(parents=True)
+        path.write_text("mine")
+    import_model(checkpoint, tmp_path / "model")
+    assert [path.read_text() for path in own] == ["mine", "mine"]
+
+
+def test_a_second_import_into_one_folder_is_refused(deepseek, tmp_path, monkeypatch):
+    out, real_open, seconds = tmp_path / "model", Checkpoint.open, []
+
+    def open_part(self, part):
+        if part == 3:
+            command = [*SHOAL, "model", "import", deepseek, out, "--slice-mb", "0.06"]
+            seconds.append(subprocess.run(command, capture_output=True, text=True))
+        real_open(self, part)
+
+    monkeypatch.setattr(Checkpoint, "open", open_part)
+    first = import_model(deepseek, out)
+    assert "another import" in seconds[0].stderr
+    assert Model.open(out).version == first.version
+
+
+def test_an_import_that_has_lost_a_file_writes_no_manifest(deepseek, tmp_path, monkeypatch):
+    out, real_open = tmp_path / "model", Checkpoint.open
+
+    def open_part(self, part):
+        if part == 8:
+            min((out / "files").iterdir(), key=lambda path: path.stat().st_size).unlink()
+        real_open(self, part)
+
+    monkeypatch.setattr(Checkpoint, "open", open_part)
+    with pytest.raises(BadInput, match="is missing"):
+        import_model(deepseek, out)
+    assert not (out / "manifest.json").exists()

@@ -15,7 +15,15 @@ import msgspec
 
 from shoal.cli.complaints import passing_on_complaints
 from shoal.cli.reaper import Reaper
-from shoal.cli.resuming import Choices, is_whole, last_ports, last_secret, read_choices
+from shoal.cli.resuming import (
+    Choices,
+    check_room_for_toy,
+    check_unused,
+    is_whole,
+    last_ports,
+    last_secret,
+    read_choices,
+)
 from shoal.cluster import secrets
 from shoal.cluster.library import Library
 from shoal.cluster.local import (
@@ -172,11 +180,14 @@ class LoopbackCluster:
         wishes, last = self._wishes, Choices(self._wishes.coordinators or 1, DEFAULT_WORKERS, "")
         if self._resumed:
             last = read_choices(self._choices_file)
+        else:
+            check_unused(self._folder)
         if wishes.coordinators not in (None, last.coordinators):
             raise BadInput(f"{self._folder} holds a cluster of {last.coordinators}: use another --dir")
         model_dir = self._find_model(wishes.model) if wishes.model else last.model_dir
         toy_dir = self._folder / "model"
         if not model_dir or (model_dir == str(toy_dir) and not is_whole(toy_dir)):
+            check_room_for_toy(toy_dir)
             model_dir = make_toy(toy_dir).files.parent
         return Choices(
             last.coordinators, last.workers if wishes.workers is None else wishes.workers, str(model_dir)

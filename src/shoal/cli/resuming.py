@@ -8,7 +8,7 @@ import msgspec
 from shoal.cluster import secrets
 from shoal.cluster.settings import Settings, load_settings
 from shoal.errors import BadInput
-from shoal.model.format import Model
+from shoal.model.format import MANIFEST_NAME, Model
 
 
 class Choices(msgspec.Struct):
@@ -48,6 +48,22 @@ def last_secret(plan: list[Settings]) -> str:
     if used := next((each for each in plan if each.library_dir.exists()), None):
         raise BadInput(f"{used.secret_file} is lost. Put it back, or remove {used.dir} to start anew")
     return secrets.new_secret()
+
+
+def check_unused(folder: Path) -> None:
+    """Before a first run, which would write over what has the names that it uses."""
+    if (folder / "ca.key").exists() or (folder / "secret").exists():
+        raise BadInput(f"{folder} holds a deployment's secrets: use another --dir")
+    if not (folder / "c0" / "shoal.toml").exists():  # Otherwise a first run was cut short.
+        for path in (folder / "admin.key", folder / "cluster.json"):
+            if path.exists():
+                raise BadInput(f"{path} would be overwritten: use another --dir")
+
+
+def check_room_for_toy(toy_dir: Path) -> None:
+    """With a manifest added, a checkpoint's folder would be taken for the toy."""
+    if any(not path.name.startswith((MANIFEST_NAME, "files", ".")) for path in toy_dir.glob("*")):
+        raise BadInput(f"{toy_dir} is in the way of the toy model: give --model, or use another --dir")
 
 
 def is_whole(model_dir: Path) -> bool:

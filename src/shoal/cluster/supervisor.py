@@ -180,7 +180,7 @@ def own_folder(folder: Path) -> Iterator[IO[str]]:
     """Gives a lock that children can inherit. Those of an owner that was killed are waited for."""
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        owner, lock = (folder / "owner.lock").open("w"), (folder / "lock").open("w")
+        owner, lock = (folder / "owner.lock").open("a"), (folder / "lock").open("a")
     except OSError as error:
         raise BadInput(f"cannot use the folder {folder}: {error.strerror}") from None
     with owner, lock:

@@ -1,6 +1,7 @@
 """A model folder: `manifest.json` and `files/<sha256>`. The version is the manifest's hash."""
 
 import hashlib
+import re
 from pathlib import Path
 from typing import Annotated, Self
 
@@ -240,17 +241,25 @@ class Model:
         if not (folder / MANIFEST_NAME).is_file():
             raise BadInput(f"{folder} is not a model folder: it has no {MANIFEST_NAME}")
         model = cls((folder / MANIFEST_NAME).read_bytes(), folder / "files")
-        for file_hash, size_bytes in model.manifest.files().items():
-            path = model.path(file_hash)
+        model.check_sizes()
+        return model
+
+    def check_sizes(self) -> None:
+        for file_hash, size_bytes in self.manifest.files().items():
+            path = self.path(file_hash)
             if not path.is_file() or path.stat().st_size != size_bytes:
                 raise BadInput(f"{path} is missing, or is not {size_bytes} bytes long")
-        return model
 
     def path(self, file_hash: str) -> Path:
         return self.files / file_hash
 
     def read(self, file_hash: str) -> bytes:
         return read_verified(self.path(file_hash))
+
+
+def is_writers_file(path: Path) -> bool:
+    """Whether a `FolderWriter` gives its files such a name."""
+    return bool(re.fullmatch(r"[0-9a-f]{64}(\.partial)?", path.name))
 
 
 class FolderWriter:
@@ -280,5 +289,6 @@ class FolderWriter:
         path = self._folder / MANIFEST_NAME
         if path.exists() and path.read_bytes() != model.manifest_bytes:
             raise BadInput(f"{self._folder} holds another model: remove it, or choose another folder")
+        model.check_sizes()
         write_whole(path, model.manifest_bytes)
         return model

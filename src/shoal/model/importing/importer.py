@@ -1,8 +1,12 @@
 """Converts a checkpoint a layer at a time, so memory does not grow with the number of layers."""
 
+import contextlib
 import datetime
+import fcntl
 import math
+import os
 import shutil
+from collections.abc import Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
@@ -50,8 +54,7 @@ def import_model(
 ) -> Model:
     """`source` is a folder, or a name on Hugging Face. `date` is the chat template's "today", for good."""
     out = Path(out)
-    if (out / MANIFEST_NAME).exists():
-        raise BadInput(f"{out} already holds a model: remove it, or choose another folder")
+    _check_vacant(out)
     origin = (
         FolderSource(Path(source)) if Path(source).is_dir() else HubSource(str(source), out / PROGRESS_FOLDER)
     )
@@ -64,35 +67,56 @@ def import_model(
     per_slice = _experts_per_slice(shape, slice_mb)
 
     writer, progress = FolderWriter(out), Progress(out, f"{stamp} {per_slice}")
-    try:
-        # Each thread has its own products, so BLAS needs no more.
-        with ThreadPoolExecutor(usable_cores()) as pool, threadpool_limits(1, "blas"):
-            progress.resume(writer, pool)
-            _check_disk(checkpoint, out, len(progress.parts))
-            _Conversion(checkpoint, writer, pool, per_slice).run(progress, tokenizer)
-    except OSError as error:
-        raise BadInput(f"the import stopped, and the same command will resume it: {error}") from None
-    if origin.stamp() != stamp:
-        raise BadInput(f"{source} changed during the import: run it again")
-    ends, *layers = progress.parts
-    model = writer.finish(
-        Manifest(
-            name=name or origin.name,
-            arithmetic=ARITHMETIC_REVISION,
-            architecture=shape,
-            slices=[layer.slices for layer in layers if layer.slices],
-            floors=[layer.floor for layer in layers if layer.floor is not None],
-            layers=[layer.trunk for layer in layers],
-            ends=ends.trunk,
-            tokenizer=writer.add(tokenizer_file),
-            chat=chat,
-            stop_tokens=generation.stop_tokens,
-            default_max_tokens=generation.max_tokens,
-            sampling_defaults=generation.sampling,
+    with _alone_in(out):
+        try:
+            # Each thread has its own products, so BLAS needs no more.
+            with ThreadPoolExecutor(usable_cores()) as pool, threadpool_limits(1, "blas"):
+                progress.resume(writer, pool)
+                _check_disk(checkpoint, out, len(progress.parts))
+                _Conversion(checkpoint, writer, pool, per_slice).run(progress, tokenizer)
+        except OSError as error:
+            raise BadInput(f"the import stopped, and the same command will resume it: {error}") from None
+        if origin.stamp() != stamp:
+            raise BadInput(f"{source} changed during the import: run it again")
+        ends, *layers = progress.parts
+        model = writer.finish(
+            Manifest(
+                name=name or origin.name,
+                arithmetic=ARITHMETIC_REVISION,
+                architecture=shape,
+                slices=[layer.slices for layer in layers if layer.slices],
+                floors=[layer.floor for layer in layers if layer.floor is not None],
+                layers=[layer.trunk for layer in layers],
+                ends=ends.trunk,
+                tokenizer=writer.add(tokenizer_file),
+                chat=chat,
+                stop_tokens=generation.stop_tokens,
+                default_max_tokens=generation.max_tokens,
+                sampling_defaults=generation.sampling,
+            )
         )
-    )
-    progress.finish()
+        progress.finish()
     return model
+
+
+def _check_vacant(out: Path) -> None:
+    if (out / MANIFEST_NAME).exists():
+        raise BadInput(f"{out} already holds a model: remove it, or choose another folder")
+
+
+@contextlib.contextmanager
+def _alone_in(out: Path) -> Iterator[None]:
+    """An import removes the files of any other that it finds unfinished."""
+    descriptor = os.open(out, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInput(f"another import into {out} is running") from None
+        _check_vacant(out)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 class _Conversion:

@@ -1,11 +1,12 @@
 """A folder of imports, which a command reuses for as long as their checkpoints stay the same."""
 
 import datetime
+import itertools
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-from shoal.model.format import MANIFEST_NAME, Model
+from shoal.model.format import MANIFEST_NAME, Model, is_writers_file
 from shoal.model.importing.importer import import_model
 from shoal.model.importing.source import folder_stamp
 
@@ -19,12 +20,14 @@ def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Pa
     """
     if (Path(source) / MANIFEST_NAME).exists():
         return Path(source).absolute()
-    out = imports / (source.strip("/.").replace("/", "--") or Path(source).resolve().name)
+    name = source.strip("/.").replace("/", "--") or Path(source).resolve().name
     stamp = folder_stamp(Path(source)) if Path(source).is_dir() else ""
+    places = (imports / (f"{name}.import-{number}" if number else name) for number in itertools.count())
+    out = next(place for place in places if _is_current(place, stamp) or _may_replace(place))
+    if _is_current(out, stamp):
+        return out
     date = None
     if (out / MANIFEST_NAME).exists():
-        if stamp == ((out / _STAMP_NAME).read_text() if (out / _STAMP_NAME).exists() else ""):
-            return out
         # With the same date, a checkpoint that was only copied or touched gives the same version.
         earlier = Model((out / MANIFEST_NAME).read_bytes(), out)
         date = datetime.date.fromisoformat(earlier.manifest.chat.date)
@@ -33,6 +36,21 @@ def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Pa
     (fresh / MANIFEST_NAME).unlink(missing_ok=True)
     import_model(source, fresh, date=date)
     (fresh / _STAMP_NAME).write_text(stamp)
-    (out / MANIFEST_NAME).unlink(missing_ok=True)
-    shutil.rmtree(out, ignore_errors=True)
+    if out.exists() and _may_replace(out):
+        (out / MANIFEST_NAME).unlink(missing_ok=True)
+        shutil.rmtree(out)
     return fresh.rename(out)
+
+
+def _is_current(place: Path, stamp: str) -> bool:
+    found = (place / _STAMP_NAME).read_text() if (place / _STAMP_NAME).exists() else ""
+    return (place / MANIFEST_NAME).exists() and stamp == found
+
+
+def _may_replace(place: Path) -> bool:
+    """Whether it is free, or holds an import that was made here and nothing else."""
+    if place.is_symlink() or not place.exists():
+        return not place.is_symlink()
+    own = {place / name for name in (MANIFEST_NAME, _STAMP_NAME, "files")}
+    is_only_a_model = set(place.glob("*")) <= own and all(map(is_writers_file, place.glob("files/*")))
+    return (place / _STAMP_NAME).exists() and is_only_a_model

@@ -1,5 +1,6 @@
 """What an import has finished, so that it can go on after a kill."""
 
+import contextlib
 import hashlib
 import re
 import shutil
@@ -8,11 +9,11 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.model.format import FileInfo, FolderWriter, SliceInfo, hash_file
+from shoal.model.format import FileInfo, FolderWriter, SliceInfo, hash_file, is_writers_file
 
 PROGRESS_FOLDER = "importing"
 
-_MODEL_FILE = re.compile(r"[0-9a-f]{64}(\.partial)?")
+_OWN_FOLDER = re.compile(r"[0-9a-f]{16}|[0-9a-f]{40}")  # A recipe's records, or a revision's downloads.
 
 
 class ImportedPart(msgspec.Struct, frozen=True):
@@ -37,23 +38,29 @@ class Progress:
 
     def resume(self, writer: FolderWriter, pool: Executor) -> None:
         """Takes the parts up to the first that is not whole."""
+        files, begun = self._out / "files", self._folder.parent.glob("*")
+        is_resumed = any(_OWN_FOLDER.fullmatch(path.name) for path in begun)
+        self._folder.mkdir(parents=True, exist_ok=True)
         while part := self._read(len(self.parts)):
             if not all(pool.map(_is_whole, map(writer.path, part.hashes()))):
                 break
             self.parts.append(part)
         kept = {file_hash for part in self.parts for file_hash in part.hashes()}
-        for path in (self._out / "files").iterdir():
-            if _MODEL_FILE.fullmatch(path.name) and path.name not in kept:
+        for path in files.iterdir() if is_resumed else ():
+            if is_writers_file(path) and path.name not in kept:
                 path.unlink()
 
     def add(self, part: ImportedPart) -> None:
         record = msgspec.msgpack.encode(part)
-        self._folder.mkdir(parents=True, exist_ok=True)
         (self._folder / str(len(self.parts))).write_bytes(hashlib.sha256(record).digest() + record)
         self.parts.append(part)
 
     def finish(self) -> None:
-        shutil.rmtree(self._out / PROGRESS_FOLDER, ignore_errors=True)
+        for path in self._folder.parent.glob("*"):
+            if _OWN_FOLDER.fullmatch(path.name):
+                shutil.rmtree(path, ignore_errors=True)
+        with contextlib.suppress(OSError):  # It may hold the user's own files.
+            self._folder.parent.rmdir()
 
     def _read(self, index: int) -> ImportedPart | None:
         path = self._folder / str(index)

@@ -1,0 +1,29 @@
+"""`shoal up` in a folder that holds the user's own files."""
+
+import pytest
+
+from shoal.cli.loopback import LoopbackCluster, Wishes
+from shoal.cluster.site.deployment import add_coordinators
+from shoal.errors import BadInput
+
+
+def is_refused_and_unchanged(folder):
+    def contents():
+        return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+    before = contents()
+    with pytest.raises(BadInput, match="another --dir"):
+        LoopbackCluster(folder, Wishes(port=0), print)
+    return contents() == before
+
+
+def test_a_deployments_folder_is_refused(tmp_path):
+    add_coordinators(tmp_path, ["127.0.0.1"], {})
+    assert is_refused_and_unchanged(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["admin.key", "cluster.json", "model/model.safetensors"])
+def test_a_file_in_its_way_is_kept(tmp_path, name):
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).write_text("mine")
+    assert is_refused_and_unchanged(tmp_path)
