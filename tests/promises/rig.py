@@ -23,7 +23,7 @@ from shoal.wire.market_messages import Grant, Grants
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
 from tests.engine.hosting import make_engine, step
-from tests.promises.station import RULES, Station
+from tests.promises.station import RULES, SECRET, Station
 from tests.promises.toys import EVERY_SLICE, LAYERS, SLICES, Reply, toy, weights
 from tests.promises.wires import FAR_S, NEAR_S, TICK_S, Actor, Wire
 from tests.store.fakes import MemoryStore, direct
@@ -115,6 +115,7 @@ class Rig:
         self.rules, self.after_tick = rules, lambda station: None
         self.now, self.rng, self.policy, self.store = 100.0, random.Random(seed), policy, MemoryStore()
         self.models, self.epoch, self.devices, self.replies = models or [toy()], 1, [], []
+        self.ticket_secrets, self.past_secrets = [SECRET], []
         self._events, self._serial = [], itertools.count()
         self.names = tuple(f"d{number}" for number in range(dispatchers))
         self.cells = [Cell(layer, self.names) for layer in range(LAYERS)]

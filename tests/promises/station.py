@@ -48,12 +48,13 @@ class Station(Actor):
         self.dispatcher = Dispatcher(
             self.writer,
             Keyring(SECRET, read_keys),
-            [SECRET],
+            rig.ticket_secrets,
             Venue(name, SECRET),
             LEASE_S,
             rig.rules,
             rig.policy,
             lambda: self.cpu_share * rig.now,
+            rig.past_secrets,
         )
         self.follow(rig.models)
         self.reports = []

@@ -52,13 +52,16 @@ class Dispatcher:
         rules: Rules,
         make_policy: MakePolicy = Policy,
         cpu_clock: Callable[[], float] = float,
+        past_secrets: Sequence[bytes] = (),
     ) -> None:
         self.due_at = -inf
         self._keyring, self._venue, self._rules = keyring, venue, rules
         tables, patience = self._tables, self._patience = Tables(), Patience(rules)
         self._jobs, self._jams = Jobs(tables, rules), Jams()
         planner = self._planner = Planner(tables, Caller(tables, writer.issue), rules, make_policy)
-        self._credit = Credit(tables, writer, keyring, ticket_secrets, lambda *its: lessor.on_lie(*its))
+        self._credit = Credit(
+            tables, writer, keyring, ticket_secrets, lambda *its: lessor.on_lie(*its), past_secrets
+        )
         results = self._results = Results(
             tables, planner, self._jobs, self._credit, patience, rules, lambda *its: lessor.on_proven(*its)
         )

@@ -6,6 +6,7 @@ REMEMBERED_DEVICES = 100_000  # Of each kind: barred, doubted, and gone with a g
 CALLS_OWED_TO_PROVE = 256  # A device can ask for new leases at will, and need not answer their probes.
 CALLS_GIVEN_UP = 4096
 FAILED_COMMITS = 60  # After so many, a device is told to keep its oldest calls and claim them later.
+HELD_CLAIMS = 1_000_000  # Past so many, a device is told at once that its claim is deferred.
 SPARE_DESCRIPTORS = 500
 RETRY_AFTER_S, FULL_RETRY_S = 10.0, 30.0
 

@@ -117,6 +117,7 @@ async def main(
         rules,
         make_policy,
         time.process_time,
+        role.secrets.derive_all("tickets"),
     )
     service = DispatcherService(role, dispatcher, rules, make_ticker)
     role.follow_map(service.on_map)

@@ -57,13 +57,17 @@ class CreditWriter:
         except KeyError:
             self._batch.runs.setdefault(run, {})[device] = [first, first + pieces]
             self._attach_label(device)
-            if records.stamp_of(run) == records.UNDATED and run not in self._dates:
-                self._undated.add(run)
+            self.date(run)
             return
         if edges[-1] == first:
             edges[-1] += pieces
         else:
             intervals.add(edges, first, first + pieces)
+
+    def date(self, run: bytes) -> None:
+        """The next commit will know this run's age."""
+        if records.stamp_of(run) == records.UNDATED and run not in self._dates:
+            self._undated.add(run)
 
     def refuse(self, device: str, pieces: int) -> None:
         """Count wrong pieces. They are numbered too, so that a repeated write does not double them."""

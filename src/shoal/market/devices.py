@@ -87,6 +87,7 @@ class Device:
     share: float = 0.0  # The capacity that each holding is booked with.
     idle_reason: str = ""
     told: bool = False  # Whether this market has sent it a grant.
+    told_through: frozenset[str] = frozenset()  # The dispatchers that heard it then.
 
     # Its record.
     trusted: bool = False
@@ -110,6 +111,10 @@ class Device:
     def fit(self) -> bool:
         """Whether it is of use now."""
         return self.present and not (self.leaving or self.slow or self.barred_until)
+
+    @property
+    def heard_by(self) -> frozenset[str]:
+        return frozenset(name for name, report in self.reports.items() if report.answering or report.slow)
 
     def may_be_gone(self, now: float, rules: Rules) -> bool:
         """With its network. Dispatchers miss a holder sooner than a device that gets no calls."""

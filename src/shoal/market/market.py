@@ -163,6 +163,9 @@ class Market:
             holdings.recount(device, now)
 
     def _grants(self, read: list[Device], now: float) -> dict[str, list[Grant]]:
+        """A device ranks assignments by their grant's serial first. So all its dispatchers get a grant in one
+        round, and again when one comes or goes: else a lost one's last word would outrank every later map.
+        """
         grants: dict[str, list[Grant]] = defaultdict(list)
         changed = self.holdings.changed
         for device in changed:
@@ -175,10 +178,14 @@ class Market:
             news = device in changed or reason != device.idle_reason
             device.idle_reason = reason
             barred_s = max(0.0, device.barred_until - now) if device.barred_until else 0.0
-            for dispatcher, report in device.reports.items():
-                if news or report.granted != slots or (barred_s and not report.barred_s):
+            differs = any(
+                report.granted != slots or (barred_s and not report.barred_s)
+                for report in device.reports.values()
+            )
+            if news or differs or device.heard_by != device.told_through:
+                for dispatcher in device.reports:
                     grants[dispatcher].append(Grant(device.id, slots, reason, barred_s))
-                    device.told = True
+                    device.told, device.told_through = True, device.heard_by
         changed.clear()
         return grants
 

@@ -1,9 +1,9 @@
 """Between the market and a dispatcher. The market dials.
 
 A dispatcher reports the devices that are connected to it, and the market answers with their grants.
-It sends a device's grant to every dispatcher that reports the device: when the grant changes, and
-whenever a report shows another one. The dispatcher passes the grant on to the device, which then
-dials the dispatchers of its cells, and those lease it the slices.
+It sends a device's grant to every dispatcher that reports the device: when the grant changes, when a
+report shows another one, and when a dispatcher begins or ceases to hear the device. The dispatcher passes
+the grant on to the device, which then dials the dispatchers of its cells, and those lease it the slices.
 """
 
 import msgspec

@@ -14,6 +14,7 @@ import numpy as np
 from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.tickets import Ticket, verify_ticket
+from shoal.dispatch.judging.deferrals import Deferrals
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.calls import CALL_IDS
 from shoal.dispatch.tables import Fate, Tables
@@ -46,10 +47,13 @@ class Credit:
         keyring: Keyring,
         ticket_secrets: Sequence[bytes],
         on_lie: Callable[[ConnectedDevice, float], None],
+        past_secrets: Sequence[bytes],
     ) -> None:
+        """Tickets under `past_secrets` earn nothing, but are no forgeries."""
         self.pieces: Counter[str] = Counter()  # By fate.
         self._tables, self._writer, self._keyring, self._secrets = tables, writer, keyring, ticket_secrets
-        self._on_lie = on_lie
+        self._on_lie, self._past_secrets = on_lie, past_secrets
+        self._deferrals = Deferrals(lambda device, fate, ids: self.tell(device, fate, *ids))
         self._recent: Pending = defaultdict(list)
         self._committing: deque[Pending] = deque()  # More than one only while the store is away.
         self._claims: deque[list[RightClaim]] = deque([[]])  # By the commit that they came before.
@@ -132,12 +136,13 @@ class Credit:
         ticket = verify_ticket(self._secrets, device.id, claim)
         if ticket is None:
             self.tell(device, "claims_refused", claim.id)
-            return False
+            return verify_ticket(self._past_secrets, device.id, claim) is not None
         starts = range(0, len(claim.hashes), HASH_BYTES)
         found = [self._keyring.get(claim.hashes[at : at + HASH_BYTES].hex()) for at in starts]
         known = [entry for entry in found if entry]
         if len(known) < len(found) or self._overfull:
-            self.tell(device, "claims_deferred", claim.id)
+            self._writer.date(ticket.run)
+            self._deferrals.hold(device, ticket.run, claim.id)
         elif known[0][0].check(tuple(keys for _, keys in known), claim.work, claim.sums, claim.proofs):
             self._claims[-1].append(RightClaim(device, claim.id, ticket))
         else:
@@ -151,6 +156,7 @@ class Credit:
         self._committing.append(self._recent)
         self._recent = defaultdict(list)
         self._claims.append([])
+        self._deferrals.tick()
         self._overfull = len(self._committing) > limits.FAILED_COMMITS
         if self._overfull:
             self._hand_back_oldest()
@@ -160,6 +166,7 @@ class Credit:
         may_acknowledge = cache(await self._writer.commit())
         while self._committing:
             self._acknowledge(self._committing.popleft(), may_acknowledge)
+        self._deferrals.review(may_acknowledge, store_is_back=self._overfull)
         self._overfull = False
 
     def flush(self, device: ConnectedDevice) -> None:

@@ -1,0 +1,13 @@
+# Honest workers were barred after the secret was replaced
+
+**Found by** independent tests of workers, and of credit (model-run).
+
+**How it showed.** After `shoal rotate secret`, two or three of four workers were barred. After `--honour-tickets`, so was a worker that came back over two days later.
+
+**Cause.** A dispatcher took a ticket under any secret that it no longer honoured for a forgery.
+
+**Fix.** A ticket under any of the cluster's earlier secrets is refused, and bars nobody.
+
+**Test.** `tests/promises/test_claims_end.py`.
+
+**Cost.** A forged claim is checked against each earlier secret. Whoever has an old secret can send refused claims without a bar, within the rate limits.

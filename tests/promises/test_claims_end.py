@@ -1,0 +1,80 @@
+"""Every claim ends, and one that must wait costs its device little. These devices never back off."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+
+from shoal.dispatch.judging.keyring import Keyring
+from shoal.ledger import records
+from shoal.ledger.folding import update
+from shoal.wire import frames
+from tests.promises.rig import Rig
+from tests.store.fakes import away, direct
+
+
+def stranded(rig):
+    """A device whose dispatcher has died with its credit unstored."""
+    device = rig.device()
+    rig.warm_up()
+    device.claims, rig.station.store.network = False, away
+    rig.finish(rig.chat())
+    rig.station.crash()
+    rig.run(1)
+    assert device.receipts.unclaimed
+    device.claims, device.slots = True, []
+    return device
+
+
+def claims_sent(device):
+    return sum(frame[0] == frames.CLAIM for frame in device.sent)
+
+
+def set_clock(rig, now_s):
+    clock = records.encode(records.LedgerClock(1, now_s))
+    asyncio.run(update(rig.store, records.CLOCK, AsyncMock(return_value=clock)))
+
+
+@pytest.mark.parametrize("dated", [True, False])
+def test_an_old_claim_is_refused_though_its_keys_are_gone(monkeypatch, dated):
+    if not dated:
+        monkeypatch.setattr(records, "new_run", lambda stamp_s: records.UNDATED.to_bytes(4) + bytes(12))
+    rig = Rig()
+    device = stranded(rig)
+    monkeypatch.setattr(Keyring, "get", lambda *_: None)
+    rig.restart("d0")
+    rig.run(10)
+    assert device.receipts.count
+    set_clock(rig, 2 * records.CLAIM_WINDOW_S)
+    rig.restart("d0")
+    rig.run(6)
+    assert (device.receipts.count, rig.station.barred_s(device)) == (0, 0)
+
+
+@pytest.mark.parametrize("missing", ["keys", "store"])
+def test_a_claim_that_must_wait_is_sent_ever_more_seldom_and_is_paid_in_the_end(monkeypatch, missing):
+    rig = Rig()
+    device = stranded(rig)
+    count = device.receipts.count
+    with monkeypatch.context() as patch:
+        if missing == "keys":
+            patch.setattr(Keyring, "get", lambda *_: None)
+        rig.restart("d0")
+        if missing == "store":  # Other work waits for it too.
+            rig.station.store.network = away
+            rig.device()
+            rig.chat(seed=2)
+        rig.run(200)
+    assert count < claims_sent(device) <= 10 * count
+    rig.station.store.network = direct
+    rig.run(200 if missing == "keys" else 8)
+    assert (device.receipts.count, rig.balances()[device.name]) == (0, device.earned_pieces)
+
+
+def test_a_ticket_under_a_secret_that_has_ended_earns_nothing_and_bars_nobody():
+    rig = Rig()
+    device = stranded(rig)
+    rig.ticket_secrets, rig.past_secrets = [bytes(32)], rig.ticket_secrets
+    rig.restart("d0")
+    rig.run(6)
+    assert (device.receipts.count, rig.station.barred_s(device), rig.balances()[device.name]) == (0, 0, 0)
