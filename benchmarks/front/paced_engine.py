@@ -6,6 +6,7 @@ import os
 import random
 
 from shoal.cluster.role import Role, run_role
+from shoal.model.text.body import REVISION
 from shoal.model.text.tokenizer import Text
 from shoal.wire.chat_messages import Load, Start, Started, Stop, ToEngine, Token, Watch
 from shoal.wire.peers import Link, serve
@@ -31,7 +32,7 @@ async def main(role: Role) -> None:
         elif isinstance(message, Stop):
             del turns[turn_of.pop((link, message.stream))][link, message.stream]
         elif isinstance(message, Watch):
-            link.send(Load(0, ROOM, []))
+            link.send(Load(0, ROOM, [], revision=REVISION))
 
     role.load_versions(load)
     await serve(role.settings.listen, role.peer_port, role.security, ToEngine, receive)

@@ -22,8 +22,9 @@ from shoal.front.sealing import Seal, Sealing
 from shoal.front.server import Front
 from shoal.ledger.writer import CreditWriter
 from shoal.model.format import Model
-from shoal.model.text.body import Defaults, parse_request
+from shoal.model.text.body import REVISION, Defaults, parse_request
 from shoal.model.text.options import Options
+from shoal.model.text.request import lowest_revision
 from shoal.model.text.scores import Scores
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
@@ -120,8 +121,9 @@ class ScriptedEngine:
         return Process(self.name, self.coordinator, "127.0.0.1", self.server.sockets[0].getsockname()[1])
 
     def report(self) -> None:
+        load = Load(**{"chats": 0, "room": self.room, "versions": [], "revision": REVISION} | self.load)
         for link in self.links:
-            link.send(Load(**{"chats": 0, "room": self.room, "versions": []} | self.load))
+            link.send(load)
 
     def die(self) -> None:
         self.server.close()
@@ -263,9 +265,8 @@ class Rig:
 
     def seal(self, body: Any, id: str) -> Seal:
         sealing = Sealing([self.roles[0].secret("content")], b"")
-        request = parse_request(json.dumps(body).encode(), "chat").with_defaults(
-            Defaults.of(self.models[0].manifest)
-        )
+        request, model = parse_request(json.dumps(body).encode(), "chat"), self.models[0]
+        request = request.with_defaults(Defaults.of(model.manifest, lowest_revision(request, Text(model))))
         return sealing.content(request_key(ANONYMOUS.name, id), request).seal
 
     async def until_answers_kept(self, count: int) -> None:

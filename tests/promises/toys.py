@@ -7,6 +7,7 @@ from pathlib import Path
 
 from shoal.model.experts.expert import Slice
 from shoal.model.reference import Reference
+from shoal.model.text.body import REVISION
 from shoal.model.toy import make_toy, vary_toy
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.wire.chat_messages import Failed, Queued, Start, Started, Stop, Token, Waiting
@@ -53,6 +54,7 @@ class Reply:
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
         self.party = ""
+        self.revision = REVISION
 
     @property
     def done(self):
@@ -71,6 +73,7 @@ class Reply:
             self.patience_s,
             self.waited_s,
             party=self.party,
+            revision=self.revision,
         )
         engine.handle(self, request, now)
         return self

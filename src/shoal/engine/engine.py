@@ -24,7 +24,10 @@ from shoal.engine.remote.routes import Peer, Routes
 from shoal.engine.rules import TICK_S, Rules
 from shoal.engine.run.batch import Batch
 from shoal.engine.version import Version
-from shoal.wire.chat_messages import Bulletin, Load, Mirror, Start, Stop, ToEngine, Watch
+from shoal.model.text.body import REVISION
+from shoal.model.text.options import Options
+from shoal.model.text.request import samples_as_before
+from shoal.wire.chat_messages import FOREIGN, Bulletin, Failed, Load, Mirror, Start, Stop, ToEngine, Watch
 from shoal.wire.cluster_map import Cell
 from shoal.wire.row_messages import Attach, FromDispatcher
 
@@ -53,7 +56,7 @@ class Engine:
         self._busy = 0.0
         self.ready, self.commit = chats.scheduler.ready, chats.scheduler.commit
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
-            Start: chats.start,
+            Start: self._on_start,
             Stop: chats.stop,
             Mirror: chats.set_mirror,
             FirstCopy: chats.take_copy,
@@ -151,6 +154,7 @@ class Engine:
             idle_layer_s=self._gauge.row_s,
             fullness=self._routes.fullness(),
             dispatchers_busy=self._routes.busy(),
+            revision=REVISION,
         )
 
     def metrics(self) -> dict[str, float]:
@@ -170,6 +174,15 @@ class Engine:
             load = self.load()
             for link in self._watchers:
                 link.send(load)
+
+    def _on_start(self, link: Link, start: Start, now: float) -> None:
+        """Beside a foreign coordinator, whose dispatchers it can't use, a chat would wait for ever."""
+        is_stranded = any(load.revision == FOREIGN for load in self._others.values())
+        if samples_as_before(Options.unpack(start.options), start.revision) and not is_stranded:
+            self._chats.start(link, start, now)
+        else:
+            # An older front refuses a new chat that nobody takes only if they were busy. Otherwise it waits.
+            link.send(Failed(start.stream, "busy" if start.patience_s < math.inf else "version"))
 
     def _on_watch(self, link: Link, watch: Watch, now: float) -> None:
         self._watchers[link] = watch

@@ -16,6 +16,7 @@ from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.choice import choose, mirror_of
 from shoal.front.choice_chats import ChoiceChats
+from shoal.front.engines import FOREIGN_OBSTACLE
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompt, Prompts
 from shoal.front.quotas import Quotas
@@ -23,10 +24,10 @@ from shoal.front.records import Binding, Records, patiently
 from shoal.front.sealing import Seal, Sealing
 from shoal.front.shares import party_of
 from shoal.front.weights import Weight, weigh, weigh_stored
-from shoal.model.text.body import Defaults, Request
+from shoal.model.text.body import REVISION, Defaults, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.options import Options
-from shoal.model.text.request import Resolved, choices, is_as_before
+from shoal.model.text.request import Resolved, choices, is_as_before, lowest_revision
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.store.base import StoreAway
@@ -117,9 +118,12 @@ class Admission:
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
         if answers := await self._stored_answers(asked, binding, seal):
             return Admitted(binding, seal, None, answers, weigh_stored(answers))
+        self._refuse_beside_foreign()
         await self._check_runnable(binding.version)
         vocabulary = await self._prompts.load(binding.version)
         if not is_as_before(asked.request, vocabulary.text, binding.defaults.revision):
+            if binding.defaults.revision in self._other_revisions():
+                raise errors.other_release("this request's id was used at a coordinator of another release")
             raise errors.answer_changed()
         if prompt is None or prompt.vocabulary.model.version != binding.version:
             prompt = await self._prepare(asked, binding.version)
@@ -142,11 +146,13 @@ class Admission:
             pass  # A request that has no room binds no id.
         marks, manifest = prompt.marks[0], prompt.vocabulary.model.manifest
         length = len(prompt.batch[0].prompt) + _most_tokens(prompt, prompt.batch[0])
-        ranked = [engine for engine in self._engines.ranked(marks.opening) if engine.fits(version, length)]
+        revision = self._revision_to_bind(asked, prompt)
+        known = [engine for engine in self._engines.ranked(marks.opening) if engine.knows(revision)]
+        ranked = [engine for engine in known if engine.fits(version, length)]
         wish = self._around.bulletins.wish(marks)
         if (engine := choose(ranked, wish)) is None:
             raise self._no_room()
-        defaults, mirror = Defaults.of(manifest), mirror_of(engine, ranked)
+        defaults, mirror = Defaults.of(manifest, revision), mirror_of(engine, ranked)
         content = self._sealing.content(asked.key, asked.request.with_defaults(defaults))
         seed = self._sealing.seed(asked.key) if asked.request.seed is None else asked.request.seed
         proposal = Binding(
@@ -166,6 +172,7 @@ class Admission:
         """Refuses all that it can before any time goes into tokenizing."""
         version = await patiently(self._role.serving)
         has_room = self._engines.room > 0
+        self._refuse_beside_foreign()
         if self._role.uncovered and (not has_room or asked.deadline_s < MIN_WAIT_S):
             raise errors.uncovered(self._role.uncovered[0])
         if version is None:
@@ -175,6 +182,26 @@ class Admission:
         if not has_room:
             raise self._no_room()
         return version
+
+    def _revision_to_bind(self, asked: Asked, prompt: Prompt) -> int:
+        """An older front would end a retry of a later revision for good, so it gets the first attempt too."""
+        revision = max(lowest_revision(asked.request, prompt.vocabulary.text), self._sealing.lowest_revision)
+        if asked.may_be_retry and any(other < revision for other in self._other_revisions()):
+            raise errors.other_release("until that ends, a request like this one needs an older coordinator")
+        if self._engines.reached and not any(engine.knows(revision) for engine in self._engines.reached):
+            raise errors.other_release("no engine of this release can be reached")
+        return revision
+
+    def _other_revisions(self) -> set[int]:
+        """Those of the releases that serve beside this one, with fronts and engines of their own."""
+        fronts = [each.name for each in self._role.map.coordinators if each.url] if self._role.map else []
+        if all(self._around.bulletins.revisions.get(front) == REVISION for front in fronts):
+            return set()
+        return {engine.load.revision for engine in self._engines.reached} - {REVISION}
+
+    def _refuse_beside_foreign(self) -> None:
+        if self._engines.has_foreign:
+            raise errors.unavailable(FOREIGN_OBSTACLE)
 
     def _no_room(self) -> ApiError:
         waits_s = [engine.load.retry_after_s for engine in self._engines.reached]
@@ -217,6 +244,7 @@ class Admission:
         party = party_of(asked.account.name)
         pack = functools.cache(Options.pack)  # A grammar can be long, and all choices share it.
         every = choices(prompt.batch, n, binding.seed)
+        revision = lowest_revision(asked.request, prompt.vocabulary.text)
 
         def make(index: int) -> RemoteChat:
             resolved = every[index]
@@ -236,6 +264,7 @@ class Admission:
                 mirror=None,
                 options=pack(resolved.options),
                 party=party,
+                revision=revision,
             )
             copies = (binding.engine, binding.mirror) if index < n else (None, None)
             progress = found.get(start.key) or ReplyProgress([], FIRST_DIGEST, *copies)

@@ -13,6 +13,7 @@ from shoal.front.engines import Engines
 from shoal.front.homes import Homes, Marks, Placed
 from shoal.front.orphans import Orphan, Orphans
 from shoal.front.traffic import RecentTraffic
+from shoal.model.text.body import REVISION
 from shoal.wire.chat_messages import Bulletin
 
 GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine through any front.
@@ -25,11 +26,13 @@ class _News(msgspec.Struct):
     window: RecentTraffic | None = None
     orphaned: Orphan | None = None
     adopted: Orphan | None = None
+    revision: int | None = None
 
 
 class Bulletins:
     def __init__(self, front: str, engines: Engines) -> None:
         self._front, self._engines = front, engines
+        self.revisions: dict[str, int | None] = {front: REVISION}  # Of each front, when it was last heard.
         self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
@@ -71,12 +74,14 @@ class Bulletins:
 
     def _tell(self, news: _News) -> None:
         if ranked := self._engines.ranked(self._front.encode()):
+            news.revision = REVISION
             ranked[0].send(Bulletin(msgspec.msgpack.encode(news)))
 
     def _hear(self, data: bytes) -> None:
         news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
         if news.front == self._front:
             return
+        self.revisions[news.front] = news.revision
         for placed in news.placed:
             self._homes.note(placed, now_s)
         if news.orphaned:

@@ -17,6 +17,7 @@ from shoal.front.chores import Chores
 from shoal.front.engines import Engines, RemoteEngine
 from shoal.front.homes import Marks
 from shoal.front.traffic import Traffic
+from shoal.model.text.body import REVISION
 from shoal.model.text.fields import RequestError, TooLong
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
@@ -24,6 +25,7 @@ from shoal.wire.chat_messages import Failed, Mirror, Start, Token
 
 MAX_KILLED_ENGINES = 2
 SETTLE_S = 1.0  # By then, engines that were lost together are all known to be.
+RESTART_S = 5.0  # How long a chat that only one release can run waits for an engine of it.
 
 OnPiece = Callable[[str, Scored | None], None]
 
@@ -219,6 +221,13 @@ class RemoteChat:
         """Scores are in no checkpoint or mirror, so a scored reply is computed again from its start."""
         return self.transcript.scores is None
 
+    @property
+    def _lacks_release(self) -> bool:
+        """Whether only engines of another release are left, which were not asked, or have refused."""
+        fitting = self._fitting()
+        is_other = [engine.load.revision != REVISION for engine in fitting]
+        return self._engines.has_foreign or (bool(fitting) and all(is_other))
+
     def _on_taken(self) -> None:
         self._patience_s = math.inf
         self._busy_for_s.clear()
@@ -231,6 +240,9 @@ class RemoteChat:
             self._done.set_result(self.transcript.answer(self._digest, self.cached_tokens or 0))
 
     def _candidates(self, *always: RemoteEngine) -> list[RemoteEngine]:
+        return [engine for engine in self._fitting(*always) if engine.knows(self._start.revision)]
+
+    def _fitting(self, *always: RemoteEngine) -> list[RemoteEngine]:
         ranked = self._engines.ranked(self._marks.opening)
         return [engine for engine in ranked if engine in always or engine.fits(self.version, self._length)]
 
@@ -241,6 +253,8 @@ class RemoteChat:
             self.fail(TooLong(context, f"the prompt and its reply may need {self._length}"))
         elif self._busy_for_s:
             self.fail(errors.backlogged(min(self._busy_for_s)))
+        elif self._lacks_release and time.monotonic() - max(self.heard_s, self._lost_s) > RESTART_S:
+            self.fail(errors.other_release("no engine of this release can be reached"))
 
     def _attach(self) -> None:
         candidates = self._candidates()

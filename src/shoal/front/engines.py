@@ -9,6 +9,7 @@ from typing import Protocol
 from shoal.front.choice import EngineLoad, rank
 from shoal.model.format import Model
 from shoal.wire.chat_messages import (
+    FOREIGN,
     Bulletin,
     Failed,
     FromEngine,
@@ -27,6 +28,8 @@ from shoal.wire.peers import Dialer, Link, Security
 
 log = logging.getLogger(__name__)
 
+FOREIGN_OBSTACLE = "some coordinators still run release 0.1.0, which this one can't work with"
+
 
 class StreamListener(Protocol):
     def on_queued(self, wait_s: float) -> None: ...
@@ -42,6 +45,7 @@ class RemoteEngine(EngineLoad):
     def __init__(self, process: Process, security: Security, on_bulletin: Callable[[bytes], None]) -> None:
         super().__init__(process.name, process.coordinator)
         self.work_tokens = 0  # Since this front began to watch it.
+        self.is_foreign = False  # It answers, but is never up.
         self._on_bulletin = on_bulletin
         self._is_unmapped = False
         self._numbers = itertools.count()
@@ -53,6 +57,10 @@ class RemoteEngine(EngineLoad):
 
     def fits(self, version: str, tokens: int) -> bool:
         return tokens <= self.load.context.get(version, math.inf)
+
+    def knows(self, revision: int) -> bool:
+        """An engine of a later release refuses by itself what it would answer otherwise."""
+        return revision <= self.load.revision
 
     def new_stream(self) -> int:
         return next(self._numbers)
@@ -84,7 +92,7 @@ class RemoteEngine(EngineLoad):
         link.send(Watch())
 
     def _on_close(self, link: Link) -> None:
-        self.up = False
+        self.up = self.is_foreign = False
         if self._listeners:
             log.warning("lost engine %s; moving its %d streams", self.name, len(self._listeners))
         for stream in list(self._listeners):
@@ -92,7 +100,9 @@ class RemoteEngine(EngineLoad):
                 (listener.on_unmapped if self._is_unmapped else listener.on_lost)()
 
     def _on_message(self, link: Link, message: FromEngine) -> None:
-        if isinstance(message, Load):
+        if isinstance(message, Load) and message.revision == FOREIGN:
+            self.is_foreign = True
+        elif isinstance(message, Load):
             self.work_tokens += message.work_tokens - self.load.work_tokens if self.up else 0
             self.report(message)
         elif isinstance(message, Bulletin):
@@ -144,6 +154,17 @@ class Engines:
     @property
     def reached(self) -> list[RemoteEngine]:
         return [engine for engine in self._engines.values() if engine.up]
+
+    @property
+    def has_foreign(self) -> bool:
+        return any(engine.is_foreign for engine in self._engines.values())
+
+    @property
+    def obstacle(self) -> str | None:
+        """Why no engine could run any chat."""
+        if self.has_foreign:
+            return FOREIGN_OBSTACLE
+        return None if self.reached else "no engine can be reached"
 
     @property
     def room(self) -> int:

@@ -64,6 +64,10 @@ def unavailable(cause: str) -> ApiError:
     return ApiError(503, "unavailable", f"This coordinator can't serve the request: {cause}.")
 
 
+def other_release(cause: str) -> ApiError:
+    return unavailable(f"the cluster is being upgraded, and {cause}")
+
+
 def answer_changed() -> ApiError:
     message = (
         "The request id was used under another release of Shoal, which may have answered otherwise, "

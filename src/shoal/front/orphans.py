@@ -8,6 +8,8 @@ import hashlib
 
 import msgspec
 
+from shoal.model.text.body import REVISION
+
 KEPT_S = 60.0
 MAX_ORPHANS = 10_000
 
@@ -18,7 +20,9 @@ class Orphan(msgspec.Struct, frozen=True, array_like=True):
 
 
 def likeness(account: str, version: str, route: str, body: bytes) -> bytes:
-    return hashlib.blake2b(msgspec.msgpack.encode([account, version, route, body]), digest_size=16).digest()
+    """A front of another revision may be unable to go on with the reply, so it sees no likeness."""
+    packed = msgspec.msgpack.encode([account, version, route, body, REVISION])
+    return hashlib.blake2b(packed, digest_size=16).digest()
 
 
 class Orphans:

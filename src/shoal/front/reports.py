@@ -110,8 +110,6 @@ class ReadRoutes:
     async def _ready(self, request: web.Request) -> web.Response:
         if self._completions.draining:
             raise errors.unavailable("it is stopping")
-        if obstacle := self._role.obstacle():
+        if obstacle := self._role.obstacle() or self._engines.obstacle:
             raise errors.unavailable(obstacle)
-        if not self._engines.reached:
-            raise errors.unavailable("no engine can be reached")
         return web.Response(text="ok\n")

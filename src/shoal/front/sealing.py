@@ -44,6 +44,11 @@ class Sealing:
         """The first of `content_secrets` is for new requests. The others are from before rotations."""
         self._content_secrets, self._seed_secret = content_secrets, seed_secret
 
+    @property
+    def lowest_revision(self) -> int:
+        """Before revision 1, a front knew only the founding secret's hashes."""
+        return int(len(self._content_secrets) > 1)
+
     def content(self, key: str, request: Request) -> Content:
         """Of the request before it is tokenized, so that a publish can't change it."""
         return next(self._contents(key, request))

@@ -7,6 +7,9 @@ import msgspec
 
 from shoal.wire.peers import Message
 
+FOREIGN = -2  # The revision of 0.1.0, which misreads most of what later releases say.
+_UNSAID = -1
+
 
 class Watch(Message):
     """Asks for a `Load` now, and a few times a second from then on. Engines ask each other too."""
@@ -36,6 +39,7 @@ class Start(Message):
     patience_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
     waited_s: float = 0.0  # In line at an engine that was lost.
     party: str = ""  # Accounts of one party take their turns in line as one.
+    revision: int = 0  # The lowest that gives this reply. An engine of a lower one is not asked.
 
     @property
     def in_line_as(self) -> str:
@@ -61,7 +65,7 @@ class Load(Message):
     versions: list[str]  # Those that have chats.
     # By version, the most tokens of prompt and reply that can ever fit.
     context: dict[str, int] = msgspec.field(default_factory=dict)
-    waiting: int = 0  # How many of the chats are at the door.
+    waiting: int = _UNSAID  # How many of the chats are at the door.
     backlog_tokens: int = 0  # Of prompts, waiting or running, that are not yet read.
     wait_s: float = 0.0  # What a long prompt that came now would wait at the door.
     retry_after_s: float = 0.0  # While there is no room, when there should be.
@@ -80,7 +84,14 @@ class Load(Message):
     stride_s: float = 0.0  # What a reply's pass has lately taken.
     is_slow: bool = False  # That is clearly longer than at other engines.
     # For other engines' windows:
-    share: float = 0.0  # Of the fleet, that its window gives to long prompts.
+    share: float = _UNSAID  # Of the fleet, that its window gives to long prompts.
+    revision: int = _UNSAID  # Of what requests come to.
+
+    def __post_init__(self) -> None:
+        """Releases before revision 2 don't say theirs. It shows in where their report ends."""
+        if self.revision == _UNSAID:
+            self.revision = FOREIGN if self.waiting == _UNSAID else 0 if self.share == _UNSAID else 1
+        self.waiting, self.share = max(self.waiting, 0), max(self.share, 0.0)
 
 
 class Queued(Message):
@@ -116,6 +127,7 @@ class Failed(Message):
 
     stream: int
     # "full": it can never fit this engine's memory. "busy", after a token: its mirror is quicker.
+    # "version": it lacks the model, or its release would answer otherwise.
     cause: Literal["full", "version", "busy", "grammar"]
     retry_after_s: float = 0.0  # If "busy", when it should be let in.
 

@@ -23,8 +23,8 @@ from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.response_request import as_chat_body
 from shoal.model.text.template import variables_read
 
-# Rises with any change to what a request comes to. `request.is_as_before` says which requests it touches.
-REVISION = 1
+# Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
+REVISION = 2
 
 MAX_MESSAGES = 2048
 MAX_STOPS = 4
@@ -125,9 +125,9 @@ class Defaults(msgspec.Struct, frozen=True, omit_defaults=True):
     revision: int = 0
 
     @classmethod
-    def of(cls, manifest: Manifest) -> Self:
+    def of(cls, manifest: Manifest, revision: int = REVISION) -> Self:
         template = manifest.chat.template
-        return cls(manifest.sampling_defaults, "enable_thinking" in template, _has_switch(template), REVISION)
+        return cls(manifest.sampling_defaults, "enable_thinking" in template, _has_switch(template), revision)
 
 
 @functools.lru_cache(maxsize=16)
@@ -150,6 +150,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     extras: Extras
     effort: str | None
     given: frozenset[str]  # The parameters that the body has.
+    offers_tools: bool  # Even if it may call none.
     revision: int = 0
 
     @property
@@ -229,6 +230,7 @@ def parse_request(body: bytes, kind: Kind) -> Request:
         extras=_extras(fields),
         effort=fields.get("reasoning_effort"),
         given=frozenset(fields),
+        offers_tools=bool(fields.get("tools")),
     )
     _check_together(request)
     if fields.get("add_generation_prompt") is request.extras.continues:

@@ -97,14 +97,24 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
     return [resolved._replace(seed=each) for resolved in batch for each in seeds]
 
 
+def lowest_revision(request: Request, text: Text) -> int:
+    """The first that gives this request the answer that it gets now. Its id is bound under that one."""
+    extras = request.extras
+    has_used_tools = any("tool_calls" in each or each["role"] == "tool" for each in request.messages)
+    if request.offers_tools or has_used_tools or extras.schema is not None or extras.continues:
+        return 2
+    may_switch = (request.effort is not None or extras.variables) and "thinking" in text.chat_template
+    return 1 if text.unflagged or (request.messages and (_can_think(text) or may_switch)) else 0
+
+
 def is_as_before(request: Request, text: Text, revision: int) -> bool:
     """Whether a request that was accepted under this revision is sure to get the same answer now."""
-    if revision == REVISION:
-        return True
-    extras, has_calls = request.extras, any("tool_calls" in message for message in request.messages)
-    is_constrained = extras.tools is not None or extras.schema is not None
-    is_touched = is_constrained or has_calls or text.unflagged or (request.messages and _can_think(text))
-    return revision < REVISION and not is_touched
+    return lowest_revision(request, text) <= revision <= REVISION
+
+
+def samples_as_before(options: Options, revision: int) -> bool:
+    """Whether an engine here picks the tokens that one of this revision would, after the same prompt."""
+    return (2 if options.grammar else 0) <= revision <= REVISION
 
 
 def _shapes(extras: Extras) -> tuple[Shape | None, dict[str, Shape]]:

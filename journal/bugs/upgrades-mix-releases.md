@@ -1,0 +1,30 @@
+# A rolling upgrade gave wrong replies, false errors and hangs
+
+**Found by** an independent test of upgrades (model-run).
+
+**How it showed.** Beside 0.1.0, 17 of 20 replies ignored `logit_bias`, `top_k`, a penalty or a schema, with status 200, and a third
+of plain chats hung. Beside `e50028a`, every unchanged retry at an old front got 409, and half of all requests with tools got a final 400.
+
+**Cause.** Nothing said which release an engine ran, so any front gave any chat to any engine. And every id was bound under the
+newest revision, which is part of its hash, even if its reply had not changed.
+
+**Fix.**
+
+- `lowest_revision` in `model/text/request.py` says since when a request has had its present answer. Its id is bound under that.
+  Revision 2 covers tools, calls and their outputs, schemas and continued messages.
+- An engine's `Load` has its revision. For older releases it shows in the report's length. A front gives a chat, its takeover and its
+  mirror only to engines that know its revision, and an engine refuses an older front's grammars.
+- An old front ends the retry of a later revision for good, with 409 or 410, and no record makes it say 503. So while old fronts and
+  engines serve, a new front binds no client's id under a later revision: it says 503, and the old ones take the request.
+  A request without an id is served at once. Fronts of different revisions don't adopt each other's abandoned replies.
+- The retry of an old id whose answer has changed gets 503 while its release serves, and only then 410.
+- 0.1.0's engines and dispatchers can't read the later ones'. Beside it, later fronts say 503 and later engines take no chats.
+
+**Considered and dropped.** Binding revision 2 at once serves more requests, but a reply that breaks off is then lost at an old front.
+
+**Tests.** `tests/front/test_upgrades.py`, `tests/front/test_revisions.py` and `tests/engine/test_releases.py`.
+
+**Cost.** `Start`, `Load` and the fronts' news gain a field, which older releases ignore. During an upgrade, changed requests with an id
+are served only by the old coordinators, and by none while the last of those drains. An old front whose engines are all upgraded
+answers them with 429, since it has no 503 for that, and its replies that are under way wait until their deadline.
+There is no rolling upgrade from 0.1.0: with two of three coordinators upgraded, the last one's own chats hang, which is its code's doing.

@@ -1,0 +1,35 @@
+"""An engine refuses the chats of another release's front that it would answer otherwise, or never."""
+
+import math
+
+import pytest
+
+from shoal.model.text.body import REVISION
+from shoal.wire.chat_messages import FOREIGN, Load
+from tests.engine.fleet import Fleet
+from tests.engine.test_options import OPTIONS, Recorded
+from tests.promises.toys import Reply
+
+
+@pytest.mark.parametrize(
+    ("name", "revision", "patience_s", "failure"),
+    [
+        ("penalties", 0, math.inf, None),
+        ("grammar", REVISION, math.inf, None),
+        ("grammar", 0, math.inf, "version"),
+        ("grammar", 0, 60.0, "busy"),
+        ("penalties", REVISION + 1, math.inf, "version"),
+    ],
+)
+def test_only_what_is_sampled_alike_is_taken(name, revision, patience_s, failure):
+    reply = Recorded(OPTIONS[name])
+    reply.revision, reply.patience_s = revision, patience_s
+    assert Fleet().start(reply).failure == failure
+
+
+def test_no_chat_is_taken_while_an_engine_of_the_first_release_is_heard():
+    fleet, link = Fleet(), Reply()
+    fleet.engine.handle(link, Load(0, 1, [], revision=FOREIGN), 0)
+    assert fleet.start(Reply()).failure == "version"
+    fleet.engine.on_close(link, 0)
+    assert fleet.start(Reply()).failure is None

@@ -1,0 +1,112 @@
+"""Beside another release, a request gets its one answer or a 503, and no engine misreads it."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from shoal.front import admission
+from shoal.front import chat as chat_module
+from shoal.front.records import Binding
+from shoal.model.text.body import REVISION
+from shoal.wire.chat_messages import FOREIGN, Load
+from shoal.wire.cluster_map import Coordinator
+from tests.front.scripted import PATIENCE_S, Rig, chat, events
+
+JSON = {"response_format": {"type": "json_object"}}
+
+
+async def age(rig: Rig, revision: int, *indices: int) -> None:
+    """The new room shows that the fronts have heard it."""
+    for index in indices:
+        rig.engines[index].load = {"revision": revision, "room": 100}
+        rig.engines[index].report()
+    await rig.until_metric("room", 3000 - 900 * len(indices))
+
+
+async def add_old_coordinator(rig: Rig, revision: int) -> None:
+    await age(rig, revision, 2)
+    rig.roles[0].map.coordinators.append(Coordinator("c2", "http://c2", ""))
+
+
+def error_of(answer):
+    return answer[0], answer[1].get("error", {}).get("code")
+
+
+@pytest.mark.parametrize(("fields", "revision"), [(3, FOREIGN), (12, 0), (21, 1), (None, REVISION)])
+def test_a_report_shows_its_engines_revision(fields, revision):
+    tag, *whole = msgspec.to_builtins(Load(1, 2, [], revision=REVISION))
+    load = msgspec.convert([tag, *whole[:fields]], Load)
+    assert (load.revision, load.waiting, load.share) == (revision, 0, 0)
+
+
+async def test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer(rig: Rig):
+    revisions = []
+    for more in ({}, JSON):
+        assert (await rig.ask(chat(**more), "id"))[0] == 200
+        ((key, record),) = await rig.store.real.scan("request/")
+        revisions.append(msgspec.msgpack.decode(record.value, type=Binding).defaults.revision)
+        await rig.store.real.delete(key)
+    assert revisions == [0, 2]
+
+
+async def test_a_changed_request_runs_and_is_mirrored_only_on_engines_of_its_release(rig: Rig):
+    await age(rig, 1, 2)
+    for number in range(20):
+        assert (await rig.ask(chat(f"hello {number}", **JSON)))[0] == 200
+        stream = await rig.next_stream()
+        assert {stream.engine.name, stream.start.mirror} == {"c0/engine-0", "c1/engine-0"}
+
+
+async def test_where_only_older_engines_are_left_only_changed_requests_get_503(rig: Rig):
+    await age(rig, 0, 0, 1, 2)
+    assert error_of(await rig.ask(chat(**JSON))) == (503, "unavailable")
+    assert rig.started.empty()
+    assert (await rig.ask(chat(top_k=3), "id"))[0] == 200
+
+
+async def test_an_older_engine_does_not_take_over_a_changed_reply(rig: Rig, monkeypatch):
+    monkeypatch.setattr(chat_module, "RESTART_S", 0.0)
+    rig.script(automatic=False)
+    await age(rig, 1, 1, 2)
+    async with await rig.post(chat(stream=True, **JSON)) as response:
+        (await rig.next_stream()).engine.die()
+        last = [event async for event in events(response)][-1]
+    assert last["error"]["status"] == 503
+    assert rig.started.empty()
+
+
+@pytest.mark.parametrize("revision", [0, 1])
+async def test_no_id_is_bound_that_a_serving_front_would_refuse_for_good(rig: Rig, revision):
+    await add_old_coordinator(rig, revision)
+    assert error_of(await rig.ask(chat(**JSON), "changed")) == (503, "unavailable")
+    assert not await rig.store.real.scan("request/")
+    assert (await rig.ask(chat(), "plain"))[0] == (await rig.ask(chat(**JSON)))[0] == 200
+    rig.engines[2].die()
+    await rig.until_metric("engines_reached", 2)
+    assert (await rig.ask(chat(**JSON), "changed"))[0] == 200
+
+
+async def test_an_old_id_is_gone_only_once_its_release_is(rig: Rig, monkeypatch):
+    rig.script(automatic=False)
+    with monkeypatch.context() as older:
+        older.setattr(admission, "lowest_revision", lambda request, text: 1)
+        async with await rig.post(chat(stream=True, **JSON), "id"):
+            await rig.next_stream()
+    await add_old_coordinator(rig, 1)
+    assert error_of(await rig.ask(chat(**JSON), "id")) == (503, "unavailable")
+    rig.engines[2].die()
+    await rig.until_metric("engines_reached", 2)
+    assert error_of(await rig.ask(chat(**JSON), "id")) == (410, "version_gone")
+
+
+async def test_beside_the_first_release_no_chat_is_taken_and_the_front_is_not_ready(rig: Rig):
+    rig.engines[2].load = {"revision": FOREIGN}
+    for link in list(rig.engines[2].links):
+        link.close()
+    await rig.until_metric("engines_reached", 2)
+    async with asyncio.timeout(PATIENCE_S):
+        while (await rig.get("/readyz"))[0] == 200:
+            await asyncio.sleep(0.01)
+    assert error_of(await rig.ask(chat(top_k=1), "id")) == (503, "unavailable")
+    assert rig.started.empty()
