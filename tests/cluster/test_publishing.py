@@ -6,6 +6,8 @@ from pathlib import Path
 
 import aiohttp
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 
 from shoal.cluster import publishing
 from shoal.cluster.library import Library
@@ -135,6 +137,39 @@ async def test_the_origin_resumes_refuses_damage_and_shows_only_slices(up, tmp_p
         from_a_page = {"Origin": "https://page.example"}
         commit = f"{coordinator['publish_url']}/{model.version}/wanted"
         assert (await session.put(commit, headers=from_a_page)).status == 403
+
+
+async def publish_while_told(folder, answers):
+    """Each status says the next of these: which version is wanted, and which serves."""
+
+    async def status(request):
+        wanted, serving = next(answers)
+        versions = {"versions": [wanted, serving], "serving": serving}
+        coordinator = {"name": "c0", "url": url, "publish_url": url, "live": True} | versions
+        return web.json_response({"coordinators": [coordinator], "joining": [], "wanted": wanted} | versions)
+
+    async def lacks_nothing(request):
+        return web.json_response({})
+
+    app = web.Application()
+    app.add_routes([web.get("/v1/status", status), web.put("/{path:.+}", lacks_nothing)])
+    async with TestServer(app) as server, asyncio.timeout(PATIENCE_S):
+        url = str(server.make_url(""))
+        return await publish(folder, url, until_serving=True)
+
+
+async def test_an_older_status_after_a_newer_one_is_not_taken_for_another_publish(tmp_path):
+    new = make_toy(tmp_path, layers=1, experts=8).version
+    before, filling = ("old", "old"), (new, "old")
+    answers = iter([before, filling, before, filling, before, (new, new)])
+    assert await publish_while_told(tmp_path, answers) == new
+
+
+async def test_a_version_that_was_replaced_is_said_to_be(tmp_path):
+    new = make_toy(tmp_path, layers=1, experts=8).version
+    answers = itertools.chain([("old", "old"), (new, "old")], itertools.repeat(("rival", "old")))
+    with pytest.raises(BadInput, match="version rival was published in the meantime"):
+        await publish_while_told(tmp_path, answers)
 
 
 async def test_a_coordinator_that_never_answers_is_said_to(tmp_path, monkeypatch):

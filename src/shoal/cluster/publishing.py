@@ -19,6 +19,7 @@ POLL_S = 0.1
 RETRY_S = 0.2
 STATUS_TIMEOUT = aiohttp.ClientTimeout(5)
 WATCH_S = 2.0
+STALE_S = 1.0  # Longer than a front keeps a status that it has given out.
 REPORTED_WITHIN_S = 5.0  # A repair shows in the status by then.
 
 
@@ -117,7 +118,8 @@ class _Publisher:
         self._sizes = model.manifest.files()
         self._urls = [url]
         self._contacted = self._committed = self._acknowledged = False
-        self._progressed_at = self._committed_at = time.monotonic()
+        self._progressed_at = self._committed_at = self._asked_at = time.monotonic()
+        self._contradicted_at: dict[str, float] = {}  # By front: since when it wants another version.
         self._sent_bytes = 0
         self._source = ""  # The coordinator that the files go to.
 
@@ -140,11 +142,8 @@ class _Publisher:
         version = self._model.version
         if not status.receivers:
             raise _Setback("no coordinator is ready")
-        if self._acknowledged and status.wanted != version:
-            raise BadInput(f"version {status.wanted} was published in the meantime, and replaces this one")
-        self._acknowledged = self._committed and status.wanted == version
-        if self._committed and not self._acknowledged:
-            raise _Setback(f"the cluster wants version {status.wanted}")
+        if self._committed:
+            self._check_wanted(status)
         holders = [each for each in status.live if each.has(version)]
         if self._acknowledged and version in status.versions and holders and holders == status.live:
             wait = status.wait_for_serving(version) if until_serving else None
@@ -158,6 +157,20 @@ class _Publisher:
         self._on_progress("copying to coordinators", len(holders), len(status.live))
         return False
 
+    def _check_wanted(self, status: _Status) -> None:
+        """A front may answer with an older status than another did, so it has to name a rival twice."""
+        if status.wanted == self._model.version:
+            self._acknowledged = True
+            self._contradicted_at.clear()
+            return
+        if self._acknowledged:
+            first_at = self._contradicted_at.setdefault(self._urls[0], time.monotonic())
+            if self._asked_at - first_at > STALE_S:
+                raise BadInput(
+                    f"version {status.wanted} was published in the meantime, and replaces this one"
+                )
+        raise _Setback(f"the cluster wants version {status.wanted}")
+
     def _is_stranded(self, status: _Status) -> bool:
         """Whether the coordinator that got the files is gone, or has lost some since."""
         source = next((each for each in status.receivers if each.name == self._source), None)
@@ -166,6 +179,7 @@ class _Publisher:
 
     async def _status(self) -> _Status:
         self._urls.append(self._urls.pop(0))
+        self._asked_at = time.monotonic()
         async with self._session.get(f"{self._urls[0]}/v1/status", timeout=STATUS_TIMEOUT) as response:
             self._contacted |= response.status == 503  # A coordinator that has no leader yet.
             body = await _read(response)
