@@ -90,6 +90,12 @@ async def eventually(holds):
     return outcome
 
 
+def holds_bytes(path, content):
+    """For a file that may be removed at any time."""
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes() == content
+
+
 def members_of(pgid):
     """The live processes of a process group."""
     members = []

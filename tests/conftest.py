@@ -1,5 +1,6 @@
 import os
 import shutil
+import time
 from pathlib import Path
 
 import hypothesis
@@ -41,6 +42,16 @@ def pytest_fixture_setup(fixturedef, request):
 def _released_ports():
     with releasing_ports():
         yield
+
+
+@pytest.fixture
+def local_noon():
+    """A time zone in which no day ends during the test, for this process and those that it starts."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TZ", f"NOON{time.gmtime().tm_hour - 12:+d}")
+        time.tzset()
+        yield
+    time.tzset()
 
 
 @pytest.fixture

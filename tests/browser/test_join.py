@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import subprocess
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from shoal.cluster.local import SHOAL
 from shoal.wire.credentials import id_of_secret
 from tests.browser.phone import browser_processes, join, shows
-from tests.clusters import Reply, chat, chat_body, status_when
+from tests.clusters import Reply, chat, chat_body, signal_each, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -44,12 +45,10 @@ async def test_a_tab_serves_earns_and_comes_back_without_downloading(up, phone, 
 
     asleep = browser_processes(tmp_path / "profile")
     try:
-        for process in asleep:
-            process.suspend()
+        signal_each(asleep, signal.SIGSTOP)
         await status_when(cluster.url, lambda status: status["uncovered_slices"] == 16)
     finally:
-        for process in asleep:
-            process.resume()
+        signal_each(asleep, signal.SIGCONT)
     await assert_serves(cluster, 3)
     assert downloads == []
 

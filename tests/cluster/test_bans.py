@@ -48,6 +48,16 @@ async def read_until(url, holds):
     return answer
 
 
+async def until_forbidden(url):
+    """Each process learns of a ban by itself."""
+    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as session:
+        while True:
+            async with session.get(url) as response:
+                if response.status == 403:
+                    return
+            await asyncio.sleep(0.2)
+
+
 @pytest.mark.cluster
 async def test_they_hold_on_every_coordinator_and_through_a_restart_and_credit_stays(tmp_path):
     with Cluster(tmp_path, "--coordinators", 3, "--workers", 4) as cluster:
@@ -69,7 +79,10 @@ async def test_they_hold_on_every_coordinator_and_through_a_restart_and_credit_s
         for coordinator in cluster.coordinators:
             cluster.restart(coordinator)
         await status_when(cluster.url, lambda now: (now["devices"], now["turned_away"]) == (3, {"banned": 1}))
-        kept = await read(f"{cluster.urls[2]}/v1/credits/{outlaw['device']}")
+        await status_when(cluster.urls[2])
+        kept = await read_until(
+            f"{cluster.urls[2]}/v1/credits/{outlaw['device']}", lambda answer: answer != 503
+        )
         assert kept["total"] >= outlaw["total"] > 0 and kept["name"] == outlaw["name"]
         assert json.loads(await ban(cluster, "list", "--json"))["devices"] == [outlaw["device"]]
 
@@ -79,6 +92,6 @@ async def test_they_hold_on_every_coordinator_and_through_a_restart_and_credit_s
         await status_when(cluster.url, lambda now: now["devices"] == 0)
         for each in status["coordinators"]:
             for files in f"{each['url']}/slices", each["origin_url"]:
-                assert await read(f"{files}/{status['slices'][0]['hash']}") == 403
+                await until_forbidden(f"{files}/{status['slices'][0]['hash']}")
         await ban(cluster, "lift", "127.0.0.0/8")
         assert await chat(cluster.url, chat_body(2)) == cluster.expected(chat_body(2))

@@ -11,13 +11,12 @@ import aiohttp
 import pytest
 
 from shoal.cluster.local import LocalCoordinator, plan_coordinator
-from shoal.cluster.origin.depot import hash_file
 from shoal.cluster.publishing import publish
 from shoal.cluster.secrets import read_private
 from shoal.cluster.settings import load_settings
 from shoal.model.format import Model
 from shoal.model.toy import vary_toy
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually, reference_reply, status_when
+from tests.clusters import PATIENCE_S, chat, chat_body, eventually, holds_bytes, reference_reply, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -63,7 +62,8 @@ async def test_chats_go_on_while_the_leader_is_frozen_or_killed(up, tmp_path):
     publishing = asyncio.create_task(
         publish(tmp_path / "new", leader["url"], until_serving=True, on_progress=lambda *_: sending.set())
     )
-    await sending.wait()
+    publishing.add_done_callback(lambda _: sending.set())
+    await asyncio.wait_for(sending.wait(), PATIENCE_S)
     await cluster.kill(leader)
     await asyncio.wait_for(publishing, PATIENCE_S)
     shutil.rmtree(leader["dir"])
@@ -74,7 +74,7 @@ async def test_chats_go_on_while_the_leader_is_frozen_or_killed(up, tmp_path):
 
     damaged = Path(leader["dir"]) / "library" / "files" / model.manifest.slices[0][0].hash
     damaged.write_bytes(b"rot")
-    await eventually(lambda: damaged.exists() and hash_file(damaged) == damaged.name)
+    await eventually(lambda: holds_bytes(damaged, model.path(damaged.name).read_bytes()))
 
 
 async def test_a_coordinator_joins_takes_cells_and_leaves_and_the_map_outlasts_the_store(up):

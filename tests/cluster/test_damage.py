@@ -1,9 +1,9 @@
 """Damaged and lost files cost time, never a right answer, and heal without a restart."""
 
 import asyncio
-import contextlib
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -11,7 +11,7 @@ import pytest
 from shoal.model.format import Model
 from shoal.store.backup import copy_into
 from shoal.store.sqlite import SqliteStore
-from tests.clusters import chat, chat_body, eventually, readiness_when, roles_of
+from tests.clusters import chat, chat_body, eventually, holds_bytes, readiness_when, roles_of, signal_each
 from tests.store.test_backup import shoal_store
 
 pytestmark = pytest.mark.cluster
@@ -30,9 +30,10 @@ def spoil(path):
     os.utime(path, ns=(stat.st_atime_ns, stat.st_mtime_ns))
 
 
-def holds(path, content):
-    with contextlib.suppress(FileNotFoundError):
-        return path.read_bytes() == content
+def remove_library(coordinator):
+    """In one step, since the origin makes its folders again as they go."""
+    library = library_of(coordinator)
+    shutil.rmtree(library.rename(library.with_name("removed")))
 
 
 async def check_replies(cluster, seed):
@@ -52,15 +53,14 @@ async def test_every_kind_of_file_heals_under_running_and_restarting_roles(up):
         lambda: [spoil(path) for path in whole if path.parent == files],
         lambda: [os.truncate(path, 9) for path in whole],
         lambda: shutil.copy(keys / other.hash, keys / one.hash),
-        lambda: shutil.rmtree(library_of(coordinator)),
+        lambda: remove_library(coordinator),
     )
     for seed, harm in enumerate(harms):
         harm()
         if seed == 0:
             assert await chat(cluster.url, chat_body(99)) == cluster.expected(chat_body(99))
-        for process in roles_of(coordinator, "engine", "dispatcher", "front"):
-            process.kill()
-        await eventually(lambda: all(holds(path, content) for path, content in whole.items()))
+        signal_each(roles_of(coordinator, "engine", "dispatcher", "front"), signal.SIGKILL)
+        await eventually(lambda: all(holds_bytes(path, content) for path, content in whole.items()))
         await check_replies(cluster, seed)
 
 
@@ -73,8 +73,7 @@ async def test_a_role_that_lacks_a_file_fails_readiness_until_the_repair(up, kin
     source.rename(aside)
     spoil(library_of(coordinator) / "files" / source.name)
     (library_of(coordinator) / "keys" / source.name).unlink(missing_ok=True)
-    for process in roles_of(coordinator, kind):
-        process.kill()
+    signal_each(roles_of(coordinator, kind), signal.SIGKILL)
     await eventually(lambda: "Cannot repair" in cluster.up.log.read_text())
     await readiness_when(cluster.url, 503)
     aside.rename(source)

@@ -48,12 +48,19 @@ async def test_coordinators_share_the_store_that_the_uri_names_and_run_none(memb
 async def test_a_coordinator_that_runs_short_of_disk_is_named_and_then_catches_up(
     cluster, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(publishing, "PATIENCE_S", 2.0)
+    async def lose_patience_once_it_shows():
+        await status_when(
+            cluster.url, lambda now: any(each["missing_disk_bytes"] for each in now["coordinators"])
+        )
+        monkeypatch.setattr(publishing, "PATIENCE_S", 2.0)
+
+    impatience = asyncio.create_task(lose_patience_once_it_shows())
     model = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=1, changed=0.25)
     full = Path(cluster.coordinators[1]["dir"]) / "full"
     # The first progress comes after every coordinator has said that it has room.
     with pytest.raises(BadInput, match=r"c1 needs 0\.27 GB more disk"):
         await publishing.publish(tmp_path / "new", cluster.url, on_progress=lambda *_: full.touch())
+    await impatience
     shown = await asyncio.to_thread(CliRunner().invoke, status_command.command, ["--url", cluster.url])
     assert "c1 needs 0.27 GB more disk" in shown.output
 

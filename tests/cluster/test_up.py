@@ -20,6 +20,7 @@ from tests.clusters import (
     eventually,
     members_of,
     sharing_pages,
+    signal_each,
     status_when,
 )
 
@@ -47,7 +48,14 @@ async def test_it_serves_stops_whole_and_resumes(up):
     rival = subprocess.run([*SHOAL, "up", "--dir", first.folder], capture_output=True, text=True)
     assert (rival.returncode, "already running" in rival.stderr) == (2, True)
     first.stop()
-    assert not any(members_of(part["pgid"]) for part in first.coordinators + first.workers)
+    left = [each for part in first.coordinators + first.workers for each in members_of(part["pgid"])]
+    signal_each(left, signal.SIGSTOP)  # Now only those that were killed already can end.
+    try:
+        await eventually(
+            lambda: not any(members_of(part["pgid"]) for part in first.coordinators + first.workers)
+        )
+    finally:
+        signal_each(left, signal.SIGKILL)
     downloaded = {path: path.stat().st_ino for path in first.folder.glob("workers/*/slices/*")}
 
     second = up("--port", port)

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 from unittest.mock import ANY
 
 import pytest
@@ -118,11 +119,12 @@ def test_requests_a_minute_allow_a_burst_and_then_an_even_pace():
 
 async def test_a_key_over_its_tokens_waits_but_may_retry(rig: Rig):
     ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "600")
+    began_s = time.monotonic()
     assert (await rig.ask(chat("sea " * 1999 + "sea"), "first", **ada))[0] == 200
     async with await rig.post(chat(), **ada) as response:
         assert (response.status, (await response.json())["error"]["code"]) == (429, "rate_limit_exceeded")
         # The scripted engine had half of the 2,002 tokens, and the reply has 6.
-        assert 30 <= int(response.headers["Retry-After"]) <= 41
+        assert 40 - (time.monotonic() - began_s) <= int(response.headers["Retry-After"]) <= 41
     assert (await rig.ask(chat("sea " * 1999 + "sea"), "first", **ada))[0] == 200
     assert (await rig.ask(chat(), **await bearer(rig, "create", "bob")))[0] == 200
 

@@ -20,6 +20,13 @@ def day(ago=0):
     return records.day_of(time.time() - ago * DAY_S)
 
 
+@pytest.fixture(autouse=True)
+def _noon(monkeypatch):
+    """No day ends during a test."""
+    real, ahead_s = time.time, DAY_S / 2 - time.time() % DAY_S
+    monkeypatch.setattr(time, "time", lambda: real() + ahead_s)
+
+
 @pytest.fixture
 def store():
     return MemoryStore()

@@ -66,10 +66,18 @@ def test_a_grammar_is_compiled_once_and_its_processes_end_with_their_use(toy, pa
 @pytest.mark.parametrize("lost", [[2], [1, 2], [0, 1, 2]])
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
 def test_processes_that_are_killed_or_frozen_cost_only_time(toy, parsers, monkeypatch, lost, how):
-    follower = Follower(Vocabulary(toy), Options(grammar=GRAMMAR))
+    vocabulary = Vocabulary(toy)
+    follower = Follower(vocabulary, Options(grammar=GRAMMAR))
     before = follower.allowed_after(REPLY[:3])
     victims = [process for level in lost for process in parsers()[level]]
-    monkeypatch.setattr(grammar_module, "PATIENCE_S", 3.0)
+
+    def start_over():
+        monkeypatch.undo()  # Only the wait for the frozen is cut short. New processes get their usual time.
+        vocabulary.parsers.start_over()
+
+    if how == signal.SIGSTOP:
+        monkeypatch.setattr(grammar_module, "PATIENCE_S", 3.0)
+        monkeypatch.setattr(vocabulary.parsers, "start_over", start_over)
     try:
         for process in victims:
             process.send_signal(how)

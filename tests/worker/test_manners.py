@@ -22,6 +22,7 @@ def test_it_rests_on_battery(monkeypatch, plugged, allowed, rests):
     assert ("battery" in Rest(Memory(), None, on_battery=allowed).reason()) == rests
 
 
+@pytest.mark.usefixtures("local_noon")
 async def test_the_days_traffic_counts_across_restarts_until_midnight(tmp_path):
     memory = Memory()
     Rest(memory, 100, on_battery=True).count(60)

@@ -81,6 +81,7 @@ async def test_an_old_device_keeps_its_id_labels_and_credit_and_its_secret_count
         await eventually(lambda: "Another key holds the id" in output())
 
 
+@pytest.mark.usefixtures("local_noon")
 async def test_it_rests_when_the_days_traffic_is_used_up_also_after_a_restart(up, tmp_path):
     cluster = up("--workers", 0)
     for _ in range(2):

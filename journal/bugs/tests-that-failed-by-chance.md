@@ -1,0 +1,32 @@
+# Tests that failed by chance
+
+**Found by** CI, which failed in one of three runs of the unchanged 0.2.0, and then by an independent review of the tests (model-run).
+The review forced seven of the causes, and read the rest from the code. No mend retries or skips a test.
+
+| Cause | Mend |
+|---|---|
+| A recorded cluster's fixed ports lay in the range that is searched for free ones | The range begins at 9216. A test in `tests/upgrade/test_resume.py` keeps them apart |
+| Two suites on one machine resumed the same recorded cluster | They take turns. The lock is a UDP port, which has the same scope as the ports and ends with its process |
+| `psutil.process_iter` gave an old object for a pid that was used again | The harness makes new objects, and the teardown kills the group at once |
+| The front was taken to be the child with the highest pid | It runs a module of its own name |
+| Between two runs of `shoal up`, nobody held the reservation of its ports | The test shares it. A reservation can be shared on request, and never by a search (`tests/cluster/test_ports.py`) |
+| On a busy machine the emulated fleet was as slow as the dispatcher that should be blamed | That dispatcher runs as on a core a tenth as fast |
+| Hypothesis timed each example, and drew new ones in each run | One profile without a deadline, and with fixed examples |
+| A shortened patience also hit what came after the fault: a new parser process, or a publisher's first steps | It is short only while the fault lasts |
+| A process, a file or a folder went or came between a look and a use | The harness waits for a role that is starting again, and passes over a process that has ended. A library is removed by renaming it |
+| A state that arrives by itself was sampled once: holders, bans, a status line | The tests wait for it |
+| A killed process was still there just after `shoal up` ended | What is left is frozen, so only what was killed already can end |
+| A bound on `Retry-After` allowed 11 s for the test itself | It allows the time that has passed |
+| A day ended during a test | Those tests run at noon |
+| A publish said that it was replaced | A bug of the product: [its page](publish-said-replaced.md) |
+
+**Left as they are.**
+
+- Four tests need the network: two import a model, and two install the package with the newest dependencies, as users do.
+- `test_hostile_schemas.py` gives a chat 10 s. That limit is how it sees a stall, and it passed on a third of a core.
+- `test_bench.py` gives five parts 40 s to start, since they have to be told a common starting time beforehand.
+- A member of the store releases a spare port just before `mongod` binds it. Nobody has seen that fail.
+- `tests/checks/test_local.py` fails if the timing leaves one of its checks idle.
+
+**Cost.** 192 fewer ports are searched. A second suite may wait for one upgrade test of the first. Hypothesis no longer tries new
+examples in each run.
