@@ -1,6 +1,6 @@
 """What a `listen` address means, and which callers are limited as one."""
 
-from ipaddress import IPv4Address, IPv6Address
+from ipaddress import IPv4Address, IPv6Address, ip_address
 
 Address = IPv4Address | IPv6Address
 
@@ -15,6 +15,15 @@ def bind_host(listen: str) -> str | None:
 def local_host(listen: str) -> str:
     """Where this machine reaches a server of its own."""
     return {"0.0.0.0": "127.0.0.1", EVERY_ADDRESS: "::1"}.get(listen, listen)
+
+
+def is_loopback(host: str) -> bool:
+    """Of an address or a name."""
+    try:
+        address = ip_address(host)
+    except ValueError:
+        return f".{host}".endswith(".localhost")
+    return (getattr(address, "ipv4_mapped", None) or address).is_loopback
 
 
 def block_of(address: Address) -> Address:

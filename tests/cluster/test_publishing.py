@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from shoal.client import bearer
 from shoal.cluster import publishing
 from shoal.cluster.library import Library
 from shoal.cluster.origin.depot import Depot, Interrupted, hash_file
@@ -26,13 +27,13 @@ async def chunks(*pieces):
         yield piece
 
 
-async def send_and_hang_up(url, data, partial):
+async def send_and_hang_up(url, data, partial, key):
     async def body():
         yield data
         await asyncio.Event().wait()
 
     async with aiohttp.ClientSession() as session:
-        sending = asyncio.ensure_future(session.put(url, data=body()))
+        sending = asyncio.ensure_future(session.put(url, data=body(), headers=bearer(key)))
         await eventually(lambda: partial.exists() and partial.stat().st_size)
         sending.cancel()
 
@@ -116,8 +117,9 @@ async def test_the_origin_resumes_refuses_damage_and_shows_only_slices(up, tmp_p
     first.write_bytes(whole)
     half = len(whole) // 2
     partial = Path(cluster.coordinators[0]["dir"]) / "library" / "partial" / first.name
+    key = (cluster.folder / "admin.key").read_text()
     await send_and_hang_up(
-        f"{coordinator['publish_url']}/{model.version}/{first.name}", whole[:half], partial
+        f"{coordinator['publish_url']}/{model.version}/{first.name}", whole[:half], partial, key
     )
     progress = []
     await publish(tmp_path / "new", cluster.url, on_progress=lambda *step: progress.append(step))

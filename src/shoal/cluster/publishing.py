@@ -9,6 +9,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from shoal.cluster.origin import local_key
 from shoal.cluster.origin.depot import CHUNK_BYTES
 from shoal.errors import BadInput
 from shoal.model.format import Damaged, Model, hash_file
@@ -246,7 +247,11 @@ class _Publisher:
                 self._on_progress("sending", self._sent_bytes, total_bytes)
 
     async def _put(self, url: str, data: bytes | AsyncIterator[bytes]) -> bytes:
-        async with self._session.put(url, data=data) as response:
+        headers = {}
+        if "Authorization" not in self._session.headers:
+            key = await local_key.ask_for(url.partition(f"/{self._model.version}")[0])
+            headers = {"Authorization": f"Bearer {key}"} if key else {}
+        async with self._session.put(url, data=data, headers=headers) as response:
             return await _read(response)
 
 

@@ -32,6 +32,15 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     honoured: int = 0  # Of how many of those the operator chose to honour the tickets.
     name: str = ""  # Of the cluster to its devices, once that has changed.
 
+    @classmethod
+    def unchanged(cls, text: str) -> Self:
+        """Before any rotation."""
+        return cls(text, text, text)
+
+    @property
+    def admin_key(self) -> str:
+        return self.derive("admin").hex()
+
     def derive(self, purpose: str) -> bytes:
         if purpose == "admin":
             return _derive(self.admin, purpose)
@@ -53,7 +62,7 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         return self.name or hmac.digest(_derive(self.founding, "cluster id"), b"name", "sha256").hex()[:32]
 
     def unrotated(self) -> "Secrets":
-        return Secrets(self.founding, self.founding, self.founding)
+        return Secrets.unchanged(self.founding)
 
     def with_new_admin_key(self) -> Self:
         return replace(self, admin=new_secret())
@@ -91,7 +100,7 @@ def read_secrets(secret_file: Path) -> Secrets:
     if len(text) < MIN_SECRET_CHARS:
         raise BadInput(f"the secret {secret_file} needs at least {MIN_SECRET_CHARS} characters")
     if not text.startswith('{"founding"'):
-        return Secrets(text, text, text)
+        return Secrets.unchanged(text)
     try:
         return msgspec.json.decode(text, type=Secrets)
     except msgspec.DecodeError:
@@ -104,7 +113,7 @@ def derive(secret_file: Path, purpose: str) -> bytes:
 
 
 def admin_key(settings: Settings) -> str:
-    return derive(settings.secret_file, "admin").hex()
+    return read_secrets(settings.secret_file).admin_key
 
 
 def read_private(path: Path) -> str:

@@ -7,12 +7,13 @@ import tomllib
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Annotated, Any, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 import tomli_w
 from msgspec import Meta
 
-from shoal.addresses import local_host
+from shoal.addresses import is_loopback, local_host
 from shoal.cores import usable_cores
 from shoal.durable import write_private
 from shoal.errors import BadInput
@@ -108,7 +109,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         if bool(self.public_cert_file) != bool(self.public_key_file):
             raise ValueError("`public_cert_file` and `public_key_file` go together")
         for key, url in (("origin_url", self.origin_url), ("front_url", self.front_url)):
-            if url and not re.fullmatch(r"https?://[^\s?#/][^\s?#]*", url):
+            if url and not (re.fullmatch(r"https?://[^\s?#/][^\s?#]*", url) and urlsplit(url).hostname):
                 raise ValueError(f"`{key}` begins with http:// or https://, and has no query")
         if self.store_members and self.store_uri:
             raise ValueError("give `store_members` or `store_uri`, not both")
@@ -127,8 +128,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     @property
     def needs_keys(self) -> bool:
-        """Whether chats need an API key, and publishing the admin key."""
-        return not self.on_loopback if self.api_keys is None else self.api_keys
+        """Whether chats need an API key. By default they do if other machines can reach the front."""
+        is_proxied = self.front_url and not is_loopback(urlsplit(self.front_url).hostname or "")
+        return bool(is_proxied or not self.on_loopback) if self.api_keys is None else self.api_keys
 
     @property
     def local_host(self) -> str:
@@ -138,6 +140,10 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     @property
     def url(self) -> str:
         return self.public_url("http", self.port)
+
+    @property
+    def publish_url(self) -> str:
+        return f"{self.public_url('http', self.public_port('origin'))}/publish"
 
     @property
     def ports(self) -> range:

@@ -6,17 +6,21 @@ browser reaches it. Withholding CORS headers would not do then, since a plain PO
 """
 
 import ipaddress
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Iterator
 from urllib.parse import urlsplit
 
+from shoal.addresses import is_loopback
 from shoal.cluster.settings import Settings
 from shoal.front.errors import ApiError
 
 # No stranger can register a name that ends so, nor one without a dot.
 _PRIVATE_ENDINGS = (".localhost", ".local", ".internal", ".home.arpa")
 _DEFAULT_PORTS = {"http": 80, "https": 443}
+_FORWARDED_FOR = re.compile(r'\bfor="?([^";,]+)', re.IGNORECASE)
 
 _Site = tuple[str, str, int | None]  # Scheme, host and port.
+_Headers = Iterable[tuple[str, str]]
 
 
 def _site(url: str) -> _Site:
@@ -38,9 +42,13 @@ def _address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
         return None
 
 
-def _is_loopback(host: str) -> bool:
-    address = _address(host)
-    return address.is_loopback if address else f".{host}".endswith(".localhost")
+def _callers(headers: _Headers) -> Iterator[str]:
+    """The hosts that proxies say a request has come from."""
+    for name, value in headers:
+        if name.lower() in ("x-forwarded-for", "x-real-ip", "forwarded"):
+            named = _FORWARDED_FOR.findall(value) if name.lower() == "forwarded" else value.split(",")
+            for caller in filter(None, map(str.strip, named)):
+                yield caller if _address(caller) else _site(f"//{caller}")[1]
 
 
 class Sites:
@@ -63,6 +71,14 @@ class Sites:
             return _refusal("does not serve other sites' pages")
         return None
 
+    def proxy_refusal(self, headers: _Headers) -> ApiError | None:
+        """Keys are off by default only because no other machine can call. A proxy ends that."""
+        is_off_by_default = self._settings.api_keys is None and not self._settings.needs_keys
+        if is_off_by_default and not all(map(is_loopback, _callers(headers))):
+            message = "This cluster needs no keys, so it serves only its own machine. Set `api_keys`."
+            return ApiError(403, "origin_not_allowed", message)
+        return None
+
     def _is_our_name(self, name: str) -> bool:
         """A stranger can point a name of theirs at this address, but can't show a certificate for it."""
         if self._settings.uses_tls or _address(name) or "." not in name or name.endswith(_PRIVATE_ENDINGS):
@@ -71,7 +87,7 @@ class Sites:
 
     def _is_our_page(self, page: _Site, host: str) -> bool:
         scheme, name, _ = page
-        return bool(name) and (page in self._own or _is_loopback(name) or page == _site(f"{scheme}://{host}"))
+        return bool(name) and (page in self._own or is_loopback(name) or page == _site(f"{scheme}://{host}"))
 
 
 def _refusal(cause: str) -> ApiError:

@@ -9,6 +9,7 @@ from aiohttp.typedefs import Middleware
 
 from shoal.addresses import bind_host
 from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.origin import local_key
 from shoal.cluster.origin.depot import Depot
 from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.origin.slice_routes import CORS, FILE, send_file, send_to_stranger
@@ -66,9 +67,11 @@ async def main(role: Role) -> None:
         port = PublicPort(Forwarding(role.settings.trusted_proxies, None), uploads.is_operators)
         public = _file_server(role, keeper.is_slice, port.pace)
         public.add_subapp("/publish", uploads.app)
+        if role.settings.on_loopback and not role.settings.needs_keys:
+            await stack.enter_async_context(local_key.offering(uploads.local_key, role.settings.publish_url))
         runner = await _set_up(public, stack)
         await stack.enter_async_context(port.listening(runner, listen, role.public_port, role.public_tls))
-        private = _file_server(role, None, require_key(lambda: peer_key, "the cluster's secret"))
+        private = _file_server(role, None, require_key(lambda: [peer_key], "the cluster's secret"))
         private.add_routes(keeper.retired_keys.routes())
         runner, tls = await _set_up(private, stack), role.security.server_tls
         await web.TCPSite(runner, bind_host(listen), role.peer_port, ssl_context=tls, backlog=1024).start()

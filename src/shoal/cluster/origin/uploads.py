@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import os
 from collections.abc import Callable
 
 import aiohttp
@@ -29,19 +30,18 @@ class Uploads:
     def __init__(self, role: Role, depot: Depot, keeper: Keeper) -> None:
         self._depot, self._keeper, self._store = depot, keeper, role.open_store()
         self._settings = role.settings
-        guard = require_key(self._admin_key, "the admin key") if role.settings.needs_keys else _refuse_pages
-        self.app = web.Application(middlewares=[guard, _explain])
+        self.local_key = os.urandom(32).hex()
+        guard = require_key(self._keys, "the admin key: give it with --admin-key")
+        self.app = web.Application(middlewares=[_refuse_pages, guard, _explain])
         self.app.router.add_put(f"/{VERSION}", self._offer)
         self.app.router.add_put(f"/{VERSION}/{FILE}", self._receive)
         self.app.router.add_put(f"/{VERSION}/wanted", self._commit)
 
     def is_operators(self, request: web.Request) -> bool:
-        if request.method != "PUT":
-            return False
-        return not self._settings.needs_keys or _has_key(request, self._admin_key())
+        return request.method == "PUT" and _has_key(request, self._keys())
 
-    def _admin_key(self) -> str:
-        return admin_key(self._settings)
+    def _keys(self) -> list[str]:
+        return [admin_key(self._settings), self.local_key]
 
     async def _offer(self, request: web.Request) -> web.Response:
         """Answers with the files that are missing, and how many bytes of each have arrived."""
@@ -88,15 +88,15 @@ class Uploads:
             raise Interrupted("send the manifest first") from None
 
 
-def _has_key(request: web.Request, key: str) -> bool:
+def _has_key(request: web.Request, keys: list[str]) -> bool:
     given = request.headers.get("Authorization", "")
-    return given.isascii() and hmac.compare_digest(given, f"Bearer {key}")
+    return given.isascii() and any(hmac.compare_digest(given, f"Bearer {key}") for key in keys)
 
 
-def require_key(key: Callable[[], str], name: str) -> Middleware:
+def require_key(keys: Callable[[], list[str]], name: str) -> Middleware:
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if not _has_key(request, key()):
+        if not _has_key(request, keys()):
             raise web.HTTPUnauthorized(text=f"this needs {name}")
         return await handler(request)
 
@@ -105,7 +105,6 @@ def require_key(key: Callable[[], str], name: str) -> Middleware:
 
 @web.middleware
 async def _refuse_pages(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """On loopback no key is needed, but a web page open on the same machine must not publish."""
     if "Origin" in request.headers:
         raise web.HTTPForbidden(text="web pages may not publish")
     return await handler(request)

@@ -56,7 +56,7 @@ class CoordinatorHeartbeat:
                 (settings.origin_url or own_origin_url).rstrip("/"),
             ),
             address=Address(settings.peer_host, settings.first_port),
-            publish_url=f"{own_origin_url}/publish",
+            publish_url=settings.publish_url,
             engines=self._processes("engine"),
             dispatchers=self._processes("dispatcher"),
             origin_gbit=self._origin_gbit,

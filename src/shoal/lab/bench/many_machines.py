@@ -62,7 +62,7 @@ async def run_part(
         if part.kind == "coordinator":
             await _run_coordinator(scenario, plan, part.number, hosts.secret, clock, out, folder)
         else:
-            run = await _prepare(scenario, plan, out, folder)
+            run = await _prepare(scenario, plan, hosts.secret, out, folder)
             async with meanwhile(Meter([]).run(clock, Journal(out))):
                 await (_run_fleet if part.kind == "fleet" else _run_clients)(run, clock, part, options)
     finally:
@@ -70,10 +70,10 @@ async def run_part(
     shutil.rmtree(folder, ignore_errors=True)
 
 
-async def _prepare(scenario: Scenario, plan: list[Settings], out: Path, folder: Path) -> Run:
+async def _prepare(scenario: Scenario, plan: list[Settings], secret: str, out: Path, folder: Path) -> Run:
     shutil.rmtree(folder / "models", ignore_errors=True)  # A power cut may have left them half written.
     with open_pool(1) as pool:
-        return Run(scenario, plan, await pool.run(make_versions, scenario, folder / "models"), out)
+        return Run(scenario, plan, await pool.run(make_versions, scenario, folder / "models"), out, secret)
 
 
 async def _run_coordinator(
@@ -89,7 +89,7 @@ async def _run_coordinator(
         Journal(out).add(Restarted(index, alive_s, clock.now_s()), durable=True)
     stage = Stage(scenario, plan, [index], secret, out)
     async with stage.running(bootstrap=first_start), meanwhile(Meter([plan[index]]).run(clock, Journal(out))):
-        run = await _prepare(scenario, plan, out, folder)
+        run = await _prepare(scenario, plan, secret, out, folder)
         while clock.now_s() < -scenario.ramp_s - 1:
             stage.coordinators[index].check_running()
             await asyncio.sleep(1)

@@ -52,10 +52,11 @@ async def run_here(scenario: Scenario, options: BenchOptions, out: Path, folder:
         shards,
         processes,
     )
-    stage = Stage(scenario, plan, range(len(plan)), new_secret(), out)
+    secret = new_secret()
+    stage = Stage(scenario, plan, range(len(plan)), secret, out)
     with open_pool(processes) as pool:
         async with stage.running(bootstrap=True, proxied=proxied):
-            run = Run(scenario, plan, await pool.run(make_versions, scenario, folder), out)
+            run = Run(scenario, plan, await pool.run(make_versions, scenario, folder), out, secret)
             clients = Clients(run, pool, processes)
             async with Fleet(
                 FleetPlan(scenario, run.urls, run.toy_slice_bytes, shards), out / "fleet"

@@ -12,6 +12,7 @@ from typing import Any
 import aiohttp
 
 from shoal.cluster.publishing import publish
+from shoal.cluster.secrets import Secrets
 from shoal.cluster.settings import Settings
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
@@ -57,6 +58,7 @@ class Run:
     plan: Sequence[Settings]  # Every coordinator's.
     versions: list[Path]
     out: Path
+    secret: str
 
     @property
     def urls(self) -> list[str]:
@@ -109,7 +111,7 @@ async def publish_version(run: Run, number: int) -> None:
     while True:
         for url in run.urls:
             try:
-                await publish(run.versions[number], url, None)
+                await publish(run.versions[number], url, Secrets.unchanged(run.secret.strip()).admin_key)
                 return
             except (BadInput, aiohttp.ClientError, TimeoutError) as error:
                 log.info("cannot publish at %s yet: %s", url, error)
