@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import itertools
+import socket
 from collections.abc import Callable
 from functools import lru_cache
 from urllib.parse import urlsplit
 
 import aiohttp
 from aiohttp import web
+from aiohttp.abc import AbstractResolver, ResolveResult
 
 from shoal.addresses import Address, block_of
 from shoal.cluster.forwarding import Forwarding
@@ -17,6 +19,7 @@ from shoal.cluster.role import Role
 from shoal.cluster.strangers import Visit, has_room
 from shoal.wire.cluster_map import Process
 from shoal.wire.frames import MAX_FRAME_BYTES
+from shoal.wire.names import resolve
 from shoal.wire.tls import client_context
 
 # Relayed work shares the front's core with the replies' streams.
@@ -26,6 +29,19 @@ FRAMING_BYTES = 4096  # Enough for a message's headers, and the pings before it.
 DIAL_TIMEOUT = aiohttp.ClientTimeout(5)
 
 Socket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
+
+
+class _Resolver(AbstractResolver):
+    """So that a slow name server does not use up the time for a dial."""
+
+    async def resolve(self, host: str, port: int = 0, family: int = socket.AF_UNSPEC) -> list[ResolveResult]:
+        return [
+            ResolveResult(hostname=host, host=address[0], port=port, family=kind, proto=proto, flags=0)
+            for kind, _, proto, _, address in await resolve(host, port)
+        ]
+
+    async def close(self) -> None:
+        """It holds nothing."""
 
 
 class Relay:
@@ -56,7 +72,8 @@ class Relay:
             raise web.HTTPTooManyRequests
         self._relayed.append(block)
         try:
-            async with aiohttp.ClientSession(timeout=DIAL_TIMEOUT) as session:
+            connector = aiohttp.TCPConnector(resolver=_Resolver())
+            async with aiohttp.ClientSession(connector=connector, timeout=DIAL_TIMEOUT) as session:
                 inner = await self._dial(session, dispatcher, str(visit.address))
                 outer = web.WebSocketResponse(max_msg_size=MAX_FRAME_BYTES + 1, compress=False)
                 await outer.prepare(request)

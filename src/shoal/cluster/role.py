@@ -23,12 +23,13 @@ import uvloop
 from shoal.cluster import secrets, tls
 from shoal.cluster.bans import Bans, read_bans
 from shoal.cluster.library import Library
+from shoal.cluster.process import handover
 from shoal.cluster.process.fitness import cluster_obstacle
 from shoal.cluster.process.logs import start_logging
 from shoal.cluster.process.steward_link import News, StewardLink
 from shoal.cluster.process.versions import Versions
 from shoal.cluster.process.vigil import pulse_forever
-from shoal.cluster.settings import Kind, load_settings
+from shoal.cluster.settings import Kind, Settings
 from shoal.cluster.state import STATE_KEY, Banned, Confirmed, Follow, Metrics, State, Uncovered, View
 from shoal.cluster.stores import open_store
 from shoal.cores import pin_to
@@ -50,11 +51,12 @@ ROW_GC_THRESHOLDS = 1_000_000, 10, 100
 
 
 class Role:
-    def __init__(self, config: Path, kind: Kind, index: int) -> None:
+    def __init__(
+        self, config: Path, settings: Settings, secret: secrets.Secrets, kind: Kind, index: int
+    ) -> None:
         self.config, self.kind, self.index = config, kind, index
-        self.settings = load_settings(config)
+        self.settings, self.secrets = settings, secret
         self.name = self.settings.process_name(kind, index)
-        self.secrets = secrets.read_secrets(self.settings.secret_file)
         self.security = tls.peer_security(self.settings)
         self.library = Library(self.settings.library_dir, self.secret("check"))
         self.uncovered: list[str] = []
@@ -188,10 +190,12 @@ def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
     """Run `main` as the process `python -m MODULE CONFIG INDEX`, until SIGTERM cancels it."""
     config, index = Path(sys.argv[1]), int(sys.argv[2])
     supervisor = socket.socket(fileno=os.dup(sys.stdin.fileno()))
+    settings, secret = handover.receive(supervisor)
+    secrets.keep(settings.secret_file, secret)
     threading.Thread(target=_die_with_supervisor, args=[supervisor], daemon=True).start()
 
     async def run() -> None:
-        role = Role(config, kind, index)
+        role = Role(config, settings, secret, kind, index)
         start_logging(role.name, role.settings.log_level)
         if (core := role.settings.pinned_core(kind, index)) is not None:
             pin_to(core)

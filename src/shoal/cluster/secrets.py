@@ -91,6 +91,9 @@ class _Expiring(Sequence[bytes]):
         return [secret for secret, end_s in self._ends if time.time() < end_s][index]
 
 
+_kept: dict[Path, Secrets] = {}
+
+
 def new_secret() -> str:
     return os.urandom(32).hex()
 
@@ -109,7 +112,12 @@ def read_secrets(secret_file: Path) -> Secrets:
 
 def derive(secret_file: Path, purpose: str) -> bytes:
     """32 bytes that every coordinator agrees on, and that say nothing of other purposes' bytes."""
-    return read_secrets(secret_file).derive(purpose)
+    return (_kept.get(secret_file) or read_secrets(secret_file)).derive(purpose)
+
+
+def keep(secret_file: Path, secrets: Secrets) -> None:
+    """This process then derives from these, whatever the file holds. The admin key still follows it."""
+    _kept[secret_file] = secrets
 
 
 def admin_key(settings: Settings) -> str:

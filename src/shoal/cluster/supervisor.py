@@ -18,6 +18,7 @@ from typing import IO
 from shoal.cluster import secrets, tls
 from shoal.cluster.library import Library
 from shoal.cluster.ports import check_free
+from shoal.cluster.process import handover
 from shoal.cluster.process.logs import start_logging
 from shoal.cluster.process.vigil import until_hung
 from shoal.cluster.process.watchdog import pulse_to_systemd
@@ -57,8 +58,8 @@ ENVIRONMENT = {
 
 
 class Child:
-    def __init__(self, config: Path, settings: Settings, kind: Kind, index: int) -> None:
-        self.kind = kind
+    def __init__(self, config: Path, settings: Settings, kind: Kind, index: int, briefing: bytes) -> None:
+        self.kind, self._briefing = kind, briefing
         self._name = settings.process_name(kind, index)
         self._command = [
             sys.executable,
@@ -104,9 +105,10 @@ class Child:
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
     async def _run_once(self) -> str:
-        """The role sends its pulse over its standard input, and exits when that closes."""
+        """The role is briefed over its standard input, sends its pulse there, and exits when that closes."""
         ours, theirs = socket.socketpair()
         with ours, theirs:
+            ours.sendall(self._briefing)
             self._process = await asyncio.create_subprocess_exec(
                 *self._command, stdin=theirs.fileno(), env=os.environ | ENVIRONMENT
             )
@@ -125,6 +127,7 @@ class Child:
 def supervise(config: Path, bootstrap: bool) -> None:
     """Run a coordinator until SIGTERM or Ctrl-C. What can be refused is refused before any role starts."""
     settings = load_settings(config)
+    secret = secrets.read_secrets(settings.secret_file)
     tls.peer_security(settings)
     tls.public_tls(settings)
     check_pinnable(settings.pinned_cores)
@@ -141,20 +144,22 @@ def supervise(config: Path, bootstrap: bool) -> None:
         os.umask(0o077)  # The data includes the check keys and the answers.
         take_bootstrap(settings, bootstrap)
         # The disk may have changed while nothing ran, so the origin checks each version again.
-        first_check_secret = secrets.read_secrets(settings.secret_file).unrotated().derive("check")
+        first_check_secret = secret.unrotated().derive("check")
         library = Library(settings.library_dir, first_check_secret)
         library.upgrade_seals()
         for version in library.ready_versions():
             library.unmark(version)
-        asyncio.run(_run(config.absolute(), settings))
+        asyncio.run(_run(config.absolute(), settings, handover.pack(settings, secret)))
 
 
-async def _run(config: Path, settings: Settings) -> None:
+async def _run(config: Path, settings: Settings, briefing: bytes) -> None:
     asked_to_stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, asked_to_stop.set)
     children = [
-        Child(config, settings, kind, index) for kind in MODULES for index in range(settings.count(kind))
+        Child(config, settings, kind, index, briefing)
+        for kind in MODULES
+        for index in range(settings.count(kind))
     ]
     pulse = asyncio.create_task(pulse_to_systemd())
     log.info("started %d processes; the API is at %s", len(children), settings.url)

@@ -9,7 +9,6 @@ import asyncio
 import hmac
 import logging
 import random
-import socket
 import ssl
 import struct
 from collections.abc import Callable
@@ -22,6 +21,7 @@ import aiohappyeyeballs
 import msgspec
 
 from shoal.addresses import bind_host
+from shoal.wire.names import resolve
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +32,7 @@ MAX_UNSENT_BYTES = 512 << 20
 DIALER_PATIENCE_S = 0.8
 SERVER_PATIENCE_S = 10.0
 DIAL_TIMEOUT_S = 2.0
+NEXT_ADDRESS_S = 0.25  # A name's first address may be one that swallows packets.
 REDIAL_S = (0.1, 0.4)
 
 _LENGTH = struct.Struct("<I")
@@ -255,10 +256,12 @@ class Dialer:
         loop = asyncio.get_running_loop()
         while True:
             try:
+                addresses = await resolve(host, port)
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
                     # If aiofastnet made the socket, a cancelled dial would close it under its transport.
-                    addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-                    sock = await aiohappyeyeballs.start_connection(addresses)
+                    sock = await aiohappyeyeballs.start_connection(
+                        addresses, happy_eyeballs_delay=NEXT_ADDRESS_S
+                    )
                     _, link = await aiofastnet.create_connection(
                         loop, connect, sock=sock, ssl=tls, server_hostname=host if tls else None
                     )
