@@ -10,7 +10,7 @@ The review forced seven of the causes, and read the rest from the code. No mend 
 | `psutil.process_iter` gave an old object for a pid that was used again | The harness makes new objects, and the teardown kills the group at once |
 | The front was taken to be the child with the highest pid | It runs a module of its own name |
 | Between two runs of `shoal up`, nobody held the reservation of its ports | The test shares it. A reservation can be shared on request, and never by a search (`tests/cluster/test_ports.py`) |
-| On a busy machine the emulated fleet was as slow as the dispatcher that should be blamed | That dispatcher runs as on a core a tenth as fast |
+| A wait of a second or more is shown in seconds, which the pattern for slow devices missed | It takes both units |
 | Hypothesis timed each example, and drew new ones in each run | One profile without a deadline, and with fixed examples |
 | A shortened patience also hit what came after the fault: a new parser process, or a publisher's first steps | It is short only while the fault lasts |
 | A process, a file or a folder went or came between a look and a use | The harness waits for a role that is starting again, and passes over a process that has ended. A library is removed by renaming it |
@@ -19,6 +19,11 @@ The review forced seven of the causes, and read the rest from the code. No mend 
 | A bound on `Retry-After` allowed 11 s for the test itself | It allows the time that has passed |
 | A day ended during a test | Those tests run at noon |
 | A publish said that it was replaced | A bug of the product: [its page](publish-said-replaced.md) |
+
+**Tried and failed.** `test_a_busy_dispatcher` can still fail on a crowded machine. Running its dispatcher as on a core a tenth as fast
+failed in three of three runs. The dispatcher was then 84 to 95% busy, but about half of the statuses did not name it: the two that
+were printed whole had no figure for any dispatcher. So the status seems to lose a dispatcher whose reports come late, and may then
+say "Nothing is full". That would be a bug of the product, and has to be mended first.
 
 **Left as they are.**
 

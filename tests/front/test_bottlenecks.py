@@ -6,6 +6,7 @@ import re
 import subprocess
 import tomllib
 from collections import deque
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -14,7 +15,7 @@ import tomli_w
 
 from shoal.cluster.local import SHOAL
 from shoal.model.toy import make_toy
-from tests.clusters import Cluster, chat_body, status_when
+from tests.clusters import Cluster, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -85,13 +86,15 @@ async def test_a_missing_slice(tmp_path):
                 cluster.url, r"^No device that answers holds the slice 'layer .*': 4 of 4 chats wait"
             )
         assert (chats["capacity_tokens_per_s"], chats["slowest_layer"]) == (0, None)
-        shown = subprocess.check_output([*SHOAL, "status", "--url", cluster.url], text=True)
-        assert shown.startswith("No device that answers holds the slice")
+        show = partial(subprocess.check_output, [*SHOAL, "status", "--url", cluster.url], text=True)
+        await eventually(lambda: show().startswith("No device that answers holds the slice"))
 
 
 async def test_slow_devices(tmp_path):
     with emulated(tmp_path, {"rtt_ms": [400, 500]}, {"sessions": 4}) as url:
-        await until_it_says(url, r"^The devices' speed and distance set the pace: .* waits \d{3} ms")
+        await until_it_says(
+            url, r"^The devices' speed and distance set the pace: .* waits (\d{3} ms|[\d.]+ s)"
+        )
 
 
 async def test_full_uplinks(tmp_path):
