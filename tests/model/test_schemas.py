@@ -4,6 +4,7 @@ import json
 import os
 import random
 from decimal import Decimal
+from fractions import Fraction
 
 import jsonschema
 import numpy as np
@@ -124,6 +125,74 @@ def test_numbers_are_allowed_just_within_their_bounds(vocabulary, seed):
     near = [Decimal(repr(bound)) * factor + 0 for factor in factors for bound in (low, high)]
     for text in [format(number, style) for number in near if number for style in "fe"]:
         assert allows(vocabulary, grammar_of(schema), text) == is_valid(schema, text), (schema, text)
+
+
+@pytest.mark.parametrize("step", [5, 10, 60, 1000, 1024, 0.5, 0.25, 0.125, 0.15, 2.5, 0.4, 0.01, 0.07, 1e-18])
+@pytest.mark.parametrize(
+    "limits", [{}, {"exclusiveMinimum": 0, "maximum": 5120}, {"type": "integer"}], ids=str
+)
+def test_a_multiple_is_allowed_with_any_count_of_decimals_and_nothing_else_is(vocabulary, step, limits):
+    vocabulary.check(grammar := grammar_of({"multipleOf": step} | limits))
+    exact = Decimal(repr(step))
+    values = [
+        exact * Decimal(times) for times in ("0", "1", "2", "-3", "6", "20", "700", "1.5", "0.1", "7.01")
+    ]
+    for value in values:
+        is_within = "maximum" not in limits or 0 < value <= 5120
+        fits = is_within and not Fraction(value) % Fraction(exact) and not ("type" in limits and value % 1)
+        short = format(value.normalize(), "f")
+        for text in (
+            short,
+            short + ("0" if "." in short else ".0"),
+            short + ("000" if "." in short else ".00"),
+        ):
+            assert allows(vocabulary, grammar, text) == fits, text
+
+
+@pytest.mark.parametrize(
+    ("schema", "start"),
+    [({"minimum": 0, "maximum": 1}, "2.5"), ({"exclusiveMinimum": 0}, "0.0"), ({"minimum": 18}, "6.5")],
+)
+def test_a_number_that_cannot_end_cannot_go_on_for_ever(vocabulary, schema, start):
+    follower = Follower(vocabulary, Options(grammar=grammar_of(schema)))
+    assert follower.allowed_after(spelled(start)) is not None
+    assert follower.allowed_after(spelled(start + "0" * 31)) is None
+
+
+def pushed(vocabulary, schema, written, *wishes):
+    """What a model writes next that wants these, each far more than the one after it."""
+    logits = np.full(vocabulary.model.manifest.architecture.vocab, -100, "f4")
+    logits[spelled("".join(wishes))] = -10 * np.arange(len(wishes))
+    sampler, reply = (
+        Sampler(vocabulary, 0, 0, 0.0, 1.0, Options(grammar=grammar_of(schema)).pack()),
+        spelled(written),
+    )
+    return vocabulary.text.show([sampler.pick(logits, reply, len(reply), b"").token])
+
+
+@pytest.mark.parametrize(
+    ("value", "written", "wishes", "expected"),
+    [
+        ({"type": "integer"}, " 30", ",\n0}", "\n"),
+        ({"type": "number"}, " 30", ",0.e\n", "\n"),
+        ({"type": "integer"}, " 1.0", "50}", "}"),
+        ({"type": "number"}, "", '" -', " "),
+        ({"type": "number"}, "   ", '" 1', "1"),
+        ({"type": "integer", "minimum": 10}, " 5", "}0", "0"),
+        ({"pattern": r"^\d+$"}, ' "5', 'x0"', "0"),
+        (TEXT, ' "one', '\n\\"', "\\"),
+    ],
+)
+def test_a_push_changes_no_value_that_the_model_had_finished(vocabulary, value, written, wishes, expected):
+    schema = {"properties": {"a": value}, "additionalProperties": False}
+    assert pushed(vocabulary, schema, '{"a":' + written, *wishes) == expected
+
+
+def test_a_string_ends_where_a_refused_token_would_have_ended_it(tmp_path, monkeypatch):
+    vocabulary = Vocabulary(make_toy(tmp_path, layers=1))
+    (joined,), spell = spelled("~"), vocabulary.text.spell
+    monkeypatch.setattr(vocabulary.text, "spell", lambda token: b'",' if token == joined else spell(token))
+    assert pushed(vocabulary, {"items": TEXT, "maxItems": 1}, '["Ann', *'~e"') == '"'
 
 
 @pytest.mark.parametrize("count", [600, 2000])

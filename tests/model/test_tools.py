@@ -178,6 +178,23 @@ def test_tools_calls_and_results_reach_the_model_and_stay_text(toy, template):
     assert vocabulary.text.special["<|system|>"] not in resolved.prompt
 
 
+@pytest.mark.parametrize(
+    ("prompt", "most", "may_start_outside"),
+    [
+        *[(prompt, 1, False) for prompt in ("Set it to 80%", "Commit a3e41 gets 8 out of 10")],
+        *[(prompt, 1, True) for prompt in ("A rate of 3e-4.", "8 × 10^-6", "In scientific notation")],
+        ("Set it to 80%", 0.001, True),
+    ],
+)
+def test_a_number_starts_out_of_bounds_only_where_an_exponent_is_expected(
+    toy, prompt, most, may_start_outside
+):
+    wanted = {"type": "json_schema", "json_schema": {"schema": {"minimum": 0, "maximum": most}}}
+    body = {"messages": [{"role": "user", "content": prompt}], "response_format": wanted}
+    answers = [bool(answer_if_allowed(toy, TURNS, body, text)) for text in ("0.0008", "1e-5", "8e-6")]
+    assert answers == [True, True, may_start_outside]
+
+
 def test_thinking_is_turned_off_by_either_name(toy):
     def thinks(body):
         return prepare(toy, THINKS, body)[2].markup.thinking == "may"
@@ -256,7 +273,8 @@ def test_a_model_that_is_pushed_all_the_way_writes_a_plain_call(toy, seed):
     unwanted = {"logit_bias": {"5": 100}}
     _, _, resolved = prepare(toy, CHAT.template, body | unwanted)
     text = Reference(toy).generate(resolved).text
-    assert re.fullmatch(r'<tool_call>{"name":"(add|note)","arguments":{"n":-?\d+}}</tool_call>', text)
+    call = r'<tool_call>{"name":"(add|note)","arguments":{"n":-?\d}}</tool_call>'
+    assert re.fullmatch(call, "".join(text.split())) and not re.search(r"\s{7}", text)  # Three tokens.
 
 
 @pytest.mark.parametrize(

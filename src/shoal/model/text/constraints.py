@@ -1,5 +1,6 @@
 """What a reply is held to: its schema and its tools' parameters. `parsing` makes a grammar of it."""
 
+import re
 from collections.abc import Iterable
 from typing import Any
 
@@ -13,6 +14,12 @@ from shoal.model.text.markup import Markup
 TRACKED_KEYS = 64  # A grammar can remember so many of an object's keys.
 
 _NO_PARAMETERS = {"additionalProperties": False}
+# As in 3e-4, 3 × 10^-4, 10⁻⁴ and 0.00003, or in words.
+_EXPONENTS = re.compile(
+    r"(?<![\w.-])-?\d(\.\d+)?e[-+]?\d{1,3}(?![\w-])|10 ?(\^|\*\*[-(\d]|[⁻⁰¹²³⁴-⁹])|\b0\.0000\d*[1-9]"
+    r"|(scientific|exponential|\be)[ -]notation|\bexponents?\b",
+    re.IGNORECASE,
+)
 
 
 class Shape(msgspec.Struct, frozen=True, array_like=True):
@@ -31,6 +38,7 @@ class Constraint(msgspec.Struct, frozen=True):
     key_order: list[str]
     dialect: Dialect
     markup: Markup
+    expects_exponents: bool = True
 
     def pack(self) -> str:
         return msgspec.json.encode(self).decode()
@@ -38,6 +46,10 @@ class Constraint(msgspec.Struct, frozen=True):
     @staticmethod
     def unpack(packed: str) -> "Constraint":
         return msgspec.json.decode(packed, type=Constraint)
+
+
+def shows_exponents(prompt: str) -> bool:
+    return bool(_EXPONENTS.search(prompt))
 
 
 def key_order(shapes: Iterable[Shape]) -> list[str]:

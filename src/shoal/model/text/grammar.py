@@ -25,6 +25,7 @@ PATIENCE_S = 30.0  # For a process that neither answers nor runs into its limits
 Allowed = NDArray[np.bool_]
 
 _TAIL_TOKENS = 8
+_BLANK_TOKENS = 3  # In a row: a line break, indentation and a space. More would be padding.
 _FIRST_KEY = re.compile(r'\{\s*"\Z')
 _OUT_OF_BOUNDS = "it takes too much time or memory"
 
@@ -60,18 +61,30 @@ class Vocabulary:
         except GrammarFailed as failure:
             raise BadInput(f"the schema is not supported: {failure.cause}") from None
 
-    def plainest(self, allowed: Allowed, reply: list[int]) -> Allowed:
-        """For a model that has to be pushed: not into a roundabout spelling, unless there is no other."""
-        starts, tail = self._first_bytes, self.text.show(reply[-_TAIL_TOKENS:])
-        odd = escapes = starts == ord("\\")
-        if allowed[starts == ord("\n")].any():  # So this is between two parts of the JSON.
-            odd = odd | self._blanks
-            if tail[-1:].isdigit():
-                odd |= np.isin(starts, list(b".eE"))
+    def plainest(self, allowed: Allowed, reply: list[int], refused: int) -> Allowed:
+        """For a model that has to be pushed: not on with a value that it had ended, nor into an escape."""
+        starts, wanted = self._first_bytes, self.text.spell(refused)
+        tail, escapes = self.text.show(reply[-_TAIL_TOKENS:]), starts == ord("\\")
+        if tail[-1:].isdigit() and allowed[starts == ord("\n")].any():  # So this is a number, and may end.
+            plain = ~np.isin(starts, list(b"0123456789.eE"))
         elif _FIRST_KEY.search(tail) and not allowed[escapes].any():  # A call's own keys have no escapes.
-            odd = odd | (starts == ord("a"))  # Its name comes before its arguments.
-        plain: Allowed = allowed & ~odd
+            plain = starts != ord("a")  # Its name comes before its arguments.
+        elif (closing := allowed & self._keeping_to_quote(wanted)).any():
+            plain = closing
+        else:
+            plain = ~escapes | wanted.startswith((b"\n", b"\t"))  # These have no other spelling.
+        # White space is the only way to a digit in some vocabularies, and to a bracket for some models.
+        if len(reply) >= _BLANK_TOKENS and self._blanks[reply[-_BLANK_TOKENS:]].all():
+            plain = plain & ~self._blanks
+        plain = plain & allowed
         return plain if plain.any() else allowed
+
+    def _keeping_to_quote(self, wanted: bytes) -> Allowed:
+        """The tokens that agree with this one up to its first quote, if it has one."""
+        head, quote, _ = wanted.partition(b'"')
+        kept = np.zeros(len(self._first_bytes), np.bool_)
+        kept[self._by_head.get(head, []) if quote else []] = True
+        return kept
 
     @cached_property
     def _first_bytes(self) -> NDArray[np.uint8]:
@@ -81,6 +94,16 @@ class Vocabulary:
     @cached_property
     def _blanks(self) -> Allowed:
         return np.array([self.text.spell(token).isspace() for token in range(len(self._first_bytes))])
+
+    @cached_property
+    def _by_head(self) -> dict[bytes, list[int]]:
+        """The tokens that hold a quote, by what comes before it."""
+        found: dict[bytes, list[int]] = {}
+        for token in range(len(self._first_bytes)):
+            head, quote, _ = self.text.spell(token).partition(b'"')
+            if quote:
+                found.setdefault(head, []).append(token)
+        return found
 
 
 def _tokens(text: Text, marks: tuple[str, ...], size: int, ends: list[int]) -> Tokens:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_request
-from shoal.model.text.constraints import Constraint, Shape, key_order
+from shoal.model.text.constraints import Constraint, Shape, key_order, shows_exponents
 from shoal.model.text.conversation import encode_conversation
 from shoal.model.text.dialect import dialect_of
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError, TooLong
@@ -63,9 +63,9 @@ def resolve(
     options, echo = extras.options, None
     if content or tools:
         is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
-        options = replace(
-            options, grammar=Constraint(content, tools, is_parallel, order, dialect, markup).pack()
-        )
+        exponents = shows_exponents(text.show(prompt))
+        constraint = Constraint(content, tools, is_parallel, order, dialect, markup, exponents)
+        options = replace(options, grammar=constraint.pack())
     if extras.echo:
         echo = given if isinstance(given, str) else text.show(prompt)
     if extras.echo and options.logprobs is not None:

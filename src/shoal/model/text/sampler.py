@@ -89,7 +89,7 @@ class Sampler:
         allowed = self._follower.allowed_after(reply) if self._options.grammar else None
         if allowed is None or allowed[token]:
             return token
-        logits[~self._vocabulary.plainest(allowed, reply)] = -np.inf
+        logits[~self._vocabulary.plainest(allowed, reply, token)] = -np.inf
         return self._draw_from_best(logits, ~self._seed, position)  # Under the same seed, it would be biased.
 
     def _steer(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> Floats:

@@ -1,20 +1,22 @@
 """JSON's numbers between bounds, as terminals. Bounds are compared digit by digit, so none is too large."""
 
 import math
+from collections.abc import Callable
 from decimal import Decimal
 from typing import NamedTuple
 
 from shoal.model.text.parsing.rules import Rules, Unsupported
 
 MAX_DIGITS = 40
+MAX_RUN = 30  # Of digits in a fraction after which the number could not end.
 
 _WHOLE = "(0|[1-9][0-9]*)"
 _EXPONENT = "[eE][+-]?[0-9]{1,3}"
 _INTEGER = rf"{_WHOLE}(\.0{{1,8}})?"
 _POWER = r"[1-9][eE]\+?[0-9]{1,2}"
 _NUMBER = rf"{_WHOLE}(\.[0-9]+)?({_EXPONENT})?"
-# With one digit before the point, the exponent alone gives a number's size.
-_COMPARABLE = rf"{_WHOLE}(\.[0-9]+)?|[1-9](\.[0-9]+)?{_EXPONENT}"
+_PLAIN = rf"{_WHOLE}(\.[0-9]+)?"
+_EVERYDAY = Decimal("0.001"), Decimal(10**6)  # A number outside of these is often written with an exponent.
 
 
 class Bound(NamedTuple):
@@ -48,20 +50,43 @@ class Range(NamedTuple):
         return low.value > high.value if low.is_included and high.is_included else low.value >= high.value
 
 
-def number(rules: Rules, within: Range, is_integer: bool) -> str:
+def number(rules: Rules, within: Range, is_integer: bool, expects_exponents: bool = True) -> str:
     low, high = within
     if low is None and high is None and not is_integer:
         return rules.terminal(f"/-?{_NUMBER}/")
+    if not is_integer:
+        return signed(rules, within, lambda sizes: _decimals(rules, sizes, expects_exponents))
     # Clients read 5e1 as a float. So a model that wanted 5, and may not end there, is not offered it.
     has_powers = (low is None or low.value <= 1) and (high is None or high.value >= 9)
-    form, sides = f"/{_INTEGER + f'|{_POWER}' * has_powers if is_integer else _COMPARABLE}/", []
+    return signed(rules, within, lambda _: f"/{_INTEGER + f'|{_POWER}' * has_powers}/")
+
+
+def signed(rules: Rules, within: Range, form: Callable[[Range], str]) -> str:
+    """`form` says how a number is written, after any sign, if its size is in that range."""
+    (low, high), sides = within, []
     positive = Range.within([_ZERO, low or _ZERO], [high] if high else [])
     if not positive.is_empty:
-        sides.append(_sizes(rules, form, positive))
+        sides.append(_sizes(rules, form(positive), positive))
     if low is None or low.value < 0:
         negative = Range.within([_ZERO, (high or _ZERO).mirrored()], [low.mirrored()] if low else [])
-        sides.append(f'"-" {_sizes(rules, form, negative)}')
+        sides.append(f'"-" {_sizes(rules, form(negative), negative)}')
     return rules.either(sides)
+
+
+def _decimals(rules: Rules, within: Range, expects_exponents: bool) -> str:
+    """With one digit before the point, the exponent alone gives a number's size.
+
+    Between 0 and 1, an 8 could only go on as 8e-1 or less. A model that means 80% never gets there, but
+    writes 0.8 if the 8 is refused. So such a start is allowed only where there is reason to expect it.
+    """
+    low, high = within
+    mantissas = [_sizes(rules, r"/[1-9](\.[0-9]+)?/", within)]
+    if expects_exponents or (high and high.value <= _EVERYDAY[0]) or (low and low.value >= _EVERYDAY[1]):
+        mantissas.append(rf"/[1-9](\.[0-9]{{1,{MAX_RUN}}})?/")
+    form = rules.either([f"/{_PLAIN}/", f"{rules.either(mantissas)} /{_EXPONENT}/"])
+    if low and not low.is_included:
+        return rules.both([form, rf"~/[0-9]+\.[0-9]*0{{{MAX_RUN}}}.*/"])
+    return form
 
 
 def _next_integer(low: Bound) -> Bound:

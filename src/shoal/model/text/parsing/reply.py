@@ -104,7 +104,8 @@ class _ReplyGrammar:
     def _json(self, shape: Shape) -> str:
         document = Document(shape.schema, shape.is_strict, self._rules)
         order = self._constraint.key_order if shape.is_strict else []
-        if rule := Values(document, self._rules, self._strings, order).meeting([shape.schema]):
+        values = Values(document, self._rules, self._strings, order, self._constraint.expects_exponents)
+        if rule := values.meeting([shape.schema]):
             return rule
         document.forgo("no value can meet it")
         return self._json(_ANY_OBJECT)

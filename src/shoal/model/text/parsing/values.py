@@ -4,11 +4,13 @@ import itertools
 import json
 from collections.abc import Callable, Iterator, Sequence
 from decimal import Decimal
-from typing import Any
+from fractions import Fraction
+from typing import Any, TypeVar
 
 import regex
 from msgspec import UNSET
 
+from shoal.model.text.parsing.multiples import common_step, multiples
 from shoal.model.text.parsing.numbers import Bound, Range, number
 from shoal.model.text.parsing.objects import Members, ObjectRule
 from shoal.model.text.parsing.rules import Rules, Unsupported, repeated
@@ -19,7 +21,8 @@ MAX_DEPTH = 100  # Of values in values. A recursive schema counts each of its pa
 MAX_KEYS = 2500  # That one object lists. A mask takes quadratic time.
 MAX_KEY_PATTERNS = 3  # With more, a key may match only one.
 _LONGEST = 2**20  # No context holds more tokens.
-_EXACT_FLOATS = 10**15
+
+T = TypeVar("T")
 
 PUNCTUATION = {
     "OPEN_OBJECT": '"{" SPACE',
@@ -34,9 +37,17 @@ PUNCTUATION = {
 class Values:
     """Each method gives the name of a rule or a terminal, or None if no value would do."""
 
-    def __init__(self, document: Document, rules: Rules, strings: Strings, order: Sequence[str]) -> None:
+    def __init__(
+        self,
+        document: Document,
+        rules: Rules,
+        strings: Strings,
+        order: Sequence[str],
+        expects_exponents: bool,
+    ) -> None:
         """The prompt has told the model to write the keys of `order` in that order."""
         self._document, self._rules, self._strings, self._order = document, rules, strings, order
+        self._expects_exponents = expects_exponents
         self._known: dict[frozenset[int], tuple[Sequence[Schema], str | None]] = {}
         self._depth = 0
 
@@ -98,7 +109,7 @@ class Values:
             return self._number([*case, Keywords(minimum=value, maximum=value)], isinstance(value, int))
         return self._of_kind([*case, just], kind_of(value))
 
-    def _unless_unsupported(self, make: Callable[..., str], *arguments: Any) -> list[str]:
+    def _unless_unsupported(self, make: Callable[..., T], *arguments: Any) -> list[T]:
         try:
             return [make(*arguments)]
         except Unsupported as cause:
@@ -126,13 +137,18 @@ class Values:
         lows = [bound for each in case for bound in _bounds(each.minimum, each.exclusiveMinimum)]
         highs = [bound for each in case for bound in _bounds(each.maximum, each.exclusiveMaximum)]
         steps = [each.multipleOf for each in case if each.multipleOf]
-        is_integer = is_integer or 1 in steps
+        step = common_step(steps + [1] * is_integer) if steps else None
+        is_integer = is_integer or step == 1
         within = Range.within(lows, highs, is_integer)
         if within.is_empty:
             return None
-        if steps := [step for step in steps if step != 1]:
-            return self._rules.rule(f"%json {json.dumps(_multiples(steps, within, is_integer))}")
-        found = self._unless_unsupported(number, self._rules, within, is_integer)
+        if step and within.low and within.low == within.high:
+            if Fraction(within.low.value) % step:
+                return None
+        elif step and step != 1:
+            for rule in self._unless_unsupported(multiples, self._rules, step, within):
+                return rule
+        found = self._unless_unsupported(number, self._rules, within, is_integer, self._expects_exponents)
         return found[0] if found else number(self._rules, Range(None, None), is_integer)
 
     def _array(self, case: Case) -> str | None:
@@ -224,16 +240,3 @@ def _bounds(included: float | None, excluded: float) -> Iterator[Bound]:
         yield Bound(Decimal(repr(included)), excluded is not True)
     if not isinstance(excluded, bool):
         yield Bound(Decimal(repr(excluded)), False)
-
-
-def _multiples(steps: list[float], within: Range, is_integer: bool) -> Schema:
-    """For llguidance's own compiler, which can divide, but holds its bounds in floats."""
-    schema: Schema = {
-        "type": "integer" if is_integer else "number",
-        "allOf": [{"multipleOf": x} for x in steps],
-    }
-    for name, bound in zip(("Minimum", "Maximum"), within, strict=True):
-        if bound:
-            value = min(max(float(bound.value), -_EXACT_FLOATS), _EXACT_FLOATS)
-            schema[name.lower() if bound.is_included else f"exclusive{name}"] = value
-    return schema
