@@ -71,7 +71,7 @@ _GROUPS = [
     _asked("The layer's opacity is 0.35.", "set_opacity", opacity=(0.35, SHARE)),
     _asked("Use a learning rate of 3e-4.", "set_rate", rate=(3e-4, SHARE)),
     _asked("The p-value was 0.00002.", "add_result", p=(2e-5, SHARE)),
-    _asked("The error rate is 4.5 × 10^-6.", "add_errors", rate=(4.5e-6, SHARE)),
+    _asked("The error rate is 4.5 \u00d7 10^-6.", "add_errors", rate=(4.5e-6, SHARE)),
     _asked("The hotel has 4 stars and 120 rooms.", "add_hotel", stars=(4, WHOLE | {"maximum": 5})),
     # No value is right here, but the reply must end.
     _asked(

@@ -1,8 +1,10 @@
 """A grammar allows the JSON that meets its schema, however that is written, and no other."""
 
+import itertools
 import json
 import os
 import random
+import re
 from decimal import Decimal
 from fractions import Fraction
 
@@ -65,6 +67,19 @@ def is_valid(schema, text):
         ({"format": "date"}, ['"2024-02-29"', '"2000-02-29"'], ['"2100-02-29"', '"2024-04-31"']),
         ({"format": "date-time"}, ['"2024-01-31T23:59:00.5+01:00"'], ['"2024-01-31T24:00:00Z"']),
         ({"format": "ipv6"}, ['"::"', '"::1"', '"1::2:3"', '"::ffff:1.2.3.4"'], ['"1::2::3"', '"1:2"']),
+        (
+            {"format": "uri"},
+            ['"http://a:b@c.example:80/d:e?f#g"', '"ldap://[2001:db8::7]/c"', '"urn:a:b"', '"file:///a"'],
+            ['"http://a.example:abc/path"', '"http://[1:2]/"', '"http://a@b@c/"', '"//a.example"'],
+        ),
+        ({"format": "time"}, ['"23:59:60Z"', '"23:59:60+00:00"'], ['"23:59:60+01:00"', '"22:59:60Z"']),
+        ({"format": "hostname"}, [f'"{"a." * 126}a"'], [f'"{"a." * 126}ab"']),
+        ({"pattern": r"^[^\U0001F600-\U0001F64F]$"}, ['"é"', '"🐟"'], ['"😀"', r'"\ud83d\ude00"']),
+        ({"pattern": r"^[a\N{FISH}]\U0001F600$"}, ['"🐟😀"'], ['"é😀"', '"🐠😀"']),
+        ({"pattern": r"^(?:^[a-z]+$|^\d+$)$"}, ['"ab"', '"12"'], ['"a1"', '""']),
+        ({"items": {"enum": [1, 2], "const": 3}}, ["[]"], ["[3]", "[1]"]),
+        ({"enum": [[1.0], 2], "const": [1]}, ["[1]"], ["2"]),
+        ({"multipleOf": 0.02, "enum": [9.99, 0.14]}, ["0.14", "0.140"], ["9.99"]),
         ({"format": "email"}, ['"a.b+c@d.example"'], ['"a@"']),
         (INT64, [str(2**63 - 1), str(-(2**63)), "5.0", "1e6"], [str(2**63), str(-(2**63) - 1), "5.5", "05"]),
         ({"exclusiveMinimum": 0, "maximum": 0.25}, ["1e-5", "2.5E-01", "0.250"], ["0.0", "2.51e-1", "1e0"]),
@@ -195,6 +210,41 @@ def test_a_string_ends_where_a_refused_token_would_have_ended_it(tmp_path, monke
     assert pushed(vocabulary, {"items": TEXT, "maxItems": 1}, '["Ann', *'~e"') == '"'
 
 
+@pytest.mark.parametrize("seed", range(40))
+def test_anchors_hold_wherever_they_stand(vocabulary, seed):
+    rng = random.Random(seed)
+
+    def part(depth):
+        if not depth or rng.random() < 0.5:
+            return rng.choice(["^", "$", "a", "b", "a?", "b*"])
+        branches = (
+            "".join(part(depth - 1) for _ in range(rng.randint(1, 3))) for _ in range(rng.randint(1, 2))
+        )
+        return f"({'|'.join(branches)}){rng.choice(['', '', '?', '*', '+', '{2}', '{3,4}'])}"
+
+    pattern = rng.choice(["^", ""]) + part(2) + part(2) + rng.choice(["$", ""])
+    grammar = grammar_of({"pattern": pattern})
+    for text in ("".join(each) for count in range(4) for each in itertools.product("ab", repeat=count)):
+        assert allows(vocabulary, grammar, f'"{text}"') == bool(re.search(pattern, text)), (pattern, text)
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        {"propertyNames": {"enum": ["a"]}, "additionalProperties": True},
+        {"patternProperties": {"^a$": True}},
+        {"properties": {"a": True, "b": {"type": "string", "format": "uuid", "maxLength": 9}}},
+        {"properties": {"a": True, "b": {"enum": ["x"], "pattern": "y"}}},
+        {"properties": {"a": True, "b": {"type": "number", "multipleOf": 5, "minimum": 1, "maximum": 4}}},
+    ],
+    ids=str,
+)
+def test_no_comma_is_allowed_where_no_member_could_follow(vocabulary, more):
+    schema = {"properties": {"a": True}, "required": ["a"], "additionalProperties": False} | more
+    allowed = Follower(vocabulary, Options(grammar=grammar_of(schema))).allowed_after(spelled('{"a": 1'))
+    assert allowed[spelled(",}")].tolist() == [False, True]
+
+
 @pytest.mark.parametrize("count", [600, 2000])
 def test_hundreds_of_optional_keys_come_in_any_order(vocabulary, count):
     schema = {"properties": {f"p{at}": TEXT for at in range(count)}, "required": ["p500"]}
@@ -214,7 +264,8 @@ def test_only_a_strict_schema_with_very_many_required_keys_fixes_their_order(voc
 @pytest.mark.parametrize(
     "odd",
     [
-        *({"pattern": pattern} for pattern in ("^(?=.*1).+$", r"\ba\b", r"(a)\1", "[", "^(?!b)")),
+        *({"pattern": pattern} for pattern in ("^(?=.*1).+$", r"\ba\b", r"(a)\1", "[", "^(?!b)", "a{3,2}")),
+        *({"multipleOf": step} for step in (1 / 3, 2**32, 1e-300)),
         *({"format": "colour"}, {"not": {"const": "b"}}, {"required": True}, {"type": "str"}),
         *({"$ref": "https://example.com/a"}, {"oneOf": [TEXT, {"maxLength": 0}]}),
     ],

@@ -182,7 +182,7 @@ def test_tools_calls_and_results_reach_the_model_and_stay_text(toy, template):
     ("prompt", "most", "may_start_outside"),
     [
         *[(prompt, 1, False) for prompt in ("Set it to 80%", "Commit a3e41 gets 8 out of 10")],
-        *[(prompt, 1, True) for prompt in ("A rate of 3e-4.", "8 × 10^-6", "In scientific notation")],
+        *[(prompt, 1, True) for prompt in ("A rate of 3e-4.", "8 x 10^-6", "In scientific notation")],
         ("Set it to 80%", 0.001, True),
     ],
 )
@@ -253,6 +253,24 @@ def test_a_tool_that_is_too_large_loses_only_its_own_constraint(toy):
     body = {"tools": [*TOOLS, {"type": "function", "function": {"name": "huge", "parameters": huge}}]}
     assert answer_if_allowed(toy, TAGS.replace("tools | tojson", "1"), body, CALL.replace("depth", "huge"))
     assert not answer_if_allowed(toy, TAGS.replace("tools | tojson", "1"), body, CALL.replace("sea", "lake"))
+
+
+@pytest.mark.parametrize(
+    "odd",
+    [
+        *({"multipleOf": step} for step in (1e-18, 1 / 3, 2**32)),
+        {"multipleOf": 0.01, "enum": [9.99, 0.07]},
+        {"pattern": "a{3,2}"},
+        {"type": "array", "minItems": 2**20, "items": {"pattern": "(a{999999}){999999}"}},
+    ],
+    ids=str,
+)
+def test_an_odd_tool_frees_no_other(toy, odd):
+    shapes = {"depth": DEPTH | {"description": "deep " * 50}, "odd": {"properties": {"a": odd}}}
+    functions = [{"name": name, "parameters": shape} for name, shape in shapes.items()]
+    body = {"tools": [{"type": "function", "function": function} for function in functions]}
+    assert answer_if_allowed(toy, TURNS, body, CALL)
+    assert not answer_if_allowed(toy, TURNS, body, CALL.replace("sea", "lake"))
 
 
 def test_arguments_that_come_first_never_choose_the_tool(toy):

@@ -14,7 +14,7 @@ from shoal.model.text.markup import Markup
 TRACKED_KEYS = 64  # A grammar can remember so many of an object's keys.
 
 _NO_PARAMETERS = {"additionalProperties": False}
-# As in 3e-4, 3 × 10^-4, 10⁻⁴ and 0.00003, or in words.
+# As in 3e-4, 3 x 10^-4, 10⁻⁴ and 0.00003, or in words.
 _EXPONENTS = re.compile(
     r"(?<![\w.-])-?\d(\.\d+)?e[-+]?\d{1,3}(?![\w-])|10 ?(\^|\*\*[-(\d]|[⁻⁰¹²³⁴-⁹])|\b0\.0000\d*[1-9]"
     r"|(scientific|exponential|\be)[ -]notation|\bexponents?\b",

@@ -15,7 +15,7 @@ from shoal.model.text.parsing.rules import Rules, Unsupported
 WHOLE_DIGITS = 20  # Beyond those of the bounds.
 _MOST_REMAINDERS = 100  # Each costs a terminal for each place.
 _LARGEST_DIVISOR = 10**8  # llguidance divides in 32 bits,
-_EXACT_FLOATS = 10**15  # and holds its bounds in floats.
+_EXACT_FLOATS = Decimal(10**15)  # and holds its bounds in floats.
 _ZEROS = r"/(\.0+)?/"
 
 

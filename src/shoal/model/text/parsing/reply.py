@@ -1,27 +1,20 @@
 """Compiles a whole reply's grammar: its thinking, then text, JSON or calls."""
 
+import contextlib
 import re
 from collections.abc import Iterator, Sequence
 
 import msgspec
-from llguidance import LLMatcher, LLParserLimits, LLTokenizer
+from llguidance import LLMatcher, LLTokenizer
 from msgspec.structs import replace
 
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.markup import END_THINK, THINK
-from shoal.model.text.parsing.rules import Rules, TooIntricate, Unsupported, exactly
+from shoal.model.text.parsing.rules import LIMITS, Rules, TooIntricate, Unsupported, exactly
 from shoal.model.text.parsing.schemas import Document
 from shoal.model.text.parsing.strings import Strings
 from shoal.model.text.parsing.values import PUNCTUATION, Values
 
-# Generous, since the process has limits of its own. A verbose error would quote the reply.
-_LIMITS = LLParserLimits(
-    max_items_in_row=100_000,
-    step_max_items=5_000_000,
-    initial_lexer_fuel=5_000_000,
-    step_lexer_fuel=5_000_000,
-    verbose_errors=False,
-)
 _UNSPACED = re.compile(r'<[^>]+>|"[^"]*"|`+\w*|[\w.:/-]+|\S')  # A mark, a string, a fence or a name.
 _ANY_OBJECT = Shape({"type": "object"}, is_strict=False)
 
@@ -32,15 +25,29 @@ def compile_reply(constraint: Constraint, tokens: LLTokenizer) -> LLMatcher:
     lenient = sorted(
         (name for name in tools if not tools[name].is_strict), key=lambda name: _size(tools[name])
     )
-    while True:
+
+    def without(freed: list[str]) -> LLMatcher:
+        return _compile(replace(constraint, tools=tools | dict.fromkeys(freed, _ANY_OBJECT)), tokens)
+
+    def fails_alone(name: str) -> bool:
+        with contextlib.suppress(Unsupported, TooIntricate):
+            _compile(replace(constraint, content=None, tools={name: tools[name]}), tokens)
+            return False
+        return True
+
+    try:
+        return without([])
+    except (Unsupported, TooIntricate) as error:
+        failure = error
+    # The tools at fault, or else the largest, lose their constraints first. If that is not enough, all do.
+    faulty = [] if isinstance(failure, TooIntricate) else list(filter(fails_alone, lenient))
+    faulty = faulty or lenient[-1:]
+    for freed in filter(None, [faulty, lenient] if len(faulty) < len(lenient) else [lenient]):
         try:
-            return _compile(replace(constraint, tools=tools), tokens)
-        except Unsupported:
-            if not lenient:
-                raise
-        # The largest tool loses its constraint first, and if that is not enough, all do.
-        count = 1 if tools is constraint.tools else len(lenient)
-        tools = tools | {lenient.pop(): _ANY_OBJECT for _ in range(count)}
+            return without(freed)
+        except (Unsupported, TooIntricate) as error:
+            failure = error
+    raise Unsupported(str(failure))
 
 
 def _size(shape: Shape) -> int:
@@ -48,11 +55,7 @@ def _size(shape: Shape) -> int:
 
 
 def _compile(constraint: Constraint, tokens: LLTokenizer) -> LLMatcher:
-    try:
-        grammar = _ReplyGrammar(constraint).text()
-    except TooIntricate as error:
-        raise Unsupported(str(error)) from None
-    matcher = LLMatcher(tokens, grammar, log_level=0, limits=_LIMITS)
+    matcher = LLMatcher(tokens, _ReplyGrammar(constraint).text(), log_level=0, limits=LIMITS)
     if matcher.is_error():
         raise Unsupported(matcher.get_error().splitlines()[0])
     return matcher

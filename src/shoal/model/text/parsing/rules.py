@@ -1,7 +1,10 @@
 """A grammar in llguidance's dialect of Lark, as it is put together."""
 
 import json
+import re
 from collections.abc import Iterable
+
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 
 # Work is counted, not timed, so that every machine makes the same grammar of one schema.
 MAX_STEPS = 150_000
@@ -9,6 +12,18 @@ _CHARACTERS_A_STEP = 16
 
 # Enough for any indentation, and too little for a model to pad its reply until it runs out of tokens.
 _SPACE = r"/[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?/"
+NO_TEXT = '"0" & "1"'
+
+# Generous, since the process has limits of its own. A verbose error would quote the reply.
+LIMITS = LLParserLimits(
+    max_items_in_row=100_000,
+    step_max_items=5_000_000,
+    initial_lexer_fuel=5_000_000,
+    step_lexer_fuel=5_000_000,
+    verbose_errors=False,
+)
+_OPTIONS = '%llguidance {"no_forcing": true}'
+_BYTES = LLTokenizer("byte")
 
 
 class Unsupported(Exception):
@@ -22,8 +37,9 @@ class TooIntricate(Exception):
 class Rules:
     def __init__(self) -> None:
         # Without forcing, a mask is just the tokens that keep the text valid, however the model splits it.
-        self._lines = ['%llguidance {"no_forcing": true}', f"SPACE: {_SPACE}"]
+        self._lines = [_OPTIONS, f"SPACE: {_SPACE}"]
         self._terminals: dict[str, str] = {}
+        self._bodies: dict[str, str] = {}
         self._names = self._steps = 0
 
     def text(self) -> str:
@@ -49,6 +65,7 @@ class Rules:
     def terminal(self, body: str) -> str:
         if body not in self._terminals:
             self._terminals[body] = name = self.new_name().upper()
+            self._bodies[name] = body
             self.define(name, body)
         return self._terminals[body]
 
@@ -57,6 +74,20 @@ class Rules:
 
     def both(self, terminals: list[str]) -> str:
         return terminals[0] if len(terminals) == 1 else self.terminal(" & ".join(terminals))
+
+    def matches_any(self, terminal: str) -> bool:
+        """Of a terminal that no empty text matches. A reply that needs one with no text is at a dead end."""
+        lines, unseen = {}, [terminal]
+        while unseen:
+            if (name := unseen.pop()) not in lines:
+                lines[name] = f"{name}: {self._bodies[name]}"
+                unseen += re.findall(r"\bR\d+\b", self._bodies[name])
+        grammar = "\n".join([_OPTIONS, f'start: {terminal} | " "', *lines.values()])
+        matcher = LLMatcher(_BYTES, grammar, log_level=0, limits=LIMITS)
+        starts = int.from_bytes(matcher.compute_bitmask(), "little")
+        if matcher.is_error():
+            raise Unsupported(matcher.get_error().splitlines()[0])
+        return starts != 1 << ord(" ")
 
 
 def exactly(text: str) -> str:

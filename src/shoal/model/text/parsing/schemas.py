@@ -64,7 +64,8 @@ class Keywords(msgspec.Struct, rename=lambda name: "$ref" if name == "ref" else 
         if isinstance(self.items, list):  # A tuple, before draft 2020.
             self.prefixItems, self.items = self.items, self.additionalItems
         if self.const is not UNSET:
-            self.enum = [self.const]
+            is_listed = self.enum is None or _identity(self.const) in map(_identity, self.enum)
+            self.enum = [self.const] * is_listed
 
 
 Case = list[Keywords]  # One way to meet a schema: a value meets all of these, their applicators aside.
@@ -94,8 +95,15 @@ def constants(case: Case) -> dict[str, Any] | None:
 
 
 def _identity(value: object) -> str:
-    whole = int(value) if isinstance(value, float) and value.is_integer() else value
-    return msgspec.json.encode(whole, order="sorted").decode()
+    return msgspec.json.encode(_with_integers(value), order="sorted").decode()
+
+
+def _with_integers(value: object) -> object:
+    if isinstance(value, dict):
+        return {key: _with_integers(each) for key, each in value.items()}
+    if isinstance(value, list):
+        return list(map(_with_integers, value))
+    return int(value) if isinstance(value, float) and value.is_integer() else value
 
 
 class Document:

@@ -10,7 +10,8 @@ from collections.abc import Iterator
 
 import regex
 
-from shoal.model.text.parsing.rules import Rules, Unsupported, repeated
+from shoal.model.text.parsing.anchors import END, START, Part, Parts
+from shoal.model.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
 
 MAX_GROUP_DEPTH = 50
 
@@ -22,7 +23,7 @@ _AS_THEMSELVES: Spans = ((0x20, 0x21), (0x23, 0x5B), (0x5D, 0xD7FF), (0xE000, sy
 _IN_ONE_ESCAPE: Spans = ((0, 0xD7FF), (0xE000, 0xFFFF))
 _SHORT_ESCAPES = dict(zip('"\\/\b\f\n\r\t', ['"', r"\\", r"\/", *"bfnrt"], strict=True))
 
-_NEVER = re.compile(r"\{0+(,0+)?\}")
+_TIMES = {"*": "{0,}", "+": "{1,}", "?": "{0,1}"}
 _FLAGS = re.compile(r"(?:\(\?[isu]+\))*")
 _SYNTAX = re.compile(
     r"""(?P<open>\((?:\?:|\?P?<\w+>|(?!\?)))
@@ -30,7 +31,7 @@ _SYNTAX = re.compile(
     | (?P<times>[*+?]|\{\d{1,6}(?:,\d{0,6})?\})\??
     | (?P<unsupported>\(\?.?|\\[bBGKRXgk1-9]|\{\d+(?:,\d*)?\})
     | (?P<one>\[\^?\]?(?:\[:\w+:\]|\\.|[^\]\\])*\]
-        | \\[pP]\{[^}]*\} | \\u.{4} | \\x.. | \\[pP]. | \\. | .)""",
+        | \\[pPN]\{[^}]*\} | \\U.{8} | \\u.{4} | \\x.. | \\[pP]. | \\. | .)""",
     re.VERBOSE | re.DOTALL,
 )
 
@@ -39,7 +40,8 @@ _DATE = (
     r"|(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)-02-29"
 )
 _CLOCK = r"([01]\d|2[0-3]):[0-5]\d"
-_TIME = rf"({_CLOCK}:[0-5]\d|23:59:60)(\.\d+)?([zZ]|[+-]{_CLOCK})"
+# A leap second is the last of a day in UTC.
+_TIME = rf"({_CLOCK}:[0-5]\d(\.\d+)?([zZ]|[+-]{_CLOCK})|23:59:60(\.\d+)?([zZ]|[+-]00:00))"
 _HOURS = r"T(\d+H(\d+M)?(\d+S)?|\d+M(\d+S)?|\d+S)"
 _LABEL = r"[a-zA-Z\d]([a-zA-Z\d-]{0,61}[a-zA-Z\d])?"
 _OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
@@ -52,7 +54,12 @@ _IPV6 = "|".join(
     + [f"({_HEXTET}:){{{n}}}{'' if n else ':'}:({_HEXTET}:){{0,{5 - n}}}{_IPV4}" for n in range(6)]
 )
 _MAIL_WORD = r"[\w!#$%&'*+/=?^`{|}~-]+"
-_IN_URI = rf"([\w.~!$&'()*+,;=:@/?-]|%{_HEX}{{2}})*"
+_IN_HOST = rf"([\w.~!$&'()*+,;=-]|%{_HEX}{{2}})"
+_AUTHORITY = rf"(({_IN_HOST}|:)*@)?({_IN_HOST}*|\[({_IPV6})\])(:\d*)?"
+_IN_PATH = f"({_IN_HOST}|[:@])"
+_PATH = f"//{_AUTHORITY}(/{_IN_PATH}*)*|/?({_IN_PATH}+(/{_IN_PATH}*)*)?"
+_QUERY = f"({_IN_PATH}|[/?])*"
+_LONGEST_HOSTNAME = 253
 FORMATS = {
     "date": _DATE,
     "time": _TIME,
@@ -63,13 +70,13 @@ FORMATS = {
     "ipv4": _IPV4,
     "ipv6": _IPV6,
     "uuid": f"{_HEX}{{8}}(-{_HEX}{{4}}){{3}}-{_HEX}{{12}}",
-    "uri": rf"[a-zA-Z][a-zA-Z\d+.-]*:(//\[[a-fA-F\d:.]+\])?{_IN_URI}(#{_IN_URI})?",
+    "uri": rf"[a-zA-Z][a-zA-Z\d+.-]*:({_PATH})(\?{_QUERY})?(#{_QUERY})?",
 }
 
 
 class Strings:
     def __init__(self, rules: Rules) -> None:
-        self._rules = rules
+        self._rules, self._parts = rules, Parts(rules)
         self._characters = functools.cache(lambda spans: rules.terminal(f"/{'|'.join(_spellings(spans))}/"))
         self._spans = functools.cache(self._spans_of)
         self.matching = functools.cache(self._matching)
@@ -85,22 +92,21 @@ class Strings:
     def of_format(self, name: str) -> str:
         if name not in FORMATS:
             raise Unsupported(f"the format '{name}' is unknown")
-        return self.matching(f"^({FORMATS[name]})$")
+        length = [self.of_length(0, _LONGEST_HOSTNAME)] if name == "hostname" else []
+        return self._rules.both([self.matching(f"^({FORMATS[name]})$"), *length])
 
     def _matching(self, pattern: str) -> str:
-        """The string's quotes stand in for the anchors, wherever those are."""
         self._rules.spend(len(pattern) // 2)
-        flags = "".join(_FLAGS.findall(pattern)[:1])
-        pieces = [(str(piece.lastgroup), piece) for piece in _SYNTAX.finditer(pattern, len(flags))]
-        groups: list[list[list[str]]] = [[[]]]  # Those that are open, as their branches' terms.
-        for kind, piece in pieces:
-            terms = groups[-1][-1]
+        flags, previous = "".join(_FLAGS.findall(pattern)[:1]), None
+        groups: list[list[list[Part]]] = [[[]]]  # Those that are open, as their branches' terms.
+        for piece in _SYNTAX.finditer(pattern, len(flags)):
+            kind, terms = piece.lastgroup, groups[-1][-1]
             if kind == "one":
-                terms.append(self._characters(self._spans(flags, piece[kind])))
+                terms.append(Part.of(self._characters(self._spans(flags, piece[kind]))))
             elif kind in ("start", "end"):
-                terms.append(QUOTE)
-            elif kind == "times" and terms and terms[-1][-1].isdigit():
-                terms[-1] = '""' if _NEVER.fullmatch(piece[kind]) else terms[-1] + piece[kind]
+                terms.append(START if kind == "start" else END)
+            elif kind == "times" and previous in ("one", "close"):
+                terms[-1] = self._parts.times(terms[-1], *_counts(piece[kind]))
             elif kind == "bar":
                 groups[-1].append([])
             elif kind == "open" and len(groups) < MAX_GROUP_DEPTH:
@@ -110,28 +116,24 @@ class Strings:
                 groups[-1][-1].append(group)
             else:
                 raise Unsupported(f"a pattern has '{piece[0]}' where it can't be enforced")
+            previous = kind
         if len(groups) > 1:
             raise Unsupported("a pattern has an unclosed group")
-        found, anything = self._group(groups[0]), f"{self._characters(_ALL)}*"
-        anchors = [(at, kind) for at, (kind, _) in enumerate(pieces) if kind in ("start", "end")]
-        if not anchors:
-            return self._rules.terminal(f"{QUOTE} {anything} {found} {anything} {QUOTE}")
-        if anchors == [(0, "start"), (len(pieces) - 1, "end")] and len(groups[0]) == 1:
-            return found
-        return self._rules.both([self.of_length(), f"(({QUOTE} {anything})? {found} ({anything} {QUOTE})?)"])
+        found = self._parts.found(self._group(groups[0]), f"{self._characters(_ALL)}*")
+        return self._rules.terminal(f"{QUOTE} {found} {QUOTE}" if found else NO_TEXT)
 
-    def _group(self, branches: list[list[str]]) -> str:
-        return self._rules.either(" ".join(terms) or '""' for terms in branches)
+    def _group(self, branches: list[list[Part]]) -> Part:
+        return self._parts.choice(list(map(self._parts.row, branches)))
 
     def _spans_of(self, flags: str, atom: str) -> Spans:
         """Tries the characters, but only as far as the atom could tell them apart."""
         if len(atom) == 1 and atom not in ".[\\" and "i" not in flags:
             return ((ord(atom), ord(atom)),)
         names_property = bool(re.search(r"\\[pP]", atom))
-        if names_property or max(atom) >= "\uffff" or re.search(r"\\u[fF]{4}", atom):
+        if names_property or max(atom) >= "\uffff" or re.search(r"\\(u[fF]{4}|[UN])", atom):
             last = sys.maxunicode
         else:
-            last = 0x80 if atom.isascii() and not re.search(r"\\[sSuxN0-7]", atom) else 0xFFFF
+            last = 0x80 if atom.isascii() and not re.search(r"\\[sSux0-7]", atom) else 0xFFFF
         self._rules.spend(last // 500)
         # As in JavaScript, digits and word characters are ASCII's.
         is_ascii = last == 0x80 or (re.search(r"\\[dDwW]", atom) and not names_property)
@@ -145,6 +147,14 @@ class Strings:
         if not any(_spellings(spans)):
             raise Unsupported(f"a pattern has '{atom[:40]}', which is no character")
         return spans
+
+
+def _counts(times: str) -> tuple[int, int | None]:
+    least, comma, rest = _TIMES.get(times, times)[1:-1].partition(",")
+    most = int(rest) if rest else None if comma else int(least)
+    if most is not None and most < int(least):
+        raise Unsupported(f"a pattern has '{times}', which is invalid")
+    return int(least), most
 
 
 @functools.cache

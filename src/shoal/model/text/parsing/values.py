@@ -1,5 +1,6 @@
 """The rules for the JSON that meets a schema, whatever its order of keys, its escapes and its spacing."""
 
+import functools
 import itertools
 import json
 from collections.abc import Callable, Iterator, Sequence
@@ -13,7 +14,7 @@ from msgspec import UNSET
 from shoal.model.text.parsing.multiples import common_step, multiples
 from shoal.model.text.parsing.numbers import Bound, Range, number
 from shoal.model.text.parsing.objects import Members, ObjectRule
-from shoal.model.text.parsing.rules import Rules, Unsupported, repeated
+from shoal.model.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
 from shoal.model.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
 from shoal.model.text.parsing.strings import Strings
 
@@ -49,6 +50,7 @@ class Values:
         self._document, self._rules, self._strings, self._order = document, rules, strings, order
         self._expects_exponents = expects_exponents
         self._known: dict[frozenset[int], tuple[Sequence[Schema], str | None]] = {}
+        self._matches_any = functools.cache(rules.matches_any)
         self._depth = 0
 
     def meeting(self, schemas: Sequence[Schema]) -> str | None:
@@ -64,7 +66,7 @@ class Values:
             found = [each for case in self._document.cases(schemas) for each in self._of_case(case) if each]
             self._depth -= 1
             # It may be named already, by a part of itself. No text is both of these.
-            self._rules.define(name, " | ".join(dict.fromkeys(found)) or self._rules.terminal('"0" & "1"'))
+            self._rules.define(name, " | ".join(dict.fromkeys(found)) or self._rules.terminal(NO_TEXT))
             self._known[key] = schemas, name if found else None
         return self._known[key][1]
 
@@ -124,6 +126,7 @@ class Values:
         for each in case:
             demands += self._unless_unsupported(self._strings.matching, each.pattern) if each.pattern else []
             demands += self._unless_unsupported(self._strings.of_format, each.format) if each.format else []
+        has_pattern = bool(demands)
         if texts is not None:
             fitting = [text for text in texts if least <= len(text) <= (_LONGEST if most is None else most)]
             if not fitting:
@@ -131,7 +134,12 @@ class Values:
             demands.append(self._rules.either(map(self._strings.literal, fitting)))
         elif least or most is not None or not demands:
             demands.append(self._strings.of_length(least, most))
-        return self._rules.both(demands)
+        terminal = self._rules.both(demands)
+        try:
+            return None if has_pattern and not self._matches_any(terminal) else terminal
+        except Unsupported as cause:
+            self._document.forgo(cause)
+            return self._string([Keywords(minLength=least, maxLength=most)], texts)
 
     def _number(self, case: Case, is_integer: bool) -> str | None:
         lows = [bound for each in case for bound in _bounds(each.minimum, each.exclusiveMinimum)]
@@ -192,14 +200,16 @@ class Values:
                 listed[name] = f"{key} COLON {value}"
             elif name in required:
                 return None
-        others = []
+        others, is_open = [], not patterns and spelling == self._strings.of_length()
         for count in range(1 + (len(patterns) if len(patterns) <= MAX_KEY_PATTERNS else 1)):
             for chosen in itertools.combinations(patterns, count):
                 if spelling and (value := self.meeting(_for_key(case, None, chosen, patterns))):
                     taken = [*keys.values(), *(patterns[each] for each in patterns if each not in chosen)]
                     demands = [spelling, *(patterns[each] for each in chosen)]
                     demands += [f"~{self._rules.either(taken)}"] if taken else []
-                    others.append(f"{self._rules.both(demands)} COLON {value}")
+                    key = self._rules.both(demands)
+                    if is_open or any(self._unless_unsupported(self._matches_any, key) or [True]):
+                        others.append(f"{key} COLON {value}")
         members = Members(
             required={name: member for name, member in listed.items() if name in required},
             optional=[member for name, member in listed.items() if name not in required],
@@ -217,7 +227,8 @@ class Values:
             texts = values and [value for value in values.values() if isinstance(value, str)]
             if "string" in kinds(each) and values != {}:
                 found.append(self._string(each, texts or None))
-        return self._rules.either(filter(None, found)) if any(found) else None
+        usable = list(filter(None, found))
+        return self._rules.either(usable) if len(usable) > 1 else next(iter(usable), None)
 
 
 def _for_key(case: Case, name: str | None, matched: Sequence[str], known: dict[str, str]) -> list[Schema]:
