@@ -1,5 +1,7 @@
 from shoal.ledger.balances import Balances, Owner
+from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
+from shoal.store.base import scan_all
 from tests.store.fakes import MemoryStore
 
 
@@ -14,3 +16,31 @@ async def test_one_owner_however_it_was_typed():
         writer.credit(device, *writer.issue(device, pieces), pieces)
     await writer.commit()
     assert await Balances(store).owners(10) == [Owner("Zoë Ng", 14, 5), Owner("Zoe Ng", 1, 1)]
+
+
+async def test_the_last_label_wins_in_whatever_order_the_batches_are_read():
+    store = MemoryStore()
+    for number in range(12):
+        writer = CreditWriter(store)
+        writer.describe("d", None, f"owner {number}")
+        writer.credit("d", *writer.issue("d", 1), 1)
+        await writer.commit()
+        assert (await Balances(store).of("d")).owner == f"owner {number}"
+    await Folder(store).fold(0.0, "2027-01-01")
+    assert (await Balances(store).of("d")).owner == "owner 11"
+
+
+async def test_a_label_is_cleared_without_work_and_a_stranger_leaves_nothing():
+    store = MemoryStore()
+    writer = CreditWriter(store)
+    writer.describe("d", "attic", "ada")
+    writer.credit("d", *writer.issue("d", 1), 1)
+    await writer.commit()
+    writer = CreditWriter(store)
+    for device in ("d", "stranger"):
+        writer.describe(device, "", None)
+    await writer.commit()
+    await Folder(store).fold(0.0, "2027-01-01")
+    shown = await Balances(store).of("d")
+    assert (shown.name, shown.owner) == ("", "ada")
+    assert not any([b"stranger" in record.value async for _, record in scan_all(store, "credit/")])

@@ -26,6 +26,7 @@ from shoal.ledger.records import (
     CreditBatch,
     Fold,
     Head,
+    Label,
     LedgerClock,
     Pieces,
     TotalsShard,
@@ -204,8 +205,8 @@ async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devic
             if count := fold.counts.get(device):
                 shard.totals[device] = shard.totals.get(device, 0) + count.credited
                 shard.counts.setdefault(device, Count()).add(count)
-            if label := fold.labels.get(device):
-                records.relabel(shard.labels, device, label)
+            if (label := fold.labels.get(device)) and device in shard.totals:
+                records.relabel(shard.labels, device, Label(label.name, label.owner))
         return encode(shard)
 
     await update(store, records.shard_key(index), add)

@@ -61,11 +61,12 @@ class Label(Stored):
 
     name: str | None = None
     owner: str | None = None
+    said_ns: int = 0  # Orders the labels of one fold only, so that a wrong clock does no lasting harm.
 
     def over(self, earlier: "Label") -> "Label":
         name = earlier.name if self.name is None else self.name
         owner = earlier.owner if self.owner is None else self.owner
-        return Label(name, owner)
+        return Label(name, owner, self.said_ns)
 
 
 class Count(Stored):
@@ -88,7 +89,8 @@ class CreditBatch(Stored):
             if self.runs.setdefault(run, pieces) is not pieces:
                 unite(self.runs[run], pieces)
         for device, label in other.labels.items():
-            relabel(self.labels, device, label)
+            earlier, later = sorted((self.labels.get(device, Label()), label), key=lambda each: each.said_ns)
+            self.labels[device] = later.over(earlier)
 
     def forget(self, durable: "CreditBatch") -> None:
         for run, pieces in durable.runs.items():

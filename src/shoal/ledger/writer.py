@@ -84,12 +84,20 @@ class CreditWriter:
         return await self._voids.of(run)
 
     def describe(self, device: str, name: str | None, owner: str | None) -> None:
-        """The label is stored with the device's work, so one that does none leaves nothing behind."""
+        """The label is stored with the device's work, so one that does none leaves nothing behind.
+
+        A part that is cleared is stored at once, and folding drops it if the device has never worked.
+        """
         if len(self._waiting_labels) >= MAX_WAITING_LABELS:
             self._waiting_labels.clear()
-        records.relabel(self._waiting_labels, device, Label(name, owner))
+        said_ns = time.time_ns()
+        records.relabel(self._waiting_labels, device, Label(name, owner, said_ns))
         if device in self._batch.runs.get(self._run, ()):
             self._attach_label(device)
+            self._changed = True
+        elif "" in (name, owner) and len(self._batch.labels) < MAX_WAITING_LABELS:
+            cleared = Label(None if name else name, None if owner else owner, said_ns)
+            records.relabel(self._batch.labels, device, cleared)
             self._changed = True
 
     async def commit(self) -> Callable[[bytes], bool]:
