@@ -52,7 +52,7 @@ def test_an_id_of_revision_1_has_the_hash_that_release_0_2_0_gave_it(more, relea
         ({"tools": TOOLS}, 410),
         ({"tools": TOOLS, "tool_choice": "none"}, 410),
         ({"messages": calling("{}")[1:]}, 410),
-        ({"messages": [HELLO, BEGUN], "continue_final_message": True}, 410),
+        ({"messages": [HELLO, BEGUN | {"reasoning_content": None}], "continue_final_message": True}, 410),
         ({"response_format": {"type": "json_object"}}, 410),
         ({"messages": calling("{}")}, 410),
     ],

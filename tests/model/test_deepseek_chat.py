@@ -94,7 +94,7 @@ def test_it_sees_its_tools_and_its_calls_as_it_wrote_them(toy, template, written
     vocabulary, _, resolved = prepare(toy, template, AUTO | {"messages": HELLO["messages"] + later})
     shown, special = vocabulary.text.show(resolved.prompt).replace(" ", ""), vocabulary.text.special
     assert f"So.{CALLS[0]}{written}{CALLS[1]}{END}{OUTPUT[0]}459{OUTPUT[1]}".replace(" ", "") in shown
-    assert '"name":"tide"' in shown
+    assert ("###tide\n" if template == V3_1 else '"name":"tide"') in shown
     assert resolved.prompt.count(special[SEP]) == 2  # In the instruction, and in the call.
 
 

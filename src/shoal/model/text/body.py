@@ -151,6 +151,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     effort: str | None
     given: frozenset[str]  # The parameters that the body has.
     offers_tools: bool  # Even if it may call none.
+    has_prefix: bool  # DeepSeek's way to ask for what `extras.continues` does.
     revision: int = 0
 
     @property
@@ -198,6 +199,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
 
     def _hashed(self, message: Message) -> list[object]:
         """Before revision 1, a model was shown a call's arguments parsed and written again."""
+        if self.revision < 2 and "tool_calls" not in message:  # Nor was it shown a continued thought.
+            message = {name: value for name, value in message.items() if name != "reasoning_content"}
         read = str if self.revision else Arguments.parsed
         calls = [
             call | {"function": call["function"] | {"arguments": read(call["function"]["arguments"])}}
@@ -214,11 +217,12 @@ def parse_request(body: bytes, kind: Kind) -> Request:
     required = "prompt" if kind == "completion" else "messages"
     if required not in fields:
         raise RequestError(f"'{required}' is required", required)
-    stop = fields.get("stop", [])
+    stop, sent = fields.get("stop", []), fields.get("messages", [])
+    continued = sent[-1] if fields.get("continue_final_message") else None
     request = Request(
         kind=kind,
         model=fields.get("model"),
-        messages=[message.plain() for message in fields.get("messages", [])],
+        messages=[message.plain(message is continued) for message in sent],
         prompts=_prompts(fields.get("prompt", "")),
         stream=fields.get("stream", False),
         include_usage=bool(fields.get("stream_options", _StreamOptions()).include_usage),
@@ -230,6 +234,7 @@ def parse_request(body: bytes, kind: Kind) -> Request:
         extras=_extras(fields),
         effort=fields.get("reasoning_effort"),
         given=frozenset(fields),
+        has_prefix=any(message.prefix and message is not continued for message in sent),
         offers_tools=bool(fields.get("tools")),
     )
     _check_together(request)

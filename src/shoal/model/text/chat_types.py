@@ -34,8 +34,9 @@ class SentMessage(msgspec.Struct):
     reasoning_content: Any = None
     function_call: Any = None
     audio: Any = None
+    prefix: Any = None
 
-    def plain(self) -> Message:
+    def plain(self, is_continued: bool = False) -> Message:
         for name in ("function_call", "audio"):
             if getattr(self, name):
                 raise RequestError(f"'{name}' in a message is not supported", "messages")
@@ -45,7 +46,10 @@ class SentMessage(msgspec.Struct):
         if isinstance(content, list):
             content = "\n".join(part.text for part in content)
         message: Message = {"role": "system" if self.role == "developer" else self.role}
-        return message | {"content": content or ""} | self._about_tools()
+        message |= {"content": content or ""} | self._about_tools()
+        if is_continued and self.reasoning_content and isinstance(self.reasoning_content, str):
+            message["reasoning_content"] = self.reasoning_content
+        return message
 
     def _about_tools(self) -> Message:
         if self.role == "tool" and isinstance(self.tool_call_id, str):

@@ -6,8 +6,10 @@ import msgspec
 
 from shoal.model.text.body import Extras
 from shoal.model.text.chat_types import Arguments, Function, Message
-from shoal.model.text.dialect import LISTED, TAGGED, Dialect, dialect_of
+from shoal.model.text.continuing import encode_continued
+from shoal.model.text.dialect import BARE, LISTED, TAGGED, Dialect, dialect_of
 from shoal.model.text.fields import Json, RequestError
+from shoal.model.text.results import with_results_in_order
 from shoal.model.text.tokenizer import Shielded, Text
 
 _EXAMPLE = "NAME", '{"PARAMETER": "VALUE"}'
@@ -22,8 +24,8 @@ def encode_conversation(
     dialect = dialect_of(template)
     is_tagged = dialect is TAGGED and TAGGED.openers[0] in template
     lists_tools = dialect is LISTED or (is_tagged and not any(other in template for other in _OTHER_SYNTAXES))
-    # DeepSeek's templates drop a call that comes with text, or leave a lone one open. So they aren't tried.
-    if any("tool_calls" in message for message in messages) and not (is_tagged and _writes_calls(text)):
+    messages = with_results_in_order(messages)
+    if any("tool_calls" in message for message in messages) and not _writes_calls(text, dialect):
         messages = [_with_calls_as_content(message, dialect, text) for message in messages]
     if dialect is TAGGED and not lists_tools:
         messages = [_with_result_as_content(message, text) for message in messages]
@@ -31,28 +33,70 @@ def encode_conversation(
     instructions = [f"Write these JSON keys in this order: {_to_json(key_order)}"] if key_order else []
     if tools and lists_tools:
         variables = variables | {"tools": tools}
-    if tools and not lists_tools:
+    if tools and dialect is BARE:
+        instructions.append(_bare_listing(functions, text))
+    elif tools and not lists_tools:
         listing = "\n".join(["You can call these tools:", *map(_to_json, tools)])
         instructions.append(Shielded(f"{text.shield(listing)}\n{_how_to_call(dialect)}"))
     elif tools and dialect is LISTED and (instructions or messages[0]["role"] == "system"):
         # A system message replaces the one in which this template explains calls.
         instructions.append(_how_to_call(dialect))
-    encode = text.encode_unfinished if extras.continues else text.encode_chat
-    return encode(_with_instructions(messages, instructions, text), **variables)
+    # V3.1's template gathers all system messages, and its tools stand after them.
+    systems = [at for at, message in enumerate(messages) if message["role"] == "system"]
+    at = systems[-1] if systems and dialect is BARE else 0
+    messages = [*messages[:at], *_with_instructions(messages[at:], instructions, text)]
+    if extras.continues:
+        return encode_continued(text, messages, variables)
+    return text.encode_chat(messages, **variables)
 
 
-def _writes_calls(text: Text) -> bool:
-    """Whether the template shows a call as the model writes it."""
-    name, arguments = "probe", Arguments('{"a":1}')
-    call = {"id": "", "type": "function", "function": {"name": name, "arguments": arguments}}
-    turns: list[Message] = [
-        {"role": "user", "content": "?"},
-        {"role": "assistant", "content": "", "tool_calls": [call]},
-    ]
+def _writes_calls(text: Text, dialect: Dialect) -> bool:
+    """Whether the template shows calls as the model writes them.
+
+    DeepSeek's first ones drop a call that comes with text, or leave a lone one or a second round open.
+    """
+    if dialect is LISTED or dialect.openers[0] not in text.chat_template:
+        return False
+    rounds = [("", ["a"])] if dialect is TAGGED else [("So.", ["a", "b"]), ("", ["c"])]
+    arguments = Arguments('{"a":1}')
+    turns: list[Message] = []
+    for said, names in rounds:
+        functions = [{"name": name, "arguments": arguments} for name in names]
+        calls = [{"id": "", "type": "function", "function": function} for function in functions]
+        turns += [
+            {"role": "user", "content": "?"},
+            {"role": "assistant", "content": said, "tool_calls": calls},
+        ]
     try:
-        return TAGGED.head(name) + arguments in text.render(turns, {})
+        shown = text.render(turns, {})
     except RequestError:
         return False
+    if dialect is TAGGED:
+        return TAGGED.head("a") + arguments in shown
+    return all(
+        said + dialect.write([(name, arguments) for name in names], str) in shown for said, names in rounds
+    )
+
+
+def _bare_listing(functions: list[Function], text: Text) -> str:
+    """The block that V3.1 was trained on, as its model card gives it."""
+    listed = "".join(
+        f"### {each.name}\nDescription: {each.description or ''}\n\n"
+        f"Parameters: {json.dumps(each.parameters or {})}\n\n"
+        for each in functions
+    )
+    example = BARE.write([("tool_call_name", "tool_call_arguments")], str).removesuffix(BARE.last)
+    return Shielded(
+        f"## Tools\nYou have access to the following tools:\n\n{text.shield(listed)}"
+        "IMPORTANT: ALWAYS adhere to this exact format for tool use:\n"
+        + example
+        + "{{additional_tool_calls}}"
+        + BARE.last
+        + "\n\nWhere:\n"
+        "- `tool_call_name` must be an exact match to one of the available tools\n"
+        "- `tool_call_arguments` must be valid JSON that strictly follows the tool's Parameters Schema\n"
+        "- For multiple tool calls, chain them directly without separators or spaces"
+    )
 
 
 def _to_json(value: object) -> str:

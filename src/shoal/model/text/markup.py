@@ -29,6 +29,7 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     openers: tuple[str, ...] = ()  # Any of these begins the calls.
     calls_anywhere: bool = False  # Otherwise they can only stand in place of the content.
     style: CallStyle = "json"
+    is_mid_thought: bool = False  # The thinking that has begun has words already.
 
 
 NO_MARKUP = Markup()
@@ -51,7 +52,8 @@ class Splitter:
         self._held = ""
         self._early = ""  # The arguments of a call that has no name yet.
         self._is_over = False
-        self._trims = markup.thinking == "begun"  # White space after a mark is dropped.
+        # White space after a mark is dropped.
+        self._trims = markup.thinking == "begun" and not markup.is_mid_thought
         self._depth, self._in_string, self._escaped = 0, False, False
         self._ways_to_calls = dict.fromkeys(
             markup.openers if markup.calls_anywhere else (), self._before_call

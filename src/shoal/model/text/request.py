@@ -8,6 +8,7 @@ from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_request
 from shoal.model.text.constraints import Constraint, Shape, key_order, shows_exponents
+from shoal.model.text.continuing import thought_of
 from shoal.model.text.conversation import encode_conversation
 from shoal.model.text.dialect import dialect_of
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError, TooLong
@@ -104,7 +105,7 @@ def lowest_revision(request: Request, text: Text) -> int:
     if request.offers_tools or has_used_tools or extras.schema is not None or extras.continues:
         return 2
     may_switch = (request.effort is not None or extras.variables) and "thinking" in text.chat_template
-    return 1 if text.unflagged or (request.messages and (_can_think(text) or may_switch)) else 0
+    return 1 if text.unflagged or (request.messages and (text.can_think or may_switch)) else 0
 
 
 def is_as_before(request: Request, text: Text, revision: int) -> bool:
@@ -136,6 +137,8 @@ def _check_fit(request: Request, prompt_tokens: int, context: int) -> None:
 def _prompt_tokens(request: Request, given: str | list[int], text: Text, order: list[str]) -> list[int]:
     extras = request.extras
     try:
+        if request.has_prefix:
+            raise RequestError("'prefix' in a message is not supported: use 'continue_final_message'")
         if request.messages:
             tokens = encode_conversation(text, request.messages, extras, order)
         else:
@@ -152,7 +155,9 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     if not request.messages:
         return NO_MARKUP
     tools, dialect = request.extras.tools, dialect_of(text.chat_template)
+    thought = thought_of(request.messages[-1], text) if request.extras.continues else None
     return Markup(
+        is_mid_thought=bool(thought and thought.answer is None and thought.text.strip()),
         thinking=_thinking(request, prompt, text),
         openers=dialect.openers if tools else (),
         style=dialect.style if tools else NO_MARKUP.style,
@@ -160,16 +165,14 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     )
 
 
-def _can_think(text: Text) -> bool:
-    """DeepSeek-R1's first template names only the closing mark."""
-    return THINK in text.chat_template or END_THINK in text.chat_template
-
-
 def _thinking(request: Request, prompt: list[int], text: Text) -> Literal["no", "may", "begun"]:
-    if not _can_think(text):
+    if not text.can_think:
         return "no"
-    if request.extras.continues and (begun := request.messages[-1]["content"].strip()):
-        return "begun" if begun.startswith(THINK) and END_THINK not in begun else "no"
+    if request.extras.continues:
+        if thought := thought_of(request.messages[-1], text):
+            return "begun" if thought.answer is None else "no"
+        if request.messages[-1]["content"].strip():
+            return "no"
     ending = text.show(prompt[-_TAIL_TOKENS:]).rstrip()
     if ending.endswith(THINK):
         return "begun"

@@ -36,6 +36,8 @@ class Text:
     def __init__(self, model: Model) -> None:
         self._manifest = model.manifest
         self.chat_template = model.manifest.chat.template
+        # DeepSeek-R1's first template names only the closing mark.
+        self.can_think = THINK in self.chat_template or END_THINK in self.chat_template
         self._template = compile_template(model.manifest.chat)
         self._tokenizer = _parse_tokenizer(model.read(model.manifest.tokenizer.hash))
         added = self._tokenizer.get_added_tokens_decoder()
@@ -63,17 +65,17 @@ class Text:
 
     def encode_chat(self, messages: Sequence[Message], /, **variables: Any) -> list[int]:
         """The prompt for the assistant's next turn. Only the template can place a special token."""
-        return self._encode_rendered(self.render(messages, variables))
+        return self.encode_rendered(self.render(messages, variables))
 
-    def encode_unfinished(self, messages: Sequence[Message], /, **variables: Any) -> list[int]:
+    def render_unfinished(self, messages: Sequence[Message], variables: Json) -> str:
         """The prompt that ends where the last message's content does."""
         last = messages[-1] | {"content": messages[-1]["content"] + _END}
         rendered, end, _ = self.render([*messages[:-1], last], variables).partition(_END)
         if not end:
             raise RequestError("the model's chat template does not show the last message")
-        return self._encode_rendered(rendered)
+        return rendered
 
-    def _encode_rendered(self, rendered: str) -> list[int]:
+    def encode_rendered(self, rendered: str) -> list[int]:
         self._check_length(rendered)
         tokens = []
         for index, part in enumerate(self._special_pattern.split(rendered)):
