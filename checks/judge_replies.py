@@ -228,7 +228,7 @@ def _judge_refusals(attempts: list[Attempt], record: Record, out: Findings) -> N
 
 
 def _front_died_saving(finished: Attempt, record: Record) -> bool:
-    """An answer is stored just after its reply ends, so it can die with its front."""
+    """While the store is away, a finished answer is only on its front's disk."""
     until = finished.ended + SAVING_MS
     return _is_explained(finished.url, finished.ended, until, record) and any(
         each.failed and each.url == finished.url and finished.ended <= each.ended and each.began <= until

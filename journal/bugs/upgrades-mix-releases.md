@@ -22,9 +22,15 @@ newest revision, which is part of its hash, even if its reply had not changed.
 
 **Considered and dropped.** Binding revision 2 at once serves more requests, but a reply that breaks off is then lost at an old front.
 
+Counting an old release as gone once none of its engines answered gave false 409s and 410s whenever its last engine restarted.
+So it counts until it has left the map, or has come back upgraded.
+
 **Tests.** `tests/front/test_upgrades.py`, `tests/front/test_revisions.py` and `tests/engine/test_releases.py`.
 
+The scripts that showed the two bugs beside 0.1.0 waited for `/readyz`, which now rightly fails there. Copies that also accept that
+answer gave 503 for all 44 chats at the upgraded front, and 200 for all 40 at the old ones.
+
 **Cost.** `Start`, `Load` and the fronts' news gain a field, which older releases ignore. During an upgrade, changed requests with an id
-are served only by the old coordinators, and by none while the last of those drains. An old front whose engines are all upgraded
+are served only by the old coordinators, and by none while the last of those drains and restarts. An old front whose engines are all upgraded
 answers them with 429, since it has no 503 for that, and its replies that are under way wait until their deadline.
 There is no rolling upgrade from 0.1.0: with two of three coordinators upgraded, the last one's own chats hang, which is its code's doing.

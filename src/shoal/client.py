@@ -11,7 +11,7 @@ import time
 import uuid
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -24,6 +24,8 @@ FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 8.0
 MAX_EVENT_BYTES = 1 << 20
 FINAL_STATUSES = frozenset({400, 401, 403, 404, 405, 409, 410, 413, 422, 504})
+
+T = TypeVar("T")
 
 
 class RequestFailed(Exception):
@@ -41,6 +43,13 @@ class FellSilent(RequestFailed):
 
 class SecondAnswer(Exception):
     """A retry contradicted text that had already arrived, which a cluster promises never to do."""
+
+
+class _CallerFailed(Exception):
+    """Carries what a callback raised past the code that would take it for the coordinator's failure."""
+
+    def __init__(self, error: Exception) -> None:
+        self.error = error
 
 
 class Provenance(msgspec.Struct):
@@ -101,6 +110,16 @@ def _ignore(_: object) -> None:
     pass
 
 
+def _marking_errors(callback: Callable[[T], None]) -> Callable[[T], None]:
+    def call(value: T) -> None:
+        try:
+            callback(value)
+        except Exception as error:
+            raise _CallerFailed(error) from error
+
+    return call
+
+
 def bearer(key: str | None) -> dict[str, str]:
     return {"Authorization": f"Bearer {key}"} if key else {}
 
@@ -148,26 +167,30 @@ class Client:
         """Stream an OpenAI request, starting at `urls[first]`, and return the attempt that finished it.
 
         `on_text` gets each piece of text once. `on_attempt` gets each attempt as it begins, and
-        the attempt is filled in as it goes. Raises `RequestFailed`, with 504 at the deadline.
+        the attempt is filled in as it goes. Raises `RequestFailed`, with 504 at the deadline,
+        and whatever those two raise.
         """
         request_id = request_id or uuid.uuid4().hex
-        transcript = _Transcript(on_text)
+        transcript = _Transcript(_marking_errors(on_text))
         deadline = time.monotonic() + deadline_s
         failures, cause = 0, "no coordinator finished the reply"
         try:
             async with asyncio.timeout(deadline_s):
                 while True:
                     attempt = Attempt(self.urls[(first + failures) % len(self.urls)])
-                    on_attempt(attempt)
+                    _marking_errors(on_attempt)(attempt)
                     transcript.rewind()
                     left_s = max(deadline - time.monotonic(), 0.001)
-                    await self.attempt(attempt, body, request_id, left_s, transcript.add)
+                    await self._attempt(attempt, body, request_id, left_s, transcript.add)
                     if attempt.error is None:
+                        transcript.finish()
                         return attempt
                     if attempt.error.status in FINAL_STATUSES:
                         raise attempt.error
                     failures, cause = failures + 1, str(attempt.error)
                     await asyncio.sleep(self._backoff_s(failures, attempt.error))
+        except _CallerFailed as failed:
+            raise failed.error from failed.error.__cause__
         except TimeoutError:
             raise RequestFailed(f"the deadline of {deadline_s:g} s has passed: {cause}", 504) from None
 
@@ -180,6 +203,19 @@ class Client:
         on_text: Callable[[str], None] = _ignore,
     ) -> None:
         """Try once, at `attempt.url`. Afterwards the attempt has a `finish_reason` or an `error`."""
+        try:
+            await self._attempt(attempt, body, request_id, deadline_s, _marking_errors(on_text))
+        except _CallerFailed as failed:
+            raise failed.error from failed.error.__cause__
+
+    async def _attempt(
+        self,
+        attempt: Attempt,
+        body: dict[str, Any],
+        request_id: str,
+        deadline_s: float,
+        on_text: Callable[[str], None],
+    ) -> None:
         url = attempt.url + ("/v1/chat/completions" if "messages" in body else "/v1/completions")
         headers = {**self._headers, "Idempotency-Key": request_id, "X-Deadline-Seconds": f"{deadline_s:.3f}"}
         data = msgspec.json.encode({**body, "stream": True})
@@ -223,6 +259,10 @@ class _Transcript:
 
     def rewind(self) -> None:
         self._to_skip = "".join(self._pieces)
+
+    def finish(self) -> None:
+        if self._to_skip:
+            raise SecondAnswer(f"a retry ended before {self._to_skip!r}")
 
     def add(self, piece: str) -> None:
         if self._to_skip:

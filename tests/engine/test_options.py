@@ -151,3 +151,12 @@ def test_a_grammar_that_is_not_ready_holds_up_only_its_own_chat(monkeypatch):
     assert not held.tokens and not held.failure
     monkeypatch.setattr(Follower, "is_ready", is_ready)
     fleet.run_until(lambda: held.done)
+
+
+def test_a_scored_prompts_cached_tokens_are_told():
+    fleet, options = Fleet(), Options(logprobs=0, dictated=tuple(range(10, 50)))
+    first, second = play(fleet, options), Recorded(options)
+    second.seed += 1
+    fleet.start(second)
+    fleet.run_until(lambda: second.done)
+    assert (first.cached_tokens, second.cached_tokens) == (0, 41)

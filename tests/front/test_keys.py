@@ -13,6 +13,7 @@ from shoal.cluster.secrets import admin_key
 from shoal.front.accounts import Account
 from shoal.front.errors import ApiError
 from shoal.front.quotas import Quotas
+from shoal.wire.chat_messages import Started
 from tests.front.scripted import Rig, chat
 
 
@@ -150,3 +151,17 @@ async def test_choices_count_against_the_accounts_chats(rig: Rig):
     for stream in running:
         stream.send()
     assert len((await answer)[1]["choices"]) == 5
+
+
+async def test_a_scored_prompt_is_charged_at_once_and_its_cached_part_is_free(rig: Rig):
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
+    rig.script(automatic=False)
+    body = {"prompt": [5] * 1000, "echo": True, "logprobs": 0, "max_tokens": 0}
+    asking = asyncio.create_task(rig.ask(body, **ada))
+    stream = await rig.next_stream()
+    rig.script(automatic=True)
+    assert (await rig.ask(chat(), **ada))[0] == 429
+    stream.link.send(Started(stream.start.stream, 990))
+    stream.send()
+    assert (await asking)[1]["usage"]["prompt_tokens_details"] == {"cached_tokens": 990}
+    assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 10

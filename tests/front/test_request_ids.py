@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from shoal.front import records
-from shoal.front.records import ANSWER_KEPT_S, Records
+from shoal.front.answers import ANSWER_KEPT_S, CLOCK_LAG_S, Answers
 from shoal.model.format import Model
 from shoal.wire.chat_messages import Waiting
 from tests.front.scripted import Rig, chat, events, text_of, until
@@ -15,6 +15,10 @@ from tests.front.scripted import Rig, chat, events, text_of, until
 
 def essence(completion):
     return completion["choices"], completion["system_fingerprint"], completion["shoal"]
+
+
+async def sweep_after(rig: Rig, seconds: float) -> None:
+    await Answers(rig.store, rig.folder).sweep(time.time() + seconds, seconds + CLOCK_LAG_S)
 
 
 async def test_first_attempts_that_race_on_two_fronts_get_one_seed(rig: Rig):
@@ -51,8 +55,11 @@ async def test_a_retry_goes_to_the_mirror_when_the_bound_engine_is_gone(rig: Rig
 
 
 async def test_a_finished_answer_costs_two_writes_and_is_replayed_without_an_engine(rig: Rig):
-    _, first = await rig.ask(chat("a secret prompt"), "id")
+    await rig.ask(chat(), "reads the store's clock, which then serves for a minute")
     await rig.until_answers_kept(1)
+    rig.store.calls.clear()
+    _, first = await rig.ask(chat("a secret prompt"), "id")
+    await rig.until_answers_kept(2)
     assert rig.store.calls == ["put_if_absent", "put_if_absent"]
     assert not any(b"secret" in record.value for _, record in await rig.store.real.scan(""))
     for engine in rig.engines:
@@ -108,7 +115,7 @@ async def test_a_retry_after_a_publish_runs_on_the_bound_version_until_that_is_g
     rig.serve(new)
     assert await rig.ask(chat(), "id") == (200, first)
 
-    await Records(rig.store).sweep(time.time() + ANSWER_KEPT_S + 2)
+    await sweep_after(rig, ANSWER_KEPT_S + 2)
     status, body = await rig.ask(chat(), "id")
     assert (status, body["error"]["code"]) == (410, "version_gone")
 
@@ -171,9 +178,9 @@ async def test_a_scored_reply_that_moves_repeats_no_token(rig: Rig):
 async def test_answers_are_kept_for_a_day_and_ids_for_good(rig: Rig):
     await rig.ask(chat(), "id")
     await rig.until_answers_kept(1)
-    await Records(rig.store).sweep(time.time() + ANSWER_KEPT_S - 600)
+    await sweep_after(rig, ANSWER_KEPT_S - 600)
     assert len(await rig.store.real.scan("answer/")) == 1
-    await Records(rig.store).sweep(time.time() + ANSWER_KEPT_S + 2)
+    await sweep_after(rig, ANSWER_KEPT_S + 2)
     assert await rig.store.real.scan("answer/") == []
     assert (await rig.ask(chat("other"), "id"))[0] == 409
 

@@ -305,3 +305,17 @@ async def test_a_reply_that_ends_at_its_deadline_is_finished_or_failed_but_not_b
     chunks = [chunk async for chunk in events(response)]
     finishes = [choice for chunk in chunks for choice in chunk.get("choices", []) if choice["finish_reason"]]
     assert len(finishes) + sum("error" in chunk for chunk in chunks) == 1
+
+
+@pytest.mark.parametrize("callback", ["on_text", "on_attempt"])
+@pytest.mark.parametrize("error", [BrokenPipeError(), TimeoutError(), RequestFailed("the caller's own")])
+async def test_our_client_raises_what_its_caller_does(rig: Rig, callback, error):
+    errors = [error]
+
+    def fail_once(_):
+        if errors:
+            raise errors.pop()
+
+    with pytest.raises(type(error)) as raised:
+        await Client(rig.session, rig.urls).complete(chat(), **{callback: fail_once})
+    assert raised.value is error

@@ -84,6 +84,8 @@ async def test_no_id_is_bound_that_a_serving_front_would_refuse_for_good(rig: Ri
     assert (await rig.ask(chat(), "plain"))[0] == (await rig.ask(chat(**JSON)))[0] == 200
     rig.engines[2].die()
     await rig.until_metric("engines_reached", 2)
+    assert error_of(await rig.ask(chat(**JSON), "changed")) == (503, "unavailable")
+    rig.unmap(rig.engines[2])
     assert (await rig.ask(chat(**JSON), "changed"))[0] == 200
 
 
@@ -97,6 +99,8 @@ async def test_an_old_id_is_gone_only_once_its_release_is(rig: Rig, monkeypatch)
     assert error_of(await rig.ask(chat(**JSON), "id")) == (503, "unavailable")
     rig.engines[2].die()
     await rig.until_metric("engines_reached", 2)
+    assert error_of(await rig.ask(chat(**JSON), "id")) == (503, "unavailable")
+    rig.unmap(rig.engines[2])
     assert error_of(await rig.ask(chat(**JSON), "id")) == (410, "version_gone")
 
 

@@ -130,3 +130,27 @@ def test_accounts_share_a_front_and_ordinary_requests_always_fit():
             stack.enter_context(held.holding(heavy[0], "other", ordinary))
     with held.holding(last, "key", large):
         pass
+
+
+@pytest.mark.parametrize("stored", [False, True])
+async def test_each_choices_echo_counts_with_its_escapes(rig, monkeypatch, stored):
+    body = {"prompt": "\x01" * 1000, "echo": True, "max_tokens": 0, "n": 100}
+    if stored:
+        response = await rig.post(body, "id")
+        assert response.content_length is None and len(await response.read()) > 600_000
+    monkeypatch.setattr(quotas, "MAX_ACCOUNT_BYTES", 600_000)
+    assert (await rig.ask(body, "id"))[0] == 429
+    assert (await rig.ask(body | {"n": 10}))[0] == 200
+
+
+async def test_a_stream_that_is_cut_resets_its_http_1_0_connection(rig, monkeypatch):
+    """A proxy would take a plain close for the body's end."""
+    rig.script(automatic=False)
+    reader, writer = await asyncio.open_connection("127.0.0.1", rig.roles[0].public_port)
+    data = json.dumps(chat(stream=True)).encode()
+    writer.write(b"POST /v1/chat/completions HTTP/1.0\r\nContent-Length: %d\r\n\r\n%b" % (len(data), data))
+    with contextlib.closing(writer):
+        await reader.readuntil(b"data: ")
+        monkeypatch.setattr(events, "MAX_UNREAD_BYTES", -1)
+        with pytest.raises(ConnectionResetError):
+            await asyncio.wait_for(reader.read(), PATIENCE_S)

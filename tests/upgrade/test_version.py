@@ -12,7 +12,7 @@ import msgspec
 import pytest
 
 from shoal.cluster import bans, secrets, state
-from shoal.front import accounts, checkpoints, records, shares
+from shoal.front import accounts, answers, checkpoints, records, shares
 from shoal.ledger import records as ledger
 from shoal.model import format as model_format
 from shoal.model.experts import work
@@ -25,7 +25,7 @@ from shoal.worker import identity, memory
 RECORDED = Path(__file__).with_name("formats.json")
 FORMATS = {
     "protocol": [messages, frames, work],
-    "requests": [records, checkpoints, transcript.ChoiceAnswer],
+    "requests": [records, answers, checkpoints, transcript.ChoiceAnswer],
     "accounts": [accounts, shares],
     "ledger": [ledger],
     "cluster": [state.State, state.CoordinatorRecord, election, bans, secrets],

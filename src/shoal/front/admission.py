@@ -12,6 +12,7 @@ from shoal.allowance import Allowance
 from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts import Account
+from shoal.front.answers import Answers
 from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.choice import choose, mirror_of
@@ -80,7 +81,8 @@ def _most_tokens(prompt: Prompt, resolved: Resolved) -> int:
 def _weigh(asked: Asked, prompt: Prompt) -> Weight:
     lengths = [len(each.prompt) for each in prompt.batch]
     tokens = [_most_tokens(prompt, each) for each in prompt.batch]
-    return weigh(lengths, tokens, asked.request.extras.n, prompt.batch[0].options.logprobs)
+    echoes = [each.echo for each in prompt.batch]
+    return weigh(lengths, tokens, asked.request.extras.n, prompt.batch[0].options.logprobs, echoes)
 
 
 class Admission:
@@ -89,18 +91,21 @@ class Admission:
         role: Role,
         around: ChatSurroundings,
         records: Records,
+        answers: Answers,
         checkpoints: Checkpoints,
         prompts: Prompts,
         quotas: Quotas,
     ) -> None:
         self._role, self._around, self._engines, self._records = role, around, around.engines, records
         self._checkpoints, self._prompts, self._quotas = checkpoints, prompts, quotas
+        self._answers = answers
         self._sealing = Sealing(role.secrets.derive_all("content"), role.secret("seeds"))
         self._overload_lookups = Allowance(OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
         self._failover_lookups = Allowance(FAILOVER_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
 
     async def admit(self, asked: Asked) -> Admitted:
         """Most requests are new, so each is tried as new first, which costs one call to the store."""
+        self._answers.check_room()
         try:
             bid = await self._bid(asked)
         except (ApiError, RequestError) as refusal:
@@ -136,7 +141,7 @@ class Admission:
         extras = asked.request.extras
         may_be_large = extras.n > 1 or len(asked.request.prompts) > 1 or extras.options.logprobs is not None
         async with self._quotas.loading(asked.account) if may_be_large else contextlib.nullcontext():
-            return await self._records.answers(asked.key, binding, seal)
+            return await self._answers.find(asked.key, binding, seal)
 
     async def _bid(self, asked: Asked) -> _Bid:
         self._quotas.check_tokens(asked.account, time.monotonic())
@@ -197,7 +202,7 @@ class Admission:
         fronts = [each.name for each in self._role.map.coordinators if each.url] if self._role.map else []
         if all(self._around.bulletins.revisions.get(front) == REVISION for front in fronts):
             return set()
-        return {engine.load.revision for engine in self._engines.reached} - {REVISION}
+        return self._engines.revisions - {REVISION}
 
     def _refuse_beside_foreign(self) -> None:
         if self._engines.has_foreign:
@@ -271,4 +276,4 @@ class Admission:
             transcript = Transcript(prompt.vocabulary, resolved)
             return RemoteChat(start, progress, prompt.marks[index // n], transcript, self._around)
 
-        return ChoiceChats(len(every), sum(len(each.prompt) for each in prompt.batch), make)
+        return ChoiceChats(len(every), sum(each.prompt_tokens for each in prompt.batch), make)

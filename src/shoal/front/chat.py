@@ -103,10 +103,10 @@ class RemoteChat:
 
     @property
     def used_tokens(self) -> int:
-        """What this attempt has cost the fleet."""
+        """What this attempt has cost the fleet. A scored prompt comes back among its tokens."""
         if self.cached_tokens is None:
             return 0
-        return self.prompt_tokens - self.cached_tokens + len(self.tokens) - self._resumed_tokens
+        return max(self.prompt_tokens - self.cached_tokens + len(self.tokens) - self._resumed_tokens, 0)
 
     @property
     def homeless(self) -> bool:
@@ -141,7 +141,7 @@ class RemoteChat:
         self._is_suspect = True
         self.expected_wait_s = None
         if self.cached_tokens is None or not self.tokens:
-            self.cached_tokens = min(cached_tokens, len(self._start.prompt))
+            self.cached_tokens = cached_tokens
 
     def on_token(self, token: Token) -> None:
         self.waiting_for = None

@@ -10,13 +10,14 @@ from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts import Accounts
 from shoal.front.admission import Admission, Asked
+from shoal.front.answers import Answers
 from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints
 from shoal.front.exchange import Exchange
 from shoal.front.http import as_api_error, bearer_key, read_body
 from shoal.front.orphans import Orphan, likeness
 from shoal.front.quotas import Quotas
-from shoal.front.records import Records, request_key
+from shoal.front.records import request_key
 from shoal.model.text.body import Kind, parse_request
 
 MAX_OPEN_REQUESTS = 20_000
@@ -32,7 +33,7 @@ class Completions:
         around: ChatSurroundings,
         accounts: Accounts,
         admission: Admission,
-        records: Records,
+        answers: Answers,
         checkpoints: Checkpoints,
         quotas: Quotas,
     ) -> None:
@@ -40,7 +41,7 @@ class Completions:
         self.draining = False
         self._role, self._accounts, self._admission = role, accounts, admission
         self._engines, self._bulletins, self._traffic, _ = around
-        self._records, self._checkpoints, self._quotas = records, checkpoints, quotas
+        self._answers, self._checkpoints, self._quotas = answers, checkpoints, quotas
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -144,9 +145,8 @@ class Completions:
                 self._quotas.holding(account, asked.key, admitted.weight),
                 self._quotas.lanes(account, min(chats.count if chats else 0, MAX_LANES)) as lanes,
             ):
-                return await exchange.reply(asked.request, admitted, lanes)
+                keep = partial(self._answers.keep, asked.key, admitted.binding, admitted.seal)
+                return await exchange.reply(asked.request, admitted, lanes, keep)
         finally:
             used = chats.used_tokens if chats else 0
             self._quotas.charge(account, used - charged, time.monotonic())
-            if exchange.computed:
-                self._records.save_soon(asked.key, admitted.binding, admitted.seal, exchange.computed)

@@ -156,6 +156,11 @@ class Engines:
         return [engine for engine in self._engines.values() if engine.up]
 
     @property
+    def revisions(self) -> set[int]:
+        """As last reported. An engine that is away for now still counts."""
+        return {engine.load.revision for engine in self._engines.values()} - {FOREIGN}
+
+    @property
     def has_foreign(self) -> bool:
         return any(engine.is_foreign for engine in self._engines.values())
 

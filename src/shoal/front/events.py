@@ -6,6 +6,8 @@ known already, such as a stored answer, is made only as fast as it is read.
 """
 
 import asyncio
+import socket
+import struct
 from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from typing import Self
@@ -18,6 +20,7 @@ from shoal.model.text.fields import Json
 KEEP_ALIVE_TICKS = 2
 MAX_UNREAD_BYTES = 4 << 20
 LAST_READ_S = 30.0
+FLUSH_POLL_S = 0.05
 TURN_BYTES = 64 << 10  # Made in one turn of the loop.
 
 _HEADERS = {"Cache-Control": "no-cache", "X-Accel-Buffering": "no"}
@@ -40,6 +43,7 @@ class OpenResponse:
         self._drain = request.writer.drain
         self._quiet_ticks = self._turn_bytes = 0
         self._has_failed = False
+        self._reset_on_close(True)
 
     @classmethod
     async def open(cls, request: web.Request, headers: dict[str, str]) -> Self:
@@ -94,8 +98,17 @@ class OpenResponse:
         try:
             async with asyncio.timeout(LAST_READ_S):
                 await self.response.write_eof()
+                while not self._chunked and self._transport.get_write_buffer_size():
+                    await asyncio.sleep(FLUSH_POLL_S)
+            self._reset_on_close(False)
         except (TimeoutError, ConnectionError):
             self._transport.abort()
+
+    def _reset_on_close(self, is_on: bool) -> None:
+        """In HTTP/1.0, which proxies speak, a plain close ends the body. A dying process must send none."""
+        if not (self._chunked or self._transport.is_closing()):
+            linger = struct.pack("ii", is_on, 0)
+            self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
 
 class EventStream(OpenResponse):
@@ -145,6 +158,7 @@ class PaddedJson(OpenResponse):
     def _send_error(self, error: Json) -> None:
         """The status is sent already. So that every client raises, this is no JSON, and it breaks off."""
         self.write(b"error: %b\n" % _encode(error))
+        self._reset_on_close(False)  # That would drop the error.
         self._transport.close()
 
 

@@ -6,7 +6,7 @@ import math
 import re
 import time
 import uuid
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 
 from aiohttp import web
@@ -35,6 +35,9 @@ MAX_QUEUED_S = 600.0  # A request that could not start within this is refused.
 ENGINE_ANSWER_S = 2.0  # How long the headers wait to hear whether an engine takes the chat.
 SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.
 LARGE_BYTES = 256 << 10  # A whole reply that weighs more is sent as it is made.
+SAVE_S = 0.25  # The least that the store gets for an answer, and what the disk is left before the deadline.
+
+Keep = Callable[[list[ChoiceAnswer], float], Awaitable[None]]
 
 _REQUEST_ID = re.compile(r"[ -~]{1,255}")
 
@@ -110,6 +113,7 @@ class Exchange:
         self._checkpoints = checkpoints
         self._format: Format | None = None
         self._is_large = False
+        self._ends_s = Visit.of(request).asked_s + allowed_s(self.deadline_s)
 
     @property
     def waiting_for(self) -> str | None:
@@ -122,7 +126,7 @@ class Exchange:
     @contextlib.asynccontextmanager
     async def in_time(self) -> AsyncIterator[None]:
         """An open response gets its error from a timer, since its tasks take several turns to stop."""
-        left_s = Visit.of(self.request).asked_s + allowed_s(self.deadline_s) - time.monotonic()
+        left_s = self._ends_s - time.monotonic()
         timer = asyncio.get_running_loop().call_later(
             left_s, lambda: self.outlet and self.fail(self._overdue())
         )
@@ -142,9 +146,9 @@ class Exchange:
         self.outlet.fail(self._format.failure(error.body()))
         return self.outlet.response
 
-    async def reply(self, request: Request, admitted: Admitted, lanes: int) -> web.StreamResponse:
+    async def reply(self, request: Request, admitted: Admitted, lanes: int, keep: Keep) -> web.StreamResponse:
         """At most `lanes` choices run at once."""
-        binding = admitted.binding
+        binding, self._keep = admitted.binding, keep
         self._is_large = not request.stream and admitted.weight.extra_bytes > LARGE_BYTES
         heading = Heading(
             request=request,
@@ -222,7 +226,8 @@ class Exchange:
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
         self.computed = [answers[index] for index in sorted(answers)]
-        # Nothing is awaited from here to the stream's end, so no deadline can fail a finished reply.
+        await self._keep(self.computed, max(self._ends_s - time.monotonic() - SAVE_S, SAVE_S))
+        # Nothing is awaited from here to the stream's end, so no deadline can fail a reply that has ended.
         if streamer:
             streamer.end(*answers.popitem())
         return self.computed

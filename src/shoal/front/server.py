@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import AsyncIterator
 
 from aiohttp import web
 
@@ -16,6 +17,7 @@ from shoal.front import http, pages
 from shoal.front.accounts import Accounts
 from shoal.front.admin import AdminRoutes
 from shoal.front.admission import Admission
+from shoal.front.answers import Answers
 from shoal.front.bulletins import Bulletins
 from shoal.front.chat import ChatSurroundings
 from shoal.front.checkpoints import Checkpoints
@@ -50,16 +52,16 @@ class Front:
         self._store = store = role.open_store()
         self._traffic = traffic = Traffic()
         self._engines = engines = Engines(role.settings.name, role.security)
-        self._records = records = Records(store)
+        self._answers = answers = Answers(store, role.settings.dir / "unsaved")
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
         accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"), lambda: role.bans)
-        self._usage = Usage(store)
+        self._usage = Usage(store, role.settings.name)
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
         self._bulletins, quotas = Bulletins(role.settings.name, engines), Quotas(self._usage.add)
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
-        admission = Admission(role, around, records, checkpoints, prompts, quotas)
-        self._completions = Completions(role, around, accounts, admission, records, checkpoints, quotas)
+        admission = Admission(role, around, Records(store), answers, checkpoints, prompts, quotas)
+        self._completions = Completions(role, around, accounts, admission, answers, checkpoints, quotas)
         credits = Credits(store, lambda: role.bans)
         self._deeds = Deeds(store, credits, role.secret("cluster id"))
 
@@ -90,18 +92,25 @@ class Front:
         role = self._role
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
+        self._answers.resume()
         await self._runner.setup()
         listen = role.settings.listen, role.public_port, role.public_tls
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._stop)
             await stack.enter_async_context(self._port.listening(self._runner, *listen))
             stack.push_async_callback(self._drain)
-            async with asyncio.TaskGroup() as tasks:
+            async with self._writing() as tasks:
                 tasks.create_task(self._sweep_forever())
-                tasks.create_task(self._checkpoints.write_forever())
-                tasks.create_task(self._usage.write_forever())
                 while True:
                     await self._tick()
+
+    @contextlib.asynccontextmanager
+    async def _writing(self) -> AsyncIterator[asyncio.TaskGroup]:
+        async with asyncio.TaskGroup() as tasks:
+            writers = [tasks.create_task(each.write_forever()) for each in (self._checkpoints, self._usage)]
+            yield tasks
+            for writer in writers:
+                writer.cancel()
 
     def _has_key(self, request: web.Request) -> bool:
         """Such a request has its account's limits instead of its address's."""
@@ -120,21 +129,25 @@ class Front:
         self._completions.tick(time.monotonic())
 
     async def _sweep_forever(self) -> None:
+        offset_s, swept_s = time.time() - time.monotonic(), time.monotonic()
         while True:
             await asyncio.sleep(SWEEP_PERIOD_S)
+            elapsed_s, swept_s = min(time.monotonic() - swept_s, 2 * SWEEP_PERIOD_S), time.monotonic()
+            steady_s = min(time.time(), offset_s + swept_s)  # It follows no jump ahead.
             fronts = [each.name for each in self._role.map.coordinators if each.url] if self._role.map else []
             if min(fronts, default=None) == self._role.settings.name:
                 with contextlib.suppress(StoreAway, ApiError):
-                    await self._records.sweep(time.time())
-                    await self._checkpoints.sweep(time.time())
-                    await self._deeds.sweep(time.time())
+                    await self._answers.sweep(time.time(), elapsed_s)
+                    await self._checkpoints.sweep(steady_s)
+                    await self._deeds.sweep(steady_s)
 
     async def _drain(self) -> None:
         self._completions.draining = True
         log.info("draining %d requests", len(self._completions.open))
         deadline_s = time.monotonic() + self._role.settings.drain_s - STOPPING_S
-        while self._completions.open and time.monotonic() < deadline_s:
-            await self._tick()
+        async with self._writing():
+            while self._completions.open and time.monotonic() < deadline_s:
+                await self._tick()
 
     async def _stop(self) -> None:
         self._completions.end_all()
@@ -142,7 +155,7 @@ class Front:
         with contextlib.suppress(StoreAway, TimeoutError):
             async with asyncio.timeout(LAST_WRITES_S):
                 await asyncio.gather(
-                    self._records.finish_saving(LAST_WRITES_S), self._checkpoints.write(), self._usage.write()
+                    self._answers.finish_saving(LAST_WRITES_S), self._checkpoints.write(), self._usage.write()
                 )
         self._engines.close()
         await self._store.close()

@@ -71,7 +71,7 @@ class Chats:
         self.by_key[request.key] = chat
         self._listen(chat, listener, request)
         if chat.sampled_all:
-            link.send(Started(request.stream, chat.tape.prompt_tokens))
+            link.send(Started(request.stream, len(chat.sequence.given)))
             chat.tell()
             self._end(chat, now)
         else:

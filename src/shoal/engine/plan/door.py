@@ -191,11 +191,11 @@ class Door:
         return long.passed_tokens * self._rules.long_share > self._tokens_to_promise(long.waiting[0])
 
     def _let_in(self, chat: Chat, now: float) -> bool:
-        sequence, tape = chat.sequence, chat.tape
+        sequence = chat.sequence
         if not self._pages.run(sequence, self._tokens_to_promise(chat)):
             return False
         self.running += 1
-        chat.cached_tokens = min(sequence.settled, tape.prompt_tokens)
+        chat.cached_tokens = min(sequence.settled, len(sequence.given))
         if chat.is_under_way:
             self.recomputed_tokens += chat.unread_tokens - 1
         chat.say(lambda stream: Started(stream, chat.cached_tokens))

@@ -1,0 +1,135 @@
+"""A client that saw a reply end gets that answer again: at any size, after a kill, under a wrong clock."""
+
+import asyncio
+import time
+
+import pytest
+
+from shoal.front import answers
+from shoal.front.answers import ANSWER_KEPT_S, Answers
+from shoal.front.records import Binding
+from shoal.front.sealing import Seal
+from shoal.model.text.transcript import ChoiceAnswer
+from shoal.store.base import MAX_VALUE_BYTES
+from tests.front.scripted import PATIENCE_S, Rig, chat, events
+
+BINDING, SEAL = Binding(b"content", "version", "toy", 1, 0.0, "engine", None), Seal(bytes(64))
+HELLO = [ChoiceAnswer(["hello"], "stop", b"digest", 1, 0)]
+
+
+@pytest.fixture
+def kept(rig: Rig, tmp_path, monkeypatch):
+    monkeypatch.setattr(answers, "WAIT_S", PATIENCE_S)
+    return Answers(rig.store, tmp_path / "unsaved")
+
+
+async def stored_bytes(rig: Rig) -> int:
+    return sum(len(record.value) for _, record in await rig.store.real.scan("answer/"))
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_an_answer_is_in_the_store_before_its_reply_ends(rig: Rig, monkeypatch, stream):
+    put, has_written = rig.store.real.put_if_absent, asyncio.Event()
+
+    async def put_late(key, value):
+        if not key.startswith("answer/"):
+            return await put(key, value)
+        await asyncio.sleep(0.2)
+        record = await put(key, value)
+        has_written.set()
+        return record
+
+    monkeypatch.setattr(answers, "WAIT_S", PATIENCE_S)
+    monkeypatch.setattr(rig.store.real, "put_if_absent", put_late)
+    async with await rig.post(chat(stream=stream), "id") as response:
+        async for event in events(response):
+            assert has_written.is_set() or not event["choices"][0]["finish_reason"]
+    assert has_written.is_set()
+
+
+async def test_a_chat_ends_while_the_store_is_away_and_the_next_process_saves_it(rig: Rig, monkeypatch):
+    monkeypatch.setattr(answers, "WAIT_S", 0.0)
+    rig.script(automatic=False)
+    asking = asyncio.create_task(rig.ask(chat(), "id"))
+    stream = await rig.next_stream()
+    with monkeypatch.context() as first_process:
+        first_process.setattr(Answers, "_write", lambda self, unsaved: asyncio.Event().wait())
+        stream.send()
+        status, first = await asking
+    unsaved_dir = rig.roles[0].settings.dir / "unsaved"
+    assert status == 200 and first["choices"][0]["message"]["content"].encode() not in b"".join(
+        path.read_bytes() for path in unsaved_dir.iterdir()
+    )
+    successor = Answers(rig.store, unsaved_dir)
+    successor.resume()
+    await successor.finish_saving(PATIENCE_S)
+    rig.serve(rig.models[1])
+    assert await rig.ask(chat(), "id", front=1) == (200, first)
+    assert not list(unsaved_dir.iterdir())
+
+
+async def test_an_answer_is_kept_through_a_long_outage_of_the_store(rig: Rig, kept, monkeypatch):
+    failures, put = iter(range(1000)), rig.store.real.put_if_absent
+
+    async def after_an_outage(key, value):
+        if next(failures, None) is not None:
+            raise answers.StoreAway
+        return await put(key, value)
+
+    monkeypatch.setattr(answers, "STORE_RETRY_S", 0)
+    monkeypatch.setattr(rig.store.real, "put_if_absent", after_an_outage)
+    await kept.keep("key", BINDING, SEAL, HELLO, 0)
+    await kept.finish_saving(PATIENCE_S)
+    assert await kept.find("key", BINDING, SEAL) == HELLO
+
+
+async def test_answers_that_pile_up_refuse_new_requests_and_are_all_kept(rig: Rig, monkeypatch):
+    monkeypatch.setattr(answers, "WAIT_S", 0.0)
+    monkeypatch.setattr(answers, "MAX_UNSAVED", 1)
+    may_write, write = asyncio.Event(), Answers._write
+
+    async def write_later(self, unsaved):
+        await may_write.wait()
+        await write(self, unsaved)
+
+    monkeypatch.setattr(Answers, "_write", write_later)
+    rig.script(automatic=False)
+    asking = [asyncio.create_task(rig.ask(chat(), name)) for name in "abc"]
+    for stream in [await rig.next_stream() for _ in asking]:
+        stream.send()
+    assert [status for status, _ in await asyncio.gather(*asking)] == [200] * 3
+    assert (await rig.ask(chat()))[1]["error"]["code"] == "store_away"
+    may_write.set()
+    await rig.until_answers_kept(3)
+
+
+async def test_an_answer_that_no_record_holds_is_kept_in_parts(rig: Rig, kept):
+    large = [ChoiceAnswer([letter * (MAX_VALUE_BYTES // 2)], "stop", b"digest", 1, 0) for letter in "abc"]
+    await kept.keep("key", BINDING, SEAL, large, PATIENCE_S)
+    is_same = await kept.find("key", BINDING, SEAL) == large
+    assert is_same
+    await rig.store.real.delete((await rig.store.real.scan("answer/"))[-1][0])
+    assert await kept.find("key", BINDING, SEAL) == []
+    await kept.sweep(time.time() + 2 * ANSWER_KEPT_S, 2 * ANSWER_KEPT_S)
+    assert not await stored_bytes(rig)
+
+
+async def test_a_large_answer_has_each_echo_once(rig: Rig, kept):
+    echoes = [letter * (1 << 20) for letter in "ab"]
+    large = [
+        ChoiceAnswer([echo, str(n)], "stop", b"digest", 1, 0, echoed=1) for echo in echoes for n in range(20)
+    ]
+    await kept.keep("key", BINDING, SEAL, large, PATIENCE_S)
+    is_same = await kept.find("key", BINDING, SEAL) == large
+    assert is_same and await stored_bytes(rig) < 3 << 20
+
+
+@pytest.mark.parametrize("swept_for_days", [0, 5])
+async def test_a_wall_clock_alone_deletes_nothing(rig: Rig, kept, swept_for_days):
+    """The sweeper's may be ahead, or the writer's behind."""
+    await kept.sweep(time.time(), swept_for_days * ANSWER_KEPT_S)
+    await kept.keep("key", BINDING, SEAL, HELLO, PATIENCE_S)
+    await kept.sweep(time.time() + 2 * ANSWER_KEPT_S, 60)
+    assert await kept.find("key", BINDING, SEAL) == HELLO
+    await kept.sweep(time.time() + 2 * ANSWER_KEPT_S, ANSWER_KEPT_S + answers.CLOCK_LAG_S)
+    assert await kept.find("key", BINDING, SEAL) == []
