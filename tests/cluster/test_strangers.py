@@ -6,6 +6,7 @@ import socket
 import ssl
 import time
 from collections import Counter
+from ipaddress import ip_address
 from types import SimpleNamespace
 
 import aiohttp
@@ -237,3 +238,32 @@ async def test_a_carriers_phones_all_get_through_the_relay(up):
             return socket, type(messages.decode_to_device(await socket.receive_bytes()))
 
         assert {answer for _, answer in await asyncio.gather(*map(join, range(500)))} == {messages.Welcome}
+
+
+async def test_a_burst_with_keys_loses_no_request_however_long_a_turn_takes(served, monkeypatch):
+    def slow_read(visit, data, read=Visit.data_received):
+        read(visit, data)
+        time.sleep(0.001)
+
+    monkeypatch.setattr(Visit, "data_received", slow_read)
+    monkeypatch.setattr(strangers, "MAX_UNFINISHED_BYTES", 50_000)
+    request = b"GET / HTTP/1.1\r\nHost: a\r\nKey: k\r\nContent-Length: 5000\r\n\r\n" + bytes(5000)
+    streams = [await asyncio.open_connection("127.0.0.1", served.port) for _ in range(100)]
+    for _, writer in streams:
+        writer.write(request)
+    for reader, writer in streams:
+        with contextlib.closing(writer):
+            assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+
+
+async def test_the_wait_for_a_handshake_is_not_idling(monkeypatch):
+    monkeypatch.setattr(strangers, "MAX_IDLE_CONNECTIONS", 0)
+    monkeypatch.setattr(strangers, "IDLE_S", 20)
+    stranger, visit = strangers.Stranger(), Visit(asyncio.Protocol(), ip_address(GREEDY), 0.0)
+    visit.count_for(stranger)
+    visit.active_s -= 100
+    visit.connection_made(SimpleNamespace(abort=lambda: None))
+    stranger.drop_idle(time.monotonic())
+    assert stranger.visits
+    stranger.drop_idle(time.monotonic() + 21)
+    assert not stranger.visits

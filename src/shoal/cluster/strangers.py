@@ -27,7 +27,7 @@ MAX_CONNECTIONS, MAX_IDLE_CONNECTIONS, IDLE_S = 4096, 512, 5.0
 HANDSHAKES_A_TURN = 8
 FIRST_REQUEST_S = 30.0
 MAX_UNFINISHED_BYTES = 16 << 20
-GRACE_S = 0.02  # In which the requests that have a key show it.
+TURNS_TO_SHOW_A_KEY = 4  # Of the event loop. A request reaches its middleware two turns after it is read.
 KERNEL_TICK_S = 0.01  # At most.
 
 T = TypeVar("T")
@@ -53,7 +53,7 @@ class Stranger:
         self._greeting = asyncio.Semaphore(HANDSHAKES_A_TURN)
         self._paid_at = 0.0
         self._waiting = 0
-        self._trimming = False
+        self._trimming: asyncio.Task[None] | None = None
 
     @property
     def owed_s(self) -> float:
@@ -100,8 +100,7 @@ class Stranger:
     def hold(self, size_bytes: int) -> None:
         self.unfinished_bytes += size_bytes
         if self.unfinished_bytes > MAX_UNFINISHED_BYTES and not self._trimming:
-            self._trimming = True
-            asyncio.get_running_loop().call_later(GRACE_S, self._drop_largest)
+            self._trimming = asyncio.create_task(self._trim())
 
     def drop_idle(self, now_s: float) -> None:
         by_age = sorted(self.visits, key=lambda visit: visit.active_s, reverse=True)
@@ -110,12 +109,24 @@ class Stranger:
             if now_s - visit.active_s > (IDLE_S if rank >= MAX_IDLE_CONNECTIONS else limit_s):
                 visit.drop()
 
-    def _drop_largest(self) -> None:
-        self._trimming = False
-        for visit in sorted(self.visits, key=lambda visit: visit.unfinished_bytes, reverse=True):
-            if self.unfinished_bytes <= MAX_UNFINISHED_BYTES / 2:
-                return
-            visit.drop()
+    async def _trim(self) -> None:
+        """Only bytes that were read some turns ago count, since a key among later ones has not been seen."""
+        while self.unfinished_bytes > MAX_UNFINISHED_BYTES:
+            read = {visit: visit.unfinished_bytes for visit in self.visits}
+            for _ in range(TURNS_TO_SHOW_A_KEY):
+                await asyncio.sleep(0)
+            held = {
+                visit: min(size, visit.unfinished_bytes)
+                for visit, size in read.items()
+                if visit in self.visits
+            }
+            held_bytes = sum(held.values())
+            for visit in sorted(held, key=held.__getitem__, reverse=True):
+                if held_bytes <= MAX_UNFINISHED_BYTES / 2:
+                    break
+                held_bytes -= held[visit]
+                visit.drop()
+        self._trimming = None
 
 
 class Visit(asyncio.Protocol):
@@ -179,7 +190,7 @@ class Visit(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._opened_s = time.monotonic()
+        self._opened_s = self.active_s = time.monotonic()  # The wait for its handshake was not its own.
         self._inner.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:

@@ -17,10 +17,11 @@ from shoal.model.text.chat_types import (
     SentMessage,
     Tool,
     ToolChoice,
+    check_places,
 )
 from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
 from shoal.model.text.options import PLAIN, Options
-from shoal.model.text.response_request import as_chat_body
+from shoal.model.text.response_request import as_chat_body, as_sent
 from shoal.model.text.template import variables_read
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
@@ -211,9 +212,17 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
 
 def parse_request(body: bytes, kind: Kind) -> Request:
     given = decode_body(body)
-    if kind == "response":
-        given = as_chat_body(given)
+    if kind != "response":
+        return _parse(given, kind)
+    try:
+        return _parse(as_chat_body(given), kind)
+    except RequestError as error:
+        raise as_sent(error, given) from None
+
+
+def _parse(given: Json, kind: Kind) -> Request:
     fields = check_fields(given, _COMPLETION_TYPES if kind == "completion" else _CHAT_TYPES)
+    check_places(given)
     required = "prompt" if kind == "completion" else "messages"
     if required not in fields:
         raise RequestError(f"'{required}' is required", required)

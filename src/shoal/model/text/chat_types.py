@@ -5,10 +5,14 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from shoal.model.text.fields import Json, RequestError
+from shoal.model.text.fields import Json, RequestError, check_nested
 
 Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.:/-]{1,128}\Z")]
 Message = dict[str, Any]  # As chat templates take it: `role`, `content`, and what tools add.
+
+_SCHEMA_KEYS = "name", "description", "schema", "strict"
+# What clients add to a tool for a cache, for their own records, or about its result.
+_HINTS = {"cache_control", "defer_loading", "id", "index", "output_schema", "response", "return", "returns"}
 
 
 class _Part(msgspec.Struct):
@@ -124,3 +128,14 @@ class ResponseFormat(msgspec.Struct):
         if self.json_schema is None:
             raise RequestError("the format 'json_schema' needs a 'json_schema'", "response_format")
         return self.json_schema.schema
+
+
+def check_places(given: Json) -> None:
+    """Of a body whose types are right. The structs above pass over the keys that they don't know."""
+    if wanted := given.get("response_format"):
+        has_schema = wanted["type"] == "json_schema"
+        check_nested("response_format", wanted, ["type", *["json_schema"] * has_schema])
+        check_nested("response_format", wanted.get("json_schema"), _SCHEMA_KEYS)
+    for tool in given.get("tools") or []:
+        check_nested("tools", tool, {"type", "function", *_HINTS})
+        check_nested("tools", tool["function"], {*Function.__struct_fields__, "type", *_HINTS})

@@ -1,6 +1,7 @@
 """A request's body, as checked parameters. Whatever could change the answer is honoured or refused."""
 
-from collections.abc import Mapping
+import sys
+from collections.abc import Container, Mapping
 from typing import Any
 
 import msgspec
@@ -8,12 +9,19 @@ import msgspec
 from shoal.errors import BadInput
 
 MAX_BODY_BYTES = 2**20
+MAX_DEPTH = 999
+# Whatever walks a body takes a few frames for each level.
+sys.setrecursionlimit(max(sys.getrecursionlimit(), 5 * MAX_DEPTH))
 
 Json = dict[str, Any]
 
+_TOO_DEEP = f"the body is nested too deeply: it may have {MAX_DEPTH} levels"
+
 # Whatever their values, these leave the answer as it is.
 _IGNORED = {
+    "cache_prompt",
     "client_metadata",
+    "keep_alive",
     "metadata",
     "prediction",
     "prompt_cache_key",
@@ -29,19 +37,31 @@ _IGNORED = {
 _NEUTRAL_VALUES: dict[str, list[Any]] = {
     "background": [False],
     "best_of": [1],
+    "dry_multiplier": [0],
+    "dynatemp_range": [0],
     "echo": [False],
     "function_call": ["none", "auto"],
     "functions": [[]],
+    "length_penalty": [1],
+    "min_tokens": [0],
+    "mirostat": [0],
     "modalities": [["text"]],
     "n": [1],
     "reasoning_effort": ["none"],
+    "repeat_penalty": [1],
     "response_format": [{"type": "text"}],
+    "stop_token_ids": [[]],
     "suffix": [""],
+    "tfs_z": [1],
     "tool_choice": ["none", "auto"],
     "tools": [[]],
+    "top_a": [0],
     "top_logprobs": [0],
     "truncation": ["disabled"],
+    "typical_p": [1],
+    "use_beam_search": [False],
     "verbosity": ["medium"],
+    "xtc_probability": [0],
 }
 
 
@@ -67,11 +87,29 @@ def decode_body(body: bytes) -> Json:
     if len(body) > MAX_BODY_BYTES:
         raise RequestError(f"the body is larger than {MAX_BODY_BYTES} bytes")
     try:
-        return msgspec.json.decode(body, type=Json)
+        given = msgspec.json.decode(body, type=Json)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise RequestError(f"the body is not a JSON object: {error}") from None
     except RecursionError:
-        raise RequestError("the body is nested too deeply") from None
+        raise RequestError(_TOO_DEEP) from None
+    if body.count(b"[") + body.count(b"{") > MAX_DEPTH and _is_too_deep(given):
+        raise RequestError(_TOO_DEEP)
+    return given
+
+
+def _is_too_deep(given: Json) -> bool:
+    level: list[Any] = [given]
+    for _ in range(MAX_DEPTH):
+        inner = (each.values() if type(each) is dict else each for each in level)
+        level = [value for values in inner for value in values if type(value) in (dict, list)]
+    return bool(level)
+
+
+def check_nested(name: str, given: object, known: Container[str]) -> None:
+    """Of an object within a parameter. A schema in the wrong place would otherwise go unheeded."""
+    for key, value in given.items() if isinstance(given, dict) else ():
+        if key not in known and value is not None:
+            raise RequestError(f"'{key[:64]}' is not supported in that place of '{name}'", name)
 
 
 def check_fields(given: Json, types: Mapping[str, Any]) -> Json:

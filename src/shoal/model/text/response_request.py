@@ -5,10 +5,17 @@ from typing import Any, Literal
 
 import msgspec
 
-from shoal.model.text.fields import Json, RequestError, convert
+from shoal.model.text.fields import Json, RequestError, check_nested, convert
 
 _STATELESS = "this server keeps no responses: send the whole conversation as 'input', with 'store' false"
 _REFUSED = ("messages", "n", "logprobs", "top_logprobs")
+_OWN_NAMES = {
+    "messages": "input",
+    "max_completion_tokens": "max_output_tokens",
+    "reasoning_effort": "reasoning.effort",
+    "response_format": "text.format",
+    "verbosity": "text.verbosity",
+}
 
 
 class _Part(msgspec.Struct):
@@ -43,10 +50,6 @@ class _Namespace(msgspec.Struct):
     description: str | None = None
 
 
-class _Text(msgspec.Struct):
-    format: Json | None = None
-
-
 def as_chat_body(given: Json) -> Json:
     body = {name: value for name, value in given.items() if value is not None}
     for name in ("previous_response_id", "conversation"):
@@ -62,15 +65,37 @@ def as_chat_body(given: Json) -> Json:
     instructions = _take(body, "instructions", str, "")
     body["messages"] = [{"role": "system", "content": instructions}] if instructions else []
     body["messages"] += _messages(_take(body, "input", str | list[Json], ""))
-    body["max_completion_tokens"] = _take(body, "max_output_tokens", int, None)
-    body["reasoning_effort"] = _take(body, "reasoning", Json, {}).get("effort")
+    reasoning, text = _take(body, "reasoning", Json, {}), _take(body, "text", Json, {})
+    check_nested("reasoning", reasoning, ("effort", "summary", "generate_summary", "context"))
+    check_nested("text", text, ("format", "verbosity"))
+    _rename(body, "max_completion_tokens", _take(body, "max_output_tokens", int, None))
+    _rename(body, "reasoning_effort", reasoning.get("effort"))
+    _rename(body, "verbosity", text.get("verbosity"))
     body["tools"] = [_nested(tool, "function") for tool in _functions(_take(body, "tools", list[Json], []))]
     if isinstance(choice := body.get("tool_choice"), dict):
         chosen = _qualified(choice.get("namespace"), choice.get("name"))
         body["tool_choice"] = _nested(choice | {"name": chosen}, "function")
-    if text_format := _take(body, "text", _Text, _Text()).format:
-        body["response_format"] = _nested(text_format, "json_schema")
+    if wanted := convert("text", text.get("format"), Json | None):
+        _rename(
+            body,
+            "response_format",
+            _nested(wanted, "json_schema") if wanted.get("type") == "json_schema" else wanted,
+        )
     return body
+
+
+def as_sent(error: RequestError, given: Json) -> RequestError:
+    """Names the parameter as its client did."""
+    name = error.param
+    if name not in _OWN_NAMES or name in given:
+        return error
+    return RequestError(str(error).replace(f"'{name}'", f"'{_OWN_NAMES[name]}'"), _OWN_NAMES[name])
+
+
+def _rename(body: Json, name: str, value: object) -> None:
+    """A chat's name for it may be used too."""
+    if value is not None and body.setdefault(name, value) != value:
+        raise RequestError(f"'{name}' and '{_OWN_NAMES[name]}' differ: give only one", name)
 
 
 def _take(body: Json, name: str, kind: Any, default: Any) -> Any:
@@ -78,7 +103,7 @@ def _take(body: Json, name: str, kind: Any, default: Any) -> Any:
 
 
 def _nested(flat: Json, name: str) -> Json:
-    return {"type": flat.get("type"), name: flat}
+    return {"type": flat.get("type"), name: {key: value for key, value in flat.items() if key != "type"}}
 
 
 def _qualified(namespace: object, name: object) -> object:

@@ -1,0 +1,87 @@
+"""A parameter is honoured or refused by name, at any depth and on every route."""
+
+import json
+
+import msgspec
+import pytest
+
+from shoal.model.text.body import parse_request
+from shoal.model.text.fields import RequestError
+from shoal.model.text.grammar import Vocabulary
+from shoal.model.text.request import check_grammar, resolve_batch
+from shoal.model.toy import make_toy
+
+SCHEMA = {"type": "object", "properties": {"ok": {"const": True}}}
+BODIES = {"chat": {"messages": [{"role": "user", "content": "hi"}]}, "response": {"input": "hi"}}
+
+
+def parsed(kind, **more):
+    return parse_request(json.dumps(BODIES[kind] | more).encode(), kind)
+
+
+@pytest.mark.parametrize(
+    ("kind", "more", "param"),
+    [
+        ("chat", {"response_format": {"type": "json_object", "schema": SCHEMA}}, "response_format"),
+        ("chat", {"response_format": {"type": "json_schema", "json_schema": SCHEMA}}, "response_format"),
+        ("chat", {"response_format": {"type": "text", "json_schema": {"schema": SCHEMA}}}, "response_format"),
+        ("chat", {"tools": [{"type": "function", "function": {"name": "f"}, "parameters": SCHEMA}]}, "tools"),
+        (
+            "chat",
+            {"tools": [{"type": "function", "function": {"name": "f", "input_schema": SCHEMA}}]},
+            "tools",
+        ),
+        ("response", {"text": {"format": {"type": "json_object", "schema": SCHEMA}}}, "text.format"),
+        (
+            "response",
+            {"text": {"format": {"type": "json_schema", "json_schema": {"schema": SCHEMA}}}},
+            "text.format",
+        ),
+        ("response", {"text": {"type": "json_object"}}, "text"),
+        ("response", {"text": {"verbosity": "low"}}, "text.verbosity"),
+        ("response", {"reasoning": {"max_tokens": 5}}, "reasoning"),
+        ("response", {"tools": [{"type": "function", "name": "f", "input_schema": SCHEMA}]}, "tools"),
+        ("response", {"max_output_tokens": 2, "max_completion_tokens": 3}, "max_completion_tokens"),
+        ("response", {"max_output_tokens": 0}, "max_output_tokens"),
+        ("response", {"input": []}, "input"),
+    ],
+    ids=range(14),
+)
+def test_what_would_go_unheeded_is_refused_by_the_name_that_was_sent(kind, more, param):
+    with pytest.raises(RequestError, match=f"'{param}'") as refusal:
+        parsed(kind, **more)
+    assert refusal.value.param == param
+
+
+def test_a_chats_names_are_honoured_in_a_response():
+    request = parsed("response", max_completion_tokens=2, reasoning_effort="low")
+    assert (request.max_tokens, request.effort) == (2, "low")
+
+
+def test_other_servers_samplers_may_be_sent_while_they_are_off():
+    off = {"min_tokens": 0, "typical_p": 1, "top_a": 0, "repeat_penalty": 1.0, "mirostat": 0}
+    assert parsed("chat", **off, cache_prompt=True, keep_alive="5m").content() == parsed("chat").content()
+    for name in off:
+        with pytest.raises(RequestError, match=name):
+            parsed("chat", **{name: 2})
+
+
+@pytest.mark.parametrize(
+    ("opening", "closing", "levels"),
+    [
+        ('"chat_template_kwargs":{"a":', "}", 2),
+        ('"tools":[{"type":"function","function":{"name":"f","parameters":{"default":', "}}}]", 5),
+    ],
+    ids=["variables", "tools"],
+)
+def test_a_body_may_be_nested_up_to_its_limit(tmp_path, opening, closing, levels):
+    def body(depth):
+        nested = "[" * (depth - levels) + "]" * (depth - levels)
+        return f"{json.dumps(BODIES['chat'])[:-1]},{opening}{nested}{closing}}}".encode()
+
+    request, vocabulary = parse_request(body(999), "chat"), Vocabulary(make_toy(tmp_path, layers=1))
+    msgspec.json.encode(request.content())
+    check_grammar(request, *resolve_batch(request, vocabulary), vocabulary)
+    for depth in (1000, 100_000):
+        with pytest.raises(RequestError, match="nested too deeply"):
+            parse_request(body(depth), "chat")
