@@ -19,10 +19,18 @@ def held_bytes(sequences):
     return sum(pages.values()) + HOLDER_BYTES * sum(len(sequence.cache.pages) for sequence in sequences)
 
 
+def unpaged_bytes(sequence):
+    return HOLDER_BYTES * max(-(-sequence.known // PAGE_TOKENS) - len(sequence.pages), 0)
+
+
 def assert_accounted(fleet):
     chats = fleet.engine._chats
     pages, running = chats.pages, [chat.sequence for chat in chats.by_key.values() if chat.sequence.running]
-    assert held_bytes([*pages.by_key.values(), *running]) == pages.used_bytes <= pages.budget_bytes
+    left_behind = [sequence for key, sequence in pages.by_key.items() if key not in chats.by_key]
+    tails = {sequence: unpaged_bytes(sequence) for sequence in left_behind} | pages._tail_bytes
+    assert all(tails[sequence] == unpaged_bytes(sequence) for sequence in left_behind)
+    counted_bytes = held_bytes([*pages.by_key.values(), *running]) + sum(tails.values())
+    assert counted_bytes == pages.used_bytes <= pages.budget_bytes
     assert held_bytes(running) <= pages.promised_bytes <= pages.budget_bytes
 
 
@@ -99,3 +107,19 @@ def test_a_finished_turn_is_kept_while_there_is_room_and_the_oldest_goes_first()
     turns = [fleet.finish(fleet.start(Reply([seed] * 100))) for seed in range(4)]
     again = [fleet.finish(fleet.start(Reply(turn.prompt + turn.tokens))) for turn in (turns[3], turns[0])]
     assert [reply.cached_tokens for reply in again] == [105, 0]
+
+
+@pytest.mark.parametrize("read_s", [0, 0.05], ids=["in line", "partly read"])
+def test_abandoned_prompts_are_kept_only_within_the_budget(read_s):
+    fleet = Fleet(kv_bytes=pages_bytes(16))
+    pair = Pair(fleet, Fleet(kv_bytes=pages_bytes(16)))
+    fleet.finish(fleet.start(Reply([1, 2, 3, 4])))
+    for seed in range(60):
+        reply = pair.start(Reply([1, 2, 3, *fleet.rng.choices(range(200), k=900)], seed=seed))
+        fleet.run(read_s)
+        reply.stop_on(fleet.engine, fleet.now)
+        fleet.run(0.2)
+        pair.deliver()
+    for each in (fleet, pair.heir):
+        kept_tokens = sum(sequence.known for sequence in each.engine._chats.pages.by_key.values())
+        assert kept_tokens * HOLDER_BYTES / PAGE_TOKENS <= pages_bytes(16)

@@ -66,6 +66,7 @@ class Chat:
         self.turn = Turn()
         self.new_tokens = 0  # Those that had no KV when it joined its lane, or was let in.
         self.cached_tokens = 0
+        self.lacks_memory = False  # It has been first in its lane, and did not fit.
         self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.
         self.fed = 0  # How many tokens have KV or a pass.
         self.passes: deque[Pass] = deque()  # In order, until they are checked.

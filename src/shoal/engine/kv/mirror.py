@@ -179,8 +179,7 @@ class Copies:
         sequence.tape.restore(copy.picks, 0)
         self._pages.reuse(sequence, now)
         self._pages.own_last_page(sequence)
-        if self._pages.used_bytes > self._pages.budget_bytes or copy.key not in self._pages.by_key:
-            self._pages.forget(sequence)
+        if not self._pages.count_tail(sequence, sequence.settled):
             return Holds(copy.key, copy.attempt, None)
         self._open.add(sequence)
         return Holds(copy.key, copy.attempt, sequence.settled)
@@ -195,7 +194,7 @@ class Copies:
         self._pages.keep(sequence, now)
         sequence.tape.restore(copy.picks, copy.replied)
         end = copy.kv_start + len(copy.kv) // sequence.version.trunk.kv_bytes_per_token
-        if not self._pages.grow(sequence, end):
+        if not (self._pages.count_tail(sequence, end) and self._pages.grow(sequence, end)):
             self._pages.forget(sequence)
             return lost
         sequence.cache.load(copy.kv_start, copy.kv)

@@ -22,6 +22,7 @@ class Pages:
         self.prefixes = Prefixes()
         self.by_key: dict[bytes, Sequence] = {}  # The idle ones, as places to resume from.
         self._idle: OrderedDict[Sequence, None] = OrderedDict()  # The least recently used first.
+        self._tail_bytes: dict[Sequence, int] = {}  # Of idle ones, for their tokens that have no page.
 
     def context(self, version: Version) -> int:
         """The most tokens that a chat can have, with the engine to itself."""
@@ -47,6 +48,16 @@ class Pages:
         self.by_key[sequence.key] = sequence
         self._idle[sequence] = None
         self._idle.move_to_end(sequence)
+
+    def count_tail(self, sequence: Sequence, paged_tokens: int) -> bool:
+        """An idle sequence that no chat waits with pays for the rest of its tokens too, or is forgotten."""
+        tail_bytes = max(pages_for(sequence.known) - pages_for(paged_tokens), 0) * HOLDER_BYTES
+        self.used_bytes += tail_bytes - self._tail_bytes.get(sequence, 0)
+        self._tail_bytes[sequence] = tail_bytes
+        if sequence in self._idle and self._make_room(0, sequence):
+            return True
+        self.forget(sequence)
+        return False
 
     def run(self, sequence: Sequence, tokens: int) -> bool:
         """Promises an idle sequence the memory for so many tokens, if running ones leave that much."""
@@ -132,6 +143,7 @@ class Pages:
 
     def _remove_idle(self, sequence: Sequence) -> None:
         self._idle.pop(sequence, None)
+        self.used_bytes -= self._tail_bytes.pop(sequence, 0)
         if self.by_key.get(sequence.key) is sequence:
             del self.by_key[sequence.key]
 

@@ -256,5 +256,7 @@ class Chats:
         self.outlet.stop(chat)
         self.door.leave(chat, now)
         self.mirrors.end(chat.sequence)
-        if not chat.sequence.settled:
+        if chat.sequence.settled:
+            self.pages.count_tail(chat.sequence, chat.sequence.settled)
+        else:
             self.pages.forget(chat.sequence)

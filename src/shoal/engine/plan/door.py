@@ -165,10 +165,13 @@ class Door:
         first = next((chat for chat in lane.unfed if lane.is_long or can_read(chat)), None)
         while lane.waiting and not lane.lacks_memory and not (first and first.turn <= lane.waiting[0].turn):
             chat = lane.waiting[0]
-            long = self._lanes[chat.version.id].long
+            short, long = self._lanes[chat.version.id]
             if self.running + 1 > self.headroom.most_chats and not chat.is_under_way:
                 break
-            if lane is not long and self._is_starving(long):
+            if lane is short and long.lacks_memory and self._is_starving(long) and not chat.is_under_way:
+                break
+            if lane is long and self._must_yield(long, short):
+                lane.lacks_memory = True
                 break
             self._pages.reuse(chat.sequence, now)
             if self._pages.prefixes.is_being_read(chat.sequence):
@@ -177,18 +180,26 @@ class Door:
             elif self._let_in(chat, now):
                 lane.leave(chat)
                 del self.waiting[chat]
-                lane.passed_tokens = 0
+                lane.passed_tokens, chat.lacks_memory = 0, False
                 long.passed_tokens += long.lacks_memory * self._tokens_to_promise(chat)
                 return chat
             else:
-                lane.lacks_memory = True
+                lane.lacks_memory = chat.lacks_memory = True
         return first if first and can_read(first) else None
 
     def _is_starving(self, long: Lane) -> bool:
         """Whether short chats must stop taking the memory that the first long one waits for."""
-        if not (long.lacks_memory and long.waiting):
+        if not long.waiting:
             return False
-        return long.passed_tokens * self._rules.long_share > self._tokens_to_promise(long.waiting[0])
+        first = long.waiting[0]
+        is_passed = long.passed_tokens * self._rules.long_share > self._tokens_to_promise(first)
+        return is_passed or first.is_under_way
+
+    def _must_yield(self, long: Lane, short: Lane) -> bool:
+        """The same the other way round. A chat with few new tokens may need the most memory of all."""
+        if not (short.waiting and short.waiting[0].lacks_memory):
+            return False
+        return short.waiting[0].is_under_way or not self._is_starving(long)
 
     def _let_in(self, chat: Chat, now: float) -> bool:
         sequence = chat.sequence

@@ -29,6 +29,8 @@ class Lane:
         self._last_dues: dict[str, float] = {}  # By account.
         self._fed_tokens = 0.0
         self._busy_s = 0.0
+        self._stood_s = 0.0  # With work to feed, and none fed.
+        self._has_fed = False  # Since the last review.
 
     @property
     def token_s(self) -> float:
@@ -77,14 +79,24 @@ class Lane:
 
     def on_fed(self, chat: Chat, tokens: int) -> None:
         self._fed_tokens += tokens
+        self._has_fed = True
         self._clock = max(self._clock, chat.turn.due - max(chat.read_until - chat.fed, 0))
         self.recount(chat)
 
     def review(self, elapsed_s: float, window_tokens: float) -> None:
         """A lane that uses half of its window could read twice as fast, so it counts as half busy."""
-        left = math.exp(-elapsed_s / REMEMBERED_S)
-        busy = 1.0 if self.waiting or self.unfed else min(self.flying_tokens / (window_tokens + 1), 1.0)
-        self._fed_tokens *= left
-        self._busy_s = left * self._busy_s + busy * elapsed_s
+        has_work = bool(self.waiting or self.unfed)
+        if has_work and not self._has_fed:
+            # A wait for memory or for a holder says nothing of the pace until it is over.
+            self._stood_s = min(self._stood_s + elapsed_s, REMEMBERED_S)
+        else:
+            stood_s = self._stood_s * self._has_fed
+            left = math.exp(-(elapsed_s + stood_s) / REMEMBERED_S)
+            busy = 1.0 if has_work else min(self.flying_tokens / (window_tokens + 1), 1.0)
+            self._fed_tokens *= left
+            self._busy_s = (
+                left * self._busy_s + busy * elapsed_s + REMEMBERED_S * -math.expm1(-stood_s / REMEMBERED_S)
+            )
+            self._stood_s, self._has_fed = 0.0, False
         # No account is charged for chats that have left.
         self._last_dues = {chat.request.in_line_as: chat.turn.due for chat in self.unfed + self.waiting}
