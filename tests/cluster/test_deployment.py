@@ -13,6 +13,7 @@ from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.cluster.site.deployment import add_coordinators
 from shoal.cluster.tls import peer_security, public_tls
 from shoal.durable import write_private
+from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 from shoal.wire.tls import client_context
 from tests.cluster.sites import HOSTS, shoal
@@ -43,6 +44,23 @@ def test_secrets_are_private_and_a_later_coordinator_joins_the_same_store(tmp_pa
     assert (second.url, second.peer_host, second.needs_keys) == ("https://b.example:8600", "10.0.0.2", True)
     assert (fourth.store_members, fourth.count("store")) == (second.store_members, 0)
     assert fourth.secret_file.read_text() == second.secret_file.read_text()
+
+
+def test_hosts_that_are_added_one_at_a_time_are_three_members(tmp_path):
+    said = [shoal("init", tmp_path, f"{host}.example") for host in "abcd"]
+    for name in "c0", "c1", "c2", "c3":
+        assert list(load_settings(tmp_path / name / "shoal.toml").store_members) == ["c0", "c1", "c2"]
+    assert "only while both run" in said[1] and "--bootstrap" not in said[2]
+
+
+def test_a_lost_secret_founds_no_new_authority_and_a_public_ipv6_address_is_listened_on(tmp_path):
+    [settings] = add_coordinators(tmp_path, ["10.0.0.2,2001:db8::2"], {})
+    assert settings.listen == "::"
+    authority = (tmp_path / "ca.key").read_text()
+    (tmp_path / "secret").unlink()
+    with pytest.raises(BadInput, match="copy it back"):
+        add_coordinators(tmp_path, ["b.example"], {})
+    assert (tmp_path / "ca.key").read_text() == authority
 
 
 async def test_a_public_certificate_serves_the_public_and_peers_keep_the_clusters_own(tmp_path):

@@ -124,6 +124,36 @@ async def test_a_restored_leader_outranks_the_epochs_that_coordinators_remember(
     await site.check_new_chat(key, 1)
 
 
+async def test_a_stopped_stores_file_is_whole_and_serves_later_only_by_a_restore_that_keeps_the_bans(site):
+    site.init(HOSTS[0])
+    key, store = await site.found(), site.folder / "c0" / "data" / "store.sqlite"
+    answer, earned = await site.chat(key, UNSEEDED, "kept"), await site.credits()
+    await site.stop()
+    snapshot = shutil.copy(store, site.root / "snapshot")
+    await site.start()
+    site.admin("ban", "add", "192.0.2.7")
+    await eventually(lambda: (saved := store.with_name("bans")).exists() and "192.0.2.7" in saved.read_text())
+    await site.stop()
+
+    def remove_store():
+        for path in store.parent.glob("store.sqlite*"):
+            path.unlink()
+
+    remove_store()
+    shutil.copy(snapshot, store)
+    refusing = site.run("refusing", "coordinator", "--config", site.configs[0], "--bootstrap")
+    await eventually(lambda: "gone back in time" in refusing.log.read_text())
+    await readiness_when(site.url, 503, site.ca)
+    await refusing.stop(PATIENCE_S)
+
+    remove_store()
+    await restore(site, snapshot)
+    shoal("store", "reinstate", "ada", "--config", site.configs[0])
+    await site.start()
+    await check_kept(site, key, answer, earned)
+    assert "192.0.2.7" in site.admin("ban", "list")
+
+
 async def test_another_version_takes_over_from_one_whose_files_are_lost(site):
     site.init(HOSTS[0])
     key = await site.found()

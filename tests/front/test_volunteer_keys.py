@@ -63,6 +63,30 @@ async def test_a_key_needs_the_operators_leave_and_credit_and_its_use_is_shown(r
     assert not await works(rig, second)
 
 
+async def test_keys_that_were_ended_stay_so_when_volunteers_may_ask_again(rig, tmp_path):
+    await earn(rig, load_identity(tmp_path).id, 1)
+    await keys(rig, "volunteers", "--credit", 1)
+    ended, named = (
+        (await ask(rig, tmp_path)).stdout.strip(),
+        (await keys(rig, "create", "device-lab")).strip(),
+    )
+    await keys(rig, "volunteers", "--off")
+    await keys(rig, "volunteers", "--credit", 1)
+    assert not await works(rig, ended) and await works(rig, named)
+    assert [each["revoked"] for each in json.loads(await keys(rig, "list", "--json"))["accounts"]] == [
+        True,
+        False,
+    ]
+    assert await works(rig, (await ask(rig, tmp_path)).stdout.strip())
+
+
+async def test_a_head_request_leaves_the_terms(rig):
+    await keys(rig, "volunteers", "--credit", 1234)
+    headers = {"Authorization": f"Bearer {admin_key(rig.roles[0].settings)}"}
+    assert (await rig.session.head(f"{rig.urls[0]}/v1/volunteer-terms", headers=headers)).status == 200
+    assert "1,234" in await keys(rig, "volunteers")
+
+
 async def test_volunteers_stand_in_line_as_one_party_but_keep_their_own_accounts(rig, tmp_path):
     await keys(rig, "volunteers", "--credit", 1)
     given = [await keys(rig, "create", "device-lab")]

@@ -92,9 +92,9 @@ class Members:
             self._ends[name].pgid = self.processes[name].pid
         self.switchboard.isolated = list(names)
 
-    def start(self, names: str, bootstrap: bool = False) -> None:
+    def start(self, names: str, **changes: Any) -> None:
         for name in names:
-            settings = msgspec.json.encode(replace(self.settings(name), bootstrap=bootstrap), enc_hook=str)
+            settings = msgspec.json.encode(replace(self.settings(name), **changes), enc_hook=str)
             command = [sys.executable, str(Path(__file__).with_name("member_process.py")), settings.decode()]
             with (self.folder / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen(command, stderr=log, process_group=0)

@@ -8,7 +8,7 @@ from click.testing import CliRunner
 
 from shoal.cli.main import main
 from shoal.cluster.settings import load_settings
-from shoal.cluster.stores import open_store
+from shoal.cluster.stores import take_bootstrap
 from shoal.errors import BadInput
 from shoal.ledger import records
 from shoal.ledger.balances import Balances
@@ -17,7 +17,7 @@ from shoal.ledger.writer import CreditWriter
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
-from tests.store.fakes import Delay, MemoryStore, direct
+from tests.store.fakes import Delay, MemoryStore, away, direct
 
 
 def shoal_store(*arguments, **options):
@@ -44,7 +44,7 @@ def put_in_file(path, key):
 def test_the_commands_copy_a_store_and_warn_before_restoring(tmp_path):
     old, new, file = lone_coordinator(tmp_path, "old"), lone_coordinator(tmp_path, "new"), tmp_path / "backup"
     for key in "account", "credit/head", "request/1":
-        asyncio.run(put(open_store(load_settings(old)), key))
+        put_in_file(tmp_path / "old" / "store.sqlite", key)
     assert "Wrote 3 records" in shoal_store("backup", file, "--config", old).output
     assert file.stat().st_mode & 0o077 == 0
     assert "exists already" in shoal_store("backup", file, "--config", old).output
@@ -93,7 +93,7 @@ async def test_an_interrupted_restore_may_be_repeated_but_not_with_another_backu
     with pytest.raises(BadInput, match="empty store"):
         await restore(restored, tmp_path / "a")
     await restore(restored, tmp_path / "b")
-    assert sorted(restored.records) == ["a", "b"]
+    assert sorted(restored.records) == ["a", "b", "mark"]
 
 
 async def test_a_backup_with_a_changed_byte_is_refused_before_anything_is_written(tmp_path):
@@ -120,3 +120,61 @@ def test_a_file_that_is_no_database_is_a_store_that_is_away(tmp_path):
     (tmp_path / "store.sqlite").write_bytes(b"not a database" * 100)
     with pytest.raises(StoreAway, match="not a database"):
         put_in_file(tmp_path / "store.sqlite", "key")
+
+
+@pytest.mark.parametrize("left", [None, b""], ids=["gone", "emptied"])
+def test_only_a_bootstrap_or_a_restore_makes_a_store_where_there_was_one(tmp_path, left):
+    config, file = lone_coordinator(tmp_path, "c"), tmp_path / "c" / "store.sqlite"
+    (tmp_path / "c" / "library" / "files").mkdir(parents=True)
+    (tmp_path / "c" / "library" / "files" / "model").touch()
+    wal = file.with_name("store.sqlite-wal")
+    wal.write_bytes(b"the last writes")
+    if left is not None:
+        file.write_bytes(left)
+    for command in ("backup", tmp_path / "backup"), ("reinstate",), ("force-start", "--yes"):
+        assert shoal_store(*command, "--config", config).exit_code
+    assert shoal_store("restore", config, "--yes", "--config", config).exit_code
+    with pytest.raises(BadInput, match="gone or empty"):
+        take_bootstrap(load_settings(config), False)
+    assert wal.read_bytes() == b"the last writes" and not (tmp_path / "backup").exists()
+    take_bootstrap(load_settings(config), True)
+    assert file.stat().st_size
+
+
+def test_half_a_restore_is_neither_backed_up_nor_restored(tmp_path):
+    half, new = lone_coordinator(tmp_path, "half"), lone_coordinator(tmp_path, "new")
+    for key in "request/1", "restoring":
+        put_in_file(tmp_path / "half" / "store.sqlite", key)
+    for done in (
+        shoal_store("backup", tmp_path / "backup", "--config", half),
+        shoal_store("restore", tmp_path / "half" / "store.sqlite", "--yes", "--config", new),
+    ):
+        assert done.exit_code and "only part of a backup" in done.output
+
+
+async def test_a_restore_does_not_go_on_with_another_file_of_the_same_name_and_size(tmp_path):
+    for name in "ab":
+        store = MemoryStore()
+        await store.put_if_absent("key", name.encode())
+        await back_up(store, tmp_path / name / "backup", records.PREFIX, records.HEAD)
+    restored = MemoryStore()
+    failing = restored.client(lambda call, key, effect: (away if key == "key" else direct)(call, key, effect))
+    with pytest.raises(StoreAway):
+        await restore(failing, tmp_path / "a" / "backup")
+    with pytest.raises(BadInput, match="part of another"):
+        await restore(restored, tmp_path / "b" / "backup")
+
+
+async def test_a_backup_takes_records_too_large_for_one_call_and_clears_a_killed_ones_draft(tmp_path):
+    class Slow(MemoryStore):
+        async def scan(self, prefix, after="", limit=1000):
+            if limit > 4:
+                raise StoreAway("timed out")
+            return await super().scan(prefix, after, limit)
+
+    store = Slow()
+    for index in range(20):
+        await store.put_if_absent(f"answer/{index}", b"")
+    (tmp_path / "killed.shoal-draft").write_bytes(b"half")
+    assert await back_up(store, tmp_path / "backup", records.PREFIX, records.HEAD) == 20
+    assert [path.name for path in tmp_path.iterdir()] == ["backup"]

@@ -96,7 +96,37 @@ def test_a_new_store_needs_the_request_and_every_member_empty():
     assert make_plan(reports, ALL).voters == ["a", "b", "c"]
     assert make_plan({"c": reports["c"]}, ALL) is None
     assert make_plan(reports | stopped(a=UNREADABLE), ALL) is None
-    assert make_plan(reports | stopped(b=log(1, 1)), ALL).voters[0] == "b"
+
+
+def test_a_bootstrap_excuses_empty_disks_only_beside_the_founding_that_it_interrupted():
+    reports = stopped(a=EMPTY, b=log(1, 1), c=EMPTY)
+    reports["a"].founding = True
+    assert "force-start" in obstacle(reports, ALL)
+    reports["b"].founding = True
+    assert make_plan(reports, ALL).voters[0] == "b"
+
+
+def test_an_embedded_store_moves_in_only_if_it_has_no_rival():
+    reports = stopped(a=EMPTY, b=EMPTY, c=EMPTY)
+    reports["a"].moving_in = reports["b"].founding = True
+    assert obstacle(reports, ALL) is None
+    reports["b"].moving_in = True
+    assert "a and b each have a `store.sqlite`" in obstacle(reports, ALL)
+
+    reports = stopped(a=log(1, 1), b=log(1, 1), c=log(1, 1))
+    reports["a"].moving_in = True
+    assert obstacle(reports, ALL) is None
+    reports["c"].opened = reports["c"].forced = True
+    assert "folder of c holds a store too" in obstacle(reports, ALL)
+
+
+def test_logs_of_different_stores_are_never_compared_and_only_an_earlier_one_gives_way():
+    reports = stopped(a=log(9, 9), b=log(1, 1), c=log(1, 1))
+    for stores, superseded in ("122", ["a"]), ("211", []), ("123", []):
+        for name, store in zip(ALL, stores, strict=True):
+            reports[name].config = gate.Config(store, 1, [])
+        assert "different stores" in obstacle(reports, ALL)
+        assert [name for name in ALL if gate.is_superseded(name, reports)] == superseded
 
 
 def test_two_bad_disks_or_a_lost_member_need_force():

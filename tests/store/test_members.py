@@ -40,6 +40,17 @@ async def assert_kept(members, keys):
         assert {(await store.put_if_absent(key, b"second answer")).value for key in keys} == {b"first answer"}
 
 
+async def held_by(members, words):
+    """Waits until the store is down for this cause."""
+
+    async def is_held():
+        found = await repairs.survey(members.settings())
+        assert not found.serving
+        return words in (found.obstacle or "")
+
+    await until(is_held)
+
+
 @pytest.mark.parametrize("disk", ["old", "empty", "corrupt"])
 async def test_a_bad_disk_and_a_lagging_member_wait_for_the_one_that_knows(tmp_path, disk):
     async with founded(tmp_path) as members, members.store() as store:
@@ -141,7 +152,8 @@ async def test_wiped_disks_found_no_new_store_and_force_starts_the_last_one(tmp_
         members.kill("abc")
         for name in lost:
             members.spoil_disk(name, "empty")
-        members.start("abc")
+        members.start(survivor)
+        members.start(lost, bootstrap=True)
         await members.waiting("abc")
         assert "force-start" in (await repairs.survey(members.settings())).obstacle
         members.kill(lost)
@@ -193,16 +205,20 @@ async def test_two_members_with_tls_keep_strangers_out_and_survive_an_empty_disk
 
 async def test_a_member_on_a_full_disk_waits_for_room_and_keeps_its_data(tmp_path, monkeypatch):
     async with founded(tmp_path) as members, members.store() as store:
+        members.save_disk("b")
+        members.kill("c")
         keys = await write(store, "id", 5)
-        members.kill("abc")
+        members.kill("ab")
+        members.spoil_disk("b", "old")
         members.start("bc")
         with monkeypatch.context() as patch:
             full = shutil.disk_usage(tmp_path)._replace(free=0)
             patch.setattr(shutil, "disk_usage", lambda path: full)
             member = asyncio.create_task(run_member(members.settings("a")))
-            await assert_kept(members, keys)
-            assert not (await repairs.survey(members.settings())).whole
+            await members.waiting("bc")
+            await held_by(members, "MiB free")
         await members.whole()
+        await assert_kept(members, keys)
         member.cancel()
         await asyncio.wait([member])
         assert not (tmp_path / "a" / "set-aside").exists()

@@ -1,6 +1,7 @@
 """A folder that an earlier release's `shoal up` used goes on with its answers, ids, keys and credit.
 
-The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` have protocol 2.
+The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` have protocol 2,
+and `0.2.0-*` are from commit faaec0d.
 """
 
 import asyncio

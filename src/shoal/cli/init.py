@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from shoal.cluster.settings import parse_assignments
+from shoal.cluster.settings import STORE_MEMBERS, parse_assignments
 from shoal.cluster.site.deployment import add_coordinators, coordinators_in
 
 
@@ -26,8 +26,14 @@ def command(folder: Path, hosts: tuple[str, ...], assignments: tuple[str, ...]) 
         first = before[0]
         click.echo(f"Stop {first.name}, give it `mongod` and the new {folder / first.name / 'shoal.toml'},")
         click.echo("  and start it again. It moves its store into the new one by itself.")
+    has_members = bool(before and before[0].store_members)
+    if has_members and before[0].store_members != coordinators[0].store_members:
+        click.echo("The store gets a third member, which joins by itself. Give the other coordinators")
+        click.echo(f"  their new shoal.toml from {folder}, for their next start.")
+    if len(coordinators[0].store_members) == STORE_MEMBERS - 1:
+        click.echo("A store of two members serves only while both run. Add a third host to survive a loss.")
     for settings in coordinators:
-        first_start = " --bootstrap" if settings.count("store") else ""
+        first_start = " --bootstrap" if settings.count("store") and not has_members else ""
         click.echo(f"Copy {folder / settings.name} to {settings.peer_host}, which will serve {settings.url}.")
         click.echo(f"  Its first start: shoal coordinator --config shoal.toml{first_start}")
     click.echo(f"Give {folder / 'ca.pem'} to users. Keep the rest of {folder} private, and back it up.")

@@ -13,12 +13,14 @@ from typing import TypeVar
 
 import click
 
-from shoal.cluster.settings import Settings, load_settings
-from shoal.cluster.stores import member_settings, open_store
+from shoal.cluster.settings import STORE_MEMBERS, Settings, load_settings
+from shoal.cluster.stores import lacks_embedded, make_embedded, member_settings, open_guarded, open_store
+from shoal.cluster.supervisor import own_folder
 from shoal.errors import BadInput
 from shoal.ledger import deeds, records
-from shoal.store import backup, election, keys, repairs
-from shoal.store.base import Store, StoreAway, update
+from shoal.store import backup, forcing, keys, mark, repairs
+from shoal.store.base import Store, StoreAway
+from shoal.store.guard import NotTheLatest
 from shoal.store.member import MemberSettings, run_member
 
 T = TypeVar("T")
@@ -27,7 +29,8 @@ FORCE_PATIENCE_S = 120
 VOIDS = """This can void two promises, for whatever was written {since}:
   Ends, once:     a request id may be forgotten, and its retry get a different answer.
   Credited once:  acknowledged credit may be lost.
-Published versions also go back to that time. Every API key is suspended: it may have been revoked."""
+Published versions and volunteers' terms go back too: you may need `shoal model publish` again.
+Every API key is suspended: it may have been revoked. Later bans hold if a coordinator still has them."""
 
 config_option = click.option(
     "--config",
@@ -48,9 +51,11 @@ def command() -> None:
 @config_option
 @click.option("--wait", "wait_s", type=click.IntRange(0), default=0, help="Seconds to wait until all vote.")
 def status(config: Settings, wait_s: int) -> None:
-    """Show each member. The exit status is 0 if all vote, so that one of three may stop."""
+    """Show each member. The exit status is 0 if three vote, so that one may stop."""
     found = _survey_until(_members(config), lambda survey: survey.whole, wait_s)
-    raise SystemExit(0 if found.whole else 1)
+    if found.whole and found.size < STORE_MEMBERS:
+        click.echo("With fewer than three members, none may stop. Add one to `store_members`, and start it.")
+    raise SystemExit(0 if found.whole and found.size >= STORE_MEMBERS else 1)
 
 
 @command.command("replace")
@@ -75,12 +80,39 @@ def replace_member(config: Settings) -> None:
 @config_option
 @yes_option
 def force_start(config: Settings, yes: bool) -> None:
-    """Start the store from the members that answer. Acknowledged writes may be lost."""
+    """Start from the members that answer, or from a store that went back in time. Writes may be lost."""
+    if config.store_members and not _survey_until(_members(config), lambda survey: True, 0).serving:
+        _force_members(config, yes)
+        return
+    if not _with_store(config, _is_not_the_latest):
+        if config.store_members:
+            _tell_of_suspended_keys(config)
+        cause = "the store is serving" if config.store_members else "these settings have no `store_members`"
+        raise BadInput(f"{cause}, and it has not gone back in time, so there is nothing to force")
+    click.echo(VOIDS.format(since="after the store's last write"))
+    if not yes:
+        click.confirm("Force the start?", abort=True)
+    _set_back(config)
+    _tell_of_suspended_keys(config)
+
+
+async def _is_not_the_latest(store: Store) -> bool:
+    try:
+        await store.get(mark.KEY)
+    except NotTheLatest:
+        return True
+    return False
+
+
+def _set_back(config: Settings) -> None:
+    seen = mark.Witness(config.dir).read()
+    _with_store(config, lambda store: mark.set_back(store, mark.new_id(), seen), guarded=False)
+
+
+def _force_members(config: Settings, yes: bool) -> None:
     settings = _members(config)
     if settings.name not in settings.members:
         raise BadInput(f"run this on a store member: {', '.join(settings.members)}")
-    if _survey_until(settings, lambda survey: True, 0).serving:
-        raise BadInput("the store is serving, so there is nothing to force")
     click.echo(VOIDS.format(since="after the best remaining disk's last entry"))
     click.echo("Make sure that the silent members are off. Delete their `store` folders before they return.")
     if not yes:
@@ -88,8 +120,8 @@ def force_start(config: Settings, yes: bool) -> None:
     asyncio.run(repairs.force_start(settings))
     if not _survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S).serving:
         raise click.ClickException("the store did not start; the coordinator's log says why")
-    _with_store(config, keys.suspend_all)
-    _with_store(config, lambda store: update(store, election.KEY, election.leapt))
+    _set_back(config)  # The members do it too, unless they run an earlier release.
+    forcing.end(settings.dir)
     _tell_of_suspended_keys(config)
     click.echo("Now start the lost members, empty. Once all vote, restart the coordinators one at a time.")
 
@@ -112,7 +144,13 @@ def restore(file: Path, config: Settings, yes: bool) -> None:
     click.echo(VOIDS.format(since="after the backup began"))
     if not yes:
         click.confirm("Restore?", abort=True)
-    click.echo(f"Restored {_with_store(config, lambda store: backup.restore(store, file))} records.")
+    if lacks_embedded(config):
+        backup.verify(file)
+        with own_folder(config.dir):
+            make_embedded(config)
+    seen = mark.Witness(config.dir).read()
+    count = _with_store(config, lambda store: backup.restore(store, file, seen), guarded=False)
+    click.echo(f"Restored {count} records.")
     _tell_of_suspended_keys(config)
 
 
@@ -162,7 +200,8 @@ def serve(config: Settings, bootstrap: bool) -> None:
     if not config.count("store"):
         raise BadInput(f"{config.name} is not in `store_members`")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    asyncio.run(_serve_until_stopped(replace(member_settings(config), bootstrap=bootstrap, embedded=None)))
+    with own_folder(config.dir):
+        asyncio.run(_serve_until_stopped(replace(member_settings(config), bootstrap=bootstrap)))
 
 
 async def _serve_until_stopped(settings: MemberSettings) -> None:
@@ -191,9 +230,9 @@ def _survey_until(
     return found
 
 
-def _with_store(config: Settings, work: Callable[[Store], Awaitable[T]]) -> T:
+def _with_store(config: Settings, work: Callable[[Store], Awaitable[T]], *, guarded: bool = True) -> T:
     async def run() -> T:
-        store = open_store(config)
+        store = open_guarded(config, may_name=False) if guarded else open_store(config)
         try:
             return await work(store)
         except StoreAway as error:

@@ -24,6 +24,11 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
     networks: frozenset[str] = frozenset()
     blanked: frozenset[str] = frozenset()  # Devices, whatever they call themselves, and names.
 
+    def __or__(self, other: Self) -> Self:
+        return type(self)(
+            self.devices | other.devices, self.networks | other.networks, self.blanked | other.blanked
+        )
+
     def has_address(self, address: Address) -> bool:
         return any(int(address) >> shift in starts for shift, starts in self._starts[address.version].items())
 

@@ -31,11 +31,10 @@ from shoal.cluster.process.versions import Versions
 from shoal.cluster.process.vigil import pulse_forever
 from shoal.cluster.settings import Kind, Settings
 from shoal.cluster.state import STATE_KEY, Banned, Confirmed, Follow, Metrics, State, Uncovered, View
-from shoal.cluster.stores import open_store
+from shoal.cluster.stores import open_guarded
 from shoal.cores import pin_to
 from shoal.renewal import renew_forever
 from shoal.store.base import Store, StoreAway
-from shoal.store.restored import UnlessRestoring
 from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
@@ -91,7 +90,7 @@ class Role:
         return self.secrets.derive(purpose)
 
     def open_store(self) -> Store:
-        return UnlessRestoring(open_store(self.settings))
+        return open_guarded(self.settings, may_name=True)
 
     @cached_property
     def _store(self) -> Store:

@@ -1,20 +1,28 @@
 """The store that a coordinator's settings describe."""
 
+import logging
+import os
+import sqlite3
+
 from shoal.cluster.secrets import derive
 from shoal.cluster.settings import GATE, MONGOD, Settings
 from shoal.durable import sync
 from shoal.errors import BadInput
-from shoal.store import founding
+from shoal.store import forcing, founding, sqlite_file
 from shoal.store.base import Store
+from shoal.store.guard import Expectation, Guarded
+from shoal.store.mark import Witness
 from shoal.store.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
 
-EMBEDDED_NAME = "store.sqlite"
+log = logging.getLogger(__name__)
+
+EMBEDDED_NAME, MEMBER_FOLDER = "store.sqlite", "store"
 
 
 def open_store(settings: Settings) -> Store:
-    if not (settings.store_members or settings.store_uri):
-        return SqliteStore(settings.dir / EMBEDDED_NAME)
+    if is_embedded(settings):
+        return SqliteStore(settings.dir / EMBEDDED_NAME, create=False)
     # PyMongo is slow to import, and a lone coordinator never needs it.
     from shoal.store.member import connect
     from shoal.store.mongo import MongoStore
@@ -22,20 +30,62 @@ def open_store(settings: Settings) -> Store:
     return MongoStore(settings.store_uri) if settings.store_uri else connect(member_settings(settings))
 
 
+def open_guarded(settings: Settings, *, may_name: bool) -> Store:
+    expected = Expectation(
+        Witness(settings.dir),
+        shared=not is_embedded(settings),
+        is_new=lambda: _is_new(settings),
+        is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
+    )
+    return Guarded(open_store(settings), expected, may_name=may_name)
+
+
+def is_embedded(settings: Settings) -> bool:
+    return not (settings.store_members or settings.store_uri)
+
+
+def lacks_embedded(settings: Settings) -> bool:
+    return is_embedded(settings) and not sqlite_file.exists(settings.dir / EMBEDDED_NAME)
+
+
+def make_embedded(settings: Settings) -> None:
+    """Only a first start, a bootstrap and a restore may, and they hold the folder's lock."""
+    try:
+        sqlite_file.connect(settings.dir / EMBEDDED_NAME, create=True).close()
+    except (sqlite3.Error, OSError) as error:
+        raise BadInput(f"cannot make {settings.dir / EMBEDDED_NAME}: {error}") from None
+
+
+def tidy_embedded(settings: Settings) -> None:
+    """Before the roles start, and after they have stopped."""
+    if is_embedded(settings):
+        try:
+            sqlite_file.tidy(settings.dir / EMBEDDED_NAME)
+        except (sqlite3.Error, OSError) as error:
+            log.error("the store in %s failed: %s", settings.dir / EMBEDDED_NAME, error)
+
+
 def take_bootstrap(settings: Settings, flag: bool) -> None:
     """At each start. The file counts as the flag, and for this start alone, whatever becomes of it."""
     asked = flag or settings.bootstrap_file.exists()
     settings.bootstrap_file.unlink(missing_ok=True)
+    Witness(settings.dir).allow_founding(asked)
     sync(settings.dir)
     if asked and settings.count("store"):
         founding.allow(member_settings(settings))
-    embedded = settings.dir / EMBEDDED_NAME
-    is_lost = not embedded.exists() and any(settings.library_dir.glob("files/*"))
-    if is_lost and not (asked or settings.store_members or settings.store_uri):
-        raise BadInput(
-            f"{embedded} is gone, with the credit, keys and request ids in it. "
-            "Restore a backup, or make a new store with `shoal coordinator --bootstrap`"
-        )
+    if lacks_embedded(settings):
+        if not (asked or _is_new(settings)):
+            raise BadInput(
+                f"{settings.dir / EMBEDDED_NAME} is gone or empty. It had the credit, keys and request ids. "
+                "Restore a backup, or make a new store with `shoal coordinator --bootstrap`"
+            )
+        make_embedded(settings)
+
+
+def _is_new(settings: Settings) -> bool:
+    """Before release 0.2.1, only the steward's saved state and the model showed that there was a store."""
+    traces = Witness(settings.dir).path, settings.dir / "state", *settings.library_dir.glob("files/*")
+    return not any(map(os.path.exists, traces))
 
 
 def member_settings(settings: Settings) -> MemberSettings:
@@ -44,7 +94,7 @@ def member_settings(settings: Settings) -> MemberSettings:
         tls = TlsFiles(settings.ca_file, settings.cert_file)
     return MemberSettings(
         name=settings.name,
-        dir=settings.dir / "store",
+        dir=settings.dir / MEMBER_FOLDER,
         listen=settings.listen,
         members={
             name: MemberAddress(address.host, address.first_port + MONGOD, address.first_port + GATE)

@@ -23,7 +23,7 @@ from shoal.cluster.process.logs import start_logging
 from shoal.cluster.process.vigil import until_hung
 from shoal.cluster.process.watchdog import pulse_to_systemd
 from shoal.cluster.settings import Kind, Settings, load_settings
-from shoal.cluster.stores import open_store, take_bootstrap
+from shoal.cluster.stores import open_store, take_bootstrap, tidy_embedded
 from shoal.cores import check_pinnable
 from shoal.errors import BadInput
 from shoal.store.mongod import find_mongod
@@ -149,7 +149,9 @@ def supervise(config: Path, bootstrap: bool) -> None:
         library.upgrade_seals()
         for version in library.ready_versions():
             library.unmark(version)
+        tidy_embedded(settings)
         asyncio.run(_run(config.absolute(), settings, handover.pack(settings, secret)))
+        tidy_embedded(settings)
 
 
 async def _run(config: Path, settings: Settings, briefing: bytes) -> None:

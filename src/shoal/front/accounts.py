@@ -19,7 +19,7 @@ from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.front.records import patiently
 from shoal.front.shares import Limit, ShareTerms, TokenLimit
-from shoal.store.base import Record, Store, scan_all, upsert
+from shoal.store.base import Record, Store, scan_all, update, upsert
 
 KEY_PREFIX = "shoal_"
 KEY_TRUSTED_S = 5.0  # So a revoked key works on other fronts for at most this long.
@@ -28,6 +28,7 @@ MAX_TRIES = 5
 
 _NAME = r"[a-z0-9][a-z0-9.-]{0,47}"
 _KEY = re.compile(rf"(?P<body>{KEY_PREFIX}(?P<name>{_NAME})_[0-9a-f]{{48}})(?P<seal>[0-9a-f]{{16}})")
+_ENDED = "ended"  # The hash of no key. Unlike a revoked one, it lets its volunteer ask again.
 _SUSPENDED = (
     "The API key is suspended, since the store was restored and it may have been revoked. "
     "An operator can reinstate it with `shoal store reinstate`, or replace it."
@@ -77,6 +78,14 @@ def _read(record: Record) -> _Stored:
     return msgspec.json.decode(record.value, type=_Stored)
 
 
+def _with_volunteers_key_ended(value: bytes) -> bytes:
+    stored = msgspec.json.decode(value, type=_Stored)
+    if stored.credit is not None:
+        stored.key_hash = stored.key_hash and _ENDED
+        stored.suspended_key_hash = stored.suspended_key_hash and _ENDED
+    return msgspec.json.encode(stored)
+
+
 def _nonce(record: Record | None) -> str:
     return hashlib.sha256(b"nonce" + (record.value if record else b"")).hexdigest()
 
@@ -84,7 +93,7 @@ def _nonce(record: Record | None) -> str:
 def _describe(stored: _Stored, terms: ShareTerms | None) -> dict[str, object]:
     account = stored.under(terms)
     suspension = {"suspended": True} if stored.suspended_key_hash else {}
-    is_revoked = not (stored.key_hash and account)
+    is_revoked = stored.key_hash in (None, _ENDED) or not account
     return {**msgspec.structs.asdict(account or stored.account), "revoked": is_revoked, **suspension}
 
 
@@ -138,6 +147,11 @@ class Accounts:
         return await self._terms.get(read)
 
     async def set_terms(self, terms: ShareTerms | None) -> None:
+        """Without terms no volunteer's key works. Those keys end for good before there are new terms."""
+        record = await patiently(lambda: self._store.get(shares.KEY))
+        if terms and not (record and record.value):
+            async for key, _ in scan_all(self._store, f"account/{shares.ACCOUNT_PREFIX}"):
+                await update(self._store, key, _with_volunteers_key_ended)
         await upsert(self._store, shares.KEY, lambda _: msgspec.json.encode(terms) if terms else b"")
         self._terms.clear()
         self._by_key.clear()

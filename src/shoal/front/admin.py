@@ -71,7 +71,7 @@ class AdminRoutes:
 
     async def _terms(self, request: web.Request) -> web.Response:
         self._check(request)
-        if request.method != "GET":
+        if request.method in ("POST", "DELETE"):
             terms = await read_json(request, ShareTerms) if request.method == "POST" else None
             await self._accounts.set_terms(terms)
         return json_response({"terms": await self._accounts.terms()})

@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from shoal.store.base import Record, Store, StoreAway
+from shoal.store.base import Record, Store, StoreAway, update
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +36,17 @@ def leapt(seat: bytes) -> bytes:
     """
     old = msgspec.json.decode(seat, type=Seat)
     return msgspec.json.encode(Seat(max(old.epoch + 1, int(time.time())), old.name, old.candidate))
+
+
+async def outrank(store: Store, epoch: int) -> None:
+    """For a new store. Dispatchers may remember this epoch, from the last one."""
+
+    def raised(seat: bytes) -> bytes:
+        old = msgspec.json.decode(seat, type=Seat)
+        return seat if old.epoch > epoch else leapt(msgspec.json.encode(Seat(epoch, old.name, old.candidate)))
+
+    await store.put_if_absent(KEY, msgspec.json.encode(Seat(0, "", "")))
+    await update(store, KEY, raised)
 
 
 class Election:

@@ -9,6 +9,7 @@ from shoal.store.mongod import Mongod
 from shoal.store.settings import MemberSettings
 
 MARK = "founding"
+UNOPENED = "unopened"  # Its data began empty, and it has not seen the store open to clients since.
 
 
 def allow(settings: MemberSettings) -> None:
@@ -21,6 +22,18 @@ def allow(settings: MemberSettings) -> None:
 
 def is_allowed(settings: MemberSettings) -> bool:
     return (settings.dir / MARK).exists()
+
+
+def note_opened(settings: MemberSettings, opened: bool) -> None:
+    if opened:
+        (settings.dir / UNOPENED).unlink(missing_ok=True)
+    else:
+        (settings.dir / UNOPENED).touch()
+    sync(settings.dir)
+
+
+def was_opened(settings: MemberSettings) -> bool:
+    return not (settings.dir / UNOPENED).exists()
 
 
 def end(settings: MemberSettings) -> None:

@@ -6,8 +6,12 @@ if at most one disk is bad. It starts with the second highest, and those two ele
 
 Each reads the end of its log on a port where it cannot vote. The third starts as a voter too if its log
 equals the highest. The rules hold because every acknowledged write is on two disks.
+
+"All" are the members of the settings and of the newest stored configuration. Logs of different stores
+are never compared. Releases before 0.2.1 ignore the fields that they lack, and send none of them.
 """
 
+from collections import Counter
 from collections.abc import Collection
 from enum import Enum, auto
 
@@ -28,6 +32,14 @@ class Disk(msgspec.Struct, frozen=True):
     unreadable: bool = False
 
 
+class Config(msgspec.Struct, frozen=True):
+    """What a member has stored of the replica set's configuration."""
+
+    store: str  # MongoDB's id of the replica set, which begins with the time of its founding.
+    version: int
+    hosts: list[str]
+
+
 class Plan(msgspec.Struct, frozen=True):
     """A start under rule 2. It stands for as long as nobody that it counted has stopped again."""
 
@@ -45,6 +57,10 @@ class GateReport(msgspec.Struct):
     founding: bool = False  # A new store was asked for, and is not whole yet.
     forced: bool = False  # An operator said to go on with the members that answer.
     moving_in: bool = False  # It has an embedded store to copy, before the new one may open.
+    name: str = ""
+    config: Config | None = None
+    opened: bool = False  # Its data is of a store that has let clients in.
+    trouble: str = ""  # Why it does not go on, in words for the operator.
 
 
 class Step(Enum):
@@ -98,17 +114,51 @@ def obstacle(reports: Reports, members: Collection[str]) -> str | None:
         return f"waiting for {_names(missing)}; if gone for good, see `shoal store force-start`"
     disks = {name: r.disk for name, r in reports.items() if r.disk and r.phase is Phase.STOPPED}
     if busy := reports.keys() - disks.keys():
-        return f"waiting for {_names(busy)} to start, or to stop and report"
+        troubles = "".join(f" ({name}: {why})" for name in sorted(busy) if (why := reports[name].trouble))
+        return f"waiting for {_names(busy)} to start, or to stop and report{troubles}"
+    if rivalry := _rivalry(reports):
+        return rivalry
     bad = [name for name, disk in disks.items() if disk.position is None]
-    founding = any(report.founding for report in reports.values())
     if len(bad) == len(disks):
         if any(disk.unreadable for disk in disks.values()) or len(disks) < len(members):
             return "no member has readable data; free disk space, or restore a backup"
         advice = "restore a backup, or make a new store with `shoal coordinator --bootstrap`"
-        return None if founding else f"every member is empty; {advice}"
-    if len(bad) > 1 and not founding and not _forced(reports):
+        return None if any(each.founding for each in reports.values()) else f"every member is empty; {advice}"
+    # A founding that was interrupted goes on. It excuses nothing once a member holds another store.
+    founding = all(reports[name].founding for name in disks.keys() - bad)
+    if len(bad) > 1 and not founding and not is_forced(reports):
         return f"{_names(bad)} have no readable data, so writes may be lost; see `shoal store force-start`"
     return None
+
+
+def _rivalry(reports: Reports) -> str | None:
+    """Only an operator knows which of two stores is the live one."""
+    embedded = [name for name, report in reports.items() if report.moving_in]
+    holders = {name: r for name, r in reports.items() if r.disk and r.disk.position}
+    if len(embedded) > 1:
+        return f"{_names(embedded)} each have a `store.sqlite`; move away all but the live one"
+    if embedded and (opened := [name for name, report in holders.items() if report.opened]):
+        return (
+            f"{embedded[0]} has a `store.sqlite`, and the `store` folder of {_names(opened)} holds a store "
+            "too; stop them, and move away whichever is not the live one"
+        )
+    if len({report.config.store for report in holders.values() if report.config}) > 1:
+        return (
+            f"{_names(holders)} hold different stores; move away each `store` folder that is not the live one"
+        )
+    return None
+
+
+def is_superseded(me: str, reports: Reports) -> bool:
+    """Whether two others hold one store that was founded after this member's, as a restore does it."""
+    mine = reports[me].config
+    stores = Counter(report.config.store for report in reports.values() if report.config)
+    return mine is not None and any(store > mine.store and count > 1 for store, count in stores.items())
+
+
+def stored_hosts(reports: Reports) -> list[str]:
+    configs = [report.config for report in reports.values() if report.config]
+    return max(configs, key=lambda config: (config.store, config.version)).hosts if configs else []
 
 
 def may_commit(reports: Reports) -> bool:
@@ -125,7 +175,7 @@ def may_open(reports: Reports, members: Collection[str]) -> bool:
 
 def _must_stop(mine: GateReport, reports: Reports, members: Collection[str]) -> bool:
     """A position is only true of a stopped member. But stopping is useless until all can report."""
-    someone_waits = len(_running(reports)) < len(reports) or _forced(reports)
+    someone_waits = len(_running(reports)) < len(reports) or is_forced(reports)
     hopeless = not may_commit(reports) and not _stands(mine.plan, reports)
     return someone_waits and hopeless and not _awaited(reports, members)
 
@@ -136,10 +186,10 @@ def _stands(plan: Plan | None, reports: Reports) -> bool:
 
 
 def _awaited(reports: Reports, members: Collection[str]) -> set[str]:
-    return set() if _forced(reports) else set(members) - reports.keys()
+    return set() if is_forced(reports) else set(members) - reports.keys()
 
 
-def _forced(reports: Reports) -> bool:
+def is_forced(reports: Reports) -> bool:
     return any(report.forced for report in reports.values())
 
 

@@ -13,8 +13,8 @@ from aiohttp import web
 from shoal.addresses import bind_host
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
-from shoal.store.gate import GateReport, Reports
-from shoal.store.settings import MemberSettings
+from shoal.store.gate import GateReport, Reports, stored_hosts
+from shoal.store.settings import MemberAddress, MemberSettings
 
 ANSWER_S = 1.0
 
@@ -63,15 +63,32 @@ class Gates:
 
     async def reports(self, names: Iterable[str]) -> Reports:
         names = list(names)
-        answers = await asyncio.gather(*(self._ask("GET", name, "report") for name in names))
+        members = self._settings.members
+        answers = await asyncio.gather(*(self._ask("GET", name, members[name], "report") for name in names))
         return {name: report for name, report in zip(names, answers, strict=True) if report}
 
+    async def with_strangers(self, reports: Reports) -> tuple[Reports, dict[str, MemberAddress]]:
+        """Adds the members that the stored configuration has and the settings lack, as after `replace`.
+
+        Returns all members too. One that gives no name of its own goes by its address.
+        """
+        reports, members = dict(reports), dict(self._settings.members)
+        while unknown := set(stored_hosts(reports)) - {address.mongod for address in members.values()}:
+            host = min(unknown)
+            address = next(iter(members.values())).beside(host)
+            report = await self._ask("GET", host, address, "report")
+            name = report.name if report and report.name and report.name not in members else host
+            members[name] = address
+            if report:
+                reports[name] = report
+        return reports, members
+
     async def force_start(self, name: str) -> None:
-        if await self._ask("POST", name, "force-start") is None:
+        if await self._ask("POST", name, self._settings.members[name], "force-start") is None:
             raise BadInput(f"the store member {name} must be running: {self.failures[name]}")
 
-    async def _ask(self, method: str, name: str, route: str) -> GateReport | None:
-        url = f"{'https' if self._settings.tls else 'http'}://{self._settings.members[name].gate}/{route}"
+    async def _ask(self, method: str, name: str, address: MemberAddress, route: str) -> GateReport | None:
+        url = f"{'https' if self._settings.tls else 'http'}://{address.gate}/{route}"
         try:
             async with self._session.request(method, url) as response:
                 report = msgspec.json.decode(await response.read(), type=GateReport)

@@ -20,11 +20,6 @@ def suspended(value: bytes) -> bytes:
     return _move(value, _VALID, _SUSPENDED)
 
 
-async def suspend_all(store: Store) -> None:
-    async for key, _ in scan_all(store, PREFIX):
-        await update(store, key, suspended)
-
-
 async def suspended_accounts(store: Store) -> list[str]:
     records = [item async for item in scan_all(store, PREFIX)]
     return [key.removeprefix(PREFIX) for key, record in records if _fields(record.value).get(_SUSPENDED)]

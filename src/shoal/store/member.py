@@ -6,20 +6,22 @@ import logging
 import secrets
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 from bson import Timestamp
 from pymongo.errors import OperationFailure, PyMongoError
 
 from shoal import renewal
-from shoal.store import backup, founding, gate
+from shoal.errors import BadInput
+from shoal.store import forcing, founding, gate, mark
 from shoal.store.base import StoreAway
 from shoal.store.gate import Disk, GateReport, Phase, Reports, Step
 from shoal.store.gate_http import Gates, serve_gate
 from shoal.store.mongo import MongoStore, brief
-from shoal.store.mongod import Mongod, blames_data, explain_exit
+from shoal.store.mongod import MIN_FREE_BYTES, Mongod, blames_data, explain_exit
+from shoal.store.moving_in import move_in
 from shoal.store.replica_set import (
     COMMAND_S,
     RECOVERING,
@@ -81,6 +83,10 @@ class MongodFailed(Exception):
     """It exited, or never answered."""
 
 
+class HeldBack(Exception):
+    """It takes no part until an operator has done something."""
+
+
 class Member:
     def __init__(self, settings: MemberSettings) -> None:
         settings.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -91,6 +97,8 @@ class Member:
         self._report = GateReport(secrets.token_hex(8), founding=founding.is_allowed(settings))
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
+        self._superseded = False  # Its data is of a store that the others have left behind.
+        self._members = settings.members  # With those that only the stored configuration has.
         self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
         self._forced_at = 0.0
         self._removed_ticks = 0
@@ -120,8 +128,17 @@ class Member:
         self._report.forced &= time.monotonic() - self._forced_at < FORCE_S
         reports = await self._gates.reports(self._settings.members.keys() - {self._name})
         reports[self._name] = self._current_report()
+        reports, self._members = await self._gates.with_strangers(reports)
         try:
-            step = gate.next_step(self._name, reports, self._settings.members)
+            if gate.is_superseded(self._name, reports):
+                log.warning("this member's data is from before the others' store was founded or restored")
+                self._superseded = True
+                await self._stop()
+                return 0
+            if (start := forcing.owed(self._settings.dir)) and gate.may_commit(reports):
+                with contextlib.suppress(PyMongoError, StoreAway):  # The next step may be what it waits for.
+                    await self._tell_of_forced_start(start)
+            step = gate.next_step(self._name, reports, self._members)
             await self._take(step, reports)
         except PyMongoError as error:
             self._note(f"the store member waits: {brief(error)}")
@@ -129,9 +146,13 @@ class Member:
         except StoreAway as error:
             self._note(f"the store member waits: {error}")
             return TICK_S
+        except HeldBack as error:
+            self._note(f"the store member waits: {error}", logging.ERROR)
+            return CALM_TICK_S
         except (MongodFailed, OSError) as error:
             await self._recover(error)
             return CALM_TICK_S
+        self._report.trouble = ""
         if step is not Step.WAIT:
             return 0
         return CALM_TICK_S if self._open and self._name in self._report.voters else TICK_S
@@ -141,13 +162,15 @@ class Member:
             case Step.JOIN:
                 await self._join()
             case Step.INSPECT:
-                self._report.disk = await self._inspect()
+                self._report.disk = await self._inspect(gate.is_forced(reports))
             case Step.PROPOSE:
-                self._report.plan = gate.make_plan(reports, self._settings.members)
+                self._report.plan = gate.make_plan(reports, self._members)
                 self._report.phase = Phase.PROPOSING
             case Step.LEAD:
-                await self._lead()
+                self._note_force(reports)
+                await self._lead(reports)
             case Step.FOLLOW:
+                self._note_force(reports)
                 await self._start_behind_others()
             case Step.STOP:
                 await self._stop()
@@ -156,18 +179,39 @@ class Member:
             case Step.WAIT:
                 await self._wait(reports)
 
+    def _note_force(self, reports: Reports) -> None:
+        if gate.is_forced(reports):
+            start = max((report.stop_id for report in reports.values() if report.plan), default=mark.new_id())
+            forcing.note(self._settings.dir, start)
+
+    def _hold_back(self, trouble: str) -> NoReturn:
+        self._report.trouble = trouble
+        raise HeldBack(trouble)
+
     async def _join(self) -> None:
         await self._set.probe()
-        if self._report.founding and await self._set.is_open():
+        if (self._report.founding or self._embedded) and await self._set.is_open():
             self._end_founding()
+            self._refuse_embedded()
+        if not self._mongod.has_data:
+            await self._set.enter()
         await self._set.set_own_vote(False)
         await self._start_behind_others()
         log.info("the others commit without this member, so it joins them without a vote")
 
-    async def _inspect(self) -> Disk:
+    def _refuse_embedded(self) -> None:
+        if embedded := self._embedded:
+            self._hold_back(
+                f"{embedded} is no part of the others' store; move away whichever is not the live one"
+            )
+
+    async def _inspect(self, forced: bool) -> Disk:
         """On a port that the replica set does not know, mongod recovers its log but cannot vote."""
         if not self._mongod.has_data:
             return Disk()
+        if not (self._mongod.has_room or self._superseded or forced):
+            # Its log may be the only whole one, so it does not count as the one bad disk.
+            self._hold_back(f"the disk of {self._settings.dir} needs {MIN_FREE_BYTES >> 20} MiB free")
         if self._unreadable or not self._mongod.has_room:
             return Disk(unreadable=True)
         port = self._mongod.spare_port()
@@ -175,20 +219,24 @@ class Member:
         try:
             await self._mongod.start(port)
             disk = await self._once_started(own.read_disk)
+            config, _ = await self._once_started(lambda: own.membership(self._members))
         finally:
             await own.aclose()
         await self._mongod.stop()
+        self._report.config, self._report.opened = config, founding.was_opened(self._settings)
         return disk
 
-    async def _lead(self) -> None:
+    async def _lead(self, reports: Reports) -> None:
         plan, disk = self._report.plan, self._report.disk
         assert plan and disk
         log.info("this member has the highest log, and starts the store with the voters %s", plan.voters)
         if disk.position is None:
             self._mongod.set_data_aside()
             founding.allow(self._settings)
+            self._report.founding = True
         await self._start_mongod()
-        await self._once_started(lambda: self._own.impose(plan))
+        members = {name: self._members[name] for name in (*self._settings.members, *reports)}
+        await self._once_started(lambda: self._own.impose(plan, members))
         self._report.phase, self._report.voters, self._outdated = Phase.RUNNING, plan.voters, False
 
     async def _start_behind_others(self) -> None:
@@ -196,13 +244,15 @@ class Member:
         if self._mongod.has_room and (self._unreadable or self._outdated):
             self._mongod.set_data_aside()
             self._crashed_at.clear()
-            self._outdated = False
+            self._outdated = self._superseded = False
         await self._start_mongod()
         self._report.phase = Phase.RUNNING
 
     async def _start_mongod(self) -> None:
         if not self._mongod.has_room:
             raise MongodFailed(f"the disk of {self._settings.dir} is full")
+        if not self._mongod.has_data:
+            founding.note_opened(self._settings, False)
         self._patience_s = START_PATIENCE_S
         await self._mongod.start(self._settings.address.mongod_port)
 
@@ -210,14 +260,14 @@ class Member:
         await self._mongod.stop()
         old = self._report
         self._report = GateReport(secrets.token_hex(8), founding=old.founding, forced=old.forced)
-        self._probe, self._removed_ticks, self._stranded_since = None, 0, None
+        self._probe, self._removed_ticks, self._stranded_since, self._open = None, 0, None, False
         self._warn_at = time.monotonic() + USUAL_WAIT_S
         # After a forced start, a client that remembers a later term would shun the new primary.
         await asyncio.gather(self._own.aclose(), self._set.aclose())
         self._connect()
 
     async def _wait(self, reports: Reports) -> None:
-        if (obstacle := gate.obstacle(reports, self._settings.members)) and time.monotonic() > self._warn_at:
+        if (obstacle := gate.obstacle(reports, self._members)) and time.monotonic() > self._warn_at:
             self._warn_at = time.monotonic() + REPEAT_NOTE_S
             silent = "".join(f" ({name}: {why})" for name, why in sorted(self._gates.failures.items()))
             log.warning("the store cannot start: %s%s", obstacle, silent)
@@ -255,7 +305,7 @@ class Member:
     async def _examine(self) -> MemberStanding:
         """Timeouts are counted, not timed, so a pause of the whole coordinator blames nobody."""
         try:
-            self._report.voters = await self._own.voters()
+            self._report.config, self._report.voters = await self._own.membership(self._members)
             standing = await self._own.standing()
         except PyMongoError as error:
             self._patience_s -= COMMAND_S if error.timeout else 0
@@ -268,36 +318,39 @@ class Member:
     async def _open_to_clients(self, reports: Reports) -> None:
         """A new store opens only once it is whole, and holds the embedded store that it succeeds."""
         if await self._set.is_open():
-            self._retire_embedded()
             self._end_founding()
+            founding.note_opened(self._settings, True)
             self._open = True
         elif await self._set.is_whole():
             self._end_founding()
-            if self._embedded:
-                await self._move_in(self._embedded)
-            if gate.may_open(reports, self._settings.members):
+            if embedded := self._embedded:
+                try:
+                    async with self._own_client() as store:
+                        await move_in(store, embedded)
+                except BadInput as error:
+                    self._hold_back(str(error))
+            if gate.may_open(reports, self._members):
                 await self._set.open_to_clients()
 
     def _end_founding(self) -> None:
         founding.end(self._settings)
         self._report.founding = False
 
-    async def _move_in(self, embedded: Path) -> None:
+    async def _tell_of_forced_start(self, start: str) -> None:
+        async with self._own_client() as store:
+            if await self._set.is_open():
+                await mark.set_back(store, start)
+        forcing.end(self._settings.dir)
+
+    @contextlib.asynccontextmanager
+    async def _own_client(self) -> AsyncIterator[MongoStore]:
+        """It needs no user, so it works before the store is open."""
         password = self._settings.password("members")
         store = _log_in(self._settings, username="__system", password=password, authSource="local")
         try:
-            with contextlib.suppress(backup.NotEmpty):  # An earlier try got to its end.
-                log.info("copied %d records from %s", await backup.copy_into(store, embedded), embedded)
+            yield store
         finally:
             await store.close()
-        self._retire_embedded()
-
-    def _retire_embedded(self) -> None:
-        """So that it is never copied again, into a store that is founded later."""
-        if embedded := self._embedded:
-            for suffix in ("", "-wal", "-shm"):
-                with contextlib.suppress(FileNotFoundError):
-                    Path(f"{embedded}{suffix}").rename(f"{embedded}.moved{suffix}")
 
     @property
     def _embedded(self) -> Path | None:
@@ -305,6 +358,7 @@ class Member:
         return path if path and path.exists() else None
 
     def _current_report(self) -> GateReport:
+        self._report.name = self._name
         self._report.moving_in = self._embedded is not None
         return self._report
 
@@ -353,7 +407,7 @@ class Member:
 
     @property
     def _unreadable(self) -> bool:
-        return (
+        return self._superseded or (
             sum(time.monotonic() - at < CRASH_MEMORY_S for at in self._crashed_at) >= CRASHES_UNTIL_UNREADABLE
         )
 

@@ -1,7 +1,7 @@
 """What an operator may ask of a running replica set."""
 
 import contextlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from pymongo.errors import PyMongoError
 
@@ -18,13 +18,15 @@ from shoal.store.settings import MemberSettings
 class Survey:
     members: dict[str, str]  # Each one's state, in words.
     serving: bool
-    whole: bool  # All members vote and are up to date, so one of three may stop.
+    whole: bool  # All members vote and are up to date, so one may stop if there are three.
     obstacle: str | None
+    size: int = 0  # Of the replica set, while it serves.
 
 
 async def survey(settings: MemberSettings) -> Survey:
     async with contextlib.aclosing(Gates(settings)) as gates:
-        reports = await gates.reports(settings.members)
+        reports, everyone = await gates.with_strangers(await gates.reports(settings.members))
+    settings = replace(settings, members=everyone)
     members = {name: f"no answer ({why})" for name, why in gates.failures.items()}
     members |= {name: _describe(name, report) for name, report in reports.items()}
     if not gate.may_commit(reports):
@@ -40,7 +42,7 @@ async def survey(settings: MemberSettings) -> Survey:
         except PyMongoError as error:
             return Survey(members, False, False, brief(error))
     members |= {name: states.get(settings.members[name].mongod, "removed").lower() for name in voting}
-    return Survey(members, True, whole, None)
+    return Survey(members, True, whole, None, len(states))
 
 
 async def force_start(settings: MemberSettings) -> None:
@@ -59,6 +61,8 @@ async def replace_members(settings: MemberSettings) -> tuple[list[str], list[str
 
 
 def _describe(name: str, report: GateReport) -> str:
+    if report.trouble:
+        return f"waiting, since {report.trouble}"
     if report.phase is Phase.RUNNING:
         return "voting" if name in report.voters else "catching up"
     if report.disk is None or report.phase is Phase.PROPOSING:

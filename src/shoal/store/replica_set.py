@@ -8,9 +8,9 @@ from bson import Timestamp
 from pymongo.errors import OperationFailure
 
 from shoal.errors import BadInput
-from shoal.store.gate import Disk, Plan
+from shoal.store.gate import Config, Disk, Plan
 from shoal.store.mongo import Document, follow_certificate
-from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberSettings
+from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberAddress, MemberSettings
 
 COMMAND_S = 3.0
 PRIMARY, SECONDARY, RECOVERING, REMOVED = 1, 2, 3, 10
@@ -62,10 +62,13 @@ class MongoAdmin:
     async def config(self) -> Document | None:
         return await self._client.local["system.replset"].find_one()
 
-    async def voters(self) -> list[str]:
-        names = {address.mongod: name for name, address in self._settings.members.items()}
-        hosts = _voting_hosts(await self.config() or {"members": []})
-        return [names.get(host, host) for host in hosts]
+    async def membership(self, members: dict[str, MemberAddress]) -> tuple[Config | None, list[str]]:
+        """The stored configuration, and the names of its voters."""
+        if (config := await self.config()) is None:
+            return None, []
+        names = {address.mongod: name for name, address in members.items()}
+        stored = Config(str(config["settings"]["replicaSetId"]), config["version"], list(_votes(config)))
+        return stored, [names.get(host, host) for host in _voting_hosts(config)]
 
 
 class OwnMember(MongoAdmin):
@@ -86,9 +89,9 @@ class OwnMember(MongoAdmin):
         position = (int(last.get("t", -1)), last["ts"].time, last["ts"].inc) if last else None
         return Disk(position, config["version"])
 
-    async def impose(self, plan: Plan) -> None:
+    async def impose(self, plan: Plan, members: dict[str, MemberAddress]) -> None:
         """Make the plan's voters the only ones. Forcing is safe here, as every other member is stopped."""
-        config, members = await self.config(), self._settings.members
+        config = await self.config()
         if config is None:
             alone = _with_members({"_id": REPLICA_SET, "members": []}, {self._settings.address.mongod: True})
             await self._client.admin.command("replSetInitiate", alone)
@@ -139,13 +142,20 @@ class ReplicaSet(MongoAdmin):
         if votes[host] != vote:
             await self._reconfigure(config, votes | {host: vote})
 
+    async def enter(self) -> None:
+        """Adds this member without a vote, if that drops nobody: the settings have every other one."""
+        config, host = await self._committed_config(), self._settings.address.mongod
+        votes = _votes(config)
+        if host not in votes and votes.keys() < {each.mongod for each in self._settings.members.values()}:
+            await self._reconfigure(config, votes | {host: False})
+
     async def follow_settings(self) -> tuple[list[str], list[str]]:
         """Drop the hosts that the settings lack, and add theirs without a vote. Returns both lists."""
         config = await self._committed_config()
         old = _votes(config)
         new = {address.mongod: old.get(address.mongod, False) for address in self._settings.members.values()}
         if new != old:
-            if sum(new.values()) < 2:
+            if _leaves_too_few(old, new):
                 raise BadInput("two voting members must stay: replace one member at a time")
             await self._reconfigure(config, new)
         return sorted(old.keys() - new.keys()), sorted(new.keys() - old.keys())
@@ -181,10 +191,15 @@ class ReplicaSet(MongoAdmin):
         return dict(answer["config"])
 
     async def _reconfigure(self, config: Document, votes: dict[str, bool]) -> None:
-        if sum(votes.values()) < 2:
+        if _leaves_too_few(_votes(config), votes):
             raise OperationFailure("a write must reach two disks, so two members must keep their votes")
         changed = _with_members(config, votes) | {"version": config["version"] + 1}
         await self._client.admin.command("replSetReconfig", changed)
+
+
+def _leaves_too_few(old: dict[str, bool], new: dict[str, bool]) -> bool:
+    """After a forced start, one voter may be all that there is."""
+    return sum(new.values()) < min(2, sum(old.values()))
 
 
 def _is_stranded(status: Document) -> bool:

@@ -25,6 +25,11 @@ class MemberAddress(NamedTuple):
     def gate(self) -> str:
         return self._with_port(self.gate_port)
 
+    def beside(self, mongod: str) -> "MemberAddress":
+        """The member that the replica set knows as `mongod`. Its two ports lie as this one's do."""
+        host, _, port = mongod.rpartition(":")
+        return MemberAddress(host.strip("[]"), int(port), int(port) + self.gate_port - self.mongod_port)
+
     def _with_port(self, port: int) -> str:
         return f"[{self.host}]:{port}" if ":" in self.host else f"{self.host.lower()}:{port}"
 

@@ -39,20 +39,21 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
             raise BadInput(f"two coordinators would have the {key} {repeated[0]}")
     store = _store_settings(existing, planned)
     if not (folder / "secret").exists():
+        if existing:
+            raise BadInput(f"{folder / 'secret'} is gone: copy it back from {folder / existing[0].name}")
         _found(folder)
     added = [_write_coordinator(folder, values | store) for values in drafts]
-    if existing and not existing[0].store_members and added[0].store_members:
-        [config] = (path for path in folder.glob("*/shoal.toml") if load_settings(path) == existing[0])
-        write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
+    if existing and existing[0].store_members != added[0].store_members:
+        for config in folder.glob("*/shoal.toml"):
+            write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
     return added
 
 
 def _draft(name: str, hosts: str) -> dict[str, Any]:
     peer_host, _, public_host = hosts.partition(",")
     public_host = public_host or peer_host
-    _parse_host(public_host)
-    address = _parse_host(peer_host)
-    listen = "::" if address and address.version == 6 else "0.0.0.0"
+    public, address = _parse_host(public_host), _parse_host(peer_host)
+    listen = "::" if any(each and each.version == 6 for each in (public, address)) else "0.0.0.0"
     return {
         "name": name,
         "dir": DATA_DIR,
@@ -82,8 +83,11 @@ def _store_settings(existing: Sequence[Settings], planned: Sequence[Settings]) -
     everyone = [*existing, *planned]
     if len(everyone) == 1:
         return {}
-    founders = {each.name: Address(each.peer_host, each.first_port) for each in everyone[:STORE_MEMBERS]}
-    return {"store_members": msgspec.to_builtins(everyone[0].store_members or founders)}
+    members = dict(everyone[0].store_members)
+    for each in planned if members else everyone:
+        if len(members) < STORE_MEMBERS:
+            members.setdefault(each.name, Address(each.peer_host, each.first_port))
+    return {"store_members": msgspec.to_builtins(members)}
 
 
 def write_authority(folder: Path) -> None:

@@ -16,6 +16,7 @@ from shoal.cluster.state import STATE_KEY, State, round_s
 from shoal.cluster.steward.heartbeat import CoordinatorHeartbeat
 from shoal.cluster.steward.hub import Hub
 from shoal.cluster.steward.leader import Leader
+from shoal.cluster.steward.testimony import Testimony
 from shoal.cluster.tls import first_expiry
 from shoal.durable import write_whole
 from shoal.market.catalogue import Offering
@@ -50,6 +51,8 @@ class Steward:
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             bans.read_bans(saved := self._saved_bans.read_bytes())
             self._adopt_bans(saved)
+        epoch = self._state.map.epoch if self._state else 0
+        self._testimony = Testimony(self._store, role.settings, epoch)
         role.report_metrics(self._metrics)
 
     async def run(self) -> None:
@@ -57,6 +60,7 @@ class Steward:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._election.run())
                 tasks.create_task(self._visit_store())
+                tasks.create_task(self._testimony.run())
                 tasks.create_task(self._spread_news())
                 tasks.create_task(self._warn_of_expiry())
                 tasks.create_task(self._lead_when_elected())
@@ -68,6 +72,8 @@ class Steward:
                 await self._heartbeat.beat(self._state)
                 known, asked_at = self._state, time.monotonic()
                 record, banned = await asyncio.gather(self._store.get(STATE_KEY), self._store.get(bans.KEY))
+                if not await self._testimony.vouches(self._bans):
+                    continue
             except StoreAway as error:
                 if self._store_answers:
                     log.warning("the store is away, so the map stands still: %s", error)

@@ -1,0 +1,75 @@
+"""Keeps this coordinator's copy of the store's mark, and gives a new store what only the folder knows."""
+
+import asyncio
+import contextlib
+import logging
+
+import msgspec
+
+from shoal.cluster import bans
+from shoal.cluster.settings import Settings
+from shoal.cluster.stores import is_embedded
+from shoal.store import election, mark
+from shoal.store.base import Store, StoreAway, upsert
+from shoal.store.mark import Mark, Witness
+
+log = logging.getLogger(__name__)
+
+BEAT_S = 0.5
+
+
+class Testimony:
+    def __init__(self, store: Store, settings: Settings, epoch: int) -> None:
+        """`epoch` is the last that this coordinator knew of when it started."""
+        self._store, self._settings, self._epoch = store, settings, epoch
+        self._witness = Witness(settings.dir)
+        self._seen = self._witness.read()
+        self._turn = asyncio.Lock()
+        self._failure = ""
+
+    async def vouches(self, saved_bans: bytes) -> bool:
+        """For what was just read. If the store is new to it, it greets that, and all must be read again."""
+        seen, found = self._seen, await mark.read(self._store)
+        shared = not is_embedded(self._settings)
+        if found is None or (seen and not found.follows(seen, shared, self._witness.may_found)):
+            raise StoreAway("another store has taken its place")
+        if seen and found.id == seen.id:
+            return True
+        await self._greet(found, saved_bans)
+        return False
+
+    async def _greet(self, found: Mark, saved_bans: bytes) -> None:
+        async with self._turn:
+            if found.begun and saved_bans:
+                kept = bans.read_bans(saved_bans)
+                await upsert(
+                    self._store, bans.KEY, lambda now: msgspec.json.encode(bans.read_bans(now) | kept)
+                )
+            if found.begun and self._epoch:
+                await election.outrank(self._store, self._epoch)
+            await self._save(found)
+
+    async def run(self) -> None:
+        try:
+            while True:
+                with contextlib.suppress(StoreAway):
+                    await self.beat()
+                await asyncio.sleep(BEAT_S)
+        finally:  # So that no copy from before a clean stop passes for the store.
+            with contextlib.suppress(StoreAway, TimeoutError):
+                async with asyncio.timeout(BEAT_S):
+                    await self.beat()
+
+    async def beat(self) -> None:
+        async with self._turn:
+            if self._seen and (counted := await mark.beat(self._store, self._settings.name, self._seen)):
+                await self._save(counted)
+
+    async def _save(self, seen: Mark) -> None:
+        self._seen = seen
+        try:
+            await self._witness.save(seen)
+        except OSError as error:
+            if self._failure != str(error):
+                self._failure = str(error)
+                log.error("cannot save %s: %s", self._witness.path, error)

@@ -1,0 +1,59 @@
+"""SQLite notices no damage within a page, so a second table has each record's key and checksum.
+
+That copy of the keys also shows a record that has vanished. Earlier releases write no checksums, and the
+triggers keep their writes from looking like damage. A coordinator's start fills in those that are missing.
+"""
+
+import sqlite3
+import zlib
+
+import msgspec
+
+from shoal.store.base import Record
+
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS checksums (key TEXT PRIMARY KEY, checksum INTEGER) WITHOUT ROWID;
+CREATE TRIGGER IF NOT EXISTS changed AFTER UPDATE ON records
+    BEGIN DELETE FROM checksums WHERE key = old.key; END;
+CREATE TRIGGER IF NOT EXISTS deleted AFTER DELETE ON records
+    BEGIN DELETE FROM checksums WHERE key = old.key; END;
+"""
+
+
+class Damaged(sqlite3.DatabaseError):
+    def __init__(self, key: str) -> None:
+        super().__init__(f"the record {key!r} is not what was written")
+
+
+def write(db: sqlite3.Connection, key: str, record: Record) -> None:
+    db.execute("INSERT OR REPLACE INTO checksums VALUES (?, ?)", (key, _checksum(key, *record)))
+
+
+def verify(db: sqlite3.Connection, rows: list[tuple[str, Record]], where: str, *bounds: str) -> None:
+    """`rows` are all the records whose keys meet the condition, as read in the same transaction."""
+    found = dict(rows)
+    for key, checksum in db.execute(f"SELECT key, checksum FROM checksums WHERE {where}", bounds).fetchall():
+        if key not in found or _checksum(key, *found[key]) != checksum:
+            raise Damaged(key)
+
+
+def verify_all(db: sqlite3.Connection) -> None:
+    pairs = "SELECT key, value, revision, checksum FROM checksums LEFT JOIN records USING (key)"
+    for key, value, revision, checksum in db.execute(pairs):
+        if _checksum(key, value, revision) != checksum:
+            raise Damaged(key)
+
+
+def fill_in(db: sqlite3.Connection) -> None:
+    if db.execute("SELECT (SELECT count(*) FROM records) > (SELECT count(*) FROM checksums)").fetchall()[0][
+        0
+    ]:
+        db.create_function("checksum_of", 3, _checksum)
+        db.execute(
+            "INSERT INTO checksums SELECT key, checksum_of(key, value, revision) FROM records "
+            "WHERE key NOT IN (SELECT key FROM checksums)"
+        )
+
+
+def _checksum(key: str, value: bytes, revision: int) -> int:
+    return zlib.crc32(msgspec.msgpack.encode((key, value, revision)))

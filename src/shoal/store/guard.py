@@ -1,0 +1,139 @@
+"""Keeps a coordinator off a store that is empty, half restored, gone back in time, or not its own."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from shoal.store import mark
+from shoal.store.base import Record, Store, StoreAway
+from shoal.store.mark import RESTORING, Mark, Witness
+
+TRUSTED_S = 1.0  # Less than it takes to put another store in the place of a running one.
+FORCE = "`shoal store force-start` goes on without what it lacks"
+
+T = TypeVar("T")
+
+
+class Refused(StoreAway):
+    """The store answers, but must not be built on."""
+
+
+class NotTheLatest(Refused):
+    """An operator may choose to go on with it."""
+
+
+@dataclass(frozen=True)
+class Expectation:
+    witness: Witness
+    shared: bool  # With other coordinators.
+    is_new: Callable[[], bool]  # This coordinator has never had a store.
+    is_forced: Callable[[], bool] = lambda: False  # Its member has yet to tell the store of a forced start.
+
+
+class Guarded:
+    """It is away while it is refused. Only a coordinator's own processes may give a store its identity."""
+
+    def __init__(self, store: Store, expected: Expectation, *, may_name: bool) -> None:
+        self._store, self._expected, self._may_name = store, expected, may_name
+        self._trusted_until: float | None = None  # None until it is accepted, and after a refusal.
+        self._checking: asyncio.Task[None] | None = None
+
+    async def get(self, key: str) -> Record | None:
+        return await self._call(lambda: self._store.get(key))
+
+    async def put_if_absent(self, key: str, value: bytes) -> Record:
+        return await self._call(lambda: self._store.put_if_absent(key, value))
+
+    async def cas(self, key: str, revision: int, value: bytes) -> bool:
+        return await self._call(lambda: self._store.cas(key, revision, value))
+
+    async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
+        return await self._call(lambda: self._store.scan(prefix, after, limit))
+
+    async def delete(self, key: str) -> None:
+        await self._call(lambda: self._store.delete(key))
+
+    async def close(self) -> None:
+        if self._checking:
+            self._checking.cancel()
+            await asyncio.wait([self._checking])
+        await self._store.close()
+
+    async def _call(self, call: Callable[[], Awaitable[T]]) -> T:
+        """Later checks run beside the call, and hold back only its answer."""
+        if self._trusted_until is None:
+            await asyncio.shield(self._shared_check())
+            return await call()
+        checking = self._shared_check() if time.monotonic() >= self._trusted_until else None
+        answer = await call()
+        if checking:
+            with contextlib.suppress(StoreAway):  # It may have begun long before this call, in an outage.
+                await asyncio.shield(checking)
+        if self._trusted_until is None or time.monotonic() >= self._trusted_until:
+            await asyncio.shield(self._shared_check())
+        return answer
+
+    def _shared_check(self) -> asyncio.Task[None]:
+        if self._checking is None or self._checking.done():
+            self._checking = asyncio.create_task(self._check())
+            self._checking.add_done_callback(lambda done: done.cancelled() or done.exception())
+        return self._checking
+
+    async def _check(self) -> None:
+        try:
+            await self._compare()
+        except Refused:
+            self._trusted_until = None
+            raise
+        self._trusted_until = time.monotonic() + TRUSTED_S
+
+    async def _compare(self) -> None:
+        store, expected = self._store, self._expected
+        # These come first, so that whatever they know of is in the store's answer.
+        may_found, seen, is_forced = expected.witness.may_found, expected.witness.read(), expected.is_forced()
+        found, restoring = await asyncio.gather(mark.read(store), store.get(RESTORING))
+        if restoring:
+            raise Refused("the store holds only part of a backup: run `shoal store restore` again")
+        if is_forced:
+            raise Refused("the store is away until its forced start has suspended the keys")
+        if (found := found or await self._name(seen, may_found)) is None:
+            return
+        if seen and found.is_behind(seen) and expected.shared and not found.doubted:
+            await mark.doubt(store, seen)
+        if found.doubted or (seen and found.is_behind(seen)):
+            raise NotTheLatest(f"the store has gone back in time. Put the latest one back, or {FORCE}")
+        if seen and not found.follows(seen, expected.shared, may_found):
+            raise self._another()
+        if found.owed:
+            await mark.settle(store)
+
+    async def _name(self, seen: Mark | None, may_found: bool) -> Mark | None:
+        """A store without a mark is empty, or from before release 0.2.1."""
+        store, is_new = self._store, self._expected.is_new()
+        is_empty = not await store.scan("", limit=1)
+        if named := await mark.read(store):  # By another process, meanwhile.
+            return named
+        if is_empty and not (self._may_name and (may_found or is_new)):
+            raise Refused(
+                "the store is empty. Check the settings, restore a backup, "
+                "or make a new store with `shoal coordinator --bootstrap`"
+            )
+        if seen and not is_empty:
+            raise self._another()
+        if not self._may_name:
+            return None
+        first = Mark(mark.new_id())
+        if is_empty and may_found:
+            first = replace(mark.successor(first.id, seen), founded=True)
+        return mark.decode((await store.put_if_absent(mark.KEY, mark.encode(first))).value)
+
+    def _another(self) -> NotTheLatest:
+        return NotTheLatest(
+            f"the store is not the one that {self._expected.witness.path} names. "
+            f"Check the settings and put that one back, or {FORCE}"
+        )

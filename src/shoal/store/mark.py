@@ -1,0 +1,143 @@
+"""A store's identity and its mark of progress: one record, of which each coordinator keeps a copy.
+
+Each coordinator counts its own beats in it, so no other can bring a store that went back up to date.
+A bootstrap, a restore and a forced start each begin a new identity, which names those that it succeeds.
+"""
+
+import asyncio
+import os
+import secrets
+import time
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.durable import write_whole
+from shoal.store import election, keys, summed
+from shoal.store.base import Store, scan_all, update
+
+KEY = "mark"
+RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
+
+
+class Mark(msgspec.Struct, frozen=True):
+    id: str
+    begun: int = 0  # In seconds since 1970, if an operator began it. It only ever orders identities.
+    founded: bool = False  # By a bootstrap, so with nothing of the stores before it.
+    past: frozenset[str] = frozenset()
+    beats: dict[str, int] = {}
+    owed: bool = False  # The keys must be suspended and the epoch raised before it serves.
+    doubted: bool = False  # A coordinator has seen it further on.
+
+    def is_behind(self, seen: "Mark") -> bool:
+        if self.id != seen.id:
+            return self.id in seen.past
+        return any(self.beats.get(name, 0) < count for name, count in seen.beats.items())
+
+    def follows(self, seen: "Mark", shared: bool, may_found: bool) -> bool:
+        """A shared store may have been begun by a coordinator that knew nothing of the last one."""
+        is_known = self.id == seen.id or seen.id in self.past
+        is_meant = shared and self.begun > seen.begun and (may_found or not self.founded)
+        return not self.is_behind(seen) and (is_known or is_meant)
+
+
+def new_id() -> str:
+    return secrets.token_hex(8)
+
+
+def encode(mark: Mark) -> bytes:
+    return msgspec.json.encode(mark)
+
+
+def decode(value: bytes) -> Mark:
+    return msgspec.json.decode(value, type=Mark)
+
+
+def successor(name: str, *earlier: Mark | None) -> Mark:
+    known = [mark for mark in earlier if mark]
+    begun = max([int(time.time()), *(mark.begun + 1 for mark in known)])
+    return Mark(name, begun, past=frozenset(each for mark in known for each in (mark.id, *mark.past)))
+
+
+async def read(store: Store) -> Mark | None:
+    record = await store.get(KEY)
+    return decode(record.value) if record else None
+
+
+async def beat(store: Store, name: str, of: Mark) -> Mark | None:
+    """Counts a beat, if the store still has that identity. Returns the mark, now durable."""
+    while (record := await store.get(KEY)) and (mark := decode(record.value)).id == of.id:
+        if mark.is_behind(of):
+            break
+        mark = replace(mark, beats=mark.beats | {name: mark.beats.get(name, 0) + 1})
+        if await store.cas(KEY, record.revision, encode(mark)):
+            return mark
+    return None
+
+
+async def doubt(store: Store, seen: Mark) -> None:
+    """Tells the coordinators that have no witness of their own."""
+
+    def doubted(value: bytes) -> bytes:
+        mark = decode(value)
+        return encode(replace(mark, doubted=True)) if mark.is_behind(seen) else value
+
+    await update(store, KEY, doubted)
+
+
+async def set_back(store: Store, name: str, seen: Mark | None = None) -> None:
+    """Goes on from a store that may have lost writes. For one `name`, it is done once."""
+
+    def succeeded(value: bytes) -> bytes:
+        mark = decode(value)
+        is_done = name in (mark.id, *mark.past)
+        return value if is_done else encode(replace(successor(name, mark, seen), owed=True))
+
+    if not await store.scan("", limit=1) or await store.get(RESTORING):
+        return  # An empty store has lost nothing, and a restore takes these steps itself.
+    await store.put_if_absent(KEY, encode(replace(successor(name, seen), owed=True)))
+    await update(store, KEY, succeeded)
+    await settle(store)
+
+
+async def settle(store: Store) -> None:
+    """Takes the steps that are owed. Any number may do so at once, and be killed at any point."""
+    while (owing := await store.get(KEY)) and (mark := decode(owing.value)).owed:
+        changes = {key: keys.suspended async for key, _ in scan_all(store, keys.PREFIX)}
+        for key, change in (changes | {election.KEY: election.leapt}).items():
+            while (record := await store.get(key)) and (changed := change(record.value)) != record.value:
+                # Once another has finished, this may be a key that the operator has reinstated.
+                if await store.get(KEY) != owing or await store.cas(key, record.revision, changed):
+                    break
+        await store.cas(KEY, owing.revision, encode(replace(mark, owed=False)))
+
+
+class Witness:
+    """The last mark that a coordinator saw. It is saved after the store has it, so it can only lag."""
+
+    def __init__(self, folder: Path) -> None:
+        self.path = folder / "last-mark"
+        self._leave = folder / "may-found"
+
+    def read(self) -> Mark | None:
+        """A damaged one is none, since it could accuse a healthy store."""
+        try:
+            return decode(value) if (value := summed.checked(self.path.read_bytes())) else None
+        except OSError:
+            return None
+
+    async def save(self, mark: Mark) -> None:
+        await asyncio.to_thread(write_whole, self.path, summed.with_sum(encode(mark)))
+        self.allow_founding(False)
+
+    @property
+    def may_found(self) -> bool:
+        """Whether this start was a bootstrap, and has met no store yet."""
+        return os.access(self._leave, os.F_OK)
+
+    def allow_founding(self, allowed: bool) -> None:
+        if allowed:
+            self._leave.touch()
+        else:
+            self._leave.unlink(missing_ok=True)

@@ -1,0 +1,115 @@
+"""The embedded store's files: how they are made, opened, left whole and retired.
+
+SQLite takes a file of no bytes for a new database, and a damaged or missing WAL for one that ends there.
+So the count of commits is kept in the database and in a file beside it, which can only lag behind.
+"""
+
+import contextlib
+import fcntl
+import os
+import sqlite3
+from pathlib import Path
+
+from filelock import FileLock
+
+from shoal.durable import sync
+from shoal.store import checksums, summed
+
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB, revision INTEGER);
+{checksums.SCHEMA}
+CREATE TABLE IF NOT EXISTS commits AS SELECT 0 AS count;
+COMMIT;
+"""
+
+
+def exists(path: Path) -> bool:
+    return path.exists() and path.stat().st_size > 0
+
+
+def turn(path: Path, timeout_s: float) -> FileLock:
+    """A commit may go on to checkpoint, outside SQLite's write lock. Before 3.51.3, a write at that
+    moment can be lost (sqlite.org/wal.html#walresetbug), so writers hold this lock across both."""
+    return FileLock(f"{path}-turn", timeout_s, mode=0o600)
+
+
+def connect(path: Path, timeout_s: float = 5.0, *, create: bool = False) -> sqlite3.Connection:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    folder = os.open(path.parent, os.O_RDONLY)
+    with contextlib.ExitStack() as always, contextlib.ExitStack() as on_failure:
+        always.callback(os.close, folder)
+        # The change to WAL ignores the busy timeout, so processes that start together take turns.
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        if is_new := not exists(path):
+            if not create:
+                raise sqlite3.DatabaseError("the file is gone, or has no bytes")
+            _count_file(path).unlink(missing_ok=True)
+            path.touch(mode=0o600)
+        acknowledged = _noted_count(path)
+        db = sqlite3.connect(path, timeout=timeout_s, isolation_level=None)
+        on_failure.callback(db.close)
+        db.execute("PRAGMA journal_mode = WAL")
+        db.execute("PRAGMA synchronous = FULL")
+        db.execute("PRAGMA fullfsync = ON")  # On macOS, a plain fsync stops at the drive's cache.
+        if not has_table(db, "commits"):
+            with contextlib.nullcontext() if is_new else turn(path, timeout_s):
+                db.executescript(_SCHEMA)
+        if (lost := acknowledged - _count(db)) > 0:
+            raise sqlite3.DatabaseError(
+                f"it has gone back in time, by {lost} writes. To go on without them, move {path.name}* "
+                f"to another folder, and give that {path.name} to `shoal store restore`"
+            )
+        on_failure.pop_all()
+    return db
+
+
+def has_table(db: sqlite3.Connection, name: str) -> bool:
+    return bool(db.execute("SELECT 1 FROM sqlite_master WHERE name = ?", [name]).fetchall())
+
+
+def commit(db: sqlite3.Connection, path: Path) -> None:
+    db.execute("UPDATE commits SET count = count + 1")
+    count = _count(db).to_bytes(8)
+    db.execute("COMMIT")
+    with contextlib.suppress(OSError):
+        file = os.open(_count_file(path), os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            os.write(file, summed.with_sum(count))
+        finally:
+            os.close(file)
+
+
+def tidy(path: Path) -> None:
+    """While no role runs. Afterwards every record has its checksum, and the main file alone holds all."""
+    with contextlib.closing(connect(path)) as db, turn(path, 5.0):
+        checksums.fill_in(db)
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
+
+def retire(path: Path) -> None:
+    """For one that is tidy, and whose records are all in another store."""
+    for suffix in ("-wal", "-shm", "-count"):
+        Path(f"{path}{suffix}").unlink(missing_ok=True)
+        Path(f"{path}.moved{suffix}").unlink(missing_ok=True)
+    path.rename(f"{path}.moved")
+    sync(path.parent)
+
+
+def _count(db: sqlite3.Connection) -> int:
+    match db.execute("SELECT count FROM commits").fetchall():
+        case [(int(count),)] if count >= 0:
+            return count
+    raise sqlite3.DatabaseError("its count of commits is damaged")
+
+
+def _count_file(path: Path) -> Path:
+    return Path(f"{path}-count")
+
+
+def _noted_count(path: Path) -> int:
+    try:
+        noted = _count_file(path).read_bytes()
+    except FileNotFoundError:
+        return 0
+    return int.from_bytes(summed.checked(noted))

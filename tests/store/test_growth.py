@@ -1,0 +1,115 @@
+"""Growing, forcing and founding anew lose nothing, with real mongod processes."""
+
+import asyncio
+import contextlib
+import shutil
+
+import pytest
+
+from shoal.cluster.ports import reserve_ports
+from shoal.store import keys, repairs
+from shoal.store.member import MemberAddress
+from shoal.store.sqlite import SqliteStore
+from tests.store.members import Members, founded, until
+from tests.store.test_backup import put
+from tests.store.test_members import assert_kept, held_by, write
+
+pytestmark = pytest.mark.cluster
+
+
+def add(members, name):
+    port = reserve_ports(2)
+    members.addresses[name] = MemberAddress("127.0.0.1", port, port + 1)
+
+
+def start_with_embedded(members, names, **options):
+    for name in names:
+        members.start(name, embedded=members.folder / f"{name}.sqlite", **options)
+
+
+@contextlib.contextmanager
+def killing(members):
+    try:
+        yield members
+    finally:
+        members.kill("".join(members.processes))
+
+
+async def test_a_clones_file_and_an_old_folder_each_hold_a_growth_up_until_they_are_moved_away(tmp_path):
+    for name, key in ("a", "live"), ("b", "cloned"):
+        await put(SqliteStore(tmp_path / f"{name}.sqlite"), key)
+    with killing(Members(tmp_path)) as members:
+        start_with_embedded(members, "abc", bootstrap=True)
+        await held_by(members, "each have a `store.sqlite`")
+        (tmp_path / "b.sqlite").unlink()
+        await members.whole()
+        async with members.store() as store:
+            assert [key for key, _ in await store.scan("")] == ["live", "serving"]
+
+        async def have_noted_the_opening():
+            return not list(tmp_path.glob("*/unopened"))
+
+        await until(have_noted_the_opening)
+        members.kill("abc")
+        await put(SqliteStore(tmp_path / "a.sqlite"), "later")
+        start_with_embedded(members, "abc")
+        await held_by(members, "holds a store too")
+        members.kill("abc")
+        for name in "abc":
+            shutil.rmtree(tmp_path / name)
+        start_with_embedded(members, "abc", bootstrap=True)
+        await members.whole()
+        async with members.store() as store:
+            assert await store.get("later")
+
+
+async def test_a_third_member_enters_by_itself_and_is_asked_by_those_whose_settings_lack_it(tmp_path):
+    async with founded(tmp_path, "ab") as members, members.store() as store:
+        two = dict(members.addresses)
+        add(members, "c")
+        members.start("c")
+        await members.whole()
+        members.kill("b")
+        written = await write(store, "id")
+        members.kill("a")
+        members.spoil_disk("a", "empty")
+        members.start("ab", members=two)
+        await assert_kept(members, written)
+        await members.whole()
+
+
+async def test_the_members_suspend_the_keys_of_a_forced_start_and_then_take_in_new_addresses(tmp_path):
+    async with founded(tmp_path) as members, members.store() as store:
+        await until(lambda: store.put_if_absent("account/ada", b'{"key_hash": "good"}'))
+        survivor = await members.primary()
+        lost = "abc".replace(survivor, "")
+        members.kill(lost)
+        await repairs.force_start(members.settings(survivor))  # And the command is killed.
+        async with members.store() as forced:
+            await until(lambda: keys.suspended_accounts(forced))
+        for name in lost:
+            members.spoil_disk(name, "empty")
+            add(members, name)
+        dropped, added = await repairs.replace_members(members.settings(survivor))
+        assert len(dropped) == len(added) == 2
+        members.start(lost)
+        await members.whole()
+
+
+async def test_a_disk_from_before_the_store_was_founded_anew_is_set_aside(tmp_path):
+    async with founded(tmp_path) as members:
+        members.kill("abc")
+        (tmp_path / "c").rename(tmp_path / "c-old")
+        for name in "ab":
+            members.spoil_disk(name, "empty")
+        await asyncio.sleep(1)  # A replica set's id counts seconds.
+        members.start("abc", bootstrap=True)
+        await members.whole()
+        async with members.store() as store:
+            written = await write(store, "id")
+        members.kill("abc")
+        members.spoil_disk("c", "old")
+        members.start("abc")
+        await members.whole()
+        assert (tmp_path / "c" / "set-aside").exists()
+        await assert_kept(members, written)

@@ -1,0 +1,167 @@
+"""Which stores a coordinator builds on, and what it carries over into a new one."""
+
+import itertools
+
+import msgspec
+import pytest
+
+from shoal.cluster import bans
+from shoal.cluster.settings import parse_settings
+from shoal.cluster.steward import testimony
+from shoal.store import election, guard, keys, mark
+from shoal.store.backup import back_up, restore
+from shoal.store.base import StoreAway, upsert
+from shoal.store.guard import Expectation, Guarded
+from tests.store.fakes import MemoryStore
+
+ACCOUNT = b'{"key_hash": "good"}'
+
+
+@pytest.fixture(autouse=True)
+def every_call_is_checked(monkeypatch):
+    monkeypatch.setattr(guard, "TRUSTED_S", 0)
+
+
+class Coordinator:
+    def __init__(self, folder, name, store, bootstrap=False, epoch=0):
+        values = {"name": name, "dir": name, "secret_file": "secret", "store_uri": "mongodb://shared"}
+        settings = parse_settings(values, folder)
+        settings.dir.mkdir(exist_ok=True)
+        self.witness = mark.Witness(settings.dir)
+        self.witness.allow_founding(bootstrap)
+        expected = Expectation(self.witness, shared=True, is_new=lambda: not self.witness.path.exists())
+        self.store = Guarded(store, expected, may_name=True)
+        self._testimony = testimony.Testimony(self.store, settings, epoch)
+
+    async def serve(self, saved_bans=b""):
+        while not await self._testimony.vouches(saved_bans):
+            pass
+        await self._testimony.beat()
+        return self
+
+
+async def used_store(folder):
+    store = MemoryStore()
+    first = await Coordinator(folder, "a", store, bootstrap=True).serve()
+    await first.store.put_if_absent("account/ada", ACCOUNT)
+    return store, first
+
+
+async def test_a_store_that_goes_back_under_a_coordinator_is_refused_by_all_until_it_is_forced(tmp_path):
+    store, first = await used_store(tmp_path)
+    snapshot = dict(store.records)
+    await first.serve()
+    store.records.update(snapshot)
+    newcomer = Coordinator(tmp_path, "b", store)
+    for _ in range(5):  # Its beats don't make up for the first one's.
+        await newcomer.serve()
+    for each in first, Coordinator(tmp_path, "a", store, bootstrap=True), newcomer:
+        with pytest.raises(StoreAway, match="gone back in time"):
+            await each.store.get("account/ada")
+    await mark.set_back(store, "forced")
+    for each in first, newcomer:
+        assert await keys.suspended_accounts((await each.serve()).store) == ["ada"]
+
+
+async def test_a_witness_that_lags_or_is_damaged_accuses_no_store(tmp_path):
+    store, first = await used_store(tmp_path)
+    earlier = first.witness.path.read_bytes()
+    await first.serve()
+    for left in earlier, b"", earlier.replace(b'"a":1', b'"a":9'):
+        first.witness.path.write_bytes(left)
+        await Coordinator(tmp_path, "a", store).serve()
+
+
+async def test_an_empty_store_or_another_is_refused_unless_this_coordinator_bootstraps(tmp_path):
+    await used_store(tmp_path)
+    other = MemoryStore()
+    with pytest.raises(StoreAway, match="store is empty"):
+        await Coordinator(tmp_path, "a", other).serve()
+    assert not other.records
+    await Coordinator(tmp_path, "b", other, bootstrap=True).serve()
+    with pytest.raises(StoreAway, match="not the one"):
+        await Coordinator(tmp_path, "a", other).serve()
+    await Coordinator(tmp_path, "a", MemoryStore(), bootstrap=True).serve()
+
+
+async def test_a_store_from_before_marks_is_taken_once_and_its_copy_never_again(tmp_path):
+    store = MemoryStore()
+    await store.put_if_absent("account/ada", ACCOUNT)
+    copy = MemoryStore(dict(store.records))
+    await Coordinator(tmp_path, "a", store).serve()
+    assert await keys.suspended_accounts(store) == []
+    with pytest.raises(StoreAway, match="not the one"):
+        await Coordinator(tmp_path, "a", copy).serve()
+
+
+async def test_a_restored_store_succeeds_the_old_one_and_gets_its_later_bans_and_a_higher_epoch(tmp_path):
+    store, _ = await used_store(tmp_path)
+    await upsert(store, bans.KEY, lambda _: b'{"networks": ["192.0.2.1/32"]}')
+    await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+    restored = MemoryStore()
+    await restore(restored, tmp_path / "backup")
+    await Coordinator(tmp_path, "a", restored, epoch=7).serve(b'{"networks": ["192.0.2.2/32"]}')
+    assert bans.read_bans(restored.records[bans.KEY].value).networks == {"192.0.2.1/32", "192.0.2.2/32"}
+    assert msgspec.json.decode(restored.records[election.KEY].value)["epoch"] > 7
+    with pytest.raises(StoreAway, match="gone back in time"):
+        await Coordinator(tmp_path, "a", store).serve()
+
+
+class Killed(Exception):
+    pass
+
+
+def killed_after(count):
+    calls = itertools.count()
+
+    async def network(call, key, effect):
+        if next(calls) >= count:
+            raise Killed
+        return effect()
+
+    return network
+
+
+async def test_a_setback_that_is_killed_at_any_step_has_changed_nothing_or_is_finished_before_a_read(
+    tmp_path,
+):
+    store, _ = await used_store(tmp_path)
+    await store.put_if_absent("account/eve", ACCOUNT)
+    for count in itertools.count():
+        copy = MemoryStore(dict(store.records))
+        try:
+            await mark.set_back(copy.client(killed_after(count)), "forced")
+            break
+        except Killed:
+            if copy.records != store.records:
+                assert await keys.suspended_accounts(Coordinator(tmp_path, "a", copy).store) == ["ada", "eve"]
+    await keys.reinstate(copy, ["ada"])
+    await mark.set_back(copy, "forced")  # As a member does that was down meanwhile.
+    assert await keys.suspended_accounts(copy) == ["eve"]
+
+
+async def test_a_restore_that_is_killed_at_any_step_is_not_served_and_can_be_run_again(tmp_path):
+    store, _ = await used_store(tmp_path)
+    await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+    for count in itertools.count():
+        restored = MemoryStore()
+        try:
+            await restore(restored.client(killed_after(count)), tmp_path / "backup")
+            break
+        except Killed:
+            with pytest.raises(StoreAway, match=r"empty|part of a backup"):
+                await Coordinator(tmp_path, "a", restored).store.get("account/ada")
+        await restore(restored, tmp_path / "backup")
+        assert await keys.suspended_accounts(Coordinator(tmp_path, "a", restored).store) == ["ada"]
+
+
+async def test_a_backup_that_is_interrupted_at_any_step_leaves_nothing(tmp_path):
+    store, _ = await used_store(tmp_path)
+    for count in itertools.count():
+        try:
+            await back_up(
+                store.client(killed_after(count)), tmp_path / "out" / "backup", "credit/", "credit/head"
+            )
+            break
+        except Killed:
+            assert not list((tmp_path / "out").iterdir())
