@@ -87,6 +87,9 @@ def answer_if_allowed(toy, template, body, text, marks=()):
 
 AUTO, REQUIRED = {"tools": TOOLS}, {"tools": TOOLS, "tool_choice": "required"}
 NAMED = {"tools": TOOLS, "tool_choice": {"type": "function", "function": {"name": "tide"}}}
+NONE = {"tools": TOOLS, "tool_choice": "none"}
+CALLED = {"role": "assistant", "tool_calls": [{"id": "1", "function": {"name": "tide", "arguments": "{}"}}]}
+AFTER_A_CALL = {"messages": [*HELLO["messages"], CALLED, {"role": "tool", "content": "low"}]}
 DEEP = ("depth", ARGUMENTS)
 
 
@@ -118,7 +121,26 @@ DEEP = ("depth", ARGUMENTS)
         (TURNS, AUTO, CALL.replace("depth", "other"), None),
         (TURNS, AUTO, CALL.replace('"sea"', '"lake"'), None),
         (TURNS, AUTO | {"parallel_tool_calls": False}, f"{CALL}\n{TIDE}", None),
-        (TURNS, AUTO | {"tool_choice": "none"}, TIDE, (None, TIDE, [])),
+        (TURNS, NONE, TIDE, None),
+        (TURNS, NONE, "a <b> tool", (None, "a <b> tool", [])),
+        (LISTS, NONE, 'So <|tool_call|>[{"name": "tide", "arguments": {}}]', None),
+        (LISTS, NONE, "<tool_call >", None),
+        (TURNS, NONE | JSON, TIDE, None),
+        (TURNS, NONE | JSON, "{}", (None, "{}", [])),
+        (TURNS, AFTER_A_CALL, TIDE, None),
+        (TURNS, AFTER_A_CALL, "", (None, "", [])),
+        (THINKS, NONE, f"<think>{TIDE}</think>no", (TIDE, "no", [])),
+        (THINKS, NONE, f"<think>hm</think>{TIDE}", None),
+        (ALWAYS_THINKS, NONE, "hm", ("hm", "", [])),
+        (THINKS, AUTO, "<think>no <tool_call> now</think>hi", ("no <tool_call> now", "hi", [])),
+        (THINKS, AUTO, f"<think>{TIDE} or not?</think>{CALL}", (f"{TIDE} or not?", None, [DEEP])),
+        (ALWAYS_THINKS, AUTO, f"hm {TIDE}</think>hi", (f"hm {TIDE}", "hi", [])),
+        (ALWAYS_THINKS, AUTO, f"hm {TIDE}\n{CALL}", ("hm", None, [("tide", "{}"), DEEP])),
+        (ALWAYS_THINKS, AUTO, "hm", ("hm", "", [])),
+        (THINKS, AUTO, "<think>hm " + CALL.replace('"sea"', '"lake"'), None),
+        (THINKS, AUTO, "<think>hm</think>a <tool_call> b", None),
+        (THINKS, AUTO, "a <think> <tool_call> b</think>", None),
+        (THINKS, AUTO, CALL, (None, None, [DEEP])),
         (TURNS, REQUIRED, "no", None),
         (TURNS, NAMED, CALL, None),
         (TURNS, NAMED, TIDE, (None, None, [("tide", "{}")])),
@@ -193,6 +215,20 @@ def test_a_number_starts_out_of_bounds_only_where_an_exponent_is_expected(
     body = {"messages": [{"role": "user", "content": prompt}], "response_format": wanted}
     answers = [bool(answer_if_allowed(toy, TURNS, body, text)) for text in ("0.0008", "1e-5", "8e-6")]
     assert answers == [True, True, may_start_outside]
+
+
+def test_a_thought_that_is_cut_after_drafting_a_call_makes_none():
+    splitter = Splitter(Markup(thinking="begun", openers=("<tool_call>",), calls_anywhere=True))
+    parts = splitter.feed(f"hm {TIDE} or") + splitter.finish(is_cut=True)
+    assert parts == [("reasoning", "hm"), ("reasoning", f" {TIDE} or")]
+
+
+def test_a_model_sees_tools_that_it_may_not_call(toy):
+    vocabulary, _, resolved = prepare(toy, TURNS, NONE)
+    assert all(
+        words in vocabulary.text.show(resolved.prompt) for words in ('"tide"', "No tool can be called")
+    )
+    assert prepare(toy, TURNS, NONE | {"ignore_eos": True})[2].options.ignore_eos
 
 
 def test_thinking_is_turned_off_by_either_name(toy):

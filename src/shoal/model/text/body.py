@@ -116,6 +116,10 @@ class Extras(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     variables: Json | None = None  # For the chat template.
     continues: bool = False  # The reply goes on from the last message.
 
+    @property
+    def may_call(self) -> bool:
+        return bool(self.tools and self.tools.callable)
+
 
 class Defaults(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a model's version makes of the parameters that a request leaves out. An id is bound to it."""
@@ -185,7 +189,11 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         """All that the answer depends on, however it was spelled. Stored ids hold a hash of this."""
         messages = [self._hashed(message) for message in self.messages]
         prompt = self.prompts[0] if len(self.prompts) == 1 else self.prompts
-        extras = [] if self.extras == Extras() else [self.extras]
+        # Before revision 2, a model was not shown tools that it may not call.
+        shown = (
+            self.extras if self.revision >= 2 or self.extras.may_call else replace(self.extras, tools=None)
+        )
+        extras = [] if shown == Extras() else [shown]
         return [
             messages,
             prompt,
@@ -259,7 +267,7 @@ def _check_together(request: Request) -> None:
         raise RequestError(f"prompts times n can be at most {MAX_CHOICES}", "prompt")
     if request.max_tokens == 0 and not extras.echo:
         raise RequestError("'max_tokens' can be 0 only with 'echo'", "max_tokens")
-    if extras.options.ignore_eos and (extras.tools or extras.schema is not None):
+    if extras.options.ignore_eos and (extras.may_call or extras.schema is not None):
         raise RequestError("'ignore_eos' does not go with tools or a response format", "ignore_eos")
     if extras.continues:
         last, name = request.messages[-1], "continue_final_message"
@@ -312,8 +320,10 @@ def _logprobs(fields: Json) -> int | None:
 def _tools(fields: Json) -> Tools | None:
     functions = [tool.function for tool in fields.get("tools", [])]
     choice = fields.get("tool_choice", "auto")
-    if choice == "none" or (choice == "auto" and not functions):
+    if choice in ("none", "auto") and not functions:
         return None
+    if choice == "none":
+        return Tools(functions, [], False, True)
     names = [function.name for function in functions]
     if len(set(names)) < len(names):
         raise RequestError("two tools have the same name", "tools")

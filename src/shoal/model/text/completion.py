@@ -83,7 +83,7 @@ class Completion:
         return self._chunk(index, {"content": text})
 
     def end(self, index: int, answer: ChoiceAnswer) -> list[Json]:
-        rest = self._delta(index, self._splitters[index].finish())
+        rest = self._delta(index, self._splitters[index].finish(answer.finish_reason == "length"))
         last = self._chunk(index, {}, finish_reason=self._finish_reason(index, answer))
         last["shoal"] = self._heading.receipt(answer.digest)
         return [self._chunk(index, rest), last] if rest else [last]
@@ -99,7 +99,8 @@ class Completion:
     def _whole_choice(self, index: int, answer: ChoiceAnswer) -> Json:
         self.begin(index, answer.markup)
         splitter = self._splitters[index]
-        delta = self._delta(index, splitter.feed("".join(answer.pieces)) + splitter.finish())
+        parts = splitter.feed("".join(answer.pieces)) + splitter.finish(answer.finish_reason == "length")
+        delta = self._delta(index, parts)
         message = {"role": "assistant", "content": None if splitter.calls else "", "refusal": None, **delta}
         for call in delta.get("tool_calls", []):
             del call["index"]

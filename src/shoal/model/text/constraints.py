@@ -39,6 +39,7 @@ class Constraint(msgspec.Struct, frozen=True):
     dialect: Dialect
     markup: Markup
     expects_exponents: bool = True
+    spells_opener: bool = False  # The model begins its calls with several tokens.
 
     def pack(self) -> str:
         return msgspec.json.encode(self).decode()

@@ -13,6 +13,7 @@ from shoal.model.text.results import with_results_in_order
 from shoal.model.text.tokenizer import Shielded, Text
 
 _EXAMPLE = "NAME", '{"PARAMETER": "VALUE"}'
+_NO_CALLS = "No tool can be called now. Answer the user in plain words."  # Or it claims to have acted.
 _OTHER_SYNTAXES = ("<function=", "<arg_key>")  # Some templates wrap these in the common tags.
 
 
@@ -31,6 +32,11 @@ def encode_conversation(
         messages = [_with_result_as_content(message, text) for message in messages]
     tools = [{"type": "function", "function": _described(function)} for function in functions]
     instructions = [f"Write these JSON keys in this order: {_to_json(key_order)}"] if key_order else []
+    closing = []
+    if tools and not extras.may_call and dialect is LISTED and not extras.continues:
+        messages = [*messages, {"role": "system", "content": _NO_CALLS}]  # Granite heeds it only here.
+    elif tools and not extras.may_call:
+        closing = [_NO_CALLS]
     if tools and lists_tools:
         variables = variables | {"tools": tools}
     if tools and dialect is BARE:
@@ -44,7 +50,7 @@ def encode_conversation(
     # V3.1's template gathers all system messages, and its tools stand after them.
     systems = [at for at, message in enumerate(messages) if message["role"] == "system"]
     at = systems[-1] if systems and dialect is BARE else 0
-    messages = [*messages[:at], *_with_instructions(messages[at:], instructions, text)]
+    messages = [*messages[:at], *_with_instructions(messages[at:], instructions + closing, text)]
     if extras.continues:
         return encode_continued(text, messages, variables)
     return text.encode_chat(messages, **variables)

@@ -20,6 +20,7 @@ _CALL_HEADS = {
 # In JSON, the arguments may come first. If they don't suit the tool that is then named, they come again.
 _EARLY_ARGUMENTS = re.compile(r'\{\s*"arguments"\s*:\s*(?=\{)')
 _LATE_NAME = re.compile(r'\s*,\s*"name"\s*:\s*"([^"]+)"\s*(?:(\})|,\s*"arguments"\s*:(?=[\s{]))')
+_NO_CALL = re.compile(r"\s*[^\s{[<]")  # After an opener.
 
 
 class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -51,7 +52,7 @@ class Splitter:
         self._markup = markup
         self._held = ""
         self._early = ""  # The arguments of a call that has no name yet.
-        self._is_over = False
+        self._is_over = self._is_cut = False
         # White space after a mark is dropped.
         self._trims = markup.thinking == "begun" and not markup.is_mid_thought
         self._depth, self._in_string, self._escaped = 0, False, False
@@ -81,8 +82,8 @@ class Splitter:
             parts += (part for part in state() if part.text)
         return parts
 
-    def finish(self) -> list[TextPart]:
-        self._is_over = True
+    def finish(self, is_cut: bool = False) -> list[TextPart]:
+        self._is_over, self._is_cut = True, is_cut
         return self.feed("")
 
     def _before_thinking(self) -> Iterator[TextPart]:
@@ -90,9 +91,18 @@ class Splitter:
         yield from ()
 
     def _thinking(self) -> Iterator[TextPart]:
-        yield TextPart(
-            "reasoning", self._text_until({END_THINK: self._before_content, **self._ways_to_calls})
-        )
+        """A thought may name or draft a call. It is one only if the reply ends with it, the thought still open."""
+        held, openers = self._held, self._ways_to_calls
+        at, opener = min(((held.index(mark), mark) for mark in openers if mark in held), default=(0, ""))
+        if END_THINK in held or self._is_cut or (opener and _NO_CALL.match(held, at + len(opener))):
+            self._state = self._only_thinking
+        elif opener and not self._is_over:
+            yield TextPart("reasoning", self._take(len(held[:at].rstrip())))
+        else:
+            yield TextPart("reasoning", self._text_until({END_THINK: self._before_content, **openers}))
+
+    def _only_thinking(self) -> Iterator[TextPart]:
+        yield TextPart("reasoning", self._text_until({END_THINK: self._before_content}))
 
     def _before_content(self) -> Iterator[TextPart]:
         self._branch(self._markup.openers, self._before_call, self._content)

@@ -47,7 +47,7 @@ class Reply:
         steps = text if self._has_marks else [text]
         released = "".join(self._release(step, self._splitter.feed(step)) for step in steps)
         if self.finish_reason:
-            released += self._release("", self._splitter.finish())
+            released += self._release("", self._splitter.finish(self.finish_reason == "length"))
             released += "" if self._has_met_stop else self._held
         if self._has_met_stop:
             self.finish_reason = "stop"

@@ -62,10 +62,13 @@ def resolve(
         default = max(model.manifest.default_max_tokens, 0 if markup.thinking == "no" else THINKING_TOKENS)
         max_tokens = min(default, shape.context - len(prompt))
     options, echo = extras.options, None
-    if content or tools:
+    # A model that has seen tools or calls writes one even if it may not, and that would come as content.
+    has_seen_calls = extras.tools or any("tool_calls" in message for message in request.messages)
+    if content or (has_seen_calls and not options.ignore_eos):
         is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
         exponents = shows_exponents(text.show(prompt))
-        constraint = Constraint(content, tools, is_parallel, order, dialect, markup, exponents)
+        spells = dialect.openers[0] not in text.special and not extras.continues
+        constraint = Constraint(content, tools, is_parallel, order, dialect, markup, exponents, spells)
         options = replace(options, grammar=constraint.pack())
     if extras.echo:
         echo = given if isinstance(given, str) else text.show(prompt)
@@ -154,7 +157,7 @@ def _prompt_tokens(request: Request, given: str | list[int], text: Text, order: 
 def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     if not request.messages:
         return NO_MARKUP
-    tools, dialect = request.extras.tools, dialect_of(text.chat_template)
+    tools, dialect = request.extras.tools if request.extras.may_call else None, dialect_of(text.chat_template)
     thought = thought_of(request.messages[-1], text) if request.extras.continues else None
     return Markup(
         is_mid_thought=bool(thought and thought.answer is None and thought.text.strip()),

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from shoal.model.text.body import Tools
 from shoal.model.text.chat_types import Function
 from shoal.model.text.completion import Completion, Heading, TokenUsage
 from shoal.model.text.fields import Json
@@ -68,7 +69,11 @@ class Response:
         return events
 
     def end(self, index: int, answer: ChoiceAnswer) -> list[Json]:
-        events = [event for part in self._splitter.finish() for event in self._add(part)]
+        events = [
+            event
+            for part in self._splitter.finish(answer.finish_reason == "length")
+            for event in self._add(part)
+        ]
         if not self._items:
             events += self._open("content", {})
         return events + self._close(_status(answer))
@@ -163,7 +168,7 @@ class Response:
             "incomplete_details": None,
             "output": [item.to_json() for item in self._items],
             "tools": list(map(_listed, tools.functions)) if tools else [],
-            "tool_choice": "required" if tools and tools.is_required else "auto",
+            "tool_choice": _tool_choice(tools),
             "parallel_tool_calls": tools is None or tools.is_parallel,
             "store": False,
         }
@@ -174,6 +179,12 @@ Format = Completion | Response
 
 def format_of(heading: Heading) -> Format:
     return Response(heading) if heading.request.kind == "response" else Completion(heading)
+
+
+def _tool_choice(tools: Tools | None) -> str:
+    if tools and not tools.callable:
+        return "none"
+    return "required" if tools and tools.is_required else "auto"
 
 
 def _listed(function: Function) -> Json:

@@ -21,7 +21,7 @@ from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
 from shoal.model.text.constraints import Constraint
 from shoal.model.text.parsing.messages import IDLE_S, LENGTH, Ask, Mask, Tokens, framed
-from shoal.model.text.parsing.reply import compile_reply
+from shoal.model.text.parsing.reply import Matchers, compile_reply
 from shoal.model.text.parsing.rules import Unsupported
 
 # Times are the processor's, so a busy or frozen machine fails no reply.
@@ -69,7 +69,9 @@ def _serve_grammar(tokens: LLTokenizer, link: socket.socket) -> None:
     _limit(resource.RLIMIT_DATA, MEMORY_BYTES)
     signal.setitimer(signal.ITIMER_PROF, COMPILE_S)
     try:
-        serve = partial(_serve_reply, compile_reply(Constraint.unpack(_receive(link, str)), tokens))
+        serve = partial(
+            _serve_reply, tokens.eos_tokens, compile_reply(Constraint.unpack(_receive(link, str)), tokens)
+        )
     except Unsupported as error:
         serve = partial(_refuse, str(error)[:300])
     signal.setitimer(signal.ITIMER_PROF, 0)
@@ -81,21 +83,47 @@ def _refuse(cause: str, link: socket.socket) -> None:
     link.sendall(framed(Mask(failure=cause)))
 
 
-def _serve_reply(matcher: LLMatcher, link: socket.socket) -> None:
+def _serve_reply(ends: list[int], matchers: Matchers, link: socket.socket) -> None:
     link.settimeout(IDLE_S)
-    followed, left_s = 0, MASKS_AT_ONCE_S
+    reply, open_thought = _Path(matchers.reply), matchers.open_thought and _Path(matchers.open_thought)
+    tokens: list[int] = []
+    left_s = MASKS_AT_ONCE_S
     while True:
         ask = _receive(link, Ask)
         signal.setitimer(signal.ITIMER_PROF, left_s + MASK_S * ask.masks + TOKEN_S * len(ask.tokens))
-        if followed > ask.kept:
-            matcher.rollback(followed - ask.kept)
-            followed = ask.kept
-        for length in range(ask.kept + len(ask.tokens) - ask.masks + 1, ask.kept + len(ask.tokens) + 1):
-            if followed >= ask.kept:
-                followed += matcher.try_consume_tokens(ask.tokens[followed - ask.kept : length - ask.kept])
-            bits = matcher.compute_bitmask() if followed == length else b""
-            link.sendall(framed(Mask(failure="it is too intricate") if matcher.is_error() else Mask(bits)))
+        tokens[ask.kept :] = ask.tokens
+        for path in filter(None, (reply, open_thought)):
+            path.go_back(ask.kept)
+        for length in range(len(tokens) - ask.masks + 1, len(tokens) + 1):
+            bits = bytearray(reply.matcher.compute_bitmask() if reply.reaches(tokens, length) else b"")
+            if bits and open_thought and open_thought.may_end(tokens, length):
+                for end in ends:
+                    bits[end // 8] |= 1 << end % 8
+            is_stuck = reply.matcher.is_error()
+            link.sendall(framed(Mask(failure="it is too intricate") if is_stuck else Mask(bytes(bits))))
         left_s = min(signal.setitimer(signal.ITIMER_PROF, 0)[0], MASKS_AT_ONCE_S)
+
+
+class _Path:
+    """How far a reply has gone in one grammar."""
+
+    def __init__(self, matcher: LLMatcher) -> None:
+        self.matcher, self._followed = matcher, 0
+        self._has_left = False  # With the token after those that it has followed.
+
+    def go_back(self, length: int) -> None:
+        if self._followed >= length:
+            self.matcher.rollback(self._followed - length)
+            self._followed, self._has_left = length, False
+
+    def reaches(self, tokens: list[int], length: int) -> bool:
+        if not self._has_left:
+            self._followed += self.matcher.try_consume_tokens(tokens[self._followed : length])
+            self._has_left = self._followed < length
+        return not self._has_left
+
+    def may_end(self, tokens: list[int], length: int) -> bool:
+        return self.reaches(tokens, length) and self.matcher.is_accepting()
 
 
 def _fork_for_each(link: socket.socket, serve: Callable[[socket.socket], None]) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import re
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
 from llguidance import LLMatcher, LLTokenizer
@@ -19,14 +20,20 @@ _UNSPACED = re.compile(r'<[^>]+>|"[^"]*"|`+\w*|[\w.:/-]+|\S')  # A mark, a strin
 _ANY_OBJECT = Shape({"type": "object"}, is_strict=False)
 
 
-def compile_reply(constraint: Constraint, tokens: LLTokenizer) -> LLMatcher:
+class Matchers(NamedTuple):
+    reply: LLMatcher
+    # Of a reply that may end in calls without closing its thought. It has a say only in where the reply may end.
+    open_thought: LLMatcher | None = None
+
+
+def compile_reply(constraint: Constraint, tokens: LLTokenizer) -> Matchers:
     """Raises `Unsupported`, but never for the sake of a tool that is not strict."""
     tools = constraint.tools
     lenient = sorted(
         (name for name in tools if not tools[name].is_strict), key=lambda name: _size(tools[name])
     )
 
-    def without(freed: list[str]) -> LLMatcher:
+    def without(freed: list[str]) -> Matchers:
         return _compile(replace(constraint, tools=tools | dict.fromkeys(freed, _ANY_OBJECT)), tokens)
 
     def fails_alone(name: str) -> bool:
@@ -54,8 +61,13 @@ def _size(shape: Shape) -> int:
     return len(msgspec.json.encode(shape))
 
 
-def _compile(constraint: Constraint, tokens: LLTokenizer) -> LLMatcher:
-    matcher = LLMatcher(tokens, _ReplyGrammar(constraint).text(), log_level=0, limits=LIMITS)
+def _compile(constraint: Constraint, tokens: LLTokenizer) -> Matchers:
+    grammar = _ReplyGrammar(constraint)
+    return Matchers(*(_matcher(text, tokens) for text in grammar.texts()))
+
+
+def _matcher(grammar: str, tokens: LLTokenizer) -> LLMatcher:
+    matcher = LLMatcher(tokens, grammar, log_level=0, limits=LIMITS)
     if matcher.is_error():
         raise Unsupported(matcher.get_error().splitlines()[0])
     return matcher
@@ -68,22 +80,44 @@ class _ReplyGrammar:
         for name, body in (PUNCTUATION | {"TEXT": r"/(.|\n)*/"}).items():
             self._rules.define(name, body)
 
-    def text(self) -> str:
-        constraint, markup, rules = self._constraint, self._constraint.markup, self._rules
-        if markup.calls_anywhere:
-            rules.define("start", f"TEXT | {self._text_until(markup.openers)} {self._calls()}")
-            return rules.text()
+    def texts(self) -> list[str]:
+        """One for each of the `Matchers`."""
+        starts = self._free_starts() if self._is_free() else [self._held_start()]
+        return [f"{self._rules.text()}\nstart: {start}" for start in starts]
+
+    def _is_free(self) -> bool:
+        constraint = self._constraint
+        return constraint.markup.calls_anywhere or not (constraint.content or constraint.tools)
+
+    def _free_starts(self) -> list[str]:
+        """Its content is any text."""
+        constraint, markup = self._constraint, self._constraint.markup
+        if constraint.tools:
+            answer = f"TEXT | {self._text_until(markup.openers)} {self._calls()}"
+        else:
+            marks = " | ".join(map(exactly, constraint.dialect.marks))
+            # A model that is stopped in the middle of a mark misspells it, and goes on with its call.
+            start = r" & ~(/\s*</ TEXT)" * constraint.spells_opener
+            answer = self._rules.terminal(f"TEXT & ~(TEXT ({marks}) TEXT){start}")
+        if markup.thinking == "no":
+            return [answer]
+        thought = f"({self._text_until([END_THINK])} ({answer}){'' if constraint.tools else ' | TEXT'})"
+        if markup.thinking == "may":
+            opening = self._rules.new_name()
+            self._rules.define(f"{opening}[lazy]", rf"/[\s\x1c-\x1f]*/ {exactly(THINK)}")
+            thought = f"{opening} {thought} | {answer}"
+        return [thought, answer] if constraint.tools else [thought]
+
+    def _held_start(self) -> str:
+        constraint, markup = self._constraint, self._constraint.markup
         answers = (
             [f"({' | '.join(map(exactly, markup.openers))}) {self._calls()}"] if constraint.tools else []
         )
         if constraint.content:
             answers.append(f"{self._json(constraint.content)} SPACE?")
         thought = self._text_until([END_THINK])
-        thinking = {"no": "", "may": f"(SPACE? {exactly(THINK)} {thought})?", "begun": thought}[
-            markup.thinking
-        ]
-        rules.define("start", f"{thinking} SPACE? ({' | '.join(answers)})")
-        return rules.text()
+        thinking = {"no": "", "may": f"(SPACE? {exactly(THINK)} {thought})?", "begun": thought}
+        return f"{thinking[markup.thinking]} SPACE? ({' | '.join(answers)})"
 
     def _calls(self) -> str:
         constraint, dialect = self._constraint, self._constraint.dialect
