@@ -309,6 +309,28 @@ def test_an_odd_tool_frees_no_other(toy, odd):
     assert not answer_if_allowed(toy, TURNS, body, CALL.replace("sea", "lake"))
 
 
+@pytest.mark.parametrize("required", [["path"], []])
+@pytest.mark.parametrize(
+    ("first", "second", "is_allowed"),
+    [
+        ('{"dry_run": true, "path": 1}', '{"path": "1"}', False),
+        ('{"dry_run": true, "path": 1}', "{}", False),
+        ('{"dry_run": true, "path": 1}', '{"path": "1", "deep": true}', False),
+        ('{"dry_run": true, "path": 1}', '{"path": "1", "dry_run": true}', True),
+        ('{"dry_run": "yes", "x": [{}]}', '{"deep": true, "dry_run": true, "path": "1"}', True),
+        ('{"dry_run": null, "path": 1}', '{"path": "1"}', True),
+        ("{}", '{"path": "1"}', True),
+    ],
+)
+def test_arguments_that_are_written_again_keep_their_optional_keys(toy, required, first, second, is_allowed):
+    properties = {"deep": {"type": "boolean"}, "dry_run": {"type": "boolean"}, "path": {"type": "string"}}
+    delete = {"name": "delete", "parameters": {"properties": properties, "required": required}}
+    body = {"tools": [*TOOLS, {"type": "function", "function": delete}]}
+    text = f'<tool_call>{{"arguments": {first}, "name": "delete", "arguments": {second}}}</tool_call>'
+    expected = (None, None, [("delete", second)]) if is_allowed else None
+    assert answer_if_allowed(toy, TURNS, body, text) == expected
+
+
 def test_arguments_that_come_first_never_choose_the_tool(toy):
     vocabulary, _, resolved = prepare(toy, TURNS, AUTO)
     allowed = Follower(vocabulary, resolved.options).allowed_after(

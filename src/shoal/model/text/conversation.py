@@ -32,10 +32,10 @@ def encode_conversation(
         messages = [_with_result_as_content(message, text) for message in messages]
     tools = [{"type": "function", "function": _described(function)} for function in functions]
     instructions = [f"Write these JSON keys in this order: {_to_json(key_order)}"] if key_order else []
-    closing = []
-    if tools and not extras.may_call and dialect is LISTED and not extras.continues:
+    closing, wants_words = [], tools and not extras.may_call and extras.schema is None
+    if wants_words and dialect is LISTED and not extras.continues:
         messages = [*messages, {"role": "system", "content": _NO_CALLS}]  # Granite heeds it only here.
-    elif tools and not extras.may_call:
+    elif wants_words:
         closing = [_NO_CALLS]
     if tools and lists_tools:
         variables = variables | {"tools": tools}

@@ -91,7 +91,7 @@ class Splitter:
         yield from ()
 
     def _thinking(self) -> Iterator[TextPart]:
-        """A thought may name or draft a call. It is one only if the reply ends with it, the thought still open."""
+        """A thought may name or draft a call. It is one only if the reply ends there."""
         held, openers = self._held, self._ways_to_calls
         at, opener = min(((held.index(mark), mark) for mark in openers if mark in held), default=(0, ""))
         if END_THINK in held or self._is_cut or (opener and _NO_CALL.match(held, at + len(opener))):

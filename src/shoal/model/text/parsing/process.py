@@ -85,7 +85,8 @@ def _refuse(cause: str, link: socket.socket) -> None:
 
 def _serve_reply(ends: list[int], matchers: Matchers, link: socket.socket) -> None:
     link.settimeout(IDLE_S)
-    reply, open_thought = _Path(matchers.reply), matchers.open_thought and _Path(matchers.open_thought)
+    reply = _Path(matchers.reply)
+    open_thought = _Path(matchers.open_thought) if matchers.open_thought else None
     tokens: list[int] = []
     left_s = MASKS_AT_ONCE_S
     while True:

@@ -22,7 +22,7 @@ _ANY_OBJECT = Shape({"type": "object"}, is_strict=False)
 
 class Matchers(NamedTuple):
     reply: LLMatcher
-    # Of a reply that may end in calls without closing its thought. It has a say only in where the reply may end.
+    # Of a reply that may end in calls without closing its thought. It only adds places to end.
     open_thought: LLMatcher | None = None
 
 
@@ -77,6 +77,7 @@ class _ReplyGrammar:
     def __init__(self, constraint: Constraint) -> None:
         self._constraint, self._rules = constraint, Rules()
         self._strings = Strings(self._rules)
+        self._readers: dict[int, Values] = {}  # By the shape's id.
         for name, body in (PUNCTUATION | {"TEXT": r"/(.|\n)*/"}).items():
             self._rules.define(name, body)
 
@@ -132,20 +133,30 @@ class _ReplyGrammar:
     def _arguments_first(self, arguments: dict[str, str]) -> Iterator[str]:
         """Arguments never narrow the choice of a name, or a slip in them could call another tool."""
         opening, again = self._spaced('{"arguments":'), self._spaced(', "arguments":')
-        unchecked = self._json(_ANY_OBJECT)
+        unchecked, may_keep_keys = self._json(_ANY_OBJECT), self._rules.has_steps_to_spare
         for name, rule in arguments.items():
-            named = self._spaced(f', "name": "{name}"')
+            named, shape = self._spaced(f', "name": "{name}"'), self._constraint.tools[name]
             yield f"{opening} {rule} {named}"
-            yield f"{opening} {unchecked if len(arguments) > 1 else rule} {named} {again} {rule}"
+            if len(arguments) == 1:
+                yield f"{opening} {rule} {named} {again} {rule}"
+                continue
+            twice = may_keep_keys and self._values(shape).after_draft(shape.schema, f"{named} {again}")
+            yield f"{opening} {twice or f'{unchecked} {named} {again} {rule}'}"
 
     def _json(self, shape: Shape) -> str:
-        document = Document(shape.schema, shape.is_strict, self._rules)
-        order = self._constraint.key_order if shape.is_strict else []
-        values = Values(document, self._rules, self._strings, order, self._constraint.expects_exponents)
-        if rule := values.meeting([shape.schema]):
+        if rule := self._values(shape).meeting([shape.schema]):
             return rule
-        document.forgo("no value can meet it")
+        if shape.is_strict:
+            raise Unsupported("no value can meet it")
         return self._json(_ANY_OBJECT)
+
+    def _values(self, shape: Shape) -> Values:
+        if id(shape) not in self._readers:
+            constraint, document = self._constraint, Document(shape.schema, shape.is_strict, self._rules)
+            order = constraint.key_order if shape.is_strict else []
+            values = Values(document, self._rules, self._strings, order, constraint.expects_exponents)
+            self._readers[id(shape)] = values
+        return self._readers[id(shape)]
 
     def _spaced(self, text: str) -> str:
         """With any spacing between its parts."""
