@@ -4,6 +4,7 @@ import asyncio
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -107,3 +108,15 @@ async def test_a_real_process_that_sleeps_is_hung_and_one_that_computes_is_not()
             process.wait()
         silent.close()
         other_end.close()
+
+
+@pytest.mark.cluster
+async def test_a_hung_thread_fails_readiness_and_then_ends_its_role(up, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    cluster = up("--workers", 1, modules={"front": "tests.cluster.stuck_front"})
+    data = Path(cluster.coordinators[0]["dir"])
+    (data / "stuck").touch()
+    await readiness_when(cluster.url, 503, saying="thread for sqlite")
+    (data / "impatient").touch()
+    await readiness_when(cluster.url, 200)
+    assert await chat(cluster.url, chat_body(2)) == cluster.expected(chat_body(2))

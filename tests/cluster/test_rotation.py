@@ -1,12 +1,19 @@
 """What a replaced secret can still do."""
 
+import asyncio
 import json
 import time
+from datetime import timedelta
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from shoal import renewal
+from shoal.cluster import tls
 from shoal.cluster.secrets import GRACE_S, Secrets, read_secrets
+from shoal.cluster.site.certificates import make_certificate
+from shoal.cluster.site.deployment import add_coordinators
 from shoal.dispatch.devices.handshake import Handshake, Venue
 from shoal.dispatch.devices.tickets import Tickets, verify_ticket
 from shoal.durable import write_private
@@ -16,6 +23,7 @@ from shoal.model.experts.work import BOTH, HEADER
 from shoal.model.text.body import parse_request
 from shoal.wire import frames, messages
 from shoal.wire.credentials import Credentials, seal_deed
+from tests.clusters import eventually
 
 FIRST = Secrets(*["f" * 64] * 3)
 DEVICE, HASHES, ONE_PIECE = "d" * 24, bytes(32), HEADER.pack(1, 1, 0, BOTH)
@@ -85,3 +93,22 @@ def test_it_opens_no_later_answer_and_every_earlier_request_is_still_known():
         for held, holder in enumerate(sealings):
             seal = holder.seal_of_retry("id", request, content.hash)
             assert bool(seal and seal.open(content.seal.close(b"answer", b""), b"")) == (held >= made)
+
+
+async def test_expiry_is_that_of_the_certificate_in_use(tmp_path, caplog):
+    [settings] = add_coordinators(tmp_path, ["127.0.0.1"], {})
+    authority = (tmp_path / "ca.pem").read_text(), (tmp_path / "ca.key").read_text()
+    ending, renewed = (
+        make_certificate("c0", ["127.0.0.1"], *authority, lifetime=timedelta(days=days)) for days in (3, 90)
+    )
+    files = {"public_cert_file": tmp_path / "public.pem", "public_key_file": tmp_path / "public.key"}
+    settings = replace(settings, **files)
+    for path in files.values():
+        write_private(path, ending)
+    context, renewing = tls.public_tls(settings), asyncio.create_task(renewal.renew_forever())
+    write_private(files["public_cert_file"], renewed)
+    await eventually(lambda: "the old certificate stays" in caplog.text)
+    assert tls.first_expiry(settings)[0] < 4 * 86_400
+    write_private(files["public_key_file"], renewed)
+    await eventually(lambda: context and tls.first_expiry(settings)[0] > 80 * 86_400)
+    renewing.cancel()

@@ -83,3 +83,9 @@ def test_a_coordinator_without_its_kernels_refuses_to_start(tmp_path, monkeypatc
     monkeypatch.setattr(supervisor, "find_spec", lambda name: None)
     with pytest.raises(BadInput, match="C compiler"):
         supervisor.supervise(Path(config), bootstrap=False)
+
+
+def test_systemd_leaves_a_role_that_was_killed_for_memory_to_the_supervisor():
+    assert (
+        "OOMPolicy=continue" in (Path(__file__).parents[2] / "deploy/shoal.service").read_text().splitlines()
+    )

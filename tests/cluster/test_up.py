@@ -9,6 +9,7 @@ import pytest
 from shoal.cli.loopback import worker_budget_bytes
 from shoal.cluster.local import SHOAL
 from shoal.cluster.ports import reserve_ports
+from shoal.cluster.publishing import publish
 from shoal.cluster.settings import load_settings
 from shoal.cluster.supervisor import own_folder
 from shoal.model.toy import make_toy
@@ -133,3 +134,22 @@ async def test_it_can_be_started_again_as_soon_as_it_was_killed(up):
 def test_no_worker_of_several_can_hold_over_half_of_the_model(tmp_path, workers, slices):
     model = make_toy(tmp_path)
     assert worker_budget_bytes(model, workers) // model.manifest.slices[-1][-1].size_bytes == slices
+
+
+@pytest.mark.cluster
+async def test_it_resumes_beside_a_publish_that_lacks_room(up, tmp_path):
+    first, larger = up("--workers", 2), make_toy(tmp_path / "larger", seed=1, layers=16)
+    await publish(tmp_path / "larger", first.url)
+    first.stop()
+    second = up()
+    assert await chat(second.url, chat_body(1)) == second.expected(chat_body(1))
+    await eventually(lambda: f"Version {larger.version} does not serve yet" in second.up.log.read_text())
+
+
+@pytest.mark.cluster
+async def test_it_resumes_after_its_folder_has_moved(up, tmp_path):
+    first = up("--workers", 1)
+    answer = await chat(first.url, chat_body(seed=None), {"Idempotency-Key": "kept"})
+    first.stop()
+    with Cluster(first.folder.rename(tmp_path / "moved")) as second:
+        assert await chat(second.url, chat_body(seed=None), {"Idempotency-Key": "kept"}) == answer

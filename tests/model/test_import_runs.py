@@ -11,6 +11,8 @@ import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import httpx2
+import huggingface_hub
 import pytest
 
 from shoal.cluster.local import SHOAL
@@ -227,3 +229,12 @@ def test_an_import_that_has_lost_a_file_writes_no_manifest(deepseek, tmp_path, m
     with pytest.raises(BadInput, match="is missing"):
         import_model(deepseek, out)
     assert not (out / "manifest.json").exists()
+
+
+def test_a_download_that_breaks_off_is_named(tmp_path, monkeypatch):
+    def download(*_, **__):
+        raise httpx2.RemoteProtocolError("peer closed connection")
+
+    monkeypatch.setattr(huggingface_hub, "snapshot_download", download)
+    with pytest.raises(BadInput, match="Hugging Face did not supply it: peer closed"):
+        import_model("sea/tiny", tmp_path / "model")

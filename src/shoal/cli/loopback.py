@@ -19,6 +19,7 @@ from shoal.cli.resuming import (
     Choices,
     check_room_for_toy,
     check_unused,
+    followed,
     is_whole,
     last_ports,
     last_secret,
@@ -81,6 +82,7 @@ class LoopbackCluster:
         self.coordinators = self._plan_coordinators()
         self._worker_dirs = [folder / "workers" / str(index) for index in range(self._choices.workers)]
         self.workers = self._plan_workers([self._model])
+        self._awaits_rollout = True
         self._reaper = Reaper(self._index_file, lock_fds)
 
     async def start(self) -> None:
@@ -100,15 +102,20 @@ class LoopbackCluster:
             self._make_room_beside(status["serving"])
         else:
             self._say(f"Resuming version {status['wanted']}. If its files are lost, publish it again")
+            self._resume_beside(status["serving"] or status["wanted"])
         self._say(f"Starting {len(self.workers)} worker(s)")
         await self._move_old_ids()
         for worker in self.workers:
             worker.start()
             self._reaper.watch(worker.pgid, turn=1)
         urls = [coordinator.url for coordinator in self.coordinators]
-        await wait_for_status(
+        status = await wait_for_status(
             urls, self._has_settled, [*self.coordinators, *self.workers], ready=bool(self.workers)
         )
+        if status["serving"] != status["wanted"]:
+            self._say(
+                f"Version {status['wanted']} does not serve yet: {status['rollout_wait']}".removesuffix(": ")
+            )
         self._write_index()
 
     async def watch(self) -> None:
@@ -173,7 +180,8 @@ class LoopbackCluster:
     def _has_settled(self, status: dict[str, Any]) -> bool:
         if not self.workers:
             return status["serving"] is not None
-        covered = status["serving"] == status["wanted"] and status["uncovered_slices"] == 0
+        is_current = status["serving"] == status["wanted"] or not self._awaits_rollout
+        covered = status["serving"] and is_current and status["uncovered_slices"] == 0
         return bool(covered and status["devices"] >= len(self.workers) and status["settled"])
 
     def _choose(self) -> Choices:
@@ -184,7 +192,7 @@ class LoopbackCluster:
             check_unused(self._folder)
         if wishes.coordinators not in (None, last.coordinators):
             raise BadInput(f"{self._folder} holds a cluster of {last.coordinators}: use another --dir")
-        model_dir = self._find_model(wishes.model) if wishes.model else last.model_dir
+        model_dir = self._find_model(wishes.model) if wishes.model else followed(last.model_dir, self._folder)
         toy_dir = self._folder / "model"
         if not model_dir or (model_dir == str(toy_dir) and not is_whole(toy_dir)):
             check_room_for_toy(toy_dir)
@@ -224,6 +232,16 @@ class LoopbackCluster:
             with contextlib.suppress(Damaged):  # Then nobody can be given its slices.
                 library = Library(self.coordinators[0].settings.library_dir)
                 self.workers = self._plan_workers([self._model, library.model(serving)])
+
+    def _resume_beside(self, serving: str) -> None:
+        """What the user has published may lack room, and what serves may be larger than our model."""
+        self._awaits_rollout = False
+        with contextlib.suppress(Damaged):
+            models = self._model, Library(self.coordinators[0].settings.library_dir).model(serving)
+            count = max(len(self._worker_dirs), 1)
+            self.workers = self._plan_workers(
+                [max(models, key=lambda model: worker_budget_bytes(model, count))]
+            )
 
     def _plan_workers(self, models: list[Model]) -> list[ProcessGroup]:
         return [self._plan_worker(worker_dir, models) for worker_dir in self._worker_dirs]

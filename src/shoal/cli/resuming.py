@@ -50,6 +50,13 @@ def last_secret(plan: list[Settings]) -> str:
     return secrets.new_secret()
 
 
+def followed(model_dir: str, folder: Path) -> str:
+    """The toy or an import lies in the folder, and has moved if that has."""
+    last = Path(model_dir)
+    moved = folder / "models" / last.name if last.parent.name == "models" else folder / last.name
+    return str(moved) if model_dir and not last.exists() and (moved / MANIFEST_NAME).exists() else model_dir
+
+
 def check_unused(folder: Path) -> None:
     """Before a first run, which would write over what has the names that it uses."""
     if (folder / "ca.key").exists() or (folder / "secret").exists():

@@ -35,12 +35,14 @@ from shoal.cluster.stores import open_guarded
 from shoal.cores import pin_to
 from shoal.renewal import renew_forever
 from shoal.store.base import Store, StoreAway
+from shoal.threads import look_at_threads
 from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
 
 METRICS_PERIOD_S = 1.0
 STORE_MISSED_S = 15.0  # Longer than the store takes to choose a new primary.
+THREAD_LOOK_S, THREAD_HUNG_S = 1.0, 90.0
 MAP_TRUSTED_S = 4.0  # Half of the least time from a version's last request to its retirement.
 # A collection holds up every chat of the process. It begins when the heap has grown by so many objects.
 GC_THRESHOLDS = 20_000, 10, 100
@@ -66,6 +68,7 @@ class Role:
         self._versions = Versions(self.library, self._report_due.set)
         self._unfit: list[str] = []
         self._confirmed_at = -math.inf
+        self._stuck_threads = ""
         self._metric_readers: list[Callable[[], dict[str, float]]] = []
         self._steward = self.dial_steward(Follow("view"), self._hear)
 
@@ -130,6 +133,8 @@ class Role:
             return "it has not loaded the model"
         if (expiry := tls.first_expiry(self.settings)) and expiry[0] < 0:
             return f"its certificate {expiry[1].name} has expired"
+        if self._stuck_threads:
+            return f"its thread for {self._stuck_threads} does not answer"
         if not self._steward.open:
             return "its steward does not answer"
         if time.monotonic() - self._confirmed_at > STORE_MISSED_S:
@@ -155,7 +160,17 @@ class Role:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._versions.run())
             tasks.create_task(renew_forever())
+            tasks.create_task(self._watch_threads())
             await self._report_forever()
+
+    async def _watch_threads(self) -> None:
+        while True:
+            await asyncio.sleep(THREAD_LOOK_S)
+            looks, name = look_at_threads()
+            self._stuck_threads = name if looks * THREAD_LOOK_S > STORE_MISSED_S else ""
+            if looks * THREAD_LOOK_S > THREAD_HUNG_S:
+                log.error("its thread for %s has not answered for %g s", name, THREAD_HUNG_S)
+                _die()  # An orderly end would wait for that thread.
 
     async def _report_forever(self) -> None:
         process = psutil.Process()
@@ -221,6 +236,10 @@ def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
 def _die_with_supervisor(supervisor: socket.socket) -> None:
     with contextlib.suppress(ConnectionError):
         supervisor.recv(1)
+    _die()
+
+
+def _die() -> None:
     for child in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.NoSuchProcess):
             child.kill()

@@ -22,6 +22,8 @@ def peer_security(settings: Settings) -> Security:
     client.check_hostname = False
     try:
         client.load_verify_locations(settings.ca_file)
+        assert settings.ca_file
+        renewal.in_use[settings.ca_file] = settings.ca_file.read_bytes()
     except OSError as error:
         raise BadInput(f"cannot use the CA certificate {settings.ca_file}: {error}") from None
     return Security(token, server, client)
@@ -36,19 +38,19 @@ def public_tls(settings: Settings) -> ssl.SSLContext | None:
 
 
 def first_expiry(settings: Settings) -> tuple[float, Path] | None:
-    """The seconds that the shortest-lived certificate in use has left, and its file."""
+    """The seconds that the shortest-lived certificate in this process's use has left, and its file."""
     paths = (settings.ca_file, settings.cert_file, settings.public_cert_file) if settings.uses_tls else ()
-    ends = [(end, path) for path in paths if path and (end := _expires_at(path, renewal.looks(path)))]
+    ends = [(end, path) for path in paths if path and (end := _expires_at(renewal.in_use.get(path, b"")))]
     return min(((end - time.time(), path) for end, path in ends), default=None)
 
 
 @lru_cache(8)
-def _expires_at(path: Path, looks: object) -> float | None:
+def _expires_at(text: bytes) -> float | None:
     from cryptography import x509  # Slow to load, and most processes never ask.
 
     try:
-        return x509.load_pem_x509_certificates(path.read_bytes())[0].not_valid_after_utc.timestamp()
-    except (OSError, ValueError):  # It may be half copied.
+        return x509.load_pem_x509_certificates(text)[0].not_valid_after_utc.timestamp()
+    except ValueError:
         return None
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 import weakref
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from shoal.front.cache import Cache
@@ -11,6 +10,7 @@ from shoal.model.text.body import Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.request import Resolved, check_grammar
+from shoal.threads import WatchedThreads
 
 AT_ONCE = 32
 AT_ONCE_FOR_AN_ACCOUNT = 8
@@ -20,7 +20,7 @@ VERDICT_KEPT_S = 60.0
 
 class Grammars:
     def __init__(self) -> None:
-        self._threads = ThreadPoolExecutor(AT_ONCE, "grammars")  # They only wait, for other processes.
+        self._threads = WatchedThreads(AT_ONCE, "grammars")  # They only wait, for other processes.
         self._verdicts: Cache[RequestError | None] = Cache(VERDICT_KEPT_S, VERDICTS)
         self._turns: weakref.WeakValueDictionary[str, asyncio.Semaphore] = weakref.WeakValueDictionary()
 

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import math
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
@@ -17,6 +16,7 @@ from shoal.model.text.body import Request
 from shoal.model.text.fields import TooLong
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.request import Resolved, resolve_batch
+from shoal.threads import WatchedThreads
 
 INLINE_BYTES = 2048
 ORDINARY_BYTES = 32 << 10  # Larger bodies have threads of their own, so that these never wait behind them.
@@ -54,7 +54,7 @@ def _refuse_hopeless(request: Request, vocabulary: Vocabulary, context: int) -> 
 
 class _Lane:
     def __init__(self) -> None:
-        self.threads = ThreadPoolExecutor(THREADS, "tokenize")
+        self.threads = WatchedThreads(THREADS, "tokenize")
         self.queued_bytes = 0
 
 

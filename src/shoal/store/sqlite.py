@@ -3,12 +3,12 @@
 import asyncio
 import sqlite3
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from shoal.store import checksums, sqlite_file
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.threads import WatchedThreads
 
 BUSY_TIMEOUT_S = 5.0
 PATIENCE_S = 7.0
@@ -24,7 +24,7 @@ class SqliteStore:
 
     def __init__(self, path: Path | str, *, create: bool = True) -> None:
         self._path, self._create = Path(path), create
-        self._thread = ThreadPoolExecutor(1, "sqlite")
+        self._thread = WatchedThreads(1, "sqlite")
         self._connection: sqlite3.Connection | None = None
         self._inode = 0
         self._turn = sqlite_file.turn(self._path, BUSY_TIMEOUT_S)

@@ -73,6 +73,10 @@ class Depot:
         self._receiving: set[str] = set()
         self.make_folders()
 
+    @property
+    def is_receiving(self) -> bool:
+        return bool(self._receiving)
+
     def make_folders(self) -> None:
         self.library.make_folders()
         self._partial.mkdir(exist_ok=True)

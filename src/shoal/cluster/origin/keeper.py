@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import time
 
@@ -26,6 +27,7 @@ ROUND_S = 2.0
 SCRUB_S = 1.0  # Of each round, so that checking old files never holds up new ones for long.
 PARALLEL_FILES = 4
 RETIRED_KEYS_S = 30.0
+GIVEN_UP_S = 5.0  # A publisher that is at work sends its next file sooner.
 
 
 class Keeper:
@@ -34,6 +36,7 @@ class Keeper:
         self.retired_keys = RetiredKeys(role.library, session)
         self._offers = role.library.root / "offered"  # Versions that somebody has begun to publish.
         self._offers.mkdir(exist_ok=True)
+        self._offered_at: dict[str, float] = {}
         self._state: State | None = None
         self._changed = asyncio.Event()
         self._slices: dict[str, set[str]] = {}  # Of each version that this process has installed.
@@ -51,8 +54,26 @@ class Keeper:
         return any(file_hash in slices for slices in self._slices.values())
 
     def offer(self, version: str) -> None:
-        """Keep this version's files for a day, so that publishing can resume."""
+        """Keep this version's files for a day from now, so that publishing can resume."""
         (self._offers / version).touch()
+        self._offered_at[version] = time.monotonic()
+
+    async def make_room(self, version: str, sizes: dict[str, int]) -> None:
+        """Publishes that were given up make way for this one, if it needs their room."""
+        try:
+            self._depot.check_room(sizes)
+        except ShortOfDisk as shortage:
+            others = {path.name for path in self._offers.iterdir()} - {version}
+            if not others or self._state is None:
+                raise
+            last_s = max(self._offered_at.get(other, -math.inf) for other in others)
+            if self._depot.is_receiving or time.monotonic() - last_s < GIVEN_UP_S:
+                raise Interrupted(f"{shortage}, while version {min(others)} is being published") from None
+            async with self._installing:
+                for other in others:
+                    (self._offers / other).unlink(missing_ok=True)
+                self._sweep(self._state)
+            self._depot.check_room(sizes)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

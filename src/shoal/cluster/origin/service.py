@@ -1,5 +1,6 @@
 """The origin: slices for the public, every file for peers, and the door for publishing."""
 
+import asyncio
 import contextlib
 from collections.abc import Callable
 
@@ -9,7 +10,7 @@ from aiohttp.typedefs import Middleware
 
 from shoal.addresses import bind_host
 from shoal.cluster.forwarding import Forwarding
-from shoal.cluster.origin import local_key
+from shoal.cluster.origin import expiry, local_key
 from shoal.cluster.origin.depot import Depot
 from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.origin.slice_routes import CORS, FILE, send_file, send_to_stranger
@@ -76,4 +77,7 @@ async def main(role: Role) -> None:
         runner, tls = await _set_up(private, stack), role.security.server_tls
         await web.TCPSite(runner, bind_host(listen), role.peer_port, ssl_context=tls, backlog=1024).start()
         stack.callback(role.dial_steward(Follow("state"), keeper.hear).close)
-        await keeper.run()
+        role.report_metrics(lambda: expiry.metrics(role.settings))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(expiry.warn_forever(role.settings))
+            await keeper.run()

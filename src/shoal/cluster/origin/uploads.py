@@ -53,7 +53,7 @@ class Uploads:
         manifest.check_servable()
         sizes = manifest.files()
         missing = [name for name in sizes if not await depot.verify(name)]
-        depot.check_room(sizes)
+        await self._keeper.make_room(version, sizes)
         return web.json_response({name: depot.received_bytes(name) for name in missing})
 
     async def _receive(self, request: web.Request) -> web.Response:
@@ -62,6 +62,7 @@ class Uploads:
         if size_bytes is None or not offset.isdecimal() or len(offset) > 20:
             raise BadInput("the file is not in this version, or the offset is not a number of bytes")
         await self._depot.receive(name, int(offset), size_bytes, request.content.iter_chunked(CHUNK_BYTES))
+        self._keeper.offer(request.match_info["version"])
         return web.Response()
 
     async def _commit(self, request: web.Request) -> web.Response:

@@ -17,7 +17,6 @@ from shoal.cluster.steward.heartbeat import CoordinatorHeartbeat
 from shoal.cluster.steward.hub import Hub
 from shoal.cluster.steward.leader import Leader
 from shoal.cluster.steward.testimony import Testimony
-from shoal.cluster.tls import first_expiry
 from shoal.durable import write_whole
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
@@ -30,7 +29,6 @@ from shoal.wire.cluster_map import ClusterMap
 log = logging.getLogger(__name__)
 
 TICK_S = 0.1
-EXPIRY_LOOK_S, EXPIRY_WARNING_S, WARN_EVERY_S = 1.0, 14 * 86_400, 3600
 STAND_IN_AFTER_S = 2.0  # Time to reach the store or the leader, after a start.
 
 
@@ -62,7 +60,6 @@ class Steward:
                 tasks.create_task(self._visit_store())
                 tasks.create_task(self._testimony.run())
                 tasks.create_task(self._spread_news())
-                tasks.create_task(self._warn_of_expiry())
                 tasks.create_task(self._lead_when_elected())
                 tasks.create_task(self._stand_in_when_leaderless())
 
@@ -117,20 +114,6 @@ class Steward:
             if (leader := self._sure_leader()) and (uncovered := leader.uncovered()) is not None:
                 self._hub.announce_uncovered(uncovered)
             await asyncio.sleep(TICK_S)
-
-    async def _warn_of_expiry(self) -> None:
-        warned = None
-        while True:
-            if expiry := first_expiry(self._role.settings):
-                left_s, path = expiry
-                news = path, left_s // WARN_EVERY_S
-                if left_s < EXPIRY_WARNING_S and news != warned:
-                    warned, fate = (
-                        news,
-                        "has expired" if left_s < 0 else f"expires in {left_s / 86_400:.1f} days",
-                    )
-                    log.error("the certificate %s %s: see `shoal rotate certificates`", path, fate)
-            await asyncio.sleep(EXPIRY_LOOK_S)
 
     async def _lead_when_elected(self) -> None:
         while True:
@@ -189,8 +172,8 @@ class Steward:
         return leader.status() if leader else None
 
     def _metrics(self) -> dict[str, float]:
-        state, expiry = self._state, first_expiry(self._role.settings)
-        return ({"certificate_seconds_left": expiry[0]} if expiry else {}) | {
+        state = self._state
+        return {
             "leading": float(self._election.epoch is not None),
             "store_answers": float(self._store_answers),
             "epoch": state.map.epoch if state else 0,

@@ -10,7 +10,6 @@ from typing import Any, TypeVar
 
 import huggingface_hub
 import msgspec
-from huggingface_hub.errors import HFValidationError
 
 from shoal.errors import BadInput
 
@@ -110,7 +109,7 @@ class HubSource(FolderSource):
     def _asking(self) -> Iterator[None]:
         try:
             yield
-        except (OSError, HFValidationError) as error:
+        except Exception as error:  # Its HTTP library's errors come through too, and share no base.
             cause = str(error).strip().partition("\n")[0]
             raise BadInput(
                 f"{self.name} is not a folder, and Hugging Face did not supply it: {cause}"

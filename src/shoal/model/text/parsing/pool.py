@@ -7,11 +7,11 @@ import subprocess
 import sys
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from shoal.model.text.parsing.messages import LENGTH, Ask, Mask, Tokens, framed
+from shoal.threads import WatchedThreads
 
 KEPT_GRAMMARS = 32  # Compiled, for the next reply. Running replies don't need them.
 SEND_PATIENCE_S = 10.0
@@ -62,7 +62,7 @@ class Line:
 class Parsers:
     def __init__(self, tokens: Callable[[], Tokens]) -> None:
         self._tree = _Tree(tokens)
-        self._thread = ThreadPoolExecutor(1, "parsers")  # All that may block is done there, in order.
+        self._thread = WatchedThreads(1, "parsers")  # All that may block is done there, in order.
 
     def open(self, grammar: str) -> Line:
         near, far = socket.socketpair()

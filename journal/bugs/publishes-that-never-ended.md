@@ -1,0 +1,13 @@
+# Publishes that never ended, and a `shoal up` that waited for one
+
+**Found by** two independent tests of the operator's tools (model-run).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After Ctrl-C on the wrong folder, the right one got "not enough disk" for a day | Nothing but its age removed an offer | An offer that has been still for 5 s makes way for one that needs its room |
+| An upload of over a day began again, in silence, for ever | The day counted from the first request | It counts from the last file |
+| `shoal up` hung when it resumed beside a publish that lacked room | It waited for the wanted version to serve | On a resume it waits for the serving one, with budgets that fit it, and says what the other lacks |
+| `shoal up` failed once its folder was renamed | It kept its model's absolute path | It looks for the model in its own folder |
+| A download from the hub that broke off ended in a traceback | The hub's HTTP errors are no `OSError` | Any failure of a download is named |
+
+**Tests.** `tests/cluster/test_offers.py`, the last two in `tests/cluster/test_up.py`, and `test_a_download_that_breaks_off_is_named`.

@@ -1,0 +1,43 @@
+"""Threads for work that takes seconds at most. A role watches them, since its pulse proves only its loop."""
+
+import contextlib
+import weakref
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, ParamSpec, TypeVar
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+_pools: "weakref.WeakSet[WatchedThreads]" = weakref.WeakSet()
+
+
+class WatchedThreads(ThreadPoolExecutor):
+    def __init__(self, count: int, name: str) -> None:
+        super().__init__(count, name)
+        self.name = name
+        self._open: set[Future[Any]] = set()
+        self._looks: dict[Future[Any], int] = {}
+        self._probe: Future[None] | None = None
+        _pools.add(self)
+
+    def submit(self, work: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        future = super().submit(work, *args, **kwargs)
+        self._open.add(future)
+        future.add_done_callback(self._open.discard)
+        return future
+
+    def look(self) -> int:
+        """For how many looks one job has run, or the probe has waited while none ran."""
+        if self._probe is None or self._probe.done():
+            with contextlib.suppress(RuntimeError):  # It has been shut down.
+                self._probe = self.submit(lambda: None)
+        jobs = self._open.copy()
+        watched = {job for job in jobs if job.running()} or jobs & {self._probe}
+        self._looks = {job: self._looks.get(job, -1) + 1 for job in watched}
+        return max(self._looks.values(), default=0)
+
+
+def look_at_threads() -> tuple[int, str]:
+    """The most looks for which any have stood still, and their name. A paused process counts none."""
+    return max(((pool.look(), pool.name) for pool in list(_pools)), default=(0, ""))
