@@ -65,9 +65,9 @@ class Honest(Tap):
 
     def as_claim(self, result: bytes) -> frames.Claim | None:
         receipt = self.line.awaiting.calls.get(RESULT.unpack_from(result)[1])
-        if receipt is None:
+        if receipt is None or receipt.result is None:
             return None
-        return receipt.claim(next(OWN_CLAIM_IDS), *compute(receipt.slices, receipt.work))
+        return receipt.claim(next(OWN_CLAIM_IDS), *receipt.result)
 
     def may_lapse(self) -> bool:
         """Whether it is time to miss a whole term. If so, the next time is set."""

@@ -1,5 +1,6 @@
 """Writes files whole or not at all, and makes them outlast a loss of power."""
 
+import errno
 import os
 from functools import partial
 from pathlib import Path
@@ -15,22 +16,41 @@ def sync(path: Path) -> None:
 
 def write_whole(path: Path, data: bytes) -> None:
     """Never in place: a running process may be reading the old file, or have it mapped."""
-    draft = _draft(path)
-    draft.write_bytes(data)
-    draft.replace(path)
+    _write(path, data, 0o666)
 
 
 def write_private(path: Path, data: bytes | str) -> None:
     """Whole, on the disk, and for its owner's eyes alone."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    draft = _draft(path)
+    make_folder(path.parent)
+    _write(path, data.encode() if isinstance(data, str) else data, 0o600)
+
+
+def make_folder(folder: Path) -> None:
+    missing = [each for each in (folder, *folder.parents) if not each.exists()]
+    folder.mkdir(parents=True, exist_ok=True)
+    for each in missing:
+        _sync_names(each.parent)
+
+
+def _write(path: Path, data: bytes, mode: int) -> None:
+    draft = path.with_name(f"{path.name}.partial")
     draft.unlink(missing_ok=True)  # It would keep its permissions.
-    with open(draft, "xb", opener=partial(os.open, mode=0o600)) as file:
-        file.write(data.encode() if isinstance(data, str) else data)
-        file.flush()
-        os.fsync(file.fileno())
+    with open(draft, "xb", opener=partial(os.open, mode=mode)) as file:
+        try:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        except OSError:
+            draft.unlink()  # It would keep a full disk full.
+            raise
     draft.replace(path)
+    _sync_names(path.parent)
 
 
-def _draft(path: Path) -> Path:
-    return path.with_name(f"{path.name}.partial")
+def _sync_names(folder: Path) -> None:
+    """Windows opens no folder, and some network file systems sync none."""
+    try:
+        sync(folder)
+    except OSError as error:
+        if error.errno not in (errno.EACCES, errno.EINVAL):
+            raise

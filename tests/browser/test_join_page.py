@@ -15,7 +15,7 @@ from shoal.wire import frames, messages
 from shoal.worker.identity import FILE_NAME, load_identity
 from tests.browser.phone import join, shows
 from tests.browser.scripted import load, make_files, serving, ticket
-from tests.clusters import eventually
+from tests.clusters import PATIENCE_S, eventually
 from tests.model.expert_cases import random_work
 
 
@@ -89,10 +89,11 @@ async def test_an_empty_field_keeps_a_label_unless_it_was_emptied(phone, script)
     page = await join(phone, script.url, name="pocket")
     hello = (await script.welcome()).hello
     assert (hello.name, hello.owner) == ("pocket", None)
-    await page.tap("#stop")
-    await page.fill("[name=name]", "")
-    await page.tap("#start")
-    assert (await script.welcome()).hello.name == ""
+    for _ in range(2):  # A dispatcher stores it only with work, so it is said again.
+        await page.tap("#stop")
+        await page.fill("[name=name]", "")
+        await page.tap("#start")
+        assert (await script.welcome()).hello.name == ""
 
 
 async def test_a_killed_tab_resumes_with_less_and_a_reloaded_one_with_the_same(phone, script):
@@ -236,3 +237,75 @@ async def test_the_total_follows_what_the_identity_has_earned_elsewhere(phone, s
     peer.say(messages.Refusal("this identity has connected again from elsewhere", 1.0))
     await script.welcome()
     await shows(page, "#total", "5,000")
+
+
+async def erase_site_data(phone, page, script):
+    devtools = await phone.new_cdp_session(page)
+    await devtools.send("Storage.clearDataForOrigin", {"origin": script.url, "storageTypes": "all"})
+    await page.wait_for_function("() => !localStorage.getItem('shoal.identity')")
+
+
+@pytest.mark.parametrize("another_tab", [False, True])
+async def test_a_tab_whose_data_was_erased_lends_under_the_identity_that_it_shows(phone, script, another_tab):
+    page = await join(phone, script.url)
+    key, device = (await script.welcome()).hello.key, await page.inner_text("#device")
+    await page.tap("#stop")
+    await shows(page, "#state", "Stopped")
+    await erase_site_data(phone, page, script)
+    if another_tab:
+        await open_page(phone, script)
+        await shows(page, "#identity-notice", "Export it")
+    await page.tap("#start")
+    assert ((await script.welcome()).hello.key, await page.inner_text("#device")) == (key, device)
+    if not another_tab:
+        await shows(await open_page(phone, script), "#device", device)
+
+
+async def unchecked_call(phone, script, rng):
+    """The tab has claimed it, and the dispatcher says nothing yet."""
+    files = make_files(rng, 1)
+    page, peer = await serving(phone, script, files)
+    peer.call(1, [0], encode_work(random_work(rng, load(files), 1, 3)), pieces=3)
+    await peer.result()
+    peer.say(messages.Fates(unchecked=[1]))
+    await peer.hear(frames.Claim)
+    saved = (
+        "async (id) => (await (await import('/web/join/strongbox.js')).loadUnsettled(id))?.receipts.length"
+    )
+    async with asyncio.timeout(PATIENCE_S):
+        while not await page.evaluate(saved, await page.inner_text("#device")):
+            await page.wait_for_timeout(50)
+    return page
+
+
+async def test_a_claim_that_waits_outlasts_a_reload_and_is_not_counted_twice(phone, script, rng):
+    page = await unchecked_call(phone, script, rng)
+    script.total = 103
+    await page.reload()
+    peer = await script.welcome()
+    claim = await peer.hear(frames.Claim)
+    await shows(page, "#total", "103")
+    peer.say(messages.Fates(claims_credited=[claim.id]))
+    await shows(page, "#credit", "3")
+    assert await page.inner_text("#total") == "103"
+
+
+async def test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on(phone, script, rng):
+    files = make_files(rng, 1, 256, 2048)
+    _, peer = await serving(phone, script, files)
+    work = encode_work(random_work(rng, load(files), rows=60, picks=4))
+    for call in range(8):
+        peer.call(call, [0], work)
+        await peer.result()
+    peer.say(messages.Fates(unchecked=list(range(8))))
+    on_frame, claims = peer.on_frame, []
+
+    def crawl(frame):
+        if frame[0] == frames.CLAIM:
+            claims.append(peer.heartbeats)
+            peer.renewal_delay_s = 1000
+        on_frame(frame)
+
+    peer.on_frame = crawl
+    await eventually(lambda: peer.closed or (claims and peer.heartbeats > claims[0] + 6))
+    assert (len(claims), peer.closed) == (1, False)

@@ -103,9 +103,9 @@ class Phone(Device):
         (row,) = read_rows(row, HIDDEN)
         work = encode_work(Work(0, PROOFS, [row._replace(picks=[(self.info.first_expert, 0.5)])]))
         hashes, issue = bytes.fromhex(self.info.hash), self.rig.station.writer.issue
-        tickets, slices = Tickets(SECRET, self.id, hashes), tuple(self.shelf.slices.values())
+        tickets = Tickets(SECRET, self.id, hashes)
         issued = (tickets.issue(*issue(self.id, 1), 1, work, False) for _ in range(calls))
-        self.receipts.restore("", (Receipt(ticket, hashes, work, slices) for ticket in issued))
+        self.receipts.restore(Receipt(ticket, hashes, work) for ticket in issued)
 
 
 async def play(rig, seconds, until):

@@ -53,8 +53,7 @@ def decline_calls(device):
             return receive(wire, frame)
         call, _, ticket, lease_ids, work = frames.unpack_call(frame)
         hashes = [wire.listener.leases[lease] for lease in frames.unpack_lease_ids(lease_ids)]
-        slices = tuple(map(device.shelf.slices.get, hashes))
-        declined.append(Receipt(ticket, bytes.fromhex("".join(hashes)), work, slices))
+        declined.append(Receipt(ticket, bytes.fromhex("".join(hashes)), work))
         return wire.listener.say(messages.Decline(call))
 
     device.receive = decline
@@ -75,7 +74,7 @@ def test_a_declined_call_is_not_paid_when_claimed(where):
         rig.run(2)
     claimed = list(declined)
     for wire in cheat.wires.values():
-        cheat.receipts.restore(cheat.receipts.cluster, claimed)
+        cheat.receipts.restore(claimed)
         wire.listener.claim(len(claimed))
     rig.run(6)
     assert cheat.receipts.refused_pieces > 0
@@ -91,7 +90,7 @@ def test_a_wrong_answer_is_not_paid_when_claimed_rightly():
     rig.chat()
     rig.run_until(lambda: receipts.update(liar.wire.listener.awaiting.calls) or rig.station.barred_s(liar))
     liar.told.clear()
-    liar.receipts.restore(liar.receipts.cluster, receipts.values())
+    liar.receipts.restore(Receipt(each.ticket, each.hashes, each.work) for each in receipts.values())
     rig.run(8)
     assert any(frame[0] == frames.CLAIM for frame in liar.sent)
     assert rig.balances()[liar.name] == 0
@@ -129,9 +128,9 @@ def test_a_device_without_room_for_a_receipt_declines_and_loses_nothing():
 
 
 def test_another_clusters_receipts_are_not_claimed():
-    receipts, awaiting = Receipts(), Awaiting()
+    receipts, awaiting = Receipts(), Awaiting("first")
     receipts.follow("first")
-    receipts.keep(awaiting, 1, Receipt(bytes(frames.TICKET_BYTES), bytes(32), b"work", ()))
+    receipts.keep(awaiting, 1, Receipt(bytes(frames.TICKET_BYTES), bytes(32), b"work"))
     receipts.orphan(awaiting)
     receipts.follow("first")
     assert (receipts.count, receipts.needed_slices()) == (1, {"0" * 64})

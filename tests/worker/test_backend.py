@@ -1,6 +1,7 @@
 from unittest.mock import Mock
 
 import pytest
+from threadpoolctl import threadpool_info, threadpool_limits
 
 from shoal.errors import BadInput
 from shoal.model.experts import expert, expert_numpy
@@ -55,3 +56,10 @@ def test_an_install_without_kernels_says_so(monkeypatch, caplog):
     monkeypatch.setattr(backend.expert_native, "BUILT", False)
     assert backend.choose_backend("cpu", 2, 10**9) is expert_numpy.compute
     assert "no C kernels" in caplog.text
+
+
+def test_numpy_keeps_to_the_cores(monkeypatch):
+    monkeypatch.setattr(backend.expert_native, "BUILT", False)
+    with threadpool_limits(3):
+        backend.choose_backend("cpu", 1, 10**9)
+        assert {pool["num_threads"] for pool in threadpool_info()} == {1}

@@ -1,10 +1,15 @@
 import asyncio
+import contextlib
 import hashlib
 import json
+import os
 import re
+import secrets
 import signal
 import socket
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
 import pytest
@@ -13,9 +18,9 @@ from filelock import FileLock
 
 from shoal.cli.main import main
 from shoal.cluster.local import SHOAL
-from shoal.worker.identity import load_identity
+from shoal.worker.identity import Identity, load_identity, read_identity, save_identity
 from shoal.worker.memory import Memory, load_memory, save_memory
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually
+from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
 
 
 @pytest.fixture
@@ -113,17 +118,80 @@ def test_a_mistyped_folder_is_named_and_gets_no_identity(tmp_path, action):
     assert not any(tmp_path.iterdir())
 
 
+def test_two_starts_on_a_new_folder_get_the_key_that_is_in_it(tmp_path, monkeypatch):
+    both_look, token_hex = threading.Barrier(2), secrets.token_hex
+
+    def make_key(size):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            both_look.wait(0.5)
+        return token_hex(size)
+
+    monkeypatch.setattr(secrets, "token_hex", make_key)
+    with ThreadPoolExecutor(2) as pool:
+        assert set(pool.map(load_identity, [tmp_path] * 2)) == {read_identity(tmp_path / "identity.json")}
+
+
+@pytest.mark.parametrize("action", ["import", "export"])
+def test_another_key_for_the_same_old_id_replaces_none(tmp_path, action):
+    keys = {
+        tmp_path / "identity.json": Identity("1" * 64, "5" * 64),
+        tmp_path / "usb": Identity("2" * 64, "5" * 64),
+    }
+    for path, identity in keys.items():
+        save_identity(identity, path)
+    assert shoal("identity", action, tmp_path / "usb", "--dir", tmp_path).exit_code == 2
+    assert {path: read_identity(path) for path in keys} == keys
+
+
+def test_a_new_key_and_its_folders_outlast_a_loss_of_power(tmp_path, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    load_identity(folder := tmp_path / "new" / "worker")
+    assert synced == {
+        path.stat().st_ino for path in (folder / "identity.json", folder, folder.parent, tmp_path)
+    }
+
+
+@pytest.mark.timeout(20)
+def test_its_owners_file_named_lock_is_not_emptied(tmp_path, url):
+    (tmp_path / "lock").write_text("1-2-3")
+    assert shoal("worker", url, "--budget", "1GB", "--dir", tmp_path).exit_code == 2
+    assert (tmp_path / "lock").read_text() == "1-2-3"
+
+
 @pytest.mark.cluster
-async def test_ctrl_c_settles_the_credit_and_then_stops(up, tmp_path):
+@pytest.mark.parametrize("output", ["closed", "blocked"])
+async def test_it_serves_whatever_becomes_of_its_output(up, tmp_path, output):
+    cluster, (reading, writing) = up("--workers", 0), os.pipe()
+    with os.fdopen(reading, "rb") as reader, os.fdopen(writing, "wb", buffering=0) as writer:
+        if output == "closed":
+            reader.close()
+        else:
+            os.set_blocking(writing, False)
+            while writer.write(b"x" * 4096):
+                pass
+            os.set_blocking(writing, True)
+        command = [*SHOAL, "worker", cluster.url, "--budget", "1GB", "--dir", tmp_path / "worker"]
+        with subprocess.Popen(command, stderr=writer) as worker:
+            try:
+                await status_when(cluster.url, lambda status: status["uncovered_slices"] == 0, ready=True)
+                assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+            finally:
+                worker.kill()
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGHUP])
+async def test_ctrl_c_or_a_closed_terminal_settles_the_credit_and_then_stops(up, tmp_path, stop):
     cluster, folder, log = up("--workers", 1), tmp_path / "worker", tmp_path / "log"
     await cluster.kill(cluster.workers[0])
     with log.open("w") as output:
         command = [*SHOAL, "worker", cluster.url, "--budget", "1GB", "--dir", folder]
-        worker = subprocess.Popen(command, stderr=output)
+        worker = subprocess.Popen(["env", "--default-signal=HUP", *command], stderr=output)
     try:
         await eventually(lambda: "serving" in log.read_text())
         assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
-        worker.send_signal(signal.SIGINT)
+        worker.send_signal(stop)
         assert await asyncio.to_thread(worker.wait, PATIENCE_S) == 0
     finally:
         worker.kill()

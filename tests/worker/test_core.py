@@ -22,11 +22,11 @@ from tests.store.fakes import away
 class Volunteer(Device):
     """The rig's device as a `Host`, so that the worker does its own dialling and claiming."""
 
-    def __init__(self, rig):
+    def __init__(self, rig, receipts=None):
         slots = [(info.layer, info.hash) for layer in toy().manifest.slices for info in layer]
         super().__init__(rig, "volunteer", slots, NEAR_S)
         self.dialled_at, self.shelf.recheck = [], AsyncMock()
-        self.worker = Worker(self, self.credentials, 1 << 30, rng=random.Random(0))
+        self.worker = Worker(self, self.credentials, 1 << 30, rng=random.Random(0), receipts=receipts)
         self.receipts, self.running = self.worker.receipts, asyncio.create_task(self.worker.run())
         rig.devices.append(self)
 
@@ -166,9 +166,96 @@ async def test_it_declines_a_call_that_it_cannot_answer(volunteer, leases, work)
 def test_receipts_are_bounded_and_a_fate_counts_once():
     receipts, awaiting = Receipts(max_bytes=100_000), Awaiting()
     ticket = frames.INTERVAL.pack(bytes(16), 0, 3)
-    kept = sum(receipts.keep(awaiting, call, Receipt(ticket, b"", bytes(1000), ())) for call in range(1000))
+    kept = sum(receipts.keep(awaiting, call, Receipt(ticket, b"", bytes(1000))) for call in range(1000))
     assert 0 < kept == receipts.count <= 100
     assert list(awaiting.calls) == list(range(kept))
     receipts.settle(awaiting, Fates(used=[0, 0], late=[0, 999], wrong=[1], unchecked=[2]))
     assert (receipts.credited_pieces, receipts.refused_pieces) == (3, 3)
     assert (receipts.count, len(receipts.unclaimed)) == (kept - 2, 1)
+
+
+async def orphan_a_chats_calls(volunteer):
+    for station in volunteer.rig.stations.values():
+        station.store.network = away
+    await volunteer.serve_a_chat()
+    for station in volunteer.rig.stations.values():
+        station.crash()
+    await volunteer.play(1)
+    assert volunteer.receipts.unclaimed
+
+
+async def test_it_claims_without_the_slices(volunteer):
+    await orphan_a_chats_calls(volunteer)
+    volunteer.shelf.slices, volunteer.slots, volunteer.compute = {}, [], None
+    volunteer.rig.restart("d0")
+    await volunteer.drain()
+
+
+async def test_a_receipt_without_its_result_waits_for_its_slices_and_holds_up_no_stop():
+    volunteer = Volunteer(Rig(), Receipts(max_result_bytes=0))
+    await orphan_a_chats_calls(volunteer)
+    held, count = volunteer.shelf.slices, volunteer.receipts.count
+    volunteer.shelf.slices, volunteer.slots = {}, []
+    volunteer.rig.restart("d0")
+    await volunteer.play(until=asyncio.create_task(volunteer.worker.drain()).done)
+    assert len(volunteer.receipts.stranded) == volunteer.receipts.count == count
+    volunteer.shelf.slices = held
+    volunteer.receipts.retry_stranded()
+    await volunteer.drain()
+    volunteer.running.cancel()
+
+
+def test_what_a_connection_to_the_last_cluster_owed_is_not_claimed_in_the_next():
+    receipts, awaiting = Receipts(), Awaiting("first")
+    receipts.follow("first")
+    receipts.keep(awaiting, 1, Receipt(bytes(frames.TICKET_BYTES), bytes(32), b"work"))
+    receipts.follow("rebuilt")
+    receipts.orphan(awaiting)
+    assert (receipts.count, list(receipts.unclaimed)) == (0, [])
+
+
+async def test_it_shows_no_credit_twice_that_the_ledger_had_before_its_fate_came(volunteer):
+    display = Display(volunteer.shelf, volunteer.receipts)
+    await volunteer.serve_a_chat()
+    volunteer.rig.station.dispatcher.sweep(volunteer.rig.now)
+    volunteer.rig.station.commit()
+    total = (await Balances(volunteer.rig.store).of(volunteer.id)).total
+    assert total > volunteer.worker.credited
+    display.note_total(total)
+    await volunteer.serve_a_chat(seed=2)
+    await volunteer.drain()
+    shown = int(next(display._credit()).removeprefix("credit ").replace(",", ""))
+    assert total < shown <= volunteer.worker.credited
+
+
+async def test_large_claims_on_a_slow_uplink_go_one_at_a_time_and_end(volunteer):
+    """Each takes longer than four heartbeats."""
+    rig, free_at, in_transit = volunteer.rig, 0.0, []
+
+    def crawl(wire, frame):
+        nonlocal free_at
+        free_at = max(free_at, rig.now) + len(frame) / 30_000
+        if frame[0] == frames.CLAIM:
+            in_transit.append(free_at - rig.now)
+        rig.after(free_at - rig.now, wire.post, frame)
+        return True
+
+    rig.stations["d1"].crash()
+    rig.station.dispatcher._credit.judge = lambda device, claim: (
+        rig.station.dispatcher._credit.tell(device, "claims_credited", claim.id) or True
+    )
+    volunteer.intercept, wire = crawl, volunteer.wires["d0"]
+    ticket, result = frames.INTERVAL.pack(bytes(16), 0, 1) + bytes(16), (b"", bytes(900_000))
+    volunteer.receipts.restore(Receipt(ticket, bytes(32), bytes(8), result) for _ in range(3))
+    await volunteer.play(200, until=lambda: volunteer.worker.credited == 3)
+    assert volunteer.wires["d0"] is wire and len(in_transit) == 3 and max(in_transit) < 35
+
+
+async def test_a_long_list_of_slices_is_reported_seldom_and_its_last_state_always(volunteer):
+    del volunteer.sent[:]
+    for number in range(1500):
+        volunteer.shelf.slices[f"{number:064x}"] = None
+        volunteer.worker._report_holdings()
+    await volunteer.play(3)
+    lists = [messages.decode_from_device(frame).cached for frame in volunteer.sent if b'"holdings"' in frame]
+    assert sum(map(len, lists)) < 20 * 1500 and lists[-1] == list(volunteer.shelf.slices)

@@ -106,3 +106,16 @@ async def test_a_real_download_slows_once_the_device_serves(tmp_path):
         fetching.cancel()
         connection.close()
         await asyncio.wait([fetching, connection.task])
+
+
+async def test_under_a_limit_a_large_claim_is_paid_for_in_steps_that_others_overtake(monkeypatch):
+    waits, sleep = [], asyncio.sleep
+    monkeypatch.setattr(asyncio, "sleep", lambda seconds: waits.append(seconds) or sleep(0))
+    uplink = Uplink(1000)
+    saving = asyncio.create_task(uplink.save_up(10_000))
+    await sleep(0)
+    await uplink.admit(20)
+    assert sum(waits) < 0.2
+    await saving
+    await uplink.admit(10_000, is_claim=True)
+    assert sum(waits) == pytest.approx(10.02) and max(waits) < 0.1

@@ -3,13 +3,13 @@
 import asyncio
 import datetime
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
-from shoal.worker.memory import Memory, load_memory, load_receipts, save_memory, save_receipts
+from shoal.worker.memory import Memory, load_memory, save_memory
 from shoal.worker.network import proxy_for
-from shoal.worker.receipts import Receipt, Receipts
 from shoal.worker.rest import Rest
 
 
@@ -39,14 +39,30 @@ async def test_the_days_traffic_counts_across_restarts_until_midnight(tmp_path):
     assert rest.reason() == ""
 
 
-def test_unsettled_receipts_outlast_a_stop(tmp_path):
-    receipts, held = Receipts(), object()
-    kept, lost = (Receipt(bytes(44), bytes([each]) * 32, b"work", (held,)) for each in (1, 2))
-    receipts.restore("cluster", [kept, lost])
-    save_receipts(receipts, tmp_path, "device")
-    restored = load_receipts(tmp_path, "device", {"01" * 32: held})
-    assert (restored.cluster, list(restored.unclaimed)) == ("cluster", [kept])
-    assert load_receipts(tmp_path, "another", {"01" * 32: held}).count == 0
+MOUSE = {"hidpp_battery_0": {"type": "Battery", "scope": "Device", "status": "Discharging", "online": "1"}}
+
+
+@pytest.mark.parametrize(
+    ("supplies", "rests"),
+    [
+        (MOUSE, False),
+        (MOUSE | {"BAT0": {"type": "Battery", "status": "Charging"}}, False),
+        (MOUSE | {"BAT0": {"type": "Battery", "status": "Discharging"}}, True),
+    ],
+)
+def test_a_mouses_battery_is_not_the_machines(monkeypatch, tmp_path, supplies, rests):
+    for name, facts in supplies.items():
+        (tmp_path / name).mkdir()
+        for fact, value in facts.items():
+            (tmp_path / name / fact).write_text(f"{value}\n")
+    monkeypatch.setattr("shoal.worker.rest.POWER_SUPPLIES", tmp_path, raising=False)
+    monkeypatch.setattr(psutil, "sensors_battery", lambda: SimpleNamespace(power_plugged=False))
+    assert bool(Rest(Memory(), None, on_battery=False).reason()) == rests
+
+
+def test_it_serves_where_batteries_cannot_be_read(monkeypatch):
+    monkeypatch.setattr(psutil, "sensors_battery", Mock(side_effect=FileNotFoundError))
+    assert Rest(Memory(), None, on_battery=False).reason() == ""
 
 
 @pytest.mark.parametrize(

@@ -1,10 +1,12 @@
 """Slices on a real disk, from a real HTTP server that can misbehave."""
 
 import asyncio
+import ctypes
 import hashlib
 import os
 import random
 import shutil
+import weakref
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -19,6 +21,7 @@ from aiohttp.test_utils import TestServer as Server
 from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice, encode_slice
 from shoal.wire.messages import Assignment, Offer
+from shoal.worker import disk_shelf
 from shoal.worker.budget import fit_budget
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.downloads import Downloader
@@ -148,6 +151,7 @@ async def test_the_budget_holds_whatever_is_assigned_and_however_downloads_fail(
 
 def follow(origin, shelf, budget_bytes=1 << 30, receipts=None):
     host = SimpleNamespace(shelf=shelf, sleep=lambda seconds: asyncio.sleep(seconds / 200))
+    host.compute = lambda slices, work, done: done(b"sums", b"proofs")
     downloads = Downloader(host, budget_bytes, random.Random(0), receipts or Receipts(), lambda: None)
     origin.running = asyncio.create_task(downloads.run())
     return lambda *offers: downloads.follow(Assignment((), list(offers), [], [origin.url])), downloads
@@ -206,16 +210,18 @@ async def test_it_leaves_part_of_the_disk_free(origin, monkeypatch):
     assert fit_budget(10**8, origin.folder, for_gpu=False) == offer.size_bytes - 1
 
 
-async def test_receipts_hold_up_no_download_and_their_slice_goes_last(origin):
+async def test_a_slice_that_a_receipt_needs_goes_last_and_leaves_only_the_result(origin):
     shelf, (used, idle, *new), receipts = origin.shelf(), origin.offers[:4], Receipts()
     for offer in (used, idle):
         await origin.fetch(shelf, offer)
-    receipts.keep(Awaiting(), 1, Receipt(bytes(44), bytes.fromhex(used.hash), b"", ()))
+    receipts.keep(Awaiting(), 1, receipt := Receipt(bytes(44), bytes.fromhex(used.hash), b""))
+    held = weakref.ref(shelf.slices[used.hash])
     assign, _ = follow(origin, shelf, 2 * used.size_bytes, receipts)
     assign(new[0])
     await eventually(lambda: shelf.slices.keys() == {used.hash, new[0].hash})
     assign(*new)
     await eventually(lambda: shelf.slices.keys() == {offer.hash for offer in new})
+    assert (held(), receipt.result) == (None, (b"sums", b"proofs"))
 
 
 async def test_a_paused_download_resumes_where_it_was(origin):
@@ -237,3 +243,54 @@ async def test_it_downloads_through_the_owners_proxy(origin, monkeypatch):
     shelf = origin.shelf()
     await shelf.fetch(origin.offers[0], "http://origin.invalid", lambda loaded_bytes: None)
     assert shelf.slices
+
+
+async def test_a_recheck_loads_no_slice_a_second_time_and_finds_damage_in_memory(origin):
+    shelf, (whole, damaged) = origin.shelf(), origin.offers[:2]
+    for offer in (whole, damaged):
+        await origin.fetch(shelf, offer)
+    held = shelf.slices[whole.hash]
+    ctypes.c_int8.from_address(shelf.slices[damaged.hash].down.ctypes.data).value ^= 1
+    await shelf.recheck()
+    assert shelf.slices == {whole.hash: held}
+
+
+async def test_its_owners_files_are_left_alone(origin):
+    own = [origin.folder / name for name in ("holiday.mkv.part", "scan.slice", f"{'a' * 64}.mkv.part")]
+    for path in own:
+        path.write_bytes(bytes(1000))
+    await origin.fetch(origin.shelf(10), origin.offers[0])
+    await origin.fetch(origin.shelf(), origin.offers[1])
+    assert all(path.exists() for path in own)
+
+
+async def test_it_starts_though_its_cache_is_cleaned_meanwhile(origin, monkeypatch):
+    shelf, from_bytes = origin.shelf(), Slice.from_bytes
+    for offer in origin.offers[:3]:
+        await origin.fetch(shelf, offer)
+    monkeypatch.setattr(Slice, "from_bytes", lambda data: shutil.rmtree(origin.folder) or from_bytes(data))
+    assert len(origin.shelf().slices) == 1
+
+
+async def test_a_disk_that_has_filled_up_gives_up_a_spare_slice(origin, monkeypatch):
+    shelf, (kept, spare, new) = origin.shelf(), origin.offers[:3]
+    for offer in (kept, spare):
+        await origin.fetch(shelf, offer)
+    room_bytes = origin.on_disk_bytes()
+    monkeypatch.setattr(disk_shelf, "disk_room_bytes", lambda folder: room_bytes - origin.on_disk_bytes())
+    assign, _ = follow(origin, shelf)
+    assign(kept, new)
+    await eventually(lambda: shelf.slices.keys() == {kept.hash, new.hash})
+
+
+async def test_it_holds_no_more_slices_than_it_may_list(origin, monkeypatch):
+    shelf = origin.shelf()
+    for offer in origin.offers[:4]:
+        await origin.fetch(shelf, offer)
+    for module in ("disk_shelf", "downloads"):
+        monkeypatch.setattr(f"shoal.worker.{module}.MAX_SLICES", 3, raising=False)
+    shelf = origin.shelf()
+    assert len(shelf.slices) == 3
+    assign, _ = follow(origin, shelf)
+    assign(*origin.offers[4:8])
+    await eventually(lambda: shelf.slices.keys() == {offer.hash for offer in origin.offers[4:7]})

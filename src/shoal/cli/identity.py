@@ -10,7 +10,14 @@ from shoal.cli.remote import ca_option, call, coordinator_url, open_session
 from shoal.errors import BadInput
 from shoal.terminal import printable
 from shoal.worker.deed import move_id
-from shoal.worker.identity import FILE_NAME, Identity, load_identity, read_identity, save_identity
+from shoal.worker.identity import (
+    FILE_NAME,
+    Identity,
+    changing_identity,
+    load_identity,
+    read_identity,
+    save_identity,
+)
 from shoal.worker.memory import forget_labels
 
 folder_option = click.option(
@@ -44,8 +51,8 @@ def export(file: Path | None, folder: Path) -> None:
     identity = load_identity(folder)
     if file is None:
         click.echo(msgspec.json.encode(identity))
-    elif file.exists() and read_identity(file).id != identity.id:
-        raise BadInput(f"{file} holds another identity: choose another name")
+    elif file.exists() and identity.displaces(read_identity(file)):
+        raise BadInput(f"{file} holds another identity or key: choose another name")
     else:
         save_identity(identity, file)
 
@@ -56,12 +63,14 @@ def export(file: Path | None, folder: Path) -> None:
 def import_(file: Path, folder: Path) -> None:
     """Take the identity in FILE, from `export` or from the join page."""
     identity, kept = read_identity(file), folder / FILE_NAME
-    if kept.exists() and read_identity(kept).id != identity.id:
-        raise BadInput(f"{kept} holds another identity: export and delete it first, or use another --dir")
-    if folder.exists() and not kept.exists():
-        forget_labels(folder)
-    if identity.key or not kept.exists():  # An older file of this device must not take its key away.
-        save_identity(identity, kept)
+    with changing_identity(folder):
+        if not kept.exists():
+            forget_labels(folder)
+        elif identity.displaces(read_identity(kept)):
+            advice = "export and delete it first, or use another --dir"
+            raise BadInput(f"{kept} holds another identity or key: {advice}")
+        if identity.key or not kept.exists():  # An older file of this device must not take its key away.
+            save_identity(identity, kept)
     click.echo(identity.id)
 
 

@@ -1,6 +1,7 @@
 """`shoal worker`: lend this device."""
 
 import asyncio
+import contextlib
 import logging
 import signal
 import sys
@@ -20,9 +21,9 @@ from shoal.wire.tls import client_context
 from shoal.worker import login_service
 from shoal.worker.backend import Compute, choose_backend
 from shoal.worker.budget import fit_budget
+from shoal.worker.console import CurrentStderr, harmless_output
 from shoal.worker.identity import Identity, load_identity
 from shoal.worker.lending import Lending, Terms
-from shoal.worker.receipts import Receipts
 
 BYTES_PER_MBIT = 125_000
 
@@ -94,7 +95,7 @@ def command(
     install_service: bool,
 ) -> None:
     """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it."""
-    logging.basicConfig(level=logging.WARNING, format="%(message)s")
+    logging.basicConfig(level=logging.WARNING, format="%(message)s", stream=CurrentStderr())
     identity, for_gpu = load_identity(folder), device == "cuda"
     compute = choose_backend(device, cores or max(1, usable_cores() // 2), budget)
     terms = Terms(
@@ -114,22 +115,33 @@ def command(
         watch = login_service.install(_own_command(click.get_current_context()), folder.absolute())
         click.echo(f"Device {identity.id} now lends, and will at each login. To watch it: {watch}")
         return
+    if (lock := folder / "lock").is_file() and lock.stat().st_size:
+        raise BadInput(f"{lock} is not a worker's, and would be emptied: use another --dir")
     try:
-        with FileLock(folder / "lock", blocking=False):
-            click.echo(f"Device {identity.id}", err=True)
-            receipts = asyncio.run(_lend(terms, identity, compute))
+        with FileLock(lock, blocking=False), harmless_output():
+            print(f"Device {identity.id}", file=sys.stderr)
+            lending = asyncio.run(_lend(terms, identity, compute))
     except Timeout:
         raise BadInput(f"another worker is using {folder}: give this one its own --dir") from None
-    click.echo(f"\nStopped, with {receipts.credited_pieces:,} pieces credited in this run.", err=True)
-    if receipts.count:
-        click.echo(f"{receipts.count:,} calls are not settled. A run within a day claims them.", err=True)
+    receipts = lending.receipts
+    with contextlib.suppress(OSError):
+        click.echo(f"\nStopped, with {receipts.credited_pieces:,} pieces credited in this run.", err=True)
+        if receipts.count:
+            fate = "A run within a day claims them" if lending.receipts_are_kept else "Not all could be saved"
+            click.echo(f"{receipts.count:,} calls are not settled. {fate}.", err=True)
 
 
-async def _lend(terms: Terms, identity: Identity, compute: Compute) -> Receipts:
+async def _lend(terms: Terms, identity: Identity, compute: Compute) -> Lending:
     connector = aiohttp.TCPConnector(ssl=client_context(terms.ca), limit=0)
     async with aiohttp.ClientSession(connector=connector) as session:
         lending, loop = Lending(terms, identity, compute, session), asyncio.get_running_loop()
-        for number in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(number, lambda *_: loop.call_soon_threadsafe(lending.stop))
+        for number in _stop_signals():
+            signal.signal(number, lambda *_: loop.is_closed() or loop.call_soon_threadsafe(lending.stop))
         await lending.run()
-    return lending.receipts
+    return lending
+
+
+def _stop_signals() -> list[signal.Signals]:
+    """A terminal that closes stops it in order too, unless it runs under `nohup`."""
+    hangs_up = sys.platform != "win32" and signal.getsignal(signal.SIGHUP) != signal.SIG_IGN
+    return [signal.SIGINT, signal.SIGTERM, *([signal.SIGHUP] if hangs_up else [])]

@@ -7,6 +7,8 @@ from functools import partial
 from importlib.util import find_spec
 from itertools import takewhile
 
+from threadpoolctl import threadpool_limits
+
 from shoal.errors import BadInput
 from shoal.model.experts import expert, expert_native, expert_numpy
 from shoal.model.experts.expert import Compute, Slice
@@ -31,6 +33,7 @@ def choose_backend(device: str, cores: int, budget_bytes: int) -> Compute:
             "This install has no C kernels, so the CPU computes with NumPy, about ten times more slowly. "
             "Install a wheel, or install again with a C compiler."
         )
+    threadpool_limits(cores)  # NumPy multiplies with BLAS, which would take every core.
     backends["NumPy"] = expert_numpy.compute
     passed = [name for name, backend in backends.items() if _passes(name, backend)]
     failed = " and ".join(takewhile(lambda name: name not in passed, backends))

@@ -16,8 +16,7 @@ def fit_budget(budget_bytes: int, folder: Path, *, for_gpu: bool) -> int:
     """Refuses one that can never fit. A disk fills and empties, so that only lowers it."""
     if not for_gpu and budget_bytes > (lendable_bytes := int(MEMORY_SHARE * usable_memory_bytes())):
         raise BadInput(f"this device's memory has room for {lendable_bytes // 10**6}MB: lower --budget")
-    folder.mkdir(parents=True, exist_ok=True)
-    room_bytes = disk_room_bytes(folder) + sum(path.stat().st_size for path in stored_files(folder))
+    room_bytes = disk_room_bytes(folder) + sum(stat.st_size for stat in stored_files(folder).values())
     if room_bytes <= 0:
         raise BadInput(f"the disk of {folder} is nearly full: make room, or use another --dir")
     if room_bytes < budget_bytes:

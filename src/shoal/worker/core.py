@@ -1,9 +1,10 @@
 """The volunteer: it dials the dispatchers that it is assigned to, and claims what they left unsettled."""
 
 import asyncio
+import itertools
 import logging
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from shoal.errors import BadInput
@@ -22,7 +23,10 @@ MAX_UNANSWERED_HEARTBEATS = 4
 FIRST_REDIAL_S, LONGEST_REDIAL_S = 0.5, 8.0
 LOOK_AROUND_S = 2.0
 CLAIMS_WHEN_IDLE = 16
+CLAIM_BYTES_AT_ONCE = 256 << 10  # Unless one alone is larger.
 CLAIM_PAUSE_S = 0.05
+# A long list of slices is reported no more often than a tenth of an address's allowance pays for.
+LONG_HOLDINGS_BYTES, HOLDINGS_BYTES_PER_S = 8 << 10, 200 << 10
 NO_ASSIGNMENT = messages.Assignment((), [], [], [], "waiting for the market's first grant")
 
 
@@ -37,8 +41,10 @@ class Worker:
         rng: random.Random | None = None,
         receipts: Receipts | None = None,
         fronts: Callable[[], Sequence[str]] = tuple,
+        save_up: Callable[[int], Awaitable[None]] | None = None,
     ) -> None:
-        """`fronts` relay for a device that can dial no other port."""
+        """`fronts` relay for a device that can dial no other port. `save_up` waits until a limit on the
+        uplink lets so many bytes of claims through at once."""
         self.lines: dict[str, Line] = {}
         self.assignment = NO_ASSIGNMENT
         self.receipts = receipts or Receipts()
@@ -53,6 +59,9 @@ class Worker:
         self._hello = partial(credentials.hello, budget_bytes, name=name, owner=owner)
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._claimer: asyncio.Task[None] | None = None
+        self._save_up = save_up
+        self._reporter: asyncio.Task[None] | None = None
+        self._unreported = False
         self._stirred = asyncio.Event()
         self._leaving = False
 
@@ -82,7 +91,7 @@ class Worker:
             line.heartbeat()
         for line in list(self.lines.values()):
             await line.caught_up.wait()
-        while self.unsettled:
+        while self.unsettled > len(self.receipts.stranded):
             self._start_claiming()
             await self._host.sleep(0.1)
 
@@ -187,7 +196,7 @@ class Worker:
     async def _beat(self, url: str, line: Line) -> None:
         # A random first wait keeps devices that dialled together from beating together.
         await self._host.sleep(self._rng.uniform(0.1, 1.0))
-        while line.unanswered_heartbeats < MAX_UNANSWERED_HEARTBEATS and not self._is_spare(url, line):
+        while line.missed_heartbeats < MAX_UNANSWERED_HEARTBEATS and not self._is_spare(url, line):
             line.heartbeat()
             self._start_claiming()
             await self._host.sleep(line.heartbeat_s * self._rng.uniform(0.8, 1.0))
@@ -211,10 +220,23 @@ class Worker:
         return self._rng.uniform(0, min(LONGEST_REDIAL_S, FIRST_REDIAL_S * 2 ** min(failures, 10)))
 
     def _report_holdings(self) -> None:
-        frame = messages.encode(self.downloads.holdings())
         for line in self.lines.values():
             line.forget_slices()
+        self._unreported = True
+        if self._reporter is None or self._reporter.done():
+            self._send_holdings()
+
+    def _send_holdings(self) -> None:
+        frame, self._unreported = messages.encode(self.downloads.holdings()), False
+        for line in self.lines.values():
             line.send(frame)
+        if len(frame) > LONG_HOLDINGS_BYTES:
+            self._reporter = self._tasks.create_task(self._report_after(len(frame) / HOLDINGS_BYTES_PER_S))
+
+    async def _report_after(self, pause_s: float) -> None:
+        await self._host.sleep(pause_s)
+        if self._unreported:
+            self._send_holdings()
 
     def _start_claiming(self) -> None:
         if self.receipts.unclaimed and (self._claimer is None or self._claimer.done()):
@@ -224,12 +246,31 @@ class Worker:
         """Claims yield to calls: while calls come, one claim at a time is on the uplink."""
         calls_seen, turns = 0, len(self.receipts.unclaimed)
         while turns > 0 and self.receipts.unclaimed:
+            most = CLAIMS_WHEN_IDLE if self._calls() == calls_seen else 1
+            if self._save_up:
+                await self._save_up(self._next_claims(most)[1])
             lines = [line for line in self.lines.values() if line.takes_claims]
-            if lines:
-                line = self._rng.choice(lines)
-                calls = sum(line.calls for line in self.lines.values())
-                count = min(CLAIMS_WHEN_IDLE if calls == calls_seen else 1, len(self.receipts.unclaimed))
+            count, size_bytes = self._next_claims(most)
+            if lines and count:
+                line, calls_seen, turns = self._rng.choice(lines), self._calls(), turns - count
                 line.claim(count)
+                took_s = 0.0
+                while size_bytes > CLAIM_BYTES_AT_ONCE and not line.caught_up.is_set():
+                    await self._host.sleep(CLAIM_PAUSE_S)
+                    took_s += CLAIM_PAUSE_S
                 await line.caught_up.wait()
-                calls_seen, turns = calls, turns - count
+                if took_s and not self._leaving:  # Nothing overtakes a message, so calls get their turn now.
+                    await self._host.sleep(took_s)
             await self._host.sleep(CLAIM_PAUSE_S if lines else LOOK_AROUND_S / 4)
+
+    def _calls(self) -> int:
+        return sum(line.calls for line in self.lines.values())
+
+    def _next_claims(self, most: int) -> tuple[int, int]:
+        """How many go at once, and their size."""
+        count = size_bytes = 0
+        for receipt in itertools.islice(self.receipts.unclaimed, most):
+            if count and size_bytes + receipt.claim_bytes > CLAIM_BYTES_AT_ONCE:
+                break
+            count, size_bytes = count + 1, size_bytes + receipt.claim_bytes
+        return count, size_bytes

@@ -7,8 +7,11 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import os
+import re
 import shutil
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from pathlib import Path
 
@@ -17,9 +20,9 @@ import aiohttp
 from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice
 from shoal.model.format import hash_file
-from shoal.wire.messages import Offer
+from shoal.wire.messages import MAX_SLICES, Offer
 from shoal.worker.downlink import Downlink
-from shoal.worker.host import CannotConnect
+from shoal.worker.host import CannotConnect, DiskFull
 from shoal.worker.network import proxy_for
 
 log = logging.getLogger(__name__)
@@ -30,15 +33,26 @@ UNREACHABLE = aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError, aioh
 # What is left free of a disk: this much, or this share of a small one.
 DISK_RESERVE_BYTES, DISK_RESERVE_SHARE = 10**9, 0.1
 MIN_MAPPED_BYTES = 64 << 20  # Each mapping holds a file open.
+OWN_FILE = re.compile(r"[0-9a-f]{64}\.(slice|part)")
 
 
 def disk_room_bytes(folder: Path) -> int:
-    usage = shutil.disk_usage(folder)
+    try:
+        usage = shutil.disk_usage(folder)
+    except FileNotFoundError:
+        usage = shutil.disk_usage(folder.parent)
     return usage.free - min(DISK_RESERVE_BYTES, int(DISK_RESERVE_SHARE * usage.total))
 
 
-def stored_files(folder: Path) -> list[Path]:
-    return [*folder.glob("*.slice"), *folder.glob("*.part")]
+def stored_files(folder: Path, pattern: str = "*") -> dict[Path, os.stat_result]:
+    """Only the worker's own. The folder may hold its owner's files too, and may be deleted meanwhile."""
+    files = {}
+    with contextlib.suppress(FileNotFoundError):
+        for path in folder.glob(pattern):
+            if OWN_FILE.fullmatch(path.name):
+                with contextlib.suppress(FileNotFoundError):
+                    files[path] = path.stat()
+    return files
 
 
 class DiskShelf:
@@ -55,17 +69,19 @@ class DiskShelf:
         self.slices: dict[str, Slice] = {}
         self._folder, self._session, self._downlink, self._for_gpu = folder, session, downlink, for_gpu
         self._sizes: dict[str, int] = {}
+        self._contents: dict[str, bytes] = {}  # What each slice is a view of, unless it is mapped.
+        self._loader = ThreadPoolExecutor(1)  # A load that was cancelled ends before the next begins.
         self._undeleted: set[Path] = set()
         folder.mkdir(parents=True, exist_ok=True)
         # The newest files stay if the budget has shrunk.
-        for path in sorted(stored_files(folder), key=lambda path: path.stat().st_mtime, reverse=True):
-            size_bytes = path.stat().st_size
-            if size_bytes > budget_bytes:
+        for path, stat in sorted(stored_files(folder).items(), key=lambda file: -file[1].st_mtime):
+            size_bytes = stat.st_size
+            if size_bytes > budget_bytes or len(self.slices) == MAX_SLICES:
                 self._delete(path)
             elif path.suffix == ".part":
                 budget_bytes -= size_bytes
-            elif held := self._load_if_whole(path):
-                self.slices[path.stem], self._sizes[path.stem] = held, size_bytes
+            elif self._restore(path):
+                self._sizes[path.stem] = size_bytes
                 budget_bytes -= size_bytes
 
     def size_bytes(self, slice_hash: str) -> int:
@@ -73,15 +89,22 @@ class DiskShelf:
 
     def remove(self, slice_hash: str) -> None:
         del self.slices[slice_hash], self._sizes[slice_hash]
+        self._contents.pop(slice_hash, None)
         self._delete(self._path(slice_hash))
 
     async def recheck(self) -> None:
+        """Slices are hashed where they lie, so calls go on and none is in memory twice."""
+        remapped = {}  # A GPU's copy can't be hashed, so it is made anew.
         for slice_hash in list(self.slices):
-            del self.slices[slice_hash]  # First, or it would be in memory twice.
+            path = self._path(slice_hash)
             try:
-                await self._shelve(self._path(slice_hash))
+                await asyncio.to_thread(_verify, path, self._contents.get(slice_hash))
+                if slice_hash not in self._contents:
+                    remapped[slice_hash] = Slice.load(path)
             except (OSError, BadInput) as error:
                 log.warning("Dropped a stored slice: %s", error)
+                self.remove(slice_hash)
+        self.slices |= remapped
 
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
         path = self._path(offer.hash)
@@ -89,7 +112,7 @@ class DiskShelf:
         self._folder.mkdir(parents=True, exist_ok=True)
         if path.exists():  # Its loading was cancelled, or it could not be deleted.
             path.replace(part)
-        for unwanted in {*self._undeleted, *self._folder.glob("*.part")} - {part}:
+        for unwanted in {*self._undeleted, *stored_files(self._folder, "*.part")} - {part}:
             self._delete(unwanted)
         part.touch()
         loaded_bytes = part.stat().st_size
@@ -108,24 +131,30 @@ class DiskShelf:
 
     async def _shelve(self, path: Path) -> None:
         self._undeleted.add(path)  # If this is cancelled, it would count against no budget.
-        self.slices[path.stem] = await asyncio.to_thread(self._load, path)
+        self._put(path, *await asyncio.wrap_future(self._loader.submit(self._load, path)))
         self._undeleted.discard(path)
 
-    def _load_if_whole(self, path: Path) -> Slice | None:
+    def _restore(self, path: Path) -> bool:
         try:
-            return self._load(path)
+            self._put(path, *self._load(path))
         except (OSError, BadInput) as error:
             log.warning("Dropped a stored slice: %s", error)
-            return None
+            return False
+        return True
 
-    def _load(self, path: Path) -> Slice:
+    def _put(self, path: Path, held: Slice, contents: bytes | None) -> None:
+        self.slices[path.stem] = held
+        if contents:
+            self._contents[path.stem] = contents
+
+    def _load(self, path: Path) -> tuple[Slice, bytes | None]:
         try:
             if self._for_gpu and path.stat().st_size >= MIN_MAPPED_BYTES:
                 _expect_hash(path, hash_file(path))
-                return Slice.load(path)
+                return Slice.load(path), None
             data = path.read_bytes()
             _expect_hash(path, hashlib.sha256(data).hexdigest())
-            return Slice.from_bytes(data)
+            return Slice.from_bytes(data), data
         except (OSError, BadInput):
             self._delete(path)  # It would count against no budget.
             raise
@@ -159,10 +188,16 @@ class DiskShelf:
 
     def _expect_room(self, size_bytes: int) -> None:
         if disk_room_bytes(self._folder) < size_bytes:
-            raise BadInput(f"the disk of {self._folder} is nearly full")
+            raise DiskFull(f"the disk of {self._folder} is nearly full")
 
     def _path(self, slice_hash: str) -> Path:
         return self._folder / f"{slice_hash}.slice"
+
+
+def _verify(path: Path, contents: bytes | None) -> None:
+    _expect_hash(path, hash_file(path))
+    if contents:
+        _expect_hash(path, hashlib.sha256(contents).hexdigest())
 
 
 def _expect_hash(path: Path, digest: str) -> None:

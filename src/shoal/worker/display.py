@@ -20,11 +20,20 @@ class Display:
     def __init__(self, shelf: Shelf, receipts: Receipts) -> None:
         self.worker: Worker | None = None
         self.resting = ""  # Why, if it does.
-        self.earlier_credit: int | None = None  # From before this run, once the cluster has said.
+        self._in_ledger: int | None = None  # Once the cluster has said.
+        self._counted_pieces = 0  # Of this run's, those that the ledger may have had by then.
         self._shelf, self._receipts = shelf, receipts
 
+    def note_total(self, total: int) -> None:
+        """The ledger has credit before the device is told of it, and that must not be counted twice."""
+        self._in_ledger = total
+        self._counted_pieces = self._receipts.credited_pieces + sum(
+            each.pieces for each in self._receipts.all
+        )
+
     async def show(self) -> None:
-        last_news, logged_at = ("", False), 0.0
+        last_news: tuple[str, int | None] = "", None
+        logged_at = 0.0
         told = {""}
         with tqdm(bar_format="{desc}", disable=None, dynamic_ncols=True) as terminal:
             while True:
@@ -35,7 +44,7 @@ class Display:
                     told.add(self.worker.upgrade_to)
                     advice = f"The cluster wants {self.worker.upgrade_to}. Run this, and start again:"
                     terminal.write(f"{advice}\n  {upgrade_command()}", file=sys.stderr)
-                news = state, self.earlier_credit is None
+                news = state, self._in_ledger
                 if terminal.disable and (news != last_news or now > logged_at + LOG_EVERY_S):
                     print(line, file=sys.stderr, flush=True)
                     last_news, logged_at = news, now
@@ -58,8 +67,8 @@ class Display:
 
     def _credit(self) -> Iterator[str]:
         credited = self._receipts.credited_pieces
-        if self.earlier_credit is not None:
-            yield f"credit {self.earlier_credit + credited:,}"
+        if self._in_ledger is not None:
+            yield f"credit {self._in_ledger + max(0, credited - self._counted_pieces):,}"
         if credited:
             yield f"{credited:,} in this run"
         if self._receipts.refused_pieces:

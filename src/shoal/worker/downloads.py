@@ -4,11 +4,12 @@ import asyncio
 import logging
 import random
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from shoal.errors import BadInput
-from shoal.wire.messages import Assignment, Holdings, Offer
-from shoal.worker.host import CannotConnect, Host
-from shoal.worker.receipts import Receipts
+from shoal.wire.messages import MAX_SLICES, Assignment, Holdings, Offer
+from shoal.worker.host import NO_RESULT, CannotConnect, DiskFull, Host, compute
+from shoal.worker.receipts import Receipt, Receipts, split_hashes
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +36,8 @@ class Downloader:
         self._origins: list[str] = []
         self._stirred = asyncio.Event()
         self._suspicious = False
+        self._computing = 0  # Results for receipts whose slices are leaving.
+        self._computed = asyncio.Event()
         self._fetching: asyncio.Task[None] | None = None
 
     def holdings(self) -> Holdings:
@@ -45,7 +48,11 @@ class Downloader:
         self._wanted, self._origins = {}, assignment.origins
         free_bytes = self._budget_bytes
         for offer in assignment.slices:
-            if offer.size_bytes <= free_bytes and offer.hash not in self._wanted:
+            if (
+                offer.size_bytes <= free_bytes
+                and offer.hash not in self._wanted
+                and len(self._wanted) < MAX_SLICES
+            ):
                 self._wanted[offer.hash] = offer
                 free_bytes -= offer.size_bytes
         if self.loading and self.loading.hash not in self._wanted:
@@ -77,25 +84,46 @@ class Downloader:
                 await self._download(offer)
             finally:
                 self.loading, self.loaded_bytes = None, 0
+            self._receipts.retry_stranded()
             self._on_change()
 
     def _interrupt(self) -> None:
         if self._fetching:
             self._fetching.cancel()
 
-    def _make_room(self, size_bytes: int) -> None:
-        """A slice that receipts still use goes last, and stays in memory until they are settled.
+    def _spares(self) -> list[str]:
+        """In the order in which they go."""
+        spares = (slice_hash for slice_hash in self._host.shelf.slices if slice_hash not in self._wanted)
+        return sorted(spares, key=self._receipts.needed_slices().__contains__)
 
-        Waiting for that could deadlock: a sum's fate awaits proofs, and those may await this download.
-        """
-        shelf, needed = self._host.shelf, self._receipts.needed_slices()
-        spares = [slice_hash for slice_hash in shelf.slices if slice_hash not in self._wanted]
+    def _make_room(self, size_bytes: int) -> None:
+        shelf = self._host.shelf
         used_bytes = sum(map(shelf.size_bytes, shelf.slices))
-        for spare in sorted(spares, key=needed.__contains__):
-            if used_bytes + size_bytes <= self._budget_bytes:
+        for spare in self._spares():
+            if used_bytes + size_bytes <= self._budget_bytes and len(shelf.slices) < MAX_SLICES:
                 break
             used_bytes -= shelf.size_bytes(spare)
-            shelf.remove(spare)
+            self._evict(spare)
+
+    def _evict(self, slice_hash: str) -> None:
+        """Receipts that need the slice get their results. It leaves the memory when those are computed.
+
+        Waiting for their fates could deadlock: a sum's fate awaits proofs, and those may await this download.
+        """
+        shelf = self._host.shelf
+        for receipt in [each for each in self._receipts.all if not each.result]:
+            if slice_hash in split_hashes(receipt.hashes) and (slices := receipt.slices_in(shelf.slices)):
+                self._computing += 1
+                compute(self._host, slices, receipt.work, partial(self._on_computed, receipt))
+        shelf.remove(slice_hash)
+
+    def _on_computed(self, receipt: Receipt, sums: bytes, proofs: bytes) -> None:
+        if (sums, proofs) != NO_RESULT:
+            self._receipts.keep_result(receipt, (sums, proofs), always=True)
+        self._computing -= 1
+        if not self._computing:
+            self._receipts.retry_stranded()
+            self._computed.set()
 
     async def _download(self, offer: Offer) -> None:
         """Returns when the slice is on the shelf, or the download is interrupted."""
@@ -117,9 +145,16 @@ class Downloader:
             self.loaded_bytes = loaded_bytes
 
         while True:
+            while self._computing:
+                self._computed.clear()
+                await self._computed.wait()
             try:
                 await self._fetch_by_any_way(offer, on_progress)
             except (OSError, BadInput) as error:
+                if isinstance(error, DiskFull) and (spares := self._spares()):
+                    self._evict(spares[0])
+                    self._on_change()
+                    continue
                 self.trouble = f"a download failed and will be retried: {error}"
                 log.info(self.trouble)
                 await self._host.sleep(self._rng.uniform(*RETRY_S))

@@ -1,17 +1,25 @@
 """What a worker needs from the device that it runs on. The worker itself does no I/O."""
 
+import logging
 from collections.abc import Callable, Mapping
 from typing import Protocol
 
+from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.messages import Offer
+
+log = logging.getLogger(__name__)
 
 NO_RESULT = b"", b""
 
 
 class CannotConnect(ConnectionError):
     """No connection could be made."""
+
+
+class DiskFull(BadInput):
+    """The slice would take the last of the disk."""
 
 
 class Shelf(Protocol):
@@ -29,7 +37,7 @@ class Shelf(Protocol):
     def remove(self, slice_hash: str) -> None: ...
 
     async def recheck(self) -> None:
-        """Load and hash every slice anew, and drop those that are damaged."""
+        """Hash every slice anew, and drop those that are damaged."""
 
 
 class Host(Protocol):
@@ -49,3 +57,12 @@ class Host(Protocol):
 
         Calls are computed in order.
         """
+
+
+def compute(host: Host, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
+    """As the host does, but `done` is always called."""
+    try:
+        host.compute(slices, work, done)
+    except BadInput as error:
+        log.warning("could not compute a call: %s", error)
+        done(*NO_RESULT)

@@ -1,12 +1,15 @@
 """A device's key, kept in its folder so that its credit adds up."""
 
+import contextlib
 import json
 import secrets
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from filelock import FileLock
 
-from shoal.durable import write_private
+from shoal.durable import make_folder, write_private
 from shoal.errors import BadInput
 from shoal.wire.credentials import Credentials, id_of_secret
 from shoal.wire.messages import Hash
@@ -26,6 +29,10 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def id(self) -> str:
         return id_of_secret(self.secret.encode()) if self.secret else self.credentials().id
+
+    def displaces(self, other: "Identity") -> bool:
+        """Whether it differs by more than a missing key. One id from protocol 1 may have several keys."""
+        return self.id != other.id or bool(self.key and other.key and self.key != other.key)
 
     def credentials(self) -> Credentials:
         assert self.key
@@ -47,14 +54,25 @@ def save_identity(identity: Identity, path: Path) -> None:
     write_private(path, msgspec.json.encode(identity))
 
 
+@contextlib.contextmanager
+def changing_identity(folder: Path) -> Iterator[None]:
+    """Held from the look at a folder's identity to its writing."""
+    make_folder(folder)
+    with FileLock(folder / "identity.lock"):
+        yield
+
+
 def load_identity(folder: Path) -> Identity:
     """Makes a key if the folder has none. It is random, since clusters have seen an old secret."""
     path = folder / FILE_NAME
     try:
-        identity = read_identity(path) if path.exists() else None
-        if identity is None or identity.key is None:
-            identity = Identity(secrets.token_hex(32), identity.secret if identity else None)
-            save_identity(identity, path)
+        if path.exists() and (kept := read_identity(path)).key:
+            return kept
+        with changing_identity(folder):
+            identity = read_identity(path) if path.exists() else None
+            if identity is None or identity.key is None:
+                identity = Identity(secrets.token_hex(32), identity.secret if identity else None)
+                save_identity(identity, path)
     except OSError as error:
         raise BadInput(f"cannot keep an identity in {folder}: {error.strerror}; use another --dir") from None
     return identity

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,12 +19,14 @@ from shoal.worker.display import Display
 from shoal.worker.downlink import Downlink
 from shoal.worker.identity import Identity
 from shoal.worker.machine import Machine, Uplink
-from shoal.worker.memory import load_memory, load_receipts, save_memory, save_receipts
+from shoal.worker.memory import load_memory, save_memory
+from shoal.worker.receipts import Receipts
 from shoal.worker.rest import Rest
+from shoal.worker.strongbox import Strongbox
 from shoal.worker.upgrading import command_line
 
 DRAIN_S = 8.0
-REMEMBER_EVERY_S = 10.0
+REMEMBER_EVERY_S, REVIEW_RECEIPTS_EVERY_S = 10.0, 0.25
 ASK_CREDIT_EVERY_S, ASK_CREDIT_AGAIN_S = 1800.0, 5.0
 
 
@@ -53,12 +57,14 @@ class Lending:
         memory.name = memory.name if terms.name is None else terms.name
         memory.owner = memory.owner if terms.owner is None else terms.owner
         self._rest = Rest(memory, terms.daily_bytes, on_battery=terms.on_battery)
-        uplink = Uplink(terms.up_bytes_per_s, self._rest.count)
+        uplink = self._uplink = Uplink(terms.up_bytes_per_s, self._rest.count)
         downlink = Downlink(terms.down_bytes_per_s, self._rest.count)
         slices = terms.folder / "slices"
         shelf = DiskShelf(slices, terms.budget_bytes, session, downlink, for_gpu=terms.for_gpu)
         self._machine = Machine(terms.urls, session, shelf, compute, uplink, downlink, self._enrol)
-        self.receipts = load_receipts(terms.folder, identity.id, shelf.slices)
+        self.receipts, self.receipts_are_kept = Receipts(), False
+        self._strongbox = Strongbox(terms.folder, identity.id, self.receipts)
+        self._writer = ThreadPoolExecutor(1)
         self._display = Display(shelf, self.receipts)
         self._stopping, self._hurried = asyncio.Event(), asyncio.Event()
 
@@ -68,10 +74,17 @@ class Lending:
 
     async def run(self) -> None:
         try:
-            await _race(self._lend(), self._display.show(), self._remember(), self._follow_credit())
+            await _race(
+                self._lend(),
+                self._display.show(),
+                self._remember(),
+                self._guard_receipts(),
+                self._follow_credit(),
+            )
         finally:
+            self._writer.shutdown()
+            self.receipts_are_kept = self._strongbox.close(time.time())
             save_memory(self._memory, self._terms.folder)
-            save_receipts(self.receipts, self._terms.folder, self._identity.id)
 
     async def _lend(self) -> None:
         while not self._stopping.is_set():
@@ -91,6 +104,7 @@ class Lending:
             self._memory.owner,
             receipts=self.receipts,
             fronts=lambda: self._machine.fronts,
+            save_up=self._uplink.save_up,
         )
 
     async def _drain_when_due(self, worker: Worker) -> None:
@@ -118,16 +132,28 @@ class Lending:
 
     async def _remember(self) -> None:
         while True:
-            await asyncio.to_thread(save_memory, self._memory, self._terms.folder)
+            await asyncio.wrap_future(self._writer.submit(save_memory, self._memory, self._terms.folder))
             await asyncio.sleep(REMEMBER_EVERY_S)
 
+    async def _guard_receipts(self) -> None:
+        while True:
+            await asyncio.shield(
+                asyncio.wrap_future(self._writer.submit(self._strongbox.review(time.time())))
+            )
+            await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
+
     async def _follow_credit(self) -> None:
+        """It asks seldom, but once more when work that the last answer may have lacked is settled."""
         while True:
             with contextlib.suppress(OSError):
-                total = await self._machine.read_credit(self._identity.id)
-                self._display.earlier_credit = total - self.receipts.credited_pieces
-                await asyncio.sleep(ASK_CREDIT_EVERY_S)
+                self._display.note_total(await self._machine.read_credit(self._identity.id))
+                was_unsettled, due_at = self._is_settling(), time.monotonic() + ASK_CREDIT_EVERY_S
+                while time.monotonic() < due_at and (self._is_settling() or not was_unsettled):
+                    await asyncio.sleep(ASK_CREDIT_AGAIN_S)
             await asyncio.sleep(ASK_CREDIT_AGAIN_S)
+
+    def _is_settling(self) -> bool:
+        return self.receipts.count > len(self.receipts.stranded)
 
 
 async def _race(*coroutines: Coroutine[object, None, object]) -> None:

@@ -11,13 +11,14 @@ from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
-from shoal.worker.host import NO_RESULT, Host
+from shoal.worker.host import NO_RESULT, Host, compute
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 
 log = logging.getLogger(__name__)
 
 FIRST_HEARTBEAT_S = 5.0
 MAX_CALLS_IN_HAND = 1024  # Behind more than these, a result would be of use to nobody.
+SLOWEST_BYTES_PER_S = 10_000  # Heartbeats may wait behind claims for as long as these take at this rate.
 WANTS_AT = 6  # Where the work's header says what is wanted.
 
 
@@ -36,13 +37,21 @@ class Line:
         self._host, self._receipts, self._on_assignment = host, receipts, on_assignment
         self._connection: Connection | None = None
         self._unsent: list[bytes] = []  # What waits for the welcome.
-        self._in_hand = self._claims_in_hand = 0
+        self._in_hand = self._claims_in_hand = self._unread_claim_bytes = 0
         self._leased: dict[bytes, tuple[tuple[Slice, ...], bytes]] = {}
 
     @property
     def takes_claims(self) -> bool:
         busy = self.unanswered_heartbeats or self._claims_in_hand
-        return self.welcomed and not busy and not self.closed.is_set()
+        is_current = self.welcomed and self.awaiting.cluster == self._receipts.cluster
+        return is_current and not busy and not self.closed.is_set()
+
+    @property
+    def missed_heartbeats(self) -> float:
+        """Those that no claim ahead of them excuses."""
+        return (
+            self.unanswered_heartbeats - self._unread_claim_bytes // SLOWEST_BYTES_PER_S // self.heartbeat_s
+        )
 
     def open(
         self,
@@ -111,7 +120,8 @@ class Line:
             self.say(messages.Decline(call))
             return
         slices, hashes = leased
-        if not self._receipts.keep(self.awaiting, call, Receipt(ticket, hashes, work, slices)):
+        receipt = Receipt(ticket, hashes, work)
+        if not self._receipts.keep(self.awaiting, call, receipt):
             self.say(messages.Decline(call))
             return
         self.calls += 1
@@ -120,33 +130,31 @@ class Line:
         def done(sums: bytes, proofs: bytes) -> None:
             self._in_hand -= 1
             if (sums, proofs) != NO_RESULT:
+                self._receipts.keep_result(receipt, (sums, proofs))
                 self.send(frames.pack_result(call, sums, proofs if work[WANTS_AT] & PROOFS else b""))
-            elif receipt := self.awaiting.calls.pop(call, None):
+            elif self.awaiting.calls.pop(call, None):
                 self._receipts.forget(receipt)
                 self.say(messages.Decline(call))
 
-        self._compute(slices, work, done)
+        compute(self._host, slices, work, done)
 
     def _claim(self, receipt: Receipt) -> None:
         claim = self._receipts.begin_claim(self.awaiting, receipt)
 
         def done(sums: bytes, proofs: bytes) -> None:
             if (sums, proofs) != NO_RESULT:
+                self._unread_claim_bytes += len(receipt.work) + len(sums) + len(proofs)
                 self.send(frames.pack_claim(receipt.claim(claim, sums, proofs)))
             elif self.awaiting.claims.pop(claim, None):
-                self._receipts.forget(receipt)
+                self._receipts.stranded.append(receipt)
             self._claims_in_hand -= 1
             if not self._claims_in_hand:
                 self.heartbeat()
 
-        self._compute(receipt.slices, receipt.work, done)
-
-    def _compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
-        try:
-            self._host.compute(slices, work, done)
-        except BadInput as error:
-            log.warning("could not compute a call: %s", error)
-            done(*NO_RESULT)
+        if not receipt.result and (slices := receipt.slices_in(self._host.shelf.slices)):
+            compute(self._host, slices, receipt.work, done)
+        else:
+            done(*receipt.result or NO_RESULT)
 
     def _look_up(self, lease_ids: bytes) -> tuple[tuple[Slice, ...], bytes] | None:
         try:
@@ -160,7 +168,7 @@ class Line:
     def _on_control(self, message: messages.ToDevice) -> None:
         match message:
             case messages.Renewal(fates):
-                self.unanswered_heartbeats = 0
+                self.unanswered_heartbeats = self._unread_claim_bytes = 0
                 self.caught_up.set()
                 if fates:
                     self._receipts.settle(self.awaiting, fates)
@@ -176,7 +184,7 @@ class Line:
             case messages.Challenge() if not self.welcomed and self._connection:
                 self._connection.send(messages.encode(self._sign(message)))
             case messages.Welcome(heartbeat_s, _, cluster):
-                self.welcomed, self.heartbeat_s = True, heartbeat_s
+                self.welcomed, self.heartbeat_s, self.awaiting.cluster = True, heartbeat_s, cluster
                 self._receipts.follow(cluster)
                 unsent, self._unsent = self._unsent, []
                 for frame in unsent:

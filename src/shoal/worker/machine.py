@@ -17,7 +17,7 @@ from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import HEADER
 from shoal.wire.connection import Connection, Listener
-from shoal.wire.frames import MAX_FRAME_BYTES
+from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES
 from shoal.wire.messages import Directory
 from shoal.worker.backend import Compute
 from shoal.worker.downlink import Downlink
@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 
 DIAL_TIMEOUT_S = 10.0
 MAX_UNSENT_FRAMES = 4096
+SAVING_STEP_S = 0.05
 PING_EVERY_S = 0.2  # Only while a download and calls share the link.
 # Below this many weights read, a call costs less than the trip to a thread would add to it.
 INLINE_WEIGHTS = 250_000_000
@@ -84,7 +85,7 @@ class WebSocket:
         try:
             while True:
                 frame = await self._unsent.get()
-                await self._uplink.admit(len(frame))
+                await self._uplink.admit(len(frame), is_claim=frame[0] == CLAIM)
                 await self._socket.send_bytes(frame)
         except (OSError, aiohttp.ClientError):
             self.close()
@@ -110,9 +111,22 @@ class Uplink:
     def __init__(self, bytes_per_s: float | None, count: Callable[[int], None] = lambda _: None) -> None:
         self._bytes_per_s, self._count = bytes_per_s, count
         self._turn = asyncio.Lock()
+        self._saved_bytes = 0.0
 
-    async def admit(self, size_bytes: int) -> None:
+    async def admit(self, size_bytes: int, *, is_claim: bool = False) -> None:
         self._count(size_bytes)
+        saved_bytes = min(self._saved_bytes, size_bytes) if is_claim else 0
+        self._saved_bytes -= saved_bytes
+        await self._pay(size_bytes - saved_bytes)
+
+    async def save_up(self, size_bytes: int) -> None:
+        """Pays for claims beforehand, in small steps, between which all else goes out."""
+        while self._bytes_per_s and self._saved_bytes < size_bytes:
+            step_bytes = self._bytes_per_s * SAVING_STEP_S
+            await self._pay(step_bytes)
+            self._saved_bytes += step_bytes
+
+    async def _pay(self, size_bytes: float) -> None:
         if self._bytes_per_s:
             async with self._turn:
                 await asyncio.sleep(size_bytes / self._bytes_per_s)

@@ -1,29 +1,58 @@
 """Calls whose credit is not yet acknowledged, kept so that they can be claimed.
 
-A receipt has the work and not its result, which is up to sixteen times as large: the rare claim computes
-it again. None is dropped to make room. A device that has no room declines calls.
+A receipt has the call's result, so that it needs no slice. A result is up to sixteen times as large as its
+work, so once results have used up their own room a receipt has the work alone, and a claim computes it again.
+None is dropped to make room. A device that has no room for the work declines calls.
 """
 
-from collections import Counter, deque
-from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
+
+import msgspec
 
 from shoal.model.experts.expert import Slice
 from shoal.wire import frames
 from shoal.wire.messages import Fates
 
 MAX_KEPT_BYTES = 256 << 20
+MAX_RESULT_BYTES = 128 << 20
 BOOKKEEPING_BYTES = 400
+RESULT_TO_WORK = 16
+
+Result = tuple[bytes, bytes]  # The sums and the proofs.
 
 
-class Receipt(NamedTuple):
+class Receipt(msgspec.Struct, array_like=True, eq=False, gc=False):
+    """It is stored as it is. New fields go last and have defaults."""
+
     ticket: bytes
     hashes: bytes  # Of the call's slices, in the order of its leases.
     work: bytes
-    slices: tuple[Slice, ...]
+    result: Result | None = None
+    cluster: str = ""  # The one that issued its ticket.
+    saved_at: float = 0.0
+
+    @property
+    def pieces(self) -> int:
+        return int(frames.INTERVAL.unpack_from(self.ticket)[2])
+
+    @property
+    def result_bytes(self) -> int:
+        return len(self.result[0]) + len(self.result[1]) if self.result else 0
+
+    @property
+    def claim_bytes(self) -> int:
+        """A guess, if it has no result."""
+        result_bytes = self.result_bytes or RESULT_TO_WORK * len(self.work)
+        return min(len(self.work) + result_bytes, frames.MAX_FRAME_BYTES)
 
     def claim(self, claim_id: int, sums: bytes, proofs: bytes) -> frames.Claim:
         return frames.Claim(claim_id, self.ticket, self.hashes, self.work, sums, proofs)
+
+    def slices_in(self, held: Mapping[str, Slice]) -> tuple[Slice, ...]:
+        """Empty unless all are there."""
+        hashes = split_hashes(self.hashes)
+        return tuple(held[each] for each in hashes) if all(each in held for each in hashes) else ()
 
 
 def split_hashes(hashes: bytes) -> list[str]:
@@ -33,19 +62,28 @@ def split_hashes(hashes: bytes) -> list[str]:
 class Awaiting:
     """The receipts whose fate one connection still owes, by call id and by claim id."""
 
-    def __init__(self) -> None:
+    def __init__(self, cluster: str = "") -> None:
+        self.cluster = cluster
         self.calls: dict[int, Receipt] = {}
         self.claims: dict[int, Receipt] = {}
 
 
 class Receipts:
-    def __init__(self, max_bytes: int = MAX_KEPT_BYTES, work_bytes: Callable[[bytes], int] = len) -> None:
+    def __init__(
+        self,
+        max_bytes: int = MAX_KEPT_BYTES,
+        work_bytes: Callable[[bytes], int] = len,
+        max_result_bytes: int = MAX_RESULT_BYTES,
+    ) -> None:
+        self.all: dict[Receipt, None] = {}
         self.unclaimed: deque[Receipt] = deque()
-        self.cluster = ""  # The one that issued their tickets.
+        self.stranded: list[Receipt] = []  # These have no result, and lack a slice to compute it with.
+        self.unsaved: dict[Receipt, None] = {}  # The oldest first.
+        self.in_peril = False  # No dispatcher has one of the unsaved in hand.
+        self.cluster = ""  # The one that last welcomed the device.
         self.count = 0
         self.credited_pieces = self.refused_pieces = self.probe_pieces = 0
-        self._free_bytes, self._work_bytes = max_bytes, work_bytes
-        self._counts: Counter[bytes] = Counter()  # By `hashes`.
+        self._free_bytes, self._free_result_bytes, self._work_bytes = max_bytes, max_result_bytes, work_bytes
         self._next_claim = 0
         self.on_refusal: Callable[[], None] = lambda: None
 
@@ -53,31 +91,43 @@ class Receipts:
         """Returns False if there is no room for it."""
         if call in awaiting.calls or self._free_bytes < BOOKKEEPING_BYTES + len(receipt.work):
             return False
-        awaiting.calls[call] = receipt
+        receipt.cluster, awaiting.calls[call] = awaiting.cluster, receipt
+        self.all[receipt] = self.unsaved[receipt] = None
         self._tally(receipt, 1)
         return True
 
-    def restore(self, cluster: str, receipts: Iterable[Receipt]) -> None:
+    def keep_result(self, receipt: Receipt, result: Result, *, always: bool = False) -> None:
+        if receipt in self.all and not receipt.result and (always or self._free_result_bytes > 0):
+            receipt.result = result
+            self._free_result_bytes -= receipt.result_bytes
+            self.unsaved[receipt] = None
+
+    def restore(self, receipts: Iterable[Receipt]) -> None:
         """Those that an earlier run left unsettled."""
-        self.cluster = cluster
         for receipt in receipts:
             self.unclaimed.append(receipt)
+            self.all[receipt] = None
             self._tally(receipt, 1)
 
     def forget(self, receipt: Receipt) -> None:
+        self.all.pop(receipt, None)
+        self.unsaved.pop(receipt, None)
         self._tally(receipt, -1)
 
     def follow(self, cluster: str) -> None:
-        """Another cluster would take these tickets for forgeries, and bar the device."""
-        if cluster != self.cluster:
-            self.cluster = cluster
-            while self.unclaimed:
-                self.forget(self.unclaimed.pop())
+        if cluster != self.cluster or any(receipt.cluster != cluster for receipt in self.unclaimed):
+            self.cluster, unclaimed, self.unclaimed = cluster, self.unclaimed, deque()
+            self._take_back(unclaimed)
+
+    def retry_stranded(self) -> None:
+        """A slice or a result may have come."""
+        stranded, self.stranded = self.stranded, []
+        self._take_back(stranded)
 
     def needed_slices(self) -> set[str]:
-        """Those that receipts keep in use."""
-        self._counts = +self._counts
-        return {slice_hash for hashes in self._counts for slice_hash in split_hashes(hashes)}
+        """Those that receipts without a result name."""
+        lists = {receipt.hashes for receipt in self.all if not receipt.result}
+        return {slice_hash for hashes in lists for slice_hash in split_hashes(hashes)}
 
     def begin_claim(self, awaiting: Awaiting, receipt: Receipt) -> int:
         self._next_claim += 1
@@ -92,24 +142,33 @@ class Receipts:
         self.refused_pieces += self._settle(calls, fates.wrong) + self._settle(claims, fates.claims_refused)
         if fates.wrong or fates.claims_refused:
             self.on_refusal()
-        self.unclaimed.extend(calls.pop(call) for call in fates.unchecked if call in calls)
-        self.unclaimed.extend(claims.pop(claim) for claim in fates.claims_deferred if claim in claims)
+        self._take_back(calls.pop(call) for call in fates.unchecked if call in calls)
+        self._take_back(claims.pop(claim) for claim in fates.claims_deferred if claim in claims)
 
     def orphan(self, awaiting: Awaiting) -> None:
         """The connection ended, so its fates will never come."""
         for receipts in (awaiting.claims, awaiting.calls):
-            self.unclaimed.extend(receipts.values())
+            self._take_back(receipts.values())
             receipts.clear()
+
+    def _take_back(self, receipts: Iterable[Receipt]) -> None:
+        """A cluster would take another's tickets for forgeries, and bar the device."""
+        for receipt in receipts:
+            if receipt.cluster == self.cluster:
+                self.unclaimed.append(receipt)
+                self.in_peril |= receipt in self.unsaved
+            else:
+                self.forget(receipt)
 
     def _settle(self, receipts: dict[int, Receipt], ids: list[int]) -> int:
         pieces = 0
         for settled in ids:
             if receipt := receipts.pop(settled, None):
-                self._tally(receipt, -1)
-                pieces += frames.INTERVAL.unpack_from(receipt.ticket)[2]
+                self.forget(receipt)
+                pieces += receipt.pieces
         return pieces
 
     def _tally(self, receipt: Receipt, sign: int) -> None:
         self.count += sign
-        self._counts[receipt.hashes] += sign
         self._free_bytes -= sign * (BOOKKEEPING_BYTES + self._work_bytes(receipt.work))
+        self._free_result_bytes -= sign * receipt.result_bytes

@@ -3,12 +3,35 @@
 import asyncio
 import contextlib
 import datetime
+from pathlib import Path
 
 import psutil
 
 from shoal.worker.memory import Memory
 
 LOOK_EVERY_S = 5.0
+POWER_SUPPLIES = Path("/sys/class/power_supply")
+
+
+def is_on_battery() -> bool:
+    """On Linux psutil may take a mouse's battery for the machine's, and raises if it can't read them."""
+    supplies = list(POWER_SUPPLIES.glob("*"))
+    own = [supply for supply in supplies if _read(supply / "scope") != "Device"]
+    if own != supplies:
+        is_fed = any(_read(each / "type") != "Battery" and _read(each / "online") == "1" for each in own)
+        return not is_fed and any(_read(each / "status") == "Discharging" for each in own)
+    try:
+        battery = psutil.sensors_battery()
+    except OSError:
+        return False
+    return battery is not None and battery.power_plugged is False
+
+
+def _read(path: Path) -> str:
+    try:
+        return path.read_text().strip()
+    except OSError:
+        return ""
 
 
 class Rest:
@@ -28,8 +51,7 @@ class Rest:
         self._turn_the_day()
         if self._is_spent():
             return "today's traffic is used up; it goes on at midnight"
-        battery = None if self._on_battery else psutil.sensors_battery()
-        return "on battery; it goes on when plugged in" if battery and battery.power_plugged is False else ""
+        return "on battery; it goes on when plugged in" if not self._on_battery and is_on_battery() else ""
 
     async def begun(self) -> None:
         while not self.reason():

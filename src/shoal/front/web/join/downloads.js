@@ -2,6 +2,7 @@
 
 import { sleep } from "../page.js";
 import { choice, uniform } from "./random.js";
+import { MAX_SLICES } from "./shelf.js";
 import { Unreachable } from "./transfer.js";
 
 const RETRY_MS = [1000, 4000];
@@ -31,7 +32,7 @@ export class Downloads {
     this.#origins = origins;
     this.#fronts = fronts;
     for (const offer of slices) {
-      if (offer.size_bytes > freeBytes || this.#wanted.has(offer.hash)) continue;
+      if (offer.size_bytes > freeBytes || this.#wanted.has(offer.hash) || this.#wanted.size === MAX_SLICES) continue;
       this.#wanted.set(offer.hash, offer);
       freeBytes -= offer.size_bytes;
     }
@@ -94,7 +95,7 @@ export class Downloads {
     const { slices } = this.#shelf;
     let usedBytes = [...slices.values()].reduce((sum, { size }) => sum + size, 0);
     for (const [hash, { size }] of [...slices]) {
-      if (usedBytes + sizeBytes <= this.#budgetBytes) break;
+      if (usedBytes + sizeBytes <= this.#budgetBytes && slices.size < MAX_SLICES) break;
       if (this.#wanted.has(hash)) continue;
       usedBytes -= size;
       await this.#shelf.remove(hash);

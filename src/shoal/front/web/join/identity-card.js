@@ -2,7 +2,7 @@
 
 import { byId, count, getJson } from "../page.js";
 import { openCredentials } from "./credentials.js";
-import { exportIdentity, isPartOf, loadIdentity, readIdentity, saveIdentity } from "./identity.js";
+import { exportIdentity, isPartOf, loadIdentity, readIdentity, saveIdentity, storedIdentity } from "./identity.js";
 import { showKeyOffer } from "./key-card.js";
 import { whileNoTabLends } from "./session.js";
 import { canRemember, recall, remember } from "./settings.js";
@@ -15,9 +15,28 @@ let onAnother;
 let shown; // The identity, and its id.
 let earlier = null; // Its credit before this spell, once the cluster has said.
 let inLedger = 0;
+let isFresh = false; // The ledger has answered since the last news of this spell.
 let askedAt = 0;
 let connected = false;
 let credited = null; // In this spell, or null while this tab is not serving.
+
+/** The one that this tab shows. If the browser has erased the site's data, this tab may have its last copy. */
+export function heldIdentity() {
+  const { key } = storedIdentity();
+  if (!key) {
+    saveIdentity(shown.identity);
+    remember("device", shown.id);
+  }
+  return shown.identity;
+}
+
+/** An import replaces an identity. One that replaces none was made because the browser had erased this one. */
+function onStorage({ key, oldValue, newValue }) {
+  if (key !== "shoal.identity" || !newValue || storedIdentity().key === shown.identity.key) return;
+  const warning = "This browser has erased this identity, and another tab has made a new one. Export it to keep it.";
+  if (oldValue) showIdentity();
+  else showNotice("identity-notice", warning);
+}
 
 async function showIdentity() {
   const identity = loadIdentity();
@@ -25,14 +44,18 @@ async function showIdentity() {
   const { id } = credentials;
   if (![id, null].includes(shown?.id ?? recall("device"))) onAnother();
   shown = { identity, id };
-  [earlier, inLedger] = [null, 0];
+  [earlier, inLedger, isFresh] = [null, 0, false];
   showKeyOffer(credentials);
   remember("device", id); // For the dashboard.
   setText("device", id);
-  const warning = "This browser blocks storage. Export the identity, or its credit can't be added to later.";
-  showNotice("identity-notice", canRemember() ? "" : warning);
+  showStorageWarning();
   showTotal();
   askTotal();
+}
+
+function showStorageWarning() {
+  const warning = "This browser blocks storage. Export the identity, or its credit can't be added to later.";
+  showNotice("identity-notice", canRemember() ? "" : warning);
 }
 
 function showTotal() {
@@ -49,13 +72,17 @@ async function askTotal() {
   const answer = await getJson(`/v1/credits/${shown.id}`).catch(() => null);
   if (answer?.device !== shown.id) return;
   inLedger = answer.total;
-  // The ledger is a little ahead of what this tab has been told, and must not be counted twice.
-  if (!counting) earlier = Math.max(answer.total - (credited ?? 0), 0);
+  if (!counting) [earlier, isFresh] = [answer.total - (credited ?? 0), credited !== null];
   showTotal();
 }
 
-/** `pieces` is this spell's credit: 0 as it begins, and null when it has ended. */
-export function noteCredit(pieces, isConnected = false) {
+/**
+ * `pieces` is this spell's credit: 0 as it begins, and null when it has ended. The ledger has credit before
+ * this tab is told of it, so its answer may hold all that is unsettled, which must not be counted twice.
+ */
+export function noteCredit(pieces, isConnected = false, unsettledPieces = 0) {
+  if (isFresh && pieces !== null) earlier = inLedger - pieces - unsettledPieces;
+  isFresh = false;
   if (pieces === null && earlier !== null) earlier += credited ?? 0;
   const begins = credited === null && pieces !== null;
   const returns = isConnected && !connected; // The identity may have served elsewhere meanwhile.
@@ -77,8 +104,9 @@ async function importIdentity({ target }) {
   try {
     const identity = await readIdentity(target.files[0]);
     const question = "Replace this device's identity? Its credit stays with the old one: export that first.";
-    await whileNoTabLends(() => !isPartOf(identity, loadIdentity()) && confirm(question) && saveIdentity(identity));
-    await showIdentity();
+    const isNew = () => !isPartOf(identity, heldIdentity());
+    if (await whileNoTabLends(() => isNew() && confirm(question) && saveIdentity(identity))) await showIdentity();
+    else showStorageWarning();
   } catch (error) {
     showNotice("identity-notice", error.message);
   }
@@ -92,7 +120,8 @@ export async function startIdentityCard(onChange) {
   byId("export").onclick = () => exportIdentity(shown.identity);
   byId("import").onclick = () => byId("identity-file").click();
   byId("identity-file").onchange = importIdentity;
-  addEventListener("storage", ({ key }) => key === "shoal.identity" && showIdentity());
+  addEventListener("storage", onStorage);
+  addEventListener("pagehide", () => credited !== null && heldIdentity()); // A reload goes on lending.
   document.addEventListener("visibilitychange", askTotal);
   setInterval(askTotal, ASK_EVERY_MS);
 }

@@ -8,8 +8,10 @@ const MAX_FILE_BYTES = 4096;
 const hashOrNothing = (text) => (isHash(text) ? text : undefined);
 const cleaned = (identity) => ({ key: hashOrNothing(identity?.key), secret: hashOrNothing(identity?.secret) });
 
+export const storedIdentity = () => cleaned(recall("identity"));
+
 export function loadIdentity() {
-  const kept = cleaned(recall("identity"));
+  const kept = storedIdentity();
   return kept.key ? kept : saveIdentity(kept);
 }
 

@@ -8,9 +8,10 @@ const FIRST_HEARTBEAT_MS = 5000;
 const GREETING = ["hello", "signature"];
 const MAX_CALLS_IN_HAND = 1024;
 const MAX_UNSENT_BYTES = 16 << 20;
+const SLOWEST_BYTES_PER_MS = 10; // Heartbeats may wait behind claims for as long as these take at this rate.
 
 export class Line {
-  awaiting = { calls: new Map(), claims: new Map() };
+  awaiting = { cluster: "", calls: new Map(), claims: new Map() };
   leases = new Map();
   heartbeatMs = FIRST_HEARTBEAT_MS;
   unansweredHeartbeats = 0;
@@ -24,6 +25,7 @@ export class Line {
   #onEnd;
   #sign;
   #inHand = 0;
+  #unreadClaimBytes = 0;
   #quickestMs = Infinity;
   #unsent = []; // What waits for the welcome.
 
@@ -53,7 +55,13 @@ export class Line {
   }
 
   get takesClaims() {
-    return this.open && this.welcomed && !this.unansweredHeartbeats;
+    const isCurrent = this.welcomed && this.awaiting.cluster === this.#volunteer.receipts.cluster;
+    return this.open && isCurrent && !this.unansweredHeartbeats;
+  }
+
+  /** Those that no claim ahead of them excuses. */
+  get missedHeartbeats() {
+    return this.unansweredHeartbeats - Math.floor(this.#unreadClaimBytes / SLOWEST_BYTES_PER_MS / this.heartbeatMs);
   }
 
   say(type, fields = {}) {
@@ -82,7 +90,10 @@ export class Line {
   }
 
   claimNext() {
-    if (this.open) this.#send(packClaim(...this.#volunteer.receipts.claimNext(this.awaiting)));
+    if (!this.open) return;
+    const frame = packClaim(...this.#volunteer.receipts.claimNext(this.awaiting));
+    this.#unreadClaimBytes += frame.length;
+    this.#send(frame);
   }
 
   close() {
@@ -123,7 +134,7 @@ export class Line {
   async #onControl(message) {
     switch (message.type) {
       case "renewal":
-        this.unansweredHeartbeats = 0;
+        this.unansweredHeartbeats = this.#unreadClaimBytes = 0;
         this.#catchingUp.shift()?.();
         return this.#volunteer.receipts.settle(this.awaiting, message.fates ?? {});
       case "fates":
@@ -138,7 +149,8 @@ export class Line {
         return this.say("signature", await this.#sign(message.nonce));
       case "welcome":
         this.welcomed = true;
-        this.#volunteer.receipts.follow(message.cluster ?? "");
+        this.awaiting.cluster = message.cluster ?? "";
+        this.#volunteer.receipts.follow(this.awaiting.cluster);
         for (const frame of this.#unsent.splice(0)) this.#send(frame);
         return void (this.heartbeatMs = 1000 * message.heartbeat_s);
       case "refusal":

@@ -1,8 +1,7 @@
 // The join page's controls.
 
 import { byId, count } from "../page.js";
-import { askToPersist, noteCredit, startIdentityCard } from "./identity-card.js";
-import { loadIdentity } from "./identity.js";
+import { askToPersist, heldIdentity, noteCredit, startIdentityCard } from "./identity-card.js";
 import { lend, someTabLends } from "./session.js";
 import { recall, remember } from "./settings.js";
 import { showStorage } from "./storage-card.js";
@@ -18,19 +17,20 @@ const RESUMING = "resuming";
 const lending = () => recall("lending", "sessionStorage");
 const setLending = (state) => remember("lending", state, "sessionStorage");
 
-/** An empty field leaves the ledger's label alone, unless it has just been emptied. */
+/** An empty field leaves the ledger's label alone, unless it was emptied. That is said at every start, as a label is. */
 function takeChoices() {
   const earlier = recall("choices");
   const choices = Object.fromEntries([...new FormData(form)].map(([field, text]) => [field, text.trim()]));
-  remember("choices", choices);
-  const label = (field) => choices[field] || (earlier?.[field] ? "" : null);
+  const emptied = FIELDS.filter((field) => !choices[field] && (earlier?.[field] || earlier?.emptied?.includes(field)));
+  remember("choices", { ...choices, emptied });
+  const label = (field) => choices[field] || (emptied.includes(field) ? "" : null);
   return { budget_bytes: Number(choices.budget), name: label("name"), owner: label("owner") };
 }
 
 /** Labels belong to an identity. Another must not give its credit to the last one's owner. */
 function forgetLabels() {
   const choices = recall("choices");
-  if (choices) remember("choices", { ...choices, name: "", owner: "" });
+  if (choices) remember("choices", { ...choices, name: "", owner: "", emptied: [] });
   form.elements.name.value = form.elements.owner.value = "";
 }
 
@@ -59,11 +59,11 @@ async function start() {
       onTurn() {
         setLending(SERVING);
         noteCredit(0);
-        return { ...choices, identity: loadIdentity() };
+        return { ...choices, identity: heldIdentity() };
       },
       onStatus(status) {
         showStatus(status, choices.budget_bytes);
-        noteCredit(status.credited, status.connected);
+        noteCredit(status.credited, status.connected, status.unsettledPieces);
       },
       onWaiting: () => showState("Waiting", "warn", "Another tab is lending this device. This one is next."),
       onAway: (why) => showState("Connecting", "warn", `${sentence(why)} Trying again…`),

@@ -3,7 +3,6 @@
 import { sleep } from "../page.js";
 import { openCredentials } from "./credentials.js";
 import { choice } from "./random.js";
-import { piecesIn } from "./receipts.js";
 import { loadUnsettled, saveUnsettled } from "./strongbox.js";
 import { answer, startThread, tell } from "./threads.js";
 import { Volunteer } from "./volunteer.js";
@@ -11,13 +10,19 @@ import { Volunteer } from "./volunteer.js";
 const TICK_MS = 250;
 const PROGRESS_EVERY_MS = 2000;
 const TIME_EVERY_MS = 200; // Only while a download and calls share the link.
+const REPORTED_SLICES_PER_MS = 3; // A tenth of what an address's allowance pays for.
+const SHORT_LIST_SLICES = 128;
+const OVERDUE_MS = 10_000;
+const KEEPING_SHARE = 0.2; // Of the time, since each save writes them all.
 const DRAIN_MS = 8000;
 const ASLEEP_MS = 10_000; // After a pause this long, a connection that looks open may well be dead.
 
 const queued = []; // Results come in the order of the calls.
 let volunteer;
 let device;
-let keptCount = 0; // The receipts in the strongbox.
+let kept = new Set(); // The receipts in the strongbox.
+let keeping = false;
+let unreported = false;
 let stock = { slices: [], loading: null, trouble: "" };
 let ready = false;
 let tickedAt = Date.now();
@@ -39,8 +44,15 @@ function holdings({ slices, loading } = stock) {
 function onStock(news) {
   const [before, after] = [stock, news].map(holdings).map(({ cached, loading }) => `${cached} ${loading}`);
   stock = news;
-  if (before === after && Date.now() < reportedAt + PROGRESS_EVERY_MS) return;
-  reportedAt = Date.now();
+  unreported ||= before !== after || Date.now() >= reportedAt + PROGRESS_EVERY_MS;
+  reportHoldings();
+}
+
+function reportHoldings() {
+  const { length } = stock.slices;
+  const isTooSoon = length > SHORT_LIST_SLICES && Math.abs(Date.now() - reportedAt) < length / REPORTED_SLICES_PER_MS;
+  if (!unreported || isTooSoon) return;
+  [unreported, reportedAt] = [false, Date.now()];
   volunteer.reportHoldings();
 }
 
@@ -58,21 +70,28 @@ async function timeRoundTrips() {
   }
 }
 
-/** While no dispatcher settles them, they must outlast a reload. Claiming one twice does no harm. */
-function keepUnsettled() {
-  const { receipts, isHeard } = volunteer;
-  if (isHeard && receipts.unclaimed.length) return;
-  const count = isHeard ? 0 : receipts.count;
-  if (count !== keptCount) saveUnsettled(device, count ? receipts.unsettled : undefined);
-  keptCount = count;
+/** Those that no dispatcher settles must outlast a reload. Claiming one twice does no harm. */
+async function keepUnsettled() {
+  const { unsettled, orphans } = volunteer.receipts;
+  const [{ isHeard }, overdueAt] = [volunteer, Date.now() - OVERDUE_MS];
+  const isInPeril = (receipt) => !isHeard || orphans.has(receipt) || receipt.at < overdueAt;
+  const inPeril = unsettled.receipts.filter(isInPeril);
+  const isSpent = kept.size && !unsettled.receipts.some((receipt) => kept.has(receipt));
+  if (!isSpent && inPeril.every((receipt) => kept.has(receipt))) return;
+  const beganAt = performance.now();
+  keeping = true;
+  kept = new Set(inPeril.length ? unsettled.receipts : []);
+  await saveUnsettled(device, kept.size ? unsettled : undefined);
+  await sleep((performance.now() - beganAt) * (1 / KEEPING_SHARE - 1));
+  keeping = false;
 }
 
 /** Tells the page how many pieces are not settled, and whether the next spell will claim them. */
 async function end(failure) {
   volunteer?.close();
   const unsettled = volunteer?.receipts.unsettled;
-  const kept = unsettled && (await saveUnsettled(device, unsettled));
-  tell(self, "ended", { failure, kept, pieces: piecesIn(unsettled?.receipts ?? []) });
+  const isKept = unsettled && (await saveUnsettled(device, unsettled));
+  tell(self, "ended", { failure, kept: isKept, pieces: volunteer?.receipts.unsettledPieces });
 }
 
 function fail(error) {
@@ -82,7 +101,8 @@ function fail(error) {
 function tick() {
   if (Date.now() > tickedAt + ASLEEP_MS) volunteer.redial();
   tickedAt = Date.now();
-  keepUnsettled();
+  if (!keeping) keepUnsettled();
+  reportHoldings();
   const { welcomedLines, receipts, assignment, trouble, leaving } = volunteer;
   tell(self, "status", {
     ready,
@@ -95,6 +115,7 @@ function tick() {
     credited: receipts.creditedPieces,
     refused: receipts.refusedPieces,
     unsettled: receipts.count,
+    unsettledPieces: receipts.unsettledPieces,
   });
 }
 
@@ -112,7 +133,7 @@ answer(self, {
       onRefusal: () => tell(computer, "suspect"),
     });
     if (unsettled) volunteer.receipts.restore(unsettled);
-    keptCount = volunteer.receipts.count;
+    kept = new Set(unsettled?.receipts);
     tell(computer, "start", introduction.budget_bytes);
     setInterval(tick, TICK_MS);
     timeRoundTrips();

@@ -6,9 +6,9 @@ import { piecesOf } from "./frames.js";
 const MAX_KEPT_BYTES = 64 << 20;
 const BOOKKEEPING_BYTES = 1000;
 
-const weightBytes = ({ work, sums, proofs }) => BOOKKEEPING_BYTES + work.length + sums.length + proofs.length;
+export const weightBytes = ({ work, sums, proofs }) => BOOKKEEPING_BYTES + work.length + sums.length + proofs.length;
 
-export const piecesIn = (receipts) => receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
+const piecesIn = (receipts) => receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
 
 /** Removes the receipts with these ids, and returns them. */
 function take(receipts, ...lists) {
@@ -18,12 +18,14 @@ function take(receipts, ...lists) {
   });
 }
 
-/** `awaiting` is what one connection still owes: `{calls, claims}`, each a Map from ids to receipts. */
+/** `awaiting` is what one connection still owes: its `cluster`, and `calls` and `claims`, which map ids to receipts. */
 export class Receipts {
   unclaimed = [];
   creditedPieces = 0;
   refusedPieces = 0;
-  cluster = ""; // The one that issued their tickets.
+  unsettledPieces = 0;
+  orphans = new Set(); // No dispatcher has their calls in hand, though one may have their claims.
+  cluster = ""; // The one that last welcomed the device.
   #all = new Set();
   #freeBytes = MAX_KEPT_BYTES;
   #lastClaim = 0;
@@ -34,17 +36,18 @@ export class Receipts {
   }
 
   /** Returns false if there is no room for it. None is dropped to make room. */
-  keep({ calls }, id, receipt) {
+  keep({ calls, cluster }, id, receipt) {
     if (calls.has(id) || weightBytes(receipt) > this.#freeBytes) return false;
-    calls.set(id, receipt);
+    calls.set(id, Object.assign(receipt, { cluster, at: Date.now() }));
     this.#add(receipt);
     return true;
   }
 
   /** Those that an earlier spell left unsettled. */
   restore({ cluster, receipts }) {
-    [this.cluster, this.unclaimed] = [cluster, receipts];
-    for (const receipt of receipts) this.#add(receipt);
+    this.cluster = cluster;
+    for (const receipt of receipts) this.#add(Object.assign(receipt, { cluster: receipt.cluster ?? cluster }));
+    this.#takeBack(receipts);
   }
 
   /** All of them, for `restore`. */
@@ -56,10 +59,9 @@ export class Receipts {
     return this.#all.size;
   }
 
-  /** Another cluster would take these tickets for forgeries, and bar the device. */
   follow(cluster) {
-    if (cluster !== this.cluster) this.#forget(this.unclaimed.splice(0));
     this.cluster = cluster;
+    this.#takeBack(this.unclaimed.splice(0));
   }
 
   claimNext({ claims }) {
@@ -72,21 +74,32 @@ export class Receipts {
     this.creditedPieces += this.#forget(take(claims, fates.claims_credited));
     this.refusedPieces += this.#forget([...take(calls, fates.wrong), ...take(claims, fates.claims_refused)]);
     this.#forget([...take(calls, fates.probes), ...take(claims, fates.claims_probes)]);
-    this.unclaimed = this.unclaimed.concat(take(calls, fates.unchecked), take(claims, fates.claims_deferred));
+    this.#takeBack([...take(calls, fates.unchecked), ...take(claims, fates.claims_deferred)]);
     if (fates.wrong?.length || fates.claims_refused?.length) this.#onRefusal();
   }
 
   /** The connection ended, so its fates will never come. */
   orphan({ calls, claims }) {
-    this.unclaimed = [...this.unclaimed, ...claims.values(), ...calls.values()];
+    this.#takeBack([...claims.values(), ...calls.values()]);
     calls.clear();
     claims.clear();
+  }
+
+  /** A cluster would take another's tickets for forgeries, and bar the device. */
+  #takeBack(receipts) {
+    this.#forget(receipts.filter(({ cluster }) => cluster !== this.cluster));
+    for (const receipt of receipts.filter(({ cluster }) => cluster === this.cluster)) {
+      this.unclaimed.push(receipt);
+      this.orphans.add(receipt);
+    }
   }
 
   /** Returns their pieces. */
   #forget(receipts) {
     for (const receipt of receipts) {
       this.#all.delete(receipt);
+      this.orphans.delete(receipt);
+      this.unsettledPieces -= piecesOf(receipt.ticket);
       this.#freeBytes += weightBytes(receipt);
     }
     return piecesIn(receipts);
@@ -94,6 +107,7 @@ export class Receipts {
 
   #add(receipt) {
     this.#all.add(receipt);
+    this.unsettledPieces += piecesOf(receipt.ticket);
     this.#freeBytes -= weightBytes(receipt);
   }
 }

@@ -5,6 +5,7 @@ import { sleep } from "../page.js";
 import { aligned } from "./kernels.js";
 import { receive } from "./transfer.js";
 
+export const MAX_SLICES = 4096; // As many as a device may list.
 const READ_STEP_BYTES = 8 << 20;
 
 export class Shelf {
@@ -26,7 +27,7 @@ export class Shelf {
   /** Takes up what earlier visits stored. The newest files stay if the budget has shrunk. */
   async restore(budgetBytes) {
     for (const file of await this.#cache.list()) {
-      if (file.size_bytes > budgetBytes) {
+      if (file.size_bytes > budgetBytes || this.slices.size === MAX_SLICES) {
         await this.#cache.remove(file);
         continue;
       }

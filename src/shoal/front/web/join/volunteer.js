@@ -4,7 +4,7 @@ import { getJson, sleep } from "../page.js";
 import { IdTaken } from "./credentials.js";
 import { Line } from "./line.js";
 import { choice, uniform } from "./random.js";
-import { Receipts } from "./receipts.js";
+import { Receipts, weightBytes } from "./receipts.js";
 
 const PROTOCOL = 2;
 const MAX_UNANSWERED_HEARTBEATS = 4;
@@ -12,6 +12,7 @@ const FIRST_REDIAL_MS = 500;
 const LONGEST_REDIAL_MS = 8000;
 const LOOK_AROUND_MS = 2000;
 const CLAIMS_WHEN_IDLE = 16;
+const CLAIM_BYTES_AT_ONCE = 256 << 10; // Unless one alone is larger.
 const CLAIM_PAUSE_MS = 50;
 const REFUSED_S = 300;
 const DRAIN_PAUSE_MS = 100;
@@ -165,7 +166,7 @@ export class Volunteer {
   async #beat(line) {
     // A random first wait keeps devices that dialled together from beating together.
     await sleep(uniform(100, 1000));
-    while (line.open && line.unansweredHeartbeats < MAX_UNANSWERED_HEARTBEATS && !this.#isSpare(line)) {
+    while (line.open && line.missedHeartbeats < MAX_UNANSWERED_HEARTBEATS && !this.#isSpare(line)) {
       line.delayMs().then(() => this.#claim());
       await sleep(line.heartbeatMs * uniform(0.8, 1));
     }
@@ -187,10 +188,16 @@ export class Volunteer {
       const line = choice(this.welcomedLines.filter((each) => each.takesClaims));
       if (!line) break;
       const calls = this.welcomedLines.reduce((sum, each) => sum + each.calls, 0);
-      const count = Math.min(calls === callsSeen ? CLAIMS_WHEN_IDLE : 1, receipts.unclaimed.length);
-      for (let sent = 0; sent < count; sent++) line.claimNext();
+      let [count, bytes] = [0, 0];
+      for (const receipt of receipts.unclaimed.slice(0, calls === callsSeen ? CLAIMS_WHEN_IDLE : 1)) {
+        if (count && bytes + weightBytes(receipt) > CLAIM_BYTES_AT_ONCE) break;
+        [count, bytes] = [count + 1, bytes + weightBytes(receipt)];
+        line.claimNext();
+      }
+      const sentAt = performance.now();
       await line.heartbeat();
-      await sleep(CLAIM_PAUSE_MS);
+      // Nothing overtakes a message, so after a large one calls get their turn.
+      await sleep(CLAIM_PAUSE_MS + (bytes > CLAIM_BYTES_AT_ONCE && !this.leaving ? performance.now() - sentAt : 0));
       [callsSeen, turns] = [calls, turns - count];
     }
     this.#claiming = false;

@@ -1,0 +1,15 @@
+# A full disk or a paused terminal ended a worker, or stuck it
+
+**Found by** an independent test of workers and the join page (model-run).
+
+**How it showed.** A worker whose log was on a full disk exited, and Ctrl-S froze it. One whose disk filled never fetched a new version, though it held retired
+slices. One whose `slices` was deleted while it started exited.
+
+**Cause.** It wrote its output on the event loop, unguarded. It made room by its budget alone. It looked at each stored file long after it had listed them.
+
+**Fix.** A thread writes the output, and lines are dropped when they can't be written. A download that finds the disk full deletes spare slices
+until it fits. Files that vanish are skipped. A worker no longer says that its receipts are kept if it could not write them.
+
+**Tests.** `test_it_serves_whatever_becomes_of_its_output` in `tests/worker/test_command.py`, and `tests/worker/test_shelf.py`.
+
+**Cost.** Lines of output are lost while it is blocked.

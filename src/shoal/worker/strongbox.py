@@ -1,0 +1,105 @@
+"""Keeps unsettled receipts on disk, so that they outlast a stop, a kill or a loss of power.
+
+While dispatchers settle calls as usual, nothing is written. Receipts that have lost their dispatcher, or have
+waited long, are added as a new file, which is deleted once all of them are settled. A stop leaves one file.
+"""
+
+import contextlib
+import secrets
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from shoal.worker.memory import read_kept, write_kept
+from shoal.worker.receipts import Receipt, Receipts
+
+FILE_NAME = "receipts.msgpack"
+ADDED_FILES = f"receipts-{'[0-9a-f]' * 16}.msgpack"
+OVERDUE_S = 10.0
+CLAIMABLE_S = 25 * 3600.0
+
+
+class Unsettled(msgspec.Struct):
+    device: str = ""
+    cluster: str = ""  # Of the receipts that name none, as those of 0.2.0 don't.
+    receipts: list[Receipt] = []
+
+
+class Strongbox:
+    def __init__(self, folder: Path, device: str, receipts: Receipts) -> None:
+        self._folder, self._device, self._receipts = folder, device, receipts
+        self._files: dict[Path, list[Receipt]] = {}
+        self._oldest: tuple[Receipt | None, float] = None, 0.0  # Of the unsaved, and since when it is.
+        self._unwritten: list[Receipt] = []
+        self._last_file = folder / FILE_NAME
+        by_ticket: dict[bytes, Receipt] = {}
+        for path in [*folder.glob(FILE_NAME), *folder.glob(ADDED_FILES)]:
+            kept = read_kept(path, Unsettled)
+            if kept.receipts and kept.device != device:
+                if path == self._last_file:  # That identity may come back.
+                    self._last_file = self._new_file()
+                continue
+            self._files[path] = []
+            for receipt in kept.receipts:
+                receipt.cluster = receipt.cluster or kept.cluster
+                first = by_ticket.setdefault(receipt.ticket, receipt)
+                first.result = first.result or receipt.result
+                self._files[path].append(first)
+        receipts.restore(by_ticket.values())
+        for draft in folder.glob(f"{ADDED_FILES}.partial"):
+            _delete(draft)
+
+    def review(self, now: float) -> Callable[[], None]:
+        """Returns what is to be done on the disk, which any thread may do before the next review."""
+        receipts = self._receipts
+        for receipt in [each for each in receipts.stranded if 0 < each.saved_at < now - CLAIMABLE_S]:
+            receipts.stranded.remove(receipt)
+            receipts.forget(receipt)
+        for held in self._files.values():
+            while held and held[-1] not in receipts.all:
+                held.pop()
+        spent = [path for path, held in self._files.items() if not held]
+        for path in spent:
+            del self._files[path]
+        if (oldest := next(iter(receipts.unsaved), None)) is not self._oldest[0]:
+            self._oldest = oldest, now
+        added: list[Receipt] = []
+        if receipts.in_peril or abs(now - self._oldest[1]) > OVERDUE_S:
+            added = [each for each in [*self._unwritten, *receipts.unsaved] if each in receipts.all]
+            receipts.unsaved.clear()
+            receipts.in_peril, self._oldest = False, (None, now)
+        return partial(self._add, added, spent, now)
+
+    def close(self, now: float) -> bool:
+        """Returns whether all that is unsettled is kept."""
+        path, unsettled = self._last_file, list(self._receipts.all)
+        if unsettled and not self._write(path, unsettled, now):
+            return not (self._receipts.unsaved or self._unwritten)
+        for spent in self._files.keys() - ({path} if unsettled else set()):
+            _delete(spent)
+        return True
+
+    def _add(self, added: list[Receipt], spent: list[Path], now: float) -> None:
+        for path in spent:
+            _delete(path)
+        if added:
+            if self._write(path := self._new_file(), added, now):
+                self._files[path], self._unwritten = added, []
+            else:
+                self._unwritten = added
+
+    def _new_file(self) -> Path:
+        return self._folder / f"receipts-{secrets.token_hex(8)}.msgpack"
+
+    def _write(self, path: Path, receipts: list[Receipt], now: float) -> bool:
+        for receipt in receipts:
+            receipt.saved_at = receipt.saved_at or now
+        return write_kept(path, Unsettled(self._device, receipts[0].cluster, receipts))
+
+
+def _delete(path: Path) -> None:
+    """Claiming twice is harmless."""
+    with contextlib.suppress(OSError):
+        path.unlink()
