@@ -138,4 +138,7 @@ def check_places(given: Json) -> None:
         check_nested("response_format", wanted.get("json_schema"), _SCHEMA_KEYS)
     for tool in given.get("tools") or []:
         check_nested("tools", tool, {"type", "function", *_HINTS})
-        check_nested("tools", tool["function"], {*Function.__struct_fields__, "type", *_HINTS})
+        schemas = {
+            key: value for key, value in tool["function"].items() if value and type(value) in (dict, list)
+        }
+        check_nested("tools", schemas, {"parameters", *_HINTS})
