@@ -63,6 +63,7 @@ def test_a_sampler_that_fails_ends_its_chat_only_if_no_lie_caused_it(monkeypatch
     del right_digests[10:]
     failed = play(Fleet(), Options())
     assert (failed.failure, len(failed.tokens) <= 10) == ("grammar", True)
+    assert failed.is_engines_fault == (error is not GrammarFailed)
 
 
 def test_drafts_that_come_after_the_sampler_has_failed_are_dropped(monkeypatch):

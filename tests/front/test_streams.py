@@ -74,6 +74,15 @@ async def test_a_reply_follows_its_mirrors_however_often_engines_are_slow(rig: R
         assert not any("error" in chunk for chunk in [chunk async for chunk in events(response)])
 
 
+@pytest.mark.parametrize(("is_engines_fault", "status"), [(False, 400), (True, 503)])
+async def test_only_a_grammars_own_failure_is_blamed_on_the_request(rig: Rig, is_engines_fault, status):
+    rig.script(automatic=False)
+    answer = asyncio.create_task(rig.ask(chat()))
+    stream = await rig.next_stream()
+    stream.link.send(Failed(stream.start.stream, "grammar", is_engines_fault=is_engines_fault))
+    assert (await answer)[0] == status
+
+
 def test_room_counts_what_the_engine_has_not_reported_yet():
     (engine,) = loads(1)
     engine.reserve(0)

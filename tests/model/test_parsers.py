@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import signal
+import subprocess
 import time
 
 import psutil
@@ -10,7 +11,7 @@ import pytest
 
 from shoal.errors import BadInput
 from shoal.model.text import grammar as grammar_module
-from shoal.model.text.grammar import Follower, Vocabulary
+from shoal.model.text.grammar import Follower, GrammarFailed, ParsersLost, Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.toy import make_toy
 from tests.model.grammars import allows, grammar_of, spelled
@@ -87,6 +88,44 @@ def test_processes_that_are_killed_or_frozen_cost_only_time(toy, parsers, monkey
         for process in victims:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
+
+
+def test_a_reply_outlives_any_number_of_losses_with_answers_between(toy, parsers):
+    follower = Follower(Vocabulary(toy), Options(grammar=GRAMMAR))
+    for length in range(1, 2 * grammar_module.MAX_LOSSES):
+        assert follower.allowed_after(spelled('"' + "ab" * length)).any()
+        for process in parsers()[2]:
+            process.kill()
+        until(lambda: not parsers()[2])
+
+
+def test_processes_that_cannot_start_are_not_blamed_on_the_schema(toy, monkeypatch):
+    def refuse(*arguments, **options):
+        raise BlockingIOError
+
+    vocabulary = Vocabulary(toy)
+    with monkeypatch.context() as crowded, pytest.raises(ParsersLost):
+        crowded.setattr(grammar_module, "FIRST_PAUSE_S", 1e-5)
+        crowded.setattr(subprocess, "Popen", refuse)
+        vocabulary.check(GRAMMAR)
+    vocabulary.check(GRAMMAR)
+
+
+@pytest.mark.parametrize(("limit", "goes_on"), [(signal.SIGABRT, True), (signal.SIGPROF, False)])
+def test_only_a_process_that_has_filled_up_over_time_is_replaced(toy, parsers, limit, goes_on):
+    follower, reply = Follower(Vocabulary(toy), Options(grammar=GRAMMAR)), spelled('"' + "ab" * 50)
+    until(lambda: follower.is_ready(reply[:-1], 0))
+    (process,) = parsers()[2]
+    process.send_signal(limit)
+    until(lambda: process not in parsers()[2])
+    with contextlib.nullcontext() if goes_on else pytest.raises(GrammarFailed):
+        assert follower.allowed_after(reply).any()
+
+
+def test_a_long_string_is_still_held_to_its_schema_when_it_is_taken_up_in_its_middle(toy):
+    grammar = grammar_of({"type": "string", "pattern": r"^[\p{L}\p{N} .,]+$", "maxLength": 15_000})
+    allowed = Follower(Vocabulary(toy), Options(grammar=grammar)).allowed_after(spelled('"' + "a b, " * 3000))
+    assert allowed[spelled('a"')].tolist() == [False, True]
 
 
 def test_the_masks_of_drafts_come_together_and_a_wrong_one_does_no_harm(toy):

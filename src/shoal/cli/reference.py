@@ -14,7 +14,7 @@ from shoal.model.reference import Reference
 from shoal.model.text.body import Kind, parse_request
 from shoal.model.text.completion import Heading
 from shoal.model.text.fields import MAX_BODY_BYTES, Json
-from shoal.model.text.grammar import GrammarFailed
+from shoal.model.text.grammar import GrammarFailed, ParsersLost
 from shoal.model.text.request import check_grammar, choices, resolve_batch
 from shoal.model.text.response import format_of
 
@@ -51,10 +51,10 @@ def _answer(model: Model, reference: Reference, body: bytes, kind: Kind, number:
     if not model.version.startswith(request.pinned_version or ""):
         raise BadInput(f"the request is for version {request.pinned_version}, and this is {model.version}")
     wanted = choices(resolve_batch(request, reference.vocabulary), request.extras.n, request.seed)
-    check_grammar(request, wanted[0], reference.vocabulary)
     try:
+        check_grammar(request, wanted[0], reference.vocabulary)
         answers = [reference.generate(resolved).answer for resolved in wanted]
-    except GrammarFailed as error:
+    except (GrammarFailed, ParsersLost) as error:
         raise BadInput(str(error)) from None
     heading = Heading(
         request=request,

@@ -134,6 +134,7 @@ class Pass(msgspec.Struct, eq=False):
     jobs: set[int] = set()  # Those that are unanswered or unchecked.
     finished_at: float | None = None
     failed: bool = False  # Its grammar did. That counts only once the logits are checked.
+    is_engines_fault: bool = False  # If it failed, then for another cause.
     live: bool = True
     # A pass may enter a layer only when the one before it has left that layer.
     previous: "Pass | None" = None

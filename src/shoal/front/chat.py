@@ -178,6 +178,9 @@ class RemoteChat:
         self.waiting_for = slice_name
 
     def on_failed(self, failure: Failed) -> None:
+        if failure.is_engines_fault:
+            self.fail(errors.unavailable("an engine could not pick the next token"))
+            return
         if failure.cause == "grammar":
             self.fail(RequestError(str(GrammarFailed())))
             return

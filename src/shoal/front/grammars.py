@@ -5,10 +5,11 @@ import hashlib
 import weakref
 from functools import partial
 
+from shoal.front import errors
 from shoal.front.cache import Cache
 from shoal.model.text.body import Request
 from shoal.model.text.fields import RequestError
-from shoal.model.text.grammar import Vocabulary
+from shoal.model.text.grammar import ParsersLost, Vocabulary
 from shoal.model.text.request import Resolved, check_grammar
 from shoal.threads import WatchedThreads
 
@@ -46,6 +47,8 @@ class Grammars:
     ) -> RequestError | None:
         try:
             await asyncio.wrap_future(self._threads.submit(check_grammar, request, resolved, vocabulary))
+        except ParsersLost as lost:  # No verdict, so it is not kept.
+            raise errors.unavailable(str(lost)) from None
         except RequestError as refusal:
             return RequestError(
                 str(refusal), refusal.param

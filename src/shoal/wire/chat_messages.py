@@ -130,6 +130,7 @@ class Failed(Message):
     # "version": it lacks the model, or its release would answer otherwise.
     cause: Literal["full", "version", "busy", "grammar"]
     retry_after_s: float = 0.0  # If "busy", when it should be let in.
+    is_engines_fault: bool = False  # If "grammar": it lost its parsers, or its sampler failed.
 
 
 class Bulletin(Message):

@@ -188,7 +188,8 @@ class Chats:
         self.door.enter(chat, now)
 
     def on_grammar_failed(self, chat: Chat, now: float) -> None:
-        self._fail(chat, "grammar", now)
+        chat.say(lambda stream: Failed(stream, "grammar", is_engines_fault=chat.passes[0].is_engines_fault))
+        self._end(chat, now)
 
     def on_late_drafts(self) -> None:
         self._wake()
@@ -245,7 +246,7 @@ class Chats:
                 chat.unheard_since = now
         return chat
 
-    def _fail(self, chat: Chat, cause: Literal["version", "grammar", "busy"], now: float) -> None:
+    def _fail(self, chat: Chat, cause: Literal["version", "busy"], now: float) -> None:
         chat.say(lambda stream: Failed(stream, cause))
         self._end(chat, now)
 

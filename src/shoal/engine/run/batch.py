@@ -51,7 +51,8 @@ def compute(batch: Batch) -> None:
 
 def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
     pass_, tokens, digest = sampling
-    sampler, picks = pass_.chat.sampler, []
+    sampler = pass_.chat.sampler
+    picks: list[Pick] = []
     for row, position in enumerate(range(pass_.end - pass_.scored + 1, pass_.end + 1), first):
         try:
             pick = sampler.pick(logits[row], tokens, position, digest)
@@ -59,6 +60,7 @@ def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
             break
         except Exception:  # These logits may rest on a lie, and one chat's options must not stop the others.
             log.exception("the sampler failed")
+            pass_.is_engines_fault = not picks
             break
         picks.append(pick)
         if tokens[position : position + 1] != [pick.token] or sampler.ends(pick.token, position):

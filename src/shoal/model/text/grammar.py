@@ -17,9 +17,10 @@ from shoal.model.text.parsing.messages import IDLE_S, Ask, Mask, Tokens
 from shoal.model.text.parsing.pool import Line, Lost, Parsers
 from shoal.model.text.tokenizer import Text
 
-# Of one reply's processes. They may be killed from outside, and the next be asked of one that is still dying.
-MAX_LOSSES, MAX_SLOW_LOSSES = 6, 2
-SLOW_LOSS_S = 1.0
+# In a row, with no answer between. Processes may be killed from outside, or find no room to start.
+MAX_LOSSES, MAX_FREEZES = 10, 3
+FIRST_PAUSE_S = 0.01  # After a loss. It doubles with each.
+WORN_MASKS = 64  # A process that is full after so many may have filled up with what it no longer needs.
 PATIENCE_S = 30.0  # For a process that neither answers nor runs into its limits.
 
 Allowed = NDArray[np.bool_]
@@ -27,13 +28,17 @@ Allowed = NDArray[np.bool_]
 _TAIL_TOKENS = 8
 _BLANK_TOKENS = 3  # In a row: a line break, indentation and a space. More would be padding.
 _FIRST_KEY = re.compile(r'\{\s*"\Z')
-_OUT_OF_BOUNDS = "it takes too much time or memory"
 
 
 class GrammarFailed(Exception):
     def __init__(self, cause: str = "") -> None:
         super().__init__("the schema is too intricate for its parser, so the reply cannot go on")
         self.cause = cause
+
+
+class ParsersLost(Exception):
+    def __init__(self) -> None:
+        super().__init__("the processes that follow schemas keep being lost, or cannot be started")
 
 
 class Vocabulary:
@@ -119,12 +124,14 @@ class Follower:
         self._size = vocabulary.model.manifest.architecture.vocab
         self._lock = threading.Lock()
         self._line: Line | None = None
-        self._losses = self._slow_losses = 0
+        self._losses = self._freezes = 0
+        self._given = 0  # Masks, by this line.
+        self._again_s = 0.0  # When to ask again, if the line was lost.
         # The last question: the masks after each beginning of this reply, from a length of `_first` on.
         self._reply: list[int] = []
         self._first = 1
         self._asked_s = 0.0
-        self._masks: list[Mask] = []
+        self._masks: list[Mask | None] = []  # None if nobody could be asked.
 
     def is_ready(self, reply: list[int], first: int) -> bool:
         """Whether it knows what may follow each beginning of `reply`, from this length on. It never waits."""
@@ -141,9 +148,13 @@ class Follower:
             return None
         with self._lock:
             while not self._advance(reply, len(reply)):
-                assert self._line
-                self._line.wait(PATIENCE_S)
+                if self._line:
+                    self._line.wait(PATIENCE_S)
+                else:
+                    time.sleep(FIRST_PAUSE_S)
             mask = self._masks[len(reply) - self._first]
+        if mask is None:
+            raise ParsersLost
         if mask.failure:
             raise GrammarFailed(mask.failure)
         packed = np.frombuffer(mask.bits, np.uint8)
@@ -166,35 +177,45 @@ class Follower:
     def _ask(self, reply: list[int], first: int) -> None:
         kept = min(first, len(self._reply))
         if self._line is None or time.monotonic() - self._asked_s > IDLE_S / 2:
-            self._line, kept = self._parsers.open(self._grammar), 0
+            self._line, kept, self._given = self._parsers.open(self._grammar), 0, 0
         elif reply[:kept] != self._reply[:kept]:
             kept = next(at for at in range(kept) if reply[at] != self._reply[at])
         self._reply, self._first, self._masks, self._asked_s = reply.copy(), first, [], time.monotonic()
         self._line.ask(Ask(kept, reply[kept:], self._missing))
 
     def _listen(self) -> None:
+        if not self._line:
+            if time.monotonic() < self._again_s:
+                return
+            self._ask(self._reply, self._first)
         assert self._line
         try:
             for mask in self._line.masks():
-                self._masks.append(mask)
-                if mask.failure:
-                    self._give_up(mask.failure)
-                if not self._missing:
+                self._take(mask)
+                if not (self._missing and self._line):
                     return
             if time.monotonic() - self._asked_s < PATIENCE_S:
                 return
             self._parsers.start_over()
+            self._freezes += 1
         except Lost:
             pass
-        self._line, self._losses = None, self._losses + 1
-        self._slow_losses += time.monotonic() - self._asked_s > SLOW_LOSS_S
-        if self._losses < MAX_LOSSES and self._slow_losses < MAX_SLOW_LOSSES:
-            self._ask(self._reply, self._first)
-            self._listen()
-        else:
-            self._give_up(_OUT_OF_BOUNDS)
+        self._line, self._again_s = None, time.monotonic() + FIRST_PAUSE_S * 2**self._losses
+        self._losses += 1
+        if self._losses >= MAX_LOSSES or self._freezes >= MAX_FREEZES:
+            self._give_up(None)
 
-    def _give_up(self, cause: str) -> None:
+    def _take(self, mask: Mask) -> None:
+        self._losses = self._freezes = 0
+        if not mask.failure:
+            self._masks.append(mask)
+            self._given += 1
+        elif mask.is_full and self._given >= WORN_MASKS:
+            self._line = None
+        else:
+            self._give_up(mask)
+
+    def _give_up(self, failure: Mask | None) -> None:
         """Only on this question, which may rest on a wrong draft or on a lie."""
-        self._line = None
-        self._masks += [Mask(failure=cause)] * self._missing
+        self._line, self._losses, self._freezes = None, 0, 0
+        self._masks += [failure] * self._missing

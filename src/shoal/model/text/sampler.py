@@ -48,7 +48,7 @@ class Sampler:
         self._prompt_seen: NDArray[np.bool_] | None = None
 
     def pick(self, logits: Floats, tokens: Sequence[int], position: int, digest: bytes) -> Pick:
-        """The token at `position`. Only `tokens[:position]` is read. May wait, or raise `GrammarFailed`."""
+        """The token at `position`. Only `tokens[:position]` is read. May wait, or fail with its grammar."""
         if position < self._reply_start:
             token = self._options.dictated[position - self._dictation_start]
         else:

@@ -6,6 +6,7 @@ import msgspec
 
 LENGTH = struct.Struct("<I")
 IDLE_S = 120.0  # Then a reply's process ends, in case nobody has closed its socket.
+OUT_OF_BOUNDS = "it takes too much time or memory"
 
 
 class Tokens(msgspec.Struct):
@@ -24,6 +25,7 @@ class Ask(msgspec.Struct, array_like=True):
 class Mask(msgspec.Struct, array_like=True):
     bits: bytes = b""  # One for each token. Empty if the reply has left the grammar.
     failure: str = ""
+    is_full: bool = False  # It failed for lack of room, which what it did for earlier tokens may have taken.
 
 
 def framed(message: object) -> bytes:
