@@ -20,6 +20,8 @@ DEFAULT_URL = "http://127.0.0.1:8600"
 DEFAULT_DEADLINE_S = 1800.0
 MAX_DEADLINE_S = 86_400.0
 PATIENCE_S = 6.0  # Three missed keep-alives, and longer than a front waits for its store.
+UPLOAD_S = 30.0  # What a front gives a body.
+SMALL_BODY_BYTES = 16 << 10
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 8.0
 MAX_EVENT_BYTES = 1 << 20
@@ -132,7 +134,8 @@ async def refusal(response: aiohttp.ClientResponse) -> RequestFailed:
         error = None  # A proxy's page.
     message = error.message if error else f"{response.url} answered {response.status} {response.reason}"
     retry_after = response.headers.get("Retry-After", "")
-    return RequestFailed(message, response.status, float(retry_after) if retry_after.isdecimal() else 0.0)
+    status = None if response.status == 504 and not error else response.status  # A proxy's is no deadline.
+    return RequestFailed(message, status, float(retry_after) if retry_after.isdecimal() else 0.0)
 
 
 class Client:
@@ -151,7 +154,6 @@ class Client:
         self._session = session
         self._headers = {"Content-Type": "application/json", **bearer(api_key)}
         self._patience_s = patience_s
-        self._timeout = aiohttp.ClientTimeout(sock_read=patience_s)
         self._rng = rng or random.Random()
 
     async def complete(
@@ -173,7 +175,7 @@ class Client:
         request_id = request_id or uuid.uuid4().hex
         transcript = _Transcript(_marking_errors(on_text))
         deadline = time.monotonic() + deadline_s
-        failures, cause = 0, "no coordinator finished the reply"
+        failures, unanswered, cause = 0, 0, "no coordinator finished the reply"
         try:
             async with asyncio.timeout(deadline_s):
                 while True:
@@ -181,7 +183,10 @@ class Client:
                     _marking_errors(on_attempt)(attempt)
                     transcript.rewind()
                     left_s = max(deadline - time.monotonic(), 0.001)
-                    await self._attempt(attempt, body, request_id, left_s, transcript.add)
+                    # A slow upload looks like silence, so it gets its time once all have seemed silent.
+                    upload_s = UPLOAD_S if unanswered >= len(self.urls) else 0.0
+                    await self._attempt(attempt, body, request_id, left_s, transcript.add, upload_s)
+                    unanswered += isinstance(attempt.error, FellSilent) and attempt.accepted_s is None
                     if attempt.error is None:
                         transcript.finish()
                         return attempt
@@ -215,13 +220,18 @@ class Client:
         request_id: str,
         deadline_s: float,
         on_text: Callable[[str], None],
+        upload_s: float = 0.0,
     ) -> None:
         url = attempt.url + ("/v1/chat/completions" if "messages" in body else "/v1/completions")
         headers = {**self._headers, "Idempotency-Key": request_id, "X-Deadline-Seconds": f"{deadline_s:.3f}"}
         data = msgspec.json.encode({**body, "stream": True})
+        status_s = self._patience_s + upload_s * (len(data) > SMALL_BODY_BYTES)
+        timeout = aiohttp.ClientTimeout(sock_read=status_s)
         try:
-            async with asyncio.timeout(self._patience_s):
-                response = await self._session.post(url, data=data, headers=headers, timeout=self._timeout)
+            async with asyncio.timeout(status_s):
+                response = await self._session.post(url, data=data, headers=headers, timeout=timeout)
+            if response.connection and response.connection.protocol:
+                response.connection.protocol.read_timeout = self._patience_s
             async with response:
                 if response.status != 200:
                     raise await refusal(response)

@@ -161,3 +161,14 @@ def test_a_scored_prompts_cached_tokens_are_told():
     fleet.start(second)
     fleet.run_until(lambda: second.done)
     assert (first.cached_tokens, second.cached_tokens) == (0, 41)
+
+
+def test_of_several_attempts_one_is_to_pay_for_each_token():
+    fleet, attempts = Fleet(), [Recorded(Options()) for _ in range(3)]
+    fleet.start(attempts[0])
+    fleet.run_until(lambda: len(attempts[0].tokens) > 9)
+    fleet.start(attempts[1])
+    fleet.run_until(lambda: attempts[1].done)
+    fleet.start(attempts[2])
+    assert all(attempt.done for attempt in attempts)
+    assert sum(not token.is_repeat for attempt in attempts for token in attempt.heard) == 60

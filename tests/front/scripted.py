@@ -196,6 +196,7 @@ class Rig:
         self.engines = [ScriptedEngine(f"c{index}", words, self.started) for index in range(3)]
         self.roles: list[SimpleNamespace] = []
         self.tasks: list[asyncio.Task[None]] = []
+        self.fronts: list[Front] = []
         self.urls: list[str] = []
         self.status: dict[str, Any] = {"uncovered_slices": 0}
         self._followers: list[Callable[[ClusterMap], None]] = []
@@ -206,7 +207,8 @@ class Rig:
         for name in ("c0", "c1"):
             self.roles.append(self._role(name, settings))
             self.urls.append(self.roles[-1].settings.url)
-            self.tasks.append(asyncio.create_task(Front(self.roles[-1]).run()))
+            self.fronts.append(Front(self.roles[-1]))
+            self.tasks.append(asyncio.create_task(self.fronts[-1].run()))
         await until(lambda: len(self._followers) == 2)
         self.serve(self.models[0])
         await self.until_metric("engines_reached", 3)

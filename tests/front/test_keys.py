@@ -12,8 +12,9 @@ from shoal.cli.main import main
 from shoal.cluster.secrets import admin_key
 from shoal.front.accounts import Account
 from shoal.front.errors import ApiError
+from shoal.front.prompts import Prompts
 from shoal.front.quotas import Quotas
-from shoal.wire.chat_messages import Started
+from shoal.wire.chat_messages import Started, Token
 from tests.front.scripted import Rig, chat
 
 
@@ -165,3 +166,41 @@ async def test_a_scored_prompt_is_charged_at_once_and_its_cached_part_is_free(ri
     stream.send()
     assert (await asking)[1]["usage"]["prompt_tokens_details"] == {"cached_tokens": 990}
     assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 10
+
+
+async def test_a_burst_overdraws_the_tokens_by_one_request(rig: Rig, monkeypatch):
+    ada, prepare = await bearer(rig, "create", "ada", "--tokens-per-minute", "100"), Prompts.prepare
+    all_checked = asyncio.Barrier(4)
+
+    async def prepare_together(*arguments):
+        await all_checked.wait()
+        return await prepare(*arguments)
+
+    monkeypatch.setattr(Prompts, "prepare", prepare_together)
+    burst = await asyncio.gather(*(rig.ask({"prompt": [n] * 3000, "max_tokens": 1}, **ada) for n in range(4)))
+    assert sorted(status for status, _ in burst) == [200, 429, 429, 429]
+
+
+async def test_only_the_retry_of_the_request_that_overdrew_passes_the_limit(rig: Rig):
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
+    rig.script(automatic=False)
+    for name, prompt in ("early", [5]), ("overdrawing", [5] * 3000):
+        async with await rig.post({"prompt": prompt, "stream": True, "max_tokens": 2}, name, **ada):
+            await rig.next_stream()
+        await rig.until_metric("open_requests", 0)
+    rig.script(automatic=True)
+    assert (await rig.ask({"prompt": [5], "max_tokens": 2}, "early", **ada))[0] == 429
+    assert (await rig.ask({"prompt": [5] * 3000, "max_tokens": 2}, "overdrawing", **ada))[0] == 200
+
+
+async def test_an_attempt_pays_for_nothing_that_another_does(rig: Rig):
+    ada = await bearer(rig, "create", "ada")
+    rig.script(automatic=False)
+    asking = asyncio.create_task(rig.ask({"prompt": [5] * 100, "max_tokens": 3}, **ada))
+    stream = await rig.next_stream()
+    number, word = stream.start.stream, stream.engine.words[0]
+    stream.link.send(Started(number, 0, is_shared=True))
+    for is_repeat in True, True, False:
+        stream.link.send(Token(number, word, stream.digest, is_repeat=is_repeat))
+    assert (await asking)[0] == 200
+    assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 1

@@ -8,9 +8,10 @@ import pytest
 
 from shoal.front import records
 from shoal.front.answers import ANSWER_KEPT_S, CLOCK_LAG_S, Answers
+from shoal.front.prompts import Prompts
 from shoal.model.format import Model
 from shoal.wire.chat_messages import Waiting
-from tests.front.scripted import Rig, chat, events, text_of, until
+from tests.front.scripted import PATIENCE_S, Rig, chat, events, text_of, until
 
 
 def essence(completion):
@@ -246,3 +247,60 @@ async def test_with_a_slice_uncovered_only_a_request_that_cannot_wait_is_refused
     status, body = await rig.ask(chat(), X_Deadline_Seconds="2")
     assert status == 503 and "layer 0, experts 4-7" in body["error"]["message"]
     assert (await rig.ask(chat()))[0] == 200
+
+
+async def until_fronts_have_met(rig: Rig) -> None:
+    await until(lambda: "c1" in rig.fronts[0]._bulletins.revisions)
+
+
+async def test_an_id_that_was_refused_at_the_door_outlives_its_version(rig: Rig):
+    await until_fronts_have_met(rig)
+    rig.script(busy_for_s=1000)
+    assert (await rig.ask(chat(), "id"))[0] == 429
+    rig.script(busy_for_s=None)
+    rig.serve(rig.models[1])
+    status, answer = await rig.ask(chat(), "id", front=1)
+    assert (status, answer["system_fingerprint"]) == (200, rig.models[1].version)
+    assert await rig.ask(chat(), "id") == (200, answer)
+
+
+async def test_an_id_that_a_retry_runs_stays_bound_when_its_first_attempt_is_refused(rig: Rig, monkeypatch):
+    await until_fronts_have_met(rig)
+    is_refused, has_retried, void = asyncio.Event(), asyncio.Event(), records.Records.void
+
+    async def void_late(*arguments):
+        is_refused.set()
+        await has_retried.wait()
+        await void(*arguments)
+
+    monkeypatch.setattr(records.Records, "void", void_late)
+    rig.script(busy_for_s=1000)
+    first = asyncio.create_task(rig.ask(chat(), "id"))
+    async with asyncio.timeout(PATIENCE_S):
+        await is_refused.wait()
+    rig.script(busy_for_s=None)
+    answer = await rig.ask(chat(), "id", front=1)
+    has_retried.set()
+    assert (await first)[0] == 429
+    await rig.until_answers_kept(1)
+    rig.serve(rig.models[1])
+    assert await rig.ask(chat(), "id") == answer
+
+
+async def test_an_id_is_not_bound_to_a_version_that_went_while_it_was_prepared(rig: Rig, monkeypatch):
+    prepare = Prompts.prepare
+
+    async def prepare_during_a_publish(*arguments):
+        rig.serve(rig.models[1])
+        return await prepare(*arguments)
+
+    monkeypatch.setattr(Prompts, "prepare", prepare_during_a_publish)
+    assert (await rig.ask(chat(), "id"))[1]["system_fingerprint"] == rig.models[1].version
+
+
+async def test_the_retry_of_a_reply_that_outgrew_memory_fails_alike(rig: Rig):
+    rig.script(load={"context": {rig.models[0].version: 20}, "room": 100})
+    await rig.until_metric("room", 300)
+    first = await rig.ask({"prompt": [5] * 10}, "id")
+    assert first[1]["error"]["code"] == "context_length_exceeded"
+    assert await rig.ask({"prompt": [5] * 10}, "id", X_Deadline_Seconds="10") == first

@@ -1,18 +1,22 @@
 """Admission, the choice of an engine, and streams that outlive engines and fronts."""
 
 import asyncio
+import contextlib
 import socket
 import time
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 
 from shoal.client import Client, RequestFailed, SecondAnswer
-from shoal.front import admission, completions
+from shoal.cluster.local import SHOAL
+from shoal.front import admission, completions, server
 from shoal.front import events as event_stream
 from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.front.exchange import Exchange
 from shoal.wire.chat_messages import Failed, Load
-from tests.front.scripted import Rig, chat, events, text_of, until
+from tests.front.scripted import PATIENCE_S, Rig, chat, events, text_of, until
 
 
 def loads(count: int, per_coordinator: int = 2) -> list[EngineLoad]:
@@ -212,6 +216,7 @@ async def test_a_client_that_hangs_up_stops_its_chat(rig: Rig, stream):
 
 async def test_a_reader_that_never_reads_is_dropped_and_holds_up_nobody(rig: Rig, monkeypatch):
     monkeypatch.setattr(event_stream, "MAX_UNREAD_BYTES", 1000)
+    monkeypatch.setattr(event_stream, "FULL_TICKS", 1)
     rig.script(automatic=False)
     body = b'{"prompt": "a", "stream": true, "max_tokens": 30000}'
     with socket.socket() as deaf:
@@ -328,3 +333,135 @@ async def test_our_client_raises_what_its_caller_does(rig: Rig, callback, error)
     with pytest.raises(type(error)) as raised:
         await Client(rig.session, rig.urls).complete(chat(), **{callback: fail_once})
     assert raised.value is error
+
+
+async def test_a_long_prompt_outlasts_the_engines_of_other_coordinators(rig: Rig):
+    rig.script(automatic=False)
+    for engine in rig.engines[1:]:
+        engine.die()
+    await rig.until_metric("engines_reached", 1)
+    async with await rig.post(chat(stream=True)) as response:
+        stream = await rig.next_stream()
+        for later_s in (0, 2 * completions.CUT_OFF_PROMPT_S):
+            rig.fronts[0]._completions.tick(time.monotonic() + later_s)
+        stream.send()
+        assert "shoal" in [chunk async for chunk in events(response)][-1]
+
+
+async def until_read(connection: socket.socket) -> bytes:
+    connection.settimeout(PATIENCE_S)
+    return await asyncio.to_thread(connection.makefile("rb").read)
+
+
+def send_unread(rig: Rig, body: bytes) -> socket.socket:
+    connection = socket.create_connection(("127.0.0.1", rig.roles[0].public_port))
+    connection.sendall(b"POST /v1/completions HTTP/1.0\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+    return connection
+
+
+async def test_tokens_that_come_all_at_once_wait_for_their_reader(rig: Rig, monkeypatch):
+    monkeypatch.setattr(event_stream, "MAX_UNREAD_BYTES", 100_000)
+    monkeypatch.setattr(event_stream, "FULL_TICKS", PATIENCE_S)
+    rig.script(automatic=False)
+    with send_unread(rig, b'{"prompt": "a", "stream": true, "max_tokens": 30000, "n": 2}') as connection:
+        for stream in [await rig.next_stream(), await rig.next_stream()]:
+            stream.send()
+        await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"] == 60_000)
+        (exchange,) = rig.fronts[0]._completions.open
+        assert exchange.request.transport.get_write_buffer_size() < 200_000
+        assert (await until_read(connection)).count(b"data: ") == 2 * 30_002 + 1
+
+
+@pytest.mark.parametrize("settings", [{"drain_s": 2 * PATIENCE_S}])
+async def test_a_drain_waits_for_a_reply_that_has_ended_to_be_read(rig: Rig, monkeypatch):
+    monkeypatch.setattr(event_stream, "MAX_UNREAD_BYTES", 1 << 30)
+    monkeypatch.setattr(server, "LAST_WRITES_S", 0.01)
+    rig.script(automatic=False)
+    with send_unread(rig, b'{"prompt": "a", "stream": true, "max_tokens": 30000, "n": 2}') as connection:
+        for stream in [await rig.next_stream(), await rig.next_stream()]:
+            stream.send()
+        await rig.until_answers_kept(1)
+        await rig.until_metric("open_requests", 0)
+        rig.tasks[0].cancel()
+        await asyncio.wait([rig.tasks[0]], timeout=3)
+        assert not rig.tasks[0].done()
+        assert (await until_read(connection)).endswith(b"[DONE]\n\n")
+
+
+@pytest.mark.skipif(not hasattr(socket, "TCP_USER_TIMEOUT"), reason="the kernel has no such limit")
+async def test_the_kernel_does_not_end_a_stream_whose_reader_pauses(rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True)):
+        (exchange,) = rig.fronts[0]._completions.open
+        connection = exchange.request.transport.get_extra_info("socket")
+        assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 0
+
+
+@pytest.mark.parametrize(("tokens", "kind"), [(0, "in_progress"), (1, "output_text.delta")])
+async def test_a_response_that_waits_has_events(rig: Rig, monkeypatch, tokens, kind):
+    monkeypatch.setattr("shoal.front.exchange.EVENT_TICKS", 1)
+    rig.script(automatic=False)
+    body = {"input": "hello", "stream": True}
+    async with rig.session.post(f"{rig.urls[0]}/v1/responses", json=body) as response:
+        (await rig.next_stream()).send(tokens)
+        kinds = []
+        async with asyncio.timeout(PATIENCE_S):
+            async for event in events(response):
+                kinds.append(event["type"])
+                if kinds.count(f"response.{kind}") == 2:
+                    break
+        assert kinds[-1] == f"response.{kind}"
+
+
+@contextlib.asynccontextmanager
+async def stand_in(handler):
+    app = web.Application()
+    app.router.add_post("/v1/chat/completions", handler)
+    async with TestServer(app) as running:
+        yield str(running.make_url(""))
+
+
+async def test_our_client_goes_on_after_a_proxys_504(rig: Rig):
+    async def time_out(request):
+        return web.Response(status=504, text="<html>")
+
+    async with stand_in(time_out) as proxy:
+        assert (await Client(rig.session, [proxy, rig.urls[0]]).complete(chat())).url == rig.urls[0]
+
+
+async def test_our_client_gives_a_large_body_time_to_arrive(rig: Rig):
+    async def read_slowly(request):
+        await request.read()
+        await asyncio.sleep(0.5)
+        return web.Response(status=400, text="it has arrived")
+
+    async with stand_in(read_slowly) as front:
+        with pytest.raises(RequestFailed) as failure:
+            await Client(rig.session, [front], patience_s=0.1).complete(chat("a" * 50_000), deadline_s=20)
+    assert failure.value.status == 400
+
+
+async def test_chat_says_why_it_waits_out_a_refusal(rig: Rig):
+    rig.script(busy_for_s=5000)
+    command = [*SHOAL, "chat", "hello", "--url", rig.urls[0]]
+    process = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
+    try:
+        async with asyncio.timeout(2 * PATIENCE_S):
+            await process.stderr.readuntil(b"s. Trying again")
+    finally:
+        process.kill()
+        await process.wait()
+
+
+async def test_a_takeover_goes_to_the_mirror_even_if_the_chat_once_left_it(rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True)):
+        first = await rig.next_stream()
+        first.link.send(Failed(first.start.stream, "version"))
+        second = await rig.next_stream()
+        second.send(1)
+        await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"] == 1)
+        ((running,),) = (exchange.running for exchange in rig.fronts[0]._completions.open)
+        running._copies[1] = first.engine.name  # As when its mirror was lost, and replaced.
+        second.engine.die()
+        assert (await rig.next_stream()).engine is first.engine

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import json
 import socket
+import threading
 import weakref
+from functools import partial
 
 import pytest
 
-from shoal.front import admission, completions, events, exchange, quotas
+from shoal.front import admission, completions, events, exchange, prompts, quotas
 from shoal.front.accounts import Account
 from shoal.front.chat import RemoteChat
 from shoal.front.errors import ApiError
@@ -152,5 +154,35 @@ async def test_a_stream_that_is_cut_resets_its_http_1_0_connection(rig, monkeypa
     with contextlib.closing(writer):
         await reader.readuntil(b"data: ")
         monkeypatch.setattr(events, "MAX_UNREAD_BYTES", -1)
+        monkeypatch.setattr(events, "FULL_TICKS", 0)
         with pytest.raises(ConnectionResetError):
-            await asyncio.wait_for(reader.read(), PATIENCE_S)
+            async with asyncio.timeout(PATIENCE_S):
+                await reader.read()
+
+
+def test_volunteers_share_one_accounts_room():
+    held, large = quotas.Quotas(), Weight(0, MAX_ACCOUNT_BYTES)
+    first, second = (Account(f"device-{digit * 24}") for digit in "01")
+    with held.holding(first, "key", large), pytest.raises(ApiError, match="An account"):
+        held.holding(second, "key", large).__enter__()
+
+
+async def test_an_accounts_long_prompts_hold_up_anothers_for_only_one_turn(monkeypatch):
+    monkeypatch.setattr(prompts, "THREADS", 1)
+    lane, may_end, order = prompts._Lane(), threading.Event(), []
+
+    def work(account):
+        order.append(account)
+        may_end.wait(PATIENCE_S)
+
+    def send(account, size_bytes):
+        return asyncio.create_task(lane.run(partial(work, account), account, size_bytes))
+
+    sent = [send("heavy", prompts.MAX_QUEUED_BYTES // 16) for _ in range(16)]
+    with pytest.raises(ApiError):
+        await send("heavy", 1)
+    sent.append(send("other", 1))
+    await asyncio.sleep(0)
+    may_end.set()
+    await asyncio.gather(*sent)
+    assert order.index("other") == 1

@@ -58,18 +58,31 @@ def command(
     async def answer(body: dict[str, Any]) -> Attempt:
         attempts: list[Attempt] = []
 
-        def note(attempt: Attempt) -> None:
-            if attempts and (verbose or not any(earlier.pieces for earlier in attempts)):
+        told: list[Attempt] = []
+
+        def tell_failure() -> None:
+            if len(told) < len(attempts) and (verbose or not any(each.pieces for each in attempts)):
+                told[:] = attempts
                 click.secho(f"[{printable(str(attempts[-1].error))} Trying again.]", dim=True, err=True)
+
+        def note(attempt: Attempt) -> None:
+            tell_failure()
             attempts.append(attempt)
 
-        explaining = asyncio.create_task(_explain_silence(attempts))
+        async def tell_long_waits() -> None:
+            while True:
+                await asyncio.sleep(NOTE_POLL_S)
+                if attempts and (error := attempts[-1].error) and error.status in (429, 503):
+                    tell_failure()
+
+        explaining = [asyncio.create_task(each) for each in (_explain_silence(attempts), tell_long_waits())]
         try:
             async with open_session(ca) as session:
                 client = Client(session, urls, key)
                 return await client.complete(body, _show, deadline_s=deadline, on_attempt=note)
         finally:
-            explaining.cancel()
+            for task in explaining:
+                task.cancel()
 
     for line in _lines() if prompt is None else [prompt]:
         messages.append({"role": "user", "content": line.encode(errors="replace").decode()})

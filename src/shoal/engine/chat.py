@@ -13,7 +13,7 @@ from shoal.engine.link import Link
 from shoal.engine.version import Version
 from shoal.model.text.sampler import Sampler
 from shoal.model.trunk.forward import Hidden, KVCache
-from shoal.wire.chat_messages import Start, Token
+from shoal.wire.chat_messages import Start, Started, Token
 from shoal.wire.peers import Message
 
 
@@ -107,12 +107,18 @@ class Chat:
         for link, stream in self.listeners:
             link.send(message(stream))
 
+    def say_started(self) -> None:
+        for place, (link, stream) in enumerate(self.listeners):
+            link.send(Started(stream, self.cached_tokens, is_shared=place > 0))
+
     def tell(self) -> None:
         """Sends each listener the released tokens that it lacks."""
+        sequence = self.sequence
         picks, released = self.tape.picks, self.tape.released - self.tape.prompt_tokens
         for listener, has in self.listeners.items():
-            for pick in picks[has:released]:
-                listener.link.send(Token(listener.stream, *pick))
+            for at in range(has, released):
+                listener.link.send(Token(listener.stream, *picks[at], at < sequence.told))
+                sequence.told = max(sequence.told, at + 1)
             self.listeners[listener] = max(has, released)
 
 

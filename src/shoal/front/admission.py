@@ -20,7 +20,7 @@ from shoal.front.choice_chats import ChoiceChats
 from shoal.front.engines import FOREIGN_OBSTACLE
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompt, Prompts
-from shoal.front.quotas import Quotas
+from shoal.front.quotas import Bill, Quotas
 from shoal.front.records import Binding, Records, patiently
 from shoal.front.sealing import Seal, Sealing
 from shoal.front.shares import party_of
@@ -55,6 +55,7 @@ class Admitted(NamedTuple):
     chats: ChoiceChats | None
     answers: list[ChoiceAnswer]  # In their place, if they are stored.
     weight: Weight
+    is_new: bool = False
 
 
 class _Bid(NamedTuple):
@@ -103,25 +104,34 @@ class Admission:
         self._overload_lookups = Allowance(OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
         self._failover_lookups = Allowance(FAILOVER_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
 
-    async def admit(self, asked: Asked) -> Admitted:
+    async def admit(self, asked: Asked, bill: Bill) -> Admitted:
         """Most requests are new, so each is tried as new first, which costs one call to the store."""
         self._answers.check_room()
         try:
-            bid = await self._bid(asked)
+            bid = await self._bid(asked, bill)
         except (ApiError, RequestError) as refusal:
-            return await self._admit_retry(asked, await self._earlier_binding(asked, refusal), None)
+            return await self._admit_retry(asked, bill, await self._earlier_binding(asked, refusal), None)
         if not bid.is_new:
-            return await self._admit_retry(asked, bid.binding, bid.prompt)
+            return await self._admit_retry(asked, bill, bid.binding, bid.prompt)
         chats = self._chats(asked, bid.binding, bid.prompt, {})
         chats.open(0).unread_tokens = bid.unread_tokens
-        return Admitted(bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt))
+        return Admitted(bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt), is_new=True)
 
-    async def _admit_retry(self, asked: Asked, binding: Binding, prompt: Prompt | None) -> Admitted:
+    async def withdraw(self, asked: Asked, admitted: Admitted) -> None:
+        """Frees the id of a request that no engine took, unless an older front may be running it."""
+        if admitted.is_new and asked.may_be_retry and self._fronts_are_alike():
+            with contextlib.suppress(ApiError):
+                await self._records.void(asked.key, admitted.binding)
+
+    async def _admit_retry(
+        self, asked: Asked, bill: Bill, binding: Binding, prompt: Prompt | None
+    ) -> Admitted:
         request = asked.request.with_defaults(binding.defaults)
         seal = self._sealing.seal_of_retry(asked.key, request, binding.content)
         if seal is None or not binding.version.startswith(asked.request.pinned_version or ""):
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
         if answers := await self._stored_answers(asked, binding, seal):
+            self._quotas.settle(bill, 0, time.monotonic())
             return Admitted(binding, seal, None, answers, weigh_stored(answers))
         self._refuse_beside_foreign()
         await self._check_runnable(binding.version)
@@ -131,10 +141,14 @@ class Admission:
                 raise errors.other_release("this request's id was used at a coordinator of another release")
             raise errors.answer_changed()
         if prompt is None or prompt.vocabulary.model.version != binding.version:
+            self._quotas.check_bill(bill, time.monotonic())
             prompt = await self._prepare(asked, binding.version)
+        self._quotas.reserve(bill, prompt.tokens, time.monotonic())
         count = len(prompt.batch) * asked.request.extras.n
         keys = [_chat_key(asked, binding, index) for index in range(count)]
         found = await patiently(lambda: self._checkpoints.find(keys, seal))
+        if not found and not await self._records.confirm(asked.key, binding):  # What has tokens stays bound.
+            raise errors.overloaded()
         return Admitted(binding, seal, self._chats(asked, binding, prompt, found), [], _weigh(asked, prompt))
 
     async def _stored_answers(self, asked: Asked, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
@@ -143,10 +157,12 @@ class Admission:
         async with self._quotas.loading(asked.account) if may_be_large else contextlib.nullcontext():
             return await self._answers.find(asked.key, binding, seal)
 
-    async def _bid(self, asked: Asked) -> _Bid:
+    async def _bid(self, asked: Asked, bill: Bill) -> _Bid:
         self._quotas.check_tokens(asked.account, time.monotonic())
         version = await self._version_to_bind(asked)
         prompt = await self._prepare(asked, version)
+        while (serving := await self._version_to_bind(asked)) != version:  # It may retire before it is bound.
+            version, prompt = serving, await self._prepare(asked, serving)
         with self._quotas.holding(asked.account, asked.key, _weigh(asked, prompt)):
             pass  # A request that has no room binds no id.
         marks, manifest = prompt.marks[0], prompt.vocabulary.model.manifest
@@ -157,6 +173,7 @@ class Admission:
         wish = self._around.bulletins.wish(marks)
         if (engine := choose(ranked, wish)) is None:
             raise self._no_room()
+        self._quotas.reserve(bill, prompt.tokens, time.monotonic())
         defaults, mirror = Defaults.of(manifest, revision), mirror_of(engine, ranked)
         content = self._sealing.content(asked.key, asked.request.with_defaults(defaults))
         seed = self._sealing.seed(asked.key) if asked.request.seed is None else asked.request.seed
@@ -199,10 +216,11 @@ class Admission:
 
     def _other_revisions(self) -> set[int]:
         """Those of the releases that serve beside this one, with fronts and engines of their own."""
+        return set() if self._fronts_are_alike() else self._engines.revisions - {REVISION}
+
+    def _fronts_are_alike(self) -> bool:
         fronts = [each.name for each in self._role.map.coordinators if each.url] if self._role.map else []
-        if all(self._around.bulletins.revisions.get(front) == REVISION for front in fronts):
-            return set()
-        return self._engines.revisions - {REVISION}
+        return all(self._around.bulletins.revisions.get(front) == REVISION for front in fronts)
 
     def _refuse_beside_foreign(self) -> None:
         if self._engines.has_foreign:
@@ -276,4 +294,4 @@ class Admission:
             transcript = Transcript(prompt.vocabulary, resolved)
             return RemoteChat(start, progress, prompt.marks[index // n], transcript, self._around)
 
-        return ChoiceChats(len(every), sum(each.prompt_tokens for each in prompt.batch), make)
+        return ChoiceChats(len(every), make)

@@ -21,7 +21,7 @@ from shoal.model.text.body import REVISION
 from shoal.model.text.fields import RequestError, TooLong
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
-from shoal.wire.chat_messages import Failed, Mirror, Start, Token
+from shoal.wire.chat_messages import Failed, Mirror, Start, Started, Token
 
 MAX_KILLED_ENGINES = 2
 SETTLE_S = 1.0  # By then, engines that were lost together are all known to be.
@@ -61,7 +61,8 @@ class RemoteChat:
         self._engines, self._bulletins, self._traffic, self._chores = around
         for token in self.tokens:
             transcript.push(token, b"")
-        self._digest, self._resumed_tokens = progress.digest, len(progress.tokens)
+        self._digest = progress.digest
+        self._new_tokens, self._is_shared = 0, False  # What no other attempt pays for.
         self._copies = [progress.engine, progress.mirror]  # The engines that may have this chat's state.
         self._passed: set[RemoteEngine] = set()
         self._busy_for_s: list[float] = []  # What each engine that was too busy has said.
@@ -82,6 +83,8 @@ class RemoteChat:
         self._done, self.heard_s = asyncio.get_running_loop().create_future(), time.monotonic()
         if self.transcript.finish_reason:
             self._finish()
+        elif len(self.tokens) >= self._start.max_tokens:
+            self._outgrow()
         else:
             self._attach()
         return self._done
@@ -106,7 +109,9 @@ class RemoteChat:
         """What this attempt has cost the fleet. A scored prompt comes back among its tokens."""
         if self.cached_tokens is None:
             return 0
-        return max(self.prompt_tokens - self.cached_tokens + len(self.tokens) - self._resumed_tokens, 0)
+        uncached = self.prompt_tokens - self.cached_tokens
+        read = 0 if self._is_shared else max(uncached, 0)
+        return read + max(min(self._new_tokens, uncached + len(self.tokens)), 0)
 
     @property
     def homeless(self) -> bool:
@@ -136,12 +141,12 @@ class RemoteChat:
         self._on_taken()
         self.expected_wait_s = wait_s
 
-    def on_started(self, cached_tokens: int) -> None:
+    def on_started(self, started: Started) -> None:
         self._on_taken()
         self._is_suspect = True
         self.expected_wait_s = None
         if self.cached_tokens is None or not self.tokens:
-            self.cached_tokens = cached_tokens
+            self.cached_tokens, self._is_shared = started.cached_tokens, started.is_shared
 
     def on_token(self, token: Token) -> None:
         self.waiting_for = None
@@ -166,13 +171,14 @@ class RemoteChat:
         self._traffic.tokens += 1
         self.heard_s, self._digest = now_s, token.digest
         self._losses = 0
+        self._new_tokens += not token.is_repeat
+        self._passed.clear()  # One of those may be its mirror by its next move.
         self.tokens.append(token.token)
         self.on_piece(*self.transcript.push(token.token, token.scores))
         if self.transcript.finish_reason:
             self._finish()
         elif len(self.tokens) >= self._start.max_tokens:
-            # Ending here would give a shorter answer than a cluster with more memory does.
-            self.fail(TooLong(self._length, "the reply did not end within it", "max_tokens"))
+            self._outgrow()
 
     def on_waiting(self, slice_name: str) -> None:
         self.waiting_for = slice_name
@@ -235,6 +241,10 @@ class RemoteChat:
         self._patience_s = math.inf
         self._busy_for_s.clear()
         self.answered.set()
+
+    def _outgrow(self) -> None:
+        """Ending here would give a shorter answer than a cluster with more memory does."""
+        self.fail(TooLong(self._length, "the reply did not end within it", "max_tokens"))
 
     def _finish(self) -> None:
         self.stop()

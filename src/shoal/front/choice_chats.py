@@ -9,9 +9,8 @@ from shoal.front.chat import RemoteChat
 
 
 class ChoiceChats:
-    def __init__(self, count: int, prompt_tokens: int, make: Callable[[int], RemoteChat]) -> None:
-        """Choices that share a prompt count it once in `prompt_tokens`."""
-        self.count, self.prompt_tokens, self._make = count, prompt_tokens, make
+    def __init__(self, count: int, make: Callable[[int], RemoteChat]) -> None:
+        self.count, self._make = count, make
         self.used_tokens = 0  # By those that are closed.
         self._open: dict[int, RemoteChat] = {}
 

@@ -1,6 +1,7 @@
 """The routes that reply: deadlines, limits, and what all open requests need once a second."""
 
 import asyncio
+import math
 import time
 from functools import partial
 
@@ -13,10 +14,11 @@ from shoal.front.admission import Admission, Asked
 from shoal.front.answers import Answers
 from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints
+from shoal.front.errors import ApiError
 from shoal.front.exchange import Exchange
 from shoal.front.http import as_api_error, bearer_key, read_body
 from shoal.front.orphans import Orphan, likeness
-from shoal.front.quotas import Quotas
+from shoal.front.quotas import Bill, Quotas
 from shoal.front.records import request_key
 from shoal.model.text.body import Kind, parse_request
 
@@ -38,7 +40,9 @@ class Completions:
         quotas: Quotas,
     ) -> None:
         self.open: set[Exchange] = set()
+        self.closing = 0  # Replies that have ended, and are still being read.
         self.draining = False
+        self._cut_off_s = math.inf  # Since when.
         self._role, self._accounts, self._admission = role, accounts, admission
         self._engines, self._bulletins, self._traffic, _ = around
         self._answers, self._checkpoints, self._quotas = answers, checkpoints, quotas
@@ -53,6 +57,7 @@ class Completions:
     def tick(self, now_s: float) -> None:
         """Once a second, for all requests together: one timer, in place of thousands."""
         cut_off, reached = self._engines.cut_off, self._engines.reached
+        self._cut_off_s = min(self._cut_off_s, now_s) if cut_off else math.inf
         names = {engine.name for engine in reached}
         can_mirror = len({engine.coordinator for engine in reached}) > 1
         self._traffic.stuck.clear()
@@ -62,7 +67,7 @@ class Completions:
                 if chat.waiting_for:
                     self._traffic.stuck[chat.waiting_for] += 1
                 if cut_off or chat.homeless:
-                    self._rescue(chat, cut_off, now_s)
+                    self._rescue(chat, now_s)
                 elif can_mirror:
                     chat.replace_lost_mirror(names)
 
@@ -71,10 +76,12 @@ class Completions:
             for chat in exchange.running:
                 chat.fail(errors.unavailable("it is stopping"))
 
-    def _rescue(self, chat: RemoteChat, cut_off: bool, now_s: float) -> None:
+    def _rescue(self, chat: RemoteChat, now_s: float) -> None:
         """Keep-alives hold a client here, so a chat that would do better elsewhere must be ended."""
         patience_s = CUT_OFF_STALL_S if chat.tokens or chat.waiting_for else CUT_OFF_PROMPT_S
-        if cut_off and now_s - chat.heard_s > patience_s:
+        is_stalled = now_s - max(chat.heard_s, self._cut_off_s) > patience_s
+        # A prompt may wait or be read for long. If the store still answers, it is the others that are away.
+        if is_stalled and (chat.tokens or chat.waiting_for or chat.homeless or self._role.obstacle()):
             chat.fail(errors.unavailable("it is cut off from the other coordinators"))
         elif chat.homeless and self._role.map and chat.version not in self._role.map.versions:
             chat.fail(errors.unavailable(f"it no longer has version {chat.version}"))
@@ -91,7 +98,11 @@ class Completions:
         finally:
             self._traffic.outcomes[exchange.outcome or "hung_up"] += 1
         if exchange.outlet:
-            await exchange.outlet.close()
+            self.closing += 1
+            try:
+                await exchange.outlet.close()
+            finally:
+                self.closing -= 1
         return response
 
     async def _answer_in_time(self, exchange: Exchange, kind: Kind) -> web.StreamResponse:
@@ -135,18 +146,20 @@ class Completions:
             raise
 
     async def _reply(self, exchange: Exchange, asked: Asked) -> web.StreamResponse:
-        admitted = await self._admission.admit(asked)
-        account, chats = asked.account, admitted.chats
-        # Prompts are charged at once, or any number of them could pass the limit together.
-        charged = chats.prompt_tokens if chats else 0
-        self._quotas.charge(account, charged, time.monotonic())
+        account, bill, chats = asked.account, Bill(asked.account, asked.key), None
         try:
-            with (
-                self._quotas.holding(account, asked.key, admitted.weight),
-                self._quotas.lanes(account, min(chats.count if chats else 0, MAX_LANES)) as lanes,
-            ):
-                keep = partial(self._answers.keep, asked.key, admitted.binding, admitted.seal)
-                return await exchange.reply(asked.request, admitted, lanes, keep)
+            admitted = await self._admission.admit(asked, bill)
+            chats = admitted.chats
+            try:
+                with (
+                    self._quotas.holding(account, asked.key, admitted.weight),
+                    self._quotas.lanes(account, min(chats.count if chats else 0, MAX_LANES)) as lanes,
+                ):
+                    keep = partial(self._answers.keep, asked.key, admitted.binding, admitted.seal)
+                    return await exchange.reply(asked.request, admitted, lanes, keep)
+            except ApiError:
+                if not exchange.has_begun:
+                    await self._admission.withdraw(asked, admitted)
+                raise
         finally:
-            used = chats.used_tokens if chats else 0
-            self._quotas.charge(account, used - charged, time.monotonic())
+            self._quotas.settle(bill, chats.used_tokens if chats else 0, time.monotonic())

@@ -1,8 +1,8 @@
 """A response that is sent as it comes, straight to the socket.
 
 aiohttp's `write` is a coroutine, which would cost a task switch for every token. This never waits:
-what a slow reader has not taken is buffered up to a limit, and then the reader is dropped. What is
-known already, such as a stored answer, is made only as fast as it is read.
+what a slow reader has not taken is buffered up to a limit, and one that then takes nothing is dropped.
+What is known already, such as a stored answer, is made only as fast as it is read.
 """
 
 import asyncio
@@ -15,10 +15,12 @@ from typing import Self
 import msgspec
 from aiohttp import HttpVersion11, web
 
+from shoal.cluster.public_port import UNREAD_S
 from shoal.model.text.fields import Json
 
 KEEP_ALIVE_TICKS = 2
 MAX_UNREAD_BYTES = 4 << 20
+FULL_TICKS = 10  # For so long, a reader with that much may take nothing.
 LAST_READ_S = 30.0
 FLUSH_POLL_S = 0.05
 TURN_BYTES = 64 << 10  # Made in one turn of the loop.
@@ -41,9 +43,10 @@ class OpenResponse:
         self.response = response
         self._transport, self._chunked = request.transport, request.version >= HttpVersion11
         self._drain = request.writer.drain
-        self._quiet_ticks = self._turn_bytes = 0
+        self._quiet_ticks = self._turn_bytes = self._unread_bytes = 0
         self._has_failed = False
         self._reset_on_close(True)
+        self._allow_pause(0)  # It has its own bounds.
 
     @classmethod
     async def open(cls, request: web.Request, headers: dict[str, str]) -> Self:
@@ -53,6 +56,10 @@ class OpenResponse:
         await response.prepare(request)
         return cls(response, request)
 
+    @property
+    def is_full(self) -> bool:
+        return self._transport.get_write_buffer_size() > MAX_UNREAD_BYTES
+
     def write(self, data: bytes) -> None:
         self._quiet_ticks = 0
         self._turn_bytes += len(data)
@@ -61,7 +68,7 @@ class OpenResponse:
 
     async def pace(self) -> None:
         """After a turn's worth of writes, waits for the reader, and lets other replies go on."""
-        if self._turn_bytes < TURN_BYTES:
+        if self._turn_bytes < TURN_BYTES and not self.is_full:
             return
         self._turn_bytes = 0
         try:
@@ -77,8 +84,12 @@ class OpenResponse:
     def tick(self, note: Callable[[], str]) -> None:
         """Call once a second."""
         self._quiet_ticks += 1
-        if self._transport.get_write_buffer_size() > MAX_UNREAD_BYTES:
-            self._transport.abort()
+        unread_bytes, self._unread_bytes = self._unread_bytes, self._transport.get_write_buffer_size()
+        if self.is_full:
+            if self._unread_bytes < unread_bytes:
+                self._quiet_ticks = 0
+            elif self._quiet_ticks > FULL_TICKS:
+                self._transport.abort()
         elif self._quiet_ticks > KEEP_ALIVE_TICKS:  # The first tick may come just after a write.
             self.keep_alive(note())
             self._quiet_ticks = 1
@@ -98,11 +109,18 @@ class OpenResponse:
         try:
             async with asyncio.timeout(LAST_READ_S):
                 await self.response.write_eof()
-                while not self._chunked and self._transport.get_write_buffer_size():
+                while self._transport.get_write_buffer_size() and not self._transport.is_closing():
                     await asyncio.sleep(FLUSH_POLL_S)
             self._reset_on_close(False)
+            self._allow_pause(UNREAD_S)
         except (TimeoutError, ConnectionError):
             self._transport.abort()
+
+    def _allow_pause(self, pause_s: float) -> None:
+        """For how long the kernel lets a reader take nothing. 0 is no limit."""
+        if hasattr(socket, "TCP_USER_TIMEOUT") and not self._transport.is_closing():
+            connection = self._transport.get_extra_info("socket")
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(pause_s * 1000))
 
     def _reset_on_close(self, is_on: bool) -> None:
         """In HTTP/1.0, which proxies speak, a plain close ends the body. A dying process must send none."""
@@ -113,6 +131,7 @@ class OpenResponse:
 
 class EventStream(OpenResponse):
     content_type = "text/event-stream"
+    ticks_since_event = 0
 
     def text_sender(self, chunk: Callable[[str], Json]) -> Callable[[str, object], None]:
         """Does what `send([chunk(text)])` would, but builds the chunk around the text only once."""
@@ -121,6 +140,7 @@ class EventStream(OpenResponse):
 
     def send(self, events: Iterable[Json | str]) -> None:
         for event in events:
+            self.ticks_since_event = 0
             if isinstance(event, str):
                 self.write(f"data: {event}\n\n".encode())
             else:

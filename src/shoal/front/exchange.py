@@ -24,7 +24,7 @@ from shoal.front.sealing import Seal
 from shoal.model.text.body import Request
 from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
-from shoal.model.text.response import Format, format_of
+from shoal.model.text.response import Format, Response, format_of
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 
 # The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
@@ -35,6 +35,8 @@ MAX_QUEUED_S = 600.0  # A request that could not start within this is refused.
 ENGINE_ANSWER_S = 2.0  # How long the headers wait to hear whether an engine takes the chat.
 SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.
 LARGE_BYTES = 256 << 10  # A whole reply that weighs more is sent as it is made.
+PIECES_A_TOKEN = 32  # How fast a stream catches up while its reply goes on.
+EVENT_TICKS = 30  # Some readers of responses give up after minutes of comments alone.
 SAVE_S = 0.25  # The least that the store gets for an answer, and what the disk is left before the deadline.
 
 Keep = Callable[[list[ChoiceAnswer], float], Awaitable[None]]
@@ -76,21 +78,43 @@ def allowed_s(deadline_s: float) -> float:
     return deadline_s - max(early_s, min(LONG_EARLY_SHARE * deadline_s, MAX_LONG_EARLY_S))
 
 
+class _Backlog:
+    """One choice's pieces on their way out. While the reader is full, they wait in `so_far`."""
+
+    def __init__(self, events: EventStream, send: OnPiece, so_far: Transcript | ChoiceAnswer) -> None:
+        self._events, self._send, self._pieces, self._scores = events, send, so_far.pieces, so_far.scores
+        self._sent = 0
+
+    def on_piece(self, text: str, scored: Scored | None) -> None:
+        last = min(self._sent + PIECES_A_TOKEN, len(self._pieces))
+        while self._sent < last and not self._events.is_full:
+            self._send_next()
+
+    async def send_all(self) -> None:
+        while self._sent < len(self._pieces):
+            if not self._events.is_full:
+                self._send_next()
+            await self._events.pace()
+
+    def _send_next(self) -> None:
+        self._send(self._pieces[self._sent], self._scores[self._sent] if self._scores else None)
+        self._sent += 1
+
+
 class _Streamer:
     def __init__(self, events: EventStream, form: Format) -> None:
         self._events, self._format = events, form
 
-    async def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> OnPiece:
-        """Sends what the choice has, and gets meanwhile, and returns how to send more."""
+    async def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> _Backlog:
+        """Sends what the choice has, and gets meanwhile."""
         events, form = self._events, self._format
         events.send(form.begin(index, so_far.markup))
         send: OnPiece = partial(self._piece, index)
         if isinstance(form, Completion) and so_far.markup == NO_MARKUP and so_far.scores is None:
             send = events.text_sender(partial(form.plain_piece, index))
-        for at, piece in enumerate(so_far.pieces):
-            send(piece, so_far.scores[at] if so_far.scores else None)
-            await events.pace()
-        return send
+        backlog = _Backlog(events, send, so_far)
+        await backlog.send_all()
+        return backlog
 
     def end(self, index: int, answer: ChoiceAnswer) -> None:
         self._events.send(self._format.end(index, answer))
@@ -109,6 +133,7 @@ class Exchange:
         self.computed: list[ChoiceAnswer] = []
         self.outlet: OpenResponse | None = None
         self.is_authenticated = False
+        self.has_begun = False  # An engine may have taken it.
         self.outcome: str | None = None
         self._checkpoints = checkpoints
         self._format: Format | None = None
@@ -122,6 +147,10 @@ class Exchange:
     def tick(self) -> None:
         if self.outlet:
             self.outlet.tick(self._note)
+        if isinstance(self.outlet, EventStream) and isinstance(self._format, Response):
+            self.outlet.ticks_since_event += 1
+            if self.outlet.ticks_since_event >= EVENT_TICKS and not self.outlet.is_full:
+                self.outlet.send([self._format.sign_of_life()])
 
     @contextlib.asynccontextmanager
     async def in_time(self) -> AsyncIterator[None]:
@@ -165,6 +194,7 @@ class Exchange:
         try:
             if admitted.chats:
                 await _until_taken(admitted.chats.open(0), min(self.deadline_s, MAX_QUEUED_S))
+            self.has_begun = True
             return await send(self._format, headers, admitted, lanes)
         finally:
             if admitted.chats:
@@ -211,9 +241,13 @@ class Exchange:
             for index in waiting:
                 chat = chats.open(index)
                 try:
-                    if streamer:
-                        chat.on_piece = await streamer.begin(index, chat.transcript)
-                    answers[index] = await self._run(chat, admitted.seal)
+                    backlog = await streamer.begin(index, chat.transcript) if streamer else None
+                    if backlog:
+                        chat.on_piece = backlog.on_piece
+                    answer = await self._run(chat, admitted.seal)
+                    if backlog:
+                        await backlog.send_all()
+                    answers[index] = answer
                 finally:
                     chats.close(index)
                 if streamer and len(answers) < chats.count:

@@ -96,7 +96,7 @@ def as_api_error(failure: Exception) -> ApiError:
             return ApiError(503, "store_away", f"The store is away: {failure}.")
         case web.HTTPClientError():
             return ApiError(failure.status, failure.reason.lower().replace(" ", "_"), f"{failure.reason}.")
-        case ConnectionResetError():
+        case ConnectionError():
             return errors.unavailable("the connection was lost")
     log.error("a request failed", exc_info=failure)
     return ApiError(500, "internal", "The front failed. Its log has the cause.")

@@ -3,6 +3,9 @@
 import asyncio
 import itertools
 import math
+import weakref
+from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -12,6 +15,7 @@ from shoal.front.cache import Cache
 from shoal.front.engines import Engines
 from shoal.front.grammars import Grammars
 from shoal.front.homes import Marks, marks_of
+from shoal.front.shares import party_of
 from shoal.model.text.body import Request
 from shoal.model.text.fields import TooLong
 from shoal.model.text.grammar import Vocabulary
@@ -20,7 +24,7 @@ from shoal.threads import WatchedThreads
 
 INLINE_BYTES = 2048
 ORDINARY_BYTES = 32 << 10  # Larger bodies have threads of their own, so that these never wait behind them.
-MAX_QUEUED_BYTES = 32 << 20
+MAX_QUEUED_BYTES = 32 << 20  # For one account, if it is alone. All together have twice that.
 THREADS = 2
 CACHED_VERSIONS = 4
 PIECE_CHARS = 8192
@@ -32,6 +36,10 @@ class Prompt(NamedTuple):
     context: int
     batch: list[Resolved]
     marks: list[Marks]  # For each of the batch.
+
+    @property
+    def tokens(self) -> int:
+        return sum(each.prompt_tokens for each in self.batch)
 
 
 def _prepare(request: Request, account: str, vocabulary: Vocabulary, context: int) -> Prompt:
@@ -53,9 +61,23 @@ def _refuse_hopeless(request: Request, vocabulary: Vocabulary, context: int) -> 
 
 
 class _Lane:
+    """Accounts take turns: each has only so many prompts in the threads' queue as there are threads."""
+
     def __init__(self) -> None:
-        self.threads = WatchedThreads(THREADS, "tokenize")
-        self.queued_bytes = 0
+        self._threads = WatchedThreads(THREADS, "tokenize")
+        self._queued_bytes = Counter[str]()
+        self._turns: weakref.WeakValueDictionary[str, asyncio.Semaphore] = weakref.WeakValueDictionary()
+
+    async def run(self, work: Callable[[], Prompt], account: str, size_bytes: int) -> Prompt:
+        left_bytes = 2 * MAX_QUEUED_BYTES - self._queued_bytes.total() - size_bytes
+        if self._queued_bytes[account] + size_bytes > left_bytes:
+            raise errors.overloaded()
+        self._queued_bytes[account] += size_bytes
+        try:
+            async with self._turns.setdefault(account, asyncio.Semaphore(THREADS)):
+                return await asyncio.wrap_future(self._threads.submit(work))
+        finally:
+            self._queued_bytes -= Counter({account: size_bytes})
 
 
 class Prompts:
@@ -82,10 +104,4 @@ class Prompts:
         if size_bytes <= INLINE_BYTES:
             return work()
         lane = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow
-        if lane.queued_bytes + size_bytes > MAX_QUEUED_BYTES:
-            raise errors.overloaded()
-        lane.queued_bytes += size_bytes
-        try:
-            return await asyncio.wrap_future(lane.threads.submit(work))
-        finally:
-            lane.queued_bytes -= size_bytes
+        return await lane.run(work, party_of(account) or account, size_bytes)

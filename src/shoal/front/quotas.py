@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from shoal.front import errors
 from shoal.front.accounts import ANONYMOUS, Account
 from shoal.front.errors import ApiError
+from shoal.front.shares import party_of
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
 
 LOADS_AT_ONCE = 2
@@ -40,6 +41,8 @@ class _Use:
     requests: _Debt = field(default_factory=_Debt)
     tokens: _Debt = field(default_factory=_Debt)
     open_keys: Counter[str] = field(default_factory=Counter)
+    running_keys: Counter[str] = field(default_factory=Counter)  # Those that have passed the token limit,
+    last_key: str = ""  # and the last that did, which may be what overdrew it.
     extra_lanes: int = 0
     held_bytes: int = 0
     loading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(LOADS_AT_ONCE))
@@ -47,6 +50,22 @@ class _Use:
     @property
     def chats(self) -> int:
         return len(self.open_keys) + self.extra_lanes
+
+
+def _count_down(counts: Counter[str], key: str) -> None:
+    counts[key] -= 1
+    if not counts[key]:
+        del counts[key]
+
+
+@dataclass
+class Bill:
+    """What one attempt at a request has been charged so far."""
+
+    account: Account
+    key: str
+    tokens: int = 0
+    has_passed: bool = False
 
 
 class Quotas:
@@ -70,10 +89,7 @@ class Quotas:
         self._count(account, requests=1)
 
     def leave(self, account: Account, key: str) -> None:
-        open_keys = self._uses[account.name].open_keys
-        open_keys[key] -= 1
-        if not open_keys[key]:
-            del open_keys[key]
+        _count_down(self._uses[account.name].open_keys, key)
 
     @contextlib.contextmanager
     def lanes(self, account: Account, wanted: int) -> Iterator[int]:
@@ -90,8 +106,9 @@ class Quotas:
     @contextlib.contextmanager
     def holding(self, account: Account, key: str, weight: Weight) -> Iterator[None]:
         """Further attempts at an open request count as no chat, so all of their bytes count."""
-        use = self._uses[account.name]
-        size_bytes = weight.extra_bytes + weight.ordinary_bytes * (use.open_keys[key] > 1)
+        is_further = self._uses[account.name].open_keys[key] > 1
+        size_bytes = weight.extra_bytes + weight.ordinary_bytes * is_further
+        use = self._uses[party_of(account.name) or account.name]
         if size_bytes and use.held_bytes + size_bytes > MAX_ACCOUNT_BYTES:
             message = f"An account may have {MAX_ACCOUNT_BYTES >> 20} MiB of large replies open at once."
             raise ApiError(429, "rate_limit_exceeded", message)
@@ -114,6 +131,27 @@ class Quotas:
         if limit := account.tokens_per_minute:
             refusal = f"The account '{account.name}' may use {limit} tokens a minute."
             self._uses[account.name].tokens.check(limit, now_s, refusal)
+
+    def check_bill(self, bill: Bill, now_s: float) -> None:
+        """A retry waits too, unless its request still runs, or was the last to be let in."""
+        use = self._uses[bill.account.name]
+        if bill.key not in use.running_keys and bill.key != use.last_key:
+            self.check_tokens(bill.account, now_s)
+
+    def reserve(self, bill: Bill, prompt_tokens: int, now_s: float) -> None:
+        """Checks and charges in one step, or any number of prompts could pass the limit together."""
+        self.check_bill(bill, now_s)
+        use = self._uses[bill.account.name]
+        use.running_keys[bill.key] += not bill.has_passed
+        use.last_key, bill.has_passed = bill.key, True
+        self.charge(bill.account, prompt_tokens - bill.tokens, now_s)
+        bill.tokens = prompt_tokens
+
+    def settle(self, bill: Bill, used_tokens: int, now_s: float) -> None:
+        if bill.has_passed:
+            _count_down(self._uses[bill.account.name].running_keys, bill.key)
+        self.charge(bill.account, used_tokens - bill.tokens, now_s)
+        bill.tokens, bill.has_passed = used_tokens, False
 
     def charge(self, account: Account, tokens: int, now_s: float) -> None:
         self._count(account, tokens=tokens)

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.front import errors
 from shoal.model.text.body import Defaults
@@ -30,6 +31,15 @@ class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
     engine: str  # Where a retry finds the first attempt,
     mirror: str | None  # and where it finds a copy.
     defaults: Defaults = Defaults()  # The version's, which a retry needs even after it has retired.
+    is_retried: bool = False  # Another attempt than the one that bound it may have run it.
+
+    @property
+    def is_void(self) -> bool:
+        """Its one attempt was refused before any token, so the id is free again."""
+        return not self.version
+
+
+_decode = msgspec.msgpack.Decoder(Binding).decode
 
 
 def request_key(account: str, request_id: str) -> str:
@@ -56,9 +66,31 @@ class Records:
     async def bind(self, key: str, binding: Binding) -> Binding:
         """Returns the binding that won, which is an earlier one if there is one."""
         value = msgspec.msgpack.encode(binding)
-        record = await patiently(lambda: self._store.put_if_absent(f"request/{key}", value))
-        return msgspec.msgpack.decode(record.value, type=Binding)
+
+        async def put() -> Binding:
+            while True:
+                record = await self._store.put_if_absent(f"request/{key}", value)
+                if not (found := _decode(record.value)).is_void:
+                    return found
+                await self._store.cas(f"request/{key}", record.revision, value)
+
+        return await patiently(put)
 
     async def binding(self, key: str) -> Binding | None:
         record = await patiently(lambda: self._store.get(f"request/{key}"))
-        return None if record is None else msgspec.msgpack.decode(record.value, type=Binding)
+        return None if record is None or (found := _decode(record.value)).is_void else found
+
+    async def confirm(self, key: str, binding: Binding) -> bool:
+        """Keeps it from becoming void. False if that comes too late."""
+        retried = replace(binding, is_retried=True)
+        return binding.is_retried or await patiently(lambda: self._swap(key, binding, retried))
+
+    async def void(self, key: str, binding: Binding) -> None:
+        """For the attempt that made it. It stays if a retry has confirmed it."""
+        await patiently(lambda: self._swap(key, binding, replace(binding, version="")))
+
+    async def _swap(self, key: str, old: Binding, new: Binding) -> bool:
+        while (record := await self._store.get(f"request/{key}")) and _decode(record.value) == old:
+            if await self._store.cas(f"request/{key}", record.revision, msgspec.msgpack.encode(new)):
+                return True
+        return record is not None and _decode(record.value) == new

@@ -146,7 +146,7 @@ class Front:
         log.info("draining %d requests", len(self._completions.open))
         deadline_s = time.monotonic() + self._role.settings.drain_s - STOPPING_S
         async with self._writing():
-            while self._completions.open and time.monotonic() < deadline_s:
+            while (self._completions.open or self._completions.closing) and time.monotonic() < deadline_s:
                 await self._tick()
 
     async def _stop(self) -> None:

@@ -104,6 +104,7 @@ class Queued(Message):
 class Started(Message):
     stream: int
     cached_tokens: int
+    is_shared: bool = False  # Another attempt pays for the prompt.
 
 
 class Token(Message):
@@ -113,6 +114,7 @@ class Token(Message):
     token: int
     digest: bytes  # The logits digest up to and including this token.
     scores: bytes = b""  # The sampler's log probabilities, if the request asks for them.
+    is_repeat: bool = False  # Another attempt has had it, and pays for it.
 
 
 class Waiting(Message):

@@ -36,6 +36,7 @@ class Sequence:
         self.pages: list[SharedPage] = []
         self.cache = version.trunk.new_cache()  # The same pages, for the trunk.
         self.settled = 0  # How many tokens have their KV for good. The newest checked token never has.
+        self.told = 0  # How many of its reply's tokens have gone to some front.
         self.running = False
         self.promised_pages = 0
         self.used_at = 0.0

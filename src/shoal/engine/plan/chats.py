@@ -227,7 +227,7 @@ class Chats:
     def _join(self, chat: Chat, listener: Recipient, request: Start) -> None:
         self._listen(chat, listener, request)
         if chat.sequence.running:
-            listener.link.send(Started(listener.stream, chat.cached_tokens))
+            listener.link.send(Started(listener.stream, chat.cached_tokens, is_shared=True))
         else:
             listener.link.send(Queued(listener.stream, self.door.wait_s(chat)))
         chat.tell()

@@ -14,7 +14,7 @@ from shoal.engine.plan.lane import Lane
 from shoal.engine.plan.scheduler import Scheduler
 from shoal.engine.plan.window import PromptWindow
 from shoal.engine.rules import Rules
-from shoal.wire.chat_messages import Queued, Started
+from shoal.wire.chat_messages import Queued
 
 
 class Lanes(NamedTuple):
@@ -209,7 +209,7 @@ class Door:
         chat.cached_tokens = min(sequence.settled, len(sequence.given))
         if chat.is_under_way:
             self.recomputed_tokens += chat.unread_tokens - 1
-        chat.say(lambda stream: Started(stream, chat.cached_tokens))
+        chat.say_started()
         self._scheduler.begin(chat, now)
         self._lane(chat).recount(chat)
         return True

@@ -59,6 +59,12 @@ class Response:
         response = self._object("in_progress")
         return [self._event(kind, response=response) for kind in ("created", "in_progress")]
 
+    def sign_of_life(self) -> Json:
+        """An event that changes nothing."""
+        if self._items:
+            return self._text_event("delta", delta="")
+        return self._event("in_progress", response=self._object("in_progress"))
+
     def begin(self, index: int, markup: Markup) -> list[Json]:
         self._splitter = Splitter(markup)
         return []

@@ -1,0 +1,19 @@
+# An id got 410 though it had never run
+
+**Found by** an independent test of the engine (model-run).
+
+**How it showed.** A request got 429 at an engine's door, a version was published, and the retry that it was told to make got 410.
+So did requests whose schemas took 21 s to compile during a publish.
+
+**Cause.** An id is bound before the door is asked, and stayed so. Its version was chosen before it was prepared, and not looked at again.
+
+**Fix.** The version is read again after preparing. An attempt that is refused before any token makes its binding void, and a void id is
+free. So that this never gives a second answer, a retry that finds no checkpoint first confirms the binding, and only one of those two
+writes can win. Nothing is made void beside a front of another release, which confirms nothing.
+
+**Tests.** `test_an_id_that_was_refused_at_the_door_outlives_its_version`, `test_an_id_that_a_retry_runs_stays_bound_when_its_first_attempt_is_refused`
+and `test_an_id_is_not_bound_to_a_version_that_went_while_it_was_prepared`.
+
+**Cost.** A read and a write for such a refusal, and for an id's first retry without a checkpoint. A binding gains a field. Older releases answer a void id with 410.
+
+**What is left.** A version can still retire under a retry that comes in its last half second. That needs the leader to close it to retries first.
