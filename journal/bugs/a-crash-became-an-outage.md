@@ -12,6 +12,9 @@ dial's two seconds included the look-up, which takes five when the first name se
 crash reports. A dial goes to the last known addresses, and one look-up at a time renews them, with no limit. A name that can't be
 looked up is logged. The relay had the same mistake. A name's second address is now tried too if the first stays silent.
 
+At first a restarted steward kept its `cells_per_layer` too, and the black-box check, which changes that by crashing the stewards,
+failed. No port or password follows from it, so a steward still reads it at its own start.
+
 **Tests.** `tests/cluster/test_edits.py` and `tests/wire/test_names.py`.
 
 **Cost.** After a name has moved, one dial goes to the old address. A role that crashes between the installation of this release

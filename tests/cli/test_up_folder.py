@@ -3,6 +3,7 @@
 import pytest
 
 from shoal.cli.loopback import LoopbackCluster, Wishes
+from shoal.cluster.ports import reserve_ports
 from shoal.cluster.site.deployment import add_coordinators
 from shoal.errors import BadInput
 
@@ -27,3 +28,9 @@ def test_a_file_in_its_way_is_kept(tmp_path, name):
     (tmp_path / name).parent.mkdir(exist_ok=True)
     (tmp_path / name).write_text("mine")
     assert is_refused_and_unchanged(tmp_path)
+
+
+def test_the_port_may_be_given_as_a_setting(tmp_path):
+    port = reserve_ports(1)
+    [coordinator] = LoopbackCluster(tmp_path, Wishes(settings={"port": port}), print).coordinators
+    assert coordinator.settings.port == port

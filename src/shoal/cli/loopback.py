@@ -210,12 +210,17 @@ class LoopbackCluster:
         count = self._choices.coordinators
         if count > 1 and "store_uri" not in self._wishes.settings:
             find_mongod()
+        if count > 1 and "first_port" in self._wishes.settings:
+            raise BadInput("several coordinators can't share one `first_port`: leave it out")
         common = self._defaults() | self._wishes.settings
         overrides = [dict(common) for _ in range(count)]
-        if self._wishes.port != 0:
-            overrides[0]["port"] = self._wishes.port or DEFAULT_PORT
+        for values in overrides:
+            values.pop("port", None)
+        port = common.get("port") if self._wishes.port is None else self._wishes.port
+        if port != 0:
+            overrides[0]["port"] = port or DEFAULT_PORT
         last = last_ports(self._folder, [f"c{index}" for index in range(count)])
-        if self._wishes.port is not None:
+        if port is not None:
             last[0].pop("port", None)
         overrides = [values | ports for values, ports in zip(overrides, last, strict=True)]
         plan = plan_cluster(self._folder, overrides)

@@ -12,12 +12,14 @@ import msgspec
 
 from shoal.cluster import bans
 from shoal.cluster.role import Role
+from shoal.cluster.settings import load_settings
 from shoal.cluster.state import STATE_KEY, State, round_s
 from shoal.cluster.steward.heartbeat import CoordinatorHeartbeat
 from shoal.cluster.steward.hub import Hub
 from shoal.cluster.steward.leader import Leader
 from shoal.cluster.steward.testimony import Testimony
 from shoal.durable import write_whole
+from shoal.errors import BadInput
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.service import MarketService
@@ -191,4 +193,7 @@ def _save(path: Path, value: bytes) -> None:
 
 
 async def main(role: Role, market_factory: Callable[..., Market] = Market) -> None:
+    with contextlib.suppress(BadInput):  # No other process depends on it, so it need not wait for theirs.
+        cells_per_layer = load_settings(role.config).cells_per_layer
+        role.settings = msgspec.structs.replace(role.settings, cells_per_layer=cells_per_layer)
     await Steward(role, market_factory).run()
