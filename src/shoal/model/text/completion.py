@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -59,6 +60,7 @@ class Completion:
         self._splitters: dict[int, Splitter] = {}
         self._calls: dict[int, int] = {}  # By choice, how many have begun.
         self._offsets: dict[int, int] = {}
+        self._unlisted: dict[int, deque[Scored]] = {}  # Tokens that may yet turn out to be content.
 
     def whole(self, answers: list[ChoiceAnswer]) -> Json:
         receipt = self._heading.receipt(answers[0].digest)
@@ -72,11 +74,12 @@ class Completion:
 
     def begin(self, index: int, markup: Markup) -> list[Json]:
         self._splitters[index], self._calls[index], self._offsets[index] = Splitter(markup), 0, 0
+        self._unlisted[index] = deque()
         return [self._chunk(index, {"role": "assistant", "content": ""})]
 
     def piece(self, index: int, text: str, scored: Scored | None) -> list[Json]:
         delta = self._delta(index, self._splitters[index].feed(text)) or {"content": ""}
-        return [self._chunk(index, delta, [scored] if scored else None)]
+        return [self._chunk(index, delta, self._listed(index, [scored] if scored else []) or None)]
 
     def plain_piece(self, index: int, text: str) -> Json:
         """What `piece` gives for a reply without markup or scores."""
@@ -86,7 +89,7 @@ class Completion:
         rest = self._delta(index, self._splitters[index].finish(answer.finish_reason == "length"))
         last = self._chunk(index, {}, finish_reason=self._finish_reason(index, answer))
         last["shoal"] = self._heading.receipt(answer.digest)
-        return [self._chunk(index, rest), last] if rest else [last]
+        return [self._chunk(index, rest, self._listed(index, []) or None), last] if rest else [last]
 
     def closing(self, answers: list[ChoiceAnswer]) -> list[Json | str]:
         if not self._heading.request.include_usage:
@@ -104,7 +107,19 @@ class Completion:
         message = {"role": "assistant", "content": None if splitter.calls else "", "refusal": None, **delta}
         for call in delta.get("tool_calls", []):
             del call["index"]
-        return self._choice(index, "message", message, answer.scores, self._finish_reason(index, answer))
+        scores = None if answer.scores is None else self._listed(index, answer.scores)
+        return self._choice(index, "message", message, scores, self._finish_reason(index, answer))
+
+    def _listed(self, index: int, new: list[Scored]) -> list[Scored]:
+        """A chat lists the tokens of its content, as soon as they are known to be that."""
+        if not self._is_chat or (new and new[0].start is None):
+            return new
+        unlisted, (first, end), listed = self._unlisted[index], self._splitters[index].content_span, []
+        unlisted += new
+        while unlisted and (start := unlisted[0].start or 0) < end:
+            if (scored := unlisted.popleft()).length and start + scored.length > first:
+                listed.append(scored)
+        return listed
 
     def _delta(self, index: int, parts: Iterable[TextPart]) -> Json:
         delta: Json = {}
@@ -160,7 +175,9 @@ class Completion:
             "tokens": tokens,
             "token_logprobs": [scored.logprob for scored in scores],
             "top_logprobs": listing(map(_plain_likeliest, scores)),
-            "text_offset": offsets,
+            "text_offset": [
+                at if each.start is None else each.start for each, at in zip(scores, offsets, strict=True)
+            ],
         }
 
     def _object(self, chat_object: str, choices: Iterable[Json], **more: Json | None) -> Json:

@@ -49,6 +49,8 @@ class Splitter:
 
     def __init__(self, markup: Markup) -> None:
         self.calls = 0
+        self.content_span = 0, 0  # Where in the text the content so far stands.
+        self._fed = 0
         self._markup = markup
         self._held = ""
         self._early = ""  # The arguments of a call that has no name yet.
@@ -71,7 +73,7 @@ class Splitter:
         return self._state in (self._before_call, self._arguments, self._early_arguments, self._late_name)
 
     def feed(self, text: str) -> list[TextPart]:
-        self._held += text
+        self._held, self._fed = self._held + text, self._fed + len(text)
         parts: list[TextPart] = []
         state = None
         while state != self._state:
@@ -109,7 +111,11 @@ class Splitter:
         yield from ()
 
     def _content(self) -> Iterator[TextPart]:
-        yield TextPart("content", self._text_until(self._ways_to_calls))
+        at, text = self._fed - len(self._held), self._text_until(self._ways_to_calls)
+        if text:
+            start, end = self.content_span
+            self.content_span = start if end else at, at + len(text)
+        yield TextPart("content", text)
 
     def _before_call(self) -> Iterator[TextPart]:
         head, early = _CALL_HEADS[self._markup.style].search(self._held), _EARLY_ARGUMENTS.search(self._held)

@@ -22,6 +22,8 @@ class Reply:
     ) -> None:
         self.text = ""
         self.finish_reason: FinishReason | None = None
+        self.span = 0, 0  # Of the characters that the last token has a part in, held back or not.
+        self._characters = 0
         self._spell, self._stop_tokens, self._stop = spell, stop_tokens, stop
         self._tokens_left = max_tokens
         self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
@@ -36,7 +38,10 @@ class Reply:
         stopped = token in self._stop_tokens
         if stopped or self._tokens_left == 0:
             self.finish_reason = "stop" if stopped else "length"
-        new = self._decoder.decode(b"" if stopped else self._spell(token), self.finish_reason is not None)
+        spelling = b"" if stopped else self._spell(token)
+        new = self._decoder.decode(spelling, self.finish_reason is not None)
+        start, self._characters = self._characters, self._characters + len(new)
+        self.span = start, self._characters + bool(self._decoder.getstate()[0]) if spelling else start
         if self._stop:
             new = self._up_to_stop(new)
         self.text += new

@@ -37,6 +37,7 @@ class Resolved(NamedTuple):
     options: Options = PLAIN
     markup: Markup = NO_MARKUP
     echo: str | None = None  # The prompt's text, if the reply begins with it.
+    prompt_characters: int = 0  # Of a plain prompt whose reply is scored.
 
     @property
     def prompt_tokens(self) -> int:
@@ -70,12 +71,16 @@ def resolve(
         spells = dialect.openers[0] not in text.special and not extras.continues
         constraint = Constraint(content, tools, is_parallel, order, dialect, markup, exponents, spells)
         options = replace(options, grammar=constraint.pack())
-    if extras.echo:
-        echo = given if isinstance(given, str) else text.show(prompt)
+    characters = 0
+    if not request.messages and (extras.echo or options.logprobs is not None):
+        shown = given if isinstance(given, str) else text.show(prompt)
+        echo, characters = shown if extras.echo else None, len(shown)
     if extras.echo and options.logprobs is not None:
         prompt, options = prompt[:1], replace(options, dictated=tuple(prompt[1:]))
     sampling = request.temperature, request.top_p
-    return Resolved(prompt, *sampling, max_tokens, request.stop, request.seed, options, markup, echo)
+    return Resolved(
+        prompt, *sampling, max_tokens, request.stop, request.seed, options, markup, echo, characters
+    )
 
 
 def resolve_batch(request: Request, vocabulary: Vocabulary, fitting: int | None = None) -> list[Resolved]:
@@ -106,6 +111,8 @@ def lowest_revision(request: Request, text: Text) -> int:
     extras = request.extras
     has_used_tools = any("tool_calls" in each or each["role"] == "tool" for each in request.messages)
     if request.offers_tools or has_used_tools or extras.schema is not None or extras.continues:
+        return 2
+    if extras.options.logprobs is not None and not extras.echo:
         return 2
     may_switch = (request.effort is not None or extras.variables) and "thinking" in text.chat_template
     return 1 if text.unflagged or (request.messages and (text.can_think or may_switch)) else 0

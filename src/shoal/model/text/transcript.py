@@ -1,6 +1,7 @@
 """One choice's tokens, as text and scores that outlive the version's tokenizer."""
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
@@ -16,6 +17,9 @@ class Scored(msgspec.Struct, frozen=True, array_like=True, gc=False):
     spelling: bytes
     logprob: float | None  # None for a prompt's first token.
     packed_likeliest: msgspec.Raw  # As objects they would take seven times the memory.
+    # The characters that it has a part in: of a chat's reply, or of a plain prompt and its reply.
+    start: int | None = None  # None with an echo, and before revision 2.
+    length: int = 0
 
     @classmethod
     def of(cls, spelling: bytes, logprob: float | None, likeliest: list[tuple[bytes, float]]) -> "Scored":
@@ -69,8 +73,12 @@ class Transcript:
         logprob, likeliest = Scores.unpack(packed_scores)
         name = self._text.name
         named = [(name(other), each) for other, each in likeliest]
-        self.scores.append(Scored.of(name(token), logprob, named))
-        return piece, self.scores[-1]
+        scored = Scored.of(name(token), logprob, named)
+        if not self._echoed:
+            start, end = self._reply.span
+            scored = replace(scored, start=self._resolved.prompt_characters + start, length=end - start)
+        self.scores.append(scored)
+        return piece, scored
 
     def answer(self, digest: bytes, cached_tokens: int) -> ChoiceAnswer:
         assert self.finish_reason is not None
