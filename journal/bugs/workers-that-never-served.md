@@ -2,7 +2,7 @@
 
 **Found by** an independent test of workers and the join page (model-run).
 
-**How it showed.** With large receipts and `--up-mbit 0.5`, a worker hung up and redialled for ever. With over 4,096 stored slices it was refused for good. One
+**How it showed.** With large receipts and `--up-mbit 0.5`, a worker hung up and redialled for ever, and so did a tab whose first sixteen passed 16 MiB. With over 4,096 stored slices it was refused for good. One
 that fetched many small slices was refused for chatter. A desktop with a wireless mouse rested "on battery". Without the C kernels, `--cores` was ignored.
 
 **Cause.** Sixteen claims of any size went ahead of the heartbeats. Nothing in a device knew the limit on its list of slices, and it sent that list twice

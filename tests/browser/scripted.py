@@ -76,6 +76,7 @@ class Script:
         self.bytes_per_s = math.inf
         self.is_away = lambda path: False
         self.total = 0  # Every device's credit.
+        self.labels, self.fronts = {}, []
         self.mishaps = []  # Each alters the body of one response.
         self._peers, self._orders = asyncio.Queue(), itertools.count()
 
@@ -108,7 +109,7 @@ class Script:
         app = web.Application(middlewares=[outage])
         app.add_routes(pages.routes())
         app.add_routes([web.get("/v1/directory", self._directory), web.get("/files/{hash}", self._file)])
-        app.add_routes([web.get("/v1/credits/{device}", self._credit)])
+        app.add_routes([web.get("/v1/credits/{device}", self._credit), web.get("/slices/{hash}", self._file)])
         dispatcher = await sockets.serve("127.0.0.1", 0, None, self._accept)
         self.device_url = f"ws://127.0.0.1:{dispatcher.sockets[0].getsockname()[1]}/"
         with contextlib.closing(dispatcher):
@@ -122,10 +123,10 @@ class Script:
         return peer
 
     async def _directory(self, request):
-        return json_response(messages.Directory([self.device_url], []))
+        return json_response(messages.Directory([self.device_url], self.fronts))
 
     async def _credit(self, request):
-        return json_response({"device": request.match_info["device"], "total": self.total})
+        return json_response({"device": request.match_info["device"], "total": self.total} | self.labels)
 
     async def _file(self, request):
         name, start = request.match_info["hash"], request.http_range.start

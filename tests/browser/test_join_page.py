@@ -170,6 +170,8 @@ async def test_credit_that_an_outage_left_unsettled_is_claimed_in_the_next_spell
         peer.renewal_delay_s = 1000  # It has frozen.
         await page.tap("#stop")
         await shows(page, "#unsettled-notice", "not yet confirmed 3 of")
+        await page.reload()
+        await expect(page.locator("#unsettled-notice")).to_be_visible()
         script.forget_peers()
         await page.tap("#start")
     else:
@@ -309,3 +311,9 @@ async def test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on
     peer.on_frame = crawl
     await eventually(lambda: peer.closed or (claims and peer.heartbeats > claims[0] + 6))
     assert (len(claims), peer.closed) == (1, False)
+
+
+async def test_it_shows_its_public_labels_which_the_operator_may_have_blanked(phone, script):
+    script.total, script.labels = 5, {"name": "", "owner": "<i>ada"}
+    page = await join(phone, script.url, name="rude")
+    await shows(page, "#labels", re.compile("no name and the owner “<i>ada”.*blanked"))

@@ -1,6 +1,11 @@
 """The join page against a scripted dispatcher."""
 
 import subprocess
+from urllib.parse import urlsplit
+
+import aiohttp
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
 
 from shoal.cluster.local import SHOAL
 from shoal.front import pages
@@ -160,6 +165,7 @@ async def test_it_shows_why_it_is_idle_or_refused_as_text(phone, script):
     await shows(page, "#detail", "A <b>small</b> budget.")
     peer.say(messages.Refusal("reload the page"))
     await shows(page, "#detail", "Reload the page.")
+    await shows(page, "#state", "Turned away")
 
 
 async def test_a_wrong_known_answer_keeps_it_from_volunteering(phone, script, monkeypatch):
@@ -201,3 +207,45 @@ async def test_without_https_it_says_what_is_missing(script, tmp_path):
         await page.goto(script.url.replace("127.0.0.1", "shoal.test") + "/join")
         await shows(page, "#failure", "needs https://")
         assert not await page.is_visible("#start")
+
+
+async def test_a_slice_that_its_origin_refuses_comes_from_a_front(phone, script, rng):
+    script.fronts, script.is_away = [script.url], lambda path: path.startswith("/files/")
+    await serving(phone, script, make_files(rng, 1))
+
+
+async def test_a_slice_that_cannot_be_had_holds_up_no_other(phone, script, rng):
+    bad, good = make_files(rng, 2)
+    script.is_away = lambda path: hash_of(bad) in path
+    await join(phone, script.url)
+    peer = await script.welcome()
+    script.grant(peer, bad, good)
+    await peer.holds(good)
+
+
+async def test_an_address_that_the_browser_refuses_to_dial_is_reached_through_a_front(phone, script):
+    """As it refuses ws:// in an https:// page."""
+    asked, script.fronts = [], [script.url]
+    script.device_url, script.is_away = "ftp://inner.test:1/", asked.append
+    await join(phone, script.url)
+    await eventually(lambda: "/relay/inner.test:1" in asked)
+
+
+async def test_both_pages_work_under_a_proxys_path(phone, script):
+    async def proxy(request):
+        async with session.get(f"{script.url}/{request.match_info['rest']}") as answer:
+            return web.Response(
+                status=answer.status, body=await answer.read(), content_type=answer.content_type
+            )
+
+    paths, app = [], web.Application()
+    app.router.add_get("/shoal/{rest:.*}", proxy)
+    phone.on("request", lambda request: paths.append(urlsplit(request.url).path))
+    async with aiohttp.ClientSession() as session, Server(app) as server:
+        url = f"http://127.0.0.1:{server.port}/shoal"
+        await (await phone.new_page()).goto(f"{url}/")
+        assert all(path.startswith("/shoal/") for path in paths)
+        await eventually(lambda: "/shoal/v1/status" in paths)
+        await join(phone, url)
+        await script.welcome()
+    assert [path for path in paths if not path.startswith("/shoal/")] == []

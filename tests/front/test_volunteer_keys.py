@@ -106,6 +106,7 @@ async def test_a_volunteer_undoes_no_revocation_and_no_ban(rig, tmp_path):
     key = (await ask(rig, tmp_path)).stdout.strip()
     rig.roles[0].bans = Bans().with_ban(device, True)
     assert not await works(rig, key) and "banned" in (await ask(rig, tmp_path)).output
+    assert "banned" in (await rig.ask(chat(), Authorization=f"Bearer {key}"))[1]["error"]["message"]
     rig.roles[0].bans = Bans()
     assert await works(rig, key)
     await keys(rig, "revoke", f"device-{device}")

@@ -11,6 +11,7 @@ import random
 from functools import partial
 from types import SimpleNamespace
 
+from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.policy import Policy
 from shoal.engine.rules import TICK_S as ENGINE_TICK_S
 from shoal.ledger.balances import Balances
@@ -23,7 +24,7 @@ from shoal.wire.market_messages import Grant, Grants
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
 from tests.engine.hosting import make_engine, step
-from tests.promises.station import RULES, SECRET, Station
+from tests.promises.station import RULES, SECRET, Station, read_keys
 from tests.promises.toys import EVERY_SLICE, LAYERS, SLICES, Reply, toy, weights
 from tests.promises.wires import FAR_S, NEAR_S, TICK_S, Actor, Wire
 from tests.store.fakes import MemoryStore, direct
@@ -116,6 +117,7 @@ class Rig:
         self.now, self.rng, self.policy, self.store = 100.0, random.Random(seed), policy, MemoryStore()
         self.models, self.epoch, self.devices, self.replies = models or [toy()], 1, [], []
         self.ticket_secrets, self.past_secrets = [SECRET], []
+        self.make_keyring = partial(Keyring, SECRET, read_keys)
         self._events, self._serial = [], itertools.count()
         self.names = tuple(f"d{number}" for number in range(dispatchers))
         self.cells = [Cell(layer, self.names) for layer in range(LAYERS)]

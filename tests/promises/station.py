@@ -6,7 +6,6 @@ from functools import cache
 from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.duties import Duties
-from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.rules import Rules
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.proof import Checker
@@ -47,7 +46,7 @@ class Station(Actor):
         self.writer = CreditWriter(self.store, lambda: rig.now)
         self.dispatcher = Dispatcher(
             self.writer,
-            Keyring(SECRET, read_keys),
+            rig.make_keyring(),
             rig.ticket_secrets,
             Venue(name, SECRET),
             LEASE_S,

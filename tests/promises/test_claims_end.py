@@ -78,3 +78,13 @@ def test_a_ticket_under_a_secret_that_has_ended_earns_nothing_and_bars_nobody():
     rig.restart("d0")
     rig.run(6)
     assert (device.receipts.count, rig.station.barred_s(device), rig.balances()[device.name]) == (0, 0, 0)
+
+
+def test_an_honoured_ticket_is_paid_though_its_version_had_retired_before_the_rotation():
+    rig = Rig()
+    device, earlier = stranded(rig), rig.make_keyring()
+    rig.ticket_secrets = [bytes(32), *rig.ticket_secrets]
+    rig.make_keyring = lambda: Keyring(bytes(32), lambda slice_hash: None, [earlier])
+    rig.restart("d0")
+    rig.run(8)
+    assert (device.receipts.count, rig.balances()[device.name]) == (0, device.earned_pieces)

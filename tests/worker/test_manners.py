@@ -80,3 +80,10 @@ def test_the_proxy_follows_the_environment(monkeypatch, url, proxy):
     monkeypatch.setenv("https_proxy", "http://secure.example:3128")
     monkeypatch.setenv("no_proxy", "near.example")
     assert proxy_for(url) == proxy
+
+
+def test_a_socks_proxy_is_named_as_the_trouble(monkeypatch):
+    monkeypatch.setenv("https_proxy", "socks5://proxy.example:1080")
+    monkeypatch.setenv("no_proxy", "")
+    with pytest.raises(OSError, match="socks5"):
+        proxy_for("https://shoal.example")

@@ -7,9 +7,12 @@ import json
 import re
 import signal
 import subprocess
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
 
 from shoal.cluster.local import SHOAL
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
@@ -90,3 +93,19 @@ async def test_it_rests_when_the_days_traffic_is_used_up_also_after_a_restart(up
             await status_when(cluster.url, lambda status: status["devices"] == 0)
     assert "connecting" not in output()
     assert len(list(tmp_path.glob("slices/*.slice"))) < 16
+
+
+async def test_it_remembers_the_other_coordinators_for_when_its_own_is_gone(up, tmp_path):
+    cluster = up("--workers", 0)
+
+    async def directory(request):
+        return web.json_response(await read(cluster, request.path))
+
+    app = web.Application()
+    app.router.add_get("/v1/directory", directory)
+    async with Server(app) as retiring:
+        given = SimpleNamespace(url=f"http://127.0.0.1:{retiring.port}")
+        async with running(given, tmp_path) as output:
+            await serve_a_chat(cluster, output, 1)
+    async with running(given, tmp_path) as output:
+        await serve_a_chat(cluster, output, 2)

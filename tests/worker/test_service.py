@@ -14,6 +14,7 @@ from click.testing import CliRunner
 
 from shoal.cli import worker
 from shoal.cli.main import main
+from shoal.errors import BadInput
 from shoal.worker import login_service, upgrading
 
 NAME = 'a "100%" $HOME <&> \\ é'
@@ -62,6 +63,23 @@ def test_a_manager_that_fails_or_is_missing_is_named_and_nothing_is_left(home):
     assert not list(home.rglob("*.service"))
 
 
+def test_a_service_that_cannot_lend_or_be_stopped_is_no_success(home):
+    installed = shoal("worker", "http://127.0.0.1:1", "--budget", "1MB", "--dir", "w", "--install-service")
+    assert (installed.exit_code, "no coordinator answers" in installed.output) == (1, True)
+    (home / "broken").touch()
+    removed = shoal("worker", "--remove-service")
+    assert (removed.exit_code, "may still run" in removed.output) == (2, True)
+
+
+def test_a_failure_of_launchd_is_seen(home, monkeypatch):
+    """Its `load` and `unload` exit with 0 whatever happens."""
+    (home / "launchctl").write_text('#!/bin/sh\necho no session >&2\n[ "$1" != bootstrap ]\n')
+    (home / "launchctl").chmod(0o700)
+    monkeypatch.setattr(login_service, "sys", SimpleNamespace(platform="darwin"))
+    with pytest.raises(BadInput, match="no session"):
+        login_service.install([sys.executable], home)
+
+
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd's own parser")
 def test_systemd_reads_the_unit_without_a_complaint(tmp_path):
     def complaints(content):
@@ -95,6 +113,11 @@ def test_the_other_systems_files_carry_the_command_whole(home):
             {"url": "https://a.example/s", "vcs_info": {"vcs": "git"}},
             sys.executable,
             " git+https://a.example/s",
+        ),
+        (
+            {"url": "https://a.example/s", "vcs_info": {"vcs": "git", "requested_revision": "stable"}},
+            sys.executable,
+            " git+https://a.example/s@stable",
         ),
         (
             {"url": "file://HOME/my%20clone", "dir_info": {}},

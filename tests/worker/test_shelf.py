@@ -37,6 +37,7 @@ class Origin:
         self.files = {name: toy().path(name).read_bytes() for name in weights(toy())}
         self.offers = [Offer(name, len(data)) for name, data in self.files.items()]
         self.starts, self.faults, self.most_on_disk_bytes = [], [], 0
+        self.fronts, self.lasting_faults, self.pauses_s = [], {}, []
 
     def shelf(self, budget_bytes=1 << 30):
         return DiskShelf(self.folder, budget_bytes, self.session, None)
@@ -48,7 +49,8 @@ class Origin:
         return sum(path.stat().st_size for path in self.folder.iterdir())
 
     async def serve(self, request):
-        fault = self.faults.pop(0) if self.faults else None
+        fault = self.faults.pop(0) if self.faults else self.lasting_faults.get(request.path[1:])
+        self.encodings = request.headers["Accept-Encoding"]
         self.starts.append(request.http_range.start)
         if fault == "busy":
             raise web.HTTPServiceUnavailable
@@ -73,6 +75,7 @@ class Origin:
 async def origin(tmp_path):
     origin, app = Origin(tmp_path), web.Application()
     app.router.add_get("/{hash}", origin.serve)
+    app.router.add_get("/slices/{hash}", origin.serve)
     async with Server(app) as server, aiohttp.ClientSession() as origin.session:
         origin.url = f"http://{server.host}:{server.port}"
         yield origin
@@ -150,9 +153,15 @@ async def test_the_budget_holds_whatever_is_assigned_and_however_downloads_fail(
 
 
 def follow(origin, shelf, budget_bytes=1 << 30, receipts=None):
-    host = SimpleNamespace(shelf=shelf, sleep=lambda seconds: asyncio.sleep(seconds / 200))
+    async def sleep(seconds):
+        origin.pauses_s.append(seconds)
+        await asyncio.sleep(seconds / 200)
+
+    host = SimpleNamespace(shelf=shelf, sleep=sleep)
     host.compute = lambda slices, work, done: done(b"sums", b"proofs")
-    downloads = Downloader(host, budget_bytes, random.Random(0), receipts or Receipts(), lambda: None)
+    downloads = Downloader(
+        host, budget_bytes, random.Random(0), receipts or Receipts(), lambda: None, lambda: origin.fronts
+    )
     origin.running = asyncio.create_task(downloads.run())
     return lambda *offers: downloads.follow(Assignment((), list(offers), [], [origin.url])), downloads
 
@@ -294,3 +303,27 @@ async def test_it_holds_no_more_slices_than_it_may_list(origin, monkeypatch):
     assign, _ = follow(origin, shelf)
     assign(*origin.offers[4:8])
     await eventually(lambda: shelf.slices.keys() == {offer.hash for offer in origin.offers[4:7]})
+
+
+@pytest.mark.parametrize("fault", ["busy", "corrupt"])
+async def test_a_slice_that_its_origin_fails_to_give_comes_from_a_front(origin, fault):
+    shelf, offer = origin.shelf(), origin.offers[0]
+    origin.fronts, origin.lasting_faults = [origin.url], {offer.hash: fault}
+    follow(origin, shelf)[0](offer)
+    await eventually(lambda: offer.hash in shelf.slices)
+
+
+async def test_a_slice_that_is_always_damaged_holds_up_no_other_and_is_tried_ever_more_seldom(origin):
+    shelf, (bad, *others) = origin.shelf(), origin.offers[:3]
+    origin.lasting_faults = {bad.hash: "corrupt"}
+    follow(origin, shelf)[0](bad, *others)
+    await eventually(lambda: len(shelf.slices) == 2 and max(origin.pauses_s) >= 32)
+
+
+async def test_an_unfinished_download_outlasts_the_next_and_is_never_compressed(origin):
+    origin.faults, shelf, (first, second) = ["cut"], origin.shelf(), origin.offers[:2]
+    with pytest.raises(OSError):
+        await origin.fetch(shelf, first)
+    for offer in (second, first):
+        await origin.fetch(shelf, offer)
+    assert (origin.starts, origin.encodings) == ([0, 0, 1000], "identity")

@@ -12,11 +12,11 @@ import click
 from filelock import FileLock, Timeout
 
 from shoal.cli.identity import folder_option
-from shoal.cli.remote import ca_option, coordinator_url
+from shoal.cli.remote import ca_option, coordinator_url, open_session
 from shoal.cli.sizes import ByteSize
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
-from shoal.wire.messages import MAX_NAME_CHARS
+from shoal.wire.messages import MAX_NAME_CHARS, Directory
 from shoal.wire.tls import client_context
 from shoal.worker import login_service
 from shoal.worker.backend import Compute, choose_backend
@@ -24,6 +24,7 @@ from shoal.worker.budget import fit_budget
 from shoal.worker.console import CurrentStderr, harmless_output
 from shoal.worker.identity import Identity, load_identity
 from shoal.worker.lending import Lending, Terms
+from shoal.worker.machine import get_json
 
 BYTES_PER_MBIT = 125_000
 
@@ -112,8 +113,11 @@ def command(
         ca=ca,
     )
     if install_service:
+        client_context(ca)  # A bad file is refused before an earlier service is replaced.
         watch = login_service.install(_own_command(click.get_current_context()), folder.absolute())
-        click.echo(f"Device {identity.id} now lends, and will at each login. To watch it: {watch}")
+        click.echo(f"The service of device {identity.id} starts now, and at each login. To watch it: {watch}")
+        if obstacle := _obstacle(terms):
+            raise click.ClickException(f"It lends nothing yet, and keeps trying: {obstacle}")
         return
     if (lock := folder / "lock").is_file() and lock.stat().st_size:
         raise BadInput(f"{lock} is not a worker's, and would be emptied: use another --dir")
@@ -129,6 +133,19 @@ def command(
         if receipts.count:
             fate = "A run within a day claims them" if lending.receipts_are_kept else "Not all could be saved"
             click.echo(f"{receipts.count:,} calls are not settled. {fate}.", err=True)
+
+
+def _obstacle(terms: Terms) -> str:
+    async def ask(url: str) -> str:
+        async with open_session(terms.ca) as session:
+            try:
+                await get_json(session, f"{url}/v1/directory", Directory)
+            except OSError as error:
+                return f"no coordinator answers: {str(error) or url}"
+        return ""
+
+    obstacles = [asyncio.run(ask(url)) for url in terms.urls]
+    return obstacles[0] if all(obstacles) else ""
 
 
 async def _lend(terms: Terms, identity: Identity, compute: Compute) -> Lending:

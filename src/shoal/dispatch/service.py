@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from shoal.cluster.library import Library
 from shoal.cluster.role import Role
 from shoal.dispatch import clock, limits
 from shoal.dispatch.bouncer import Bouncer
@@ -99,7 +100,9 @@ async def main(
 ) -> None:
     expert.self_test()
     settings, rules = role.settings, rules or Rules()
-    keyring = Keyring(role.secret("check"), role.library.keys)
+    honoured = role.secrets.derive_all("check")[1 : 1 + role.secrets.honoured]
+    earlier = [Keyring(secret, Library(settings.library_dir, secret).keys) for secret in honoured]
+    keyring = Keyring(role.secret("check"), role.library.keys, earlier)
     writer = CreditWriter(role.open_store())
     venue = Venue(
         url=settings.public_url("ws", role.public_port),

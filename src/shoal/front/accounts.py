@@ -116,6 +116,8 @@ class Accounts:
         if name and (account := await self._by_key.get(lambda: self._look_up(name, key), key)):
             return account
         cause = "The API key is wrong or revoked." if key else "Send an API key: 'Authorization: Bearer KEY'."
+        if name and name.startswith(shares.ACCOUNT_PREFIX) and self._is_banned(name):
+            cause = "The operator has banned this key's device."
         raise ApiError(401, "invalid_api_key", cause)
 
     async def create(self, account: Account) -> str:
@@ -205,8 +207,10 @@ class Accounts:
             return None
         if stored.credit is None:
             return stored.account
-        is_banned = name.removeprefix(shares.ACCOUNT_PREFIX) in self._bans().devices
-        return None if is_banned else stored.under(await self.terms())
+        return None if self._is_banned(name) else stored.under(await self.terms())
+
+    def _is_banned(self, name: str) -> bool:
+        return name.removeprefix(shares.ACCOUNT_PREFIX) in self._bans().devices
 
     async def _update(self, name: str, key_hash: str | None, limits: Limits) -> None:
         for _ in range(MAX_TRIES):

@@ -22,14 +22,13 @@ from shoal.model.experts.expert import Slice
 from shoal.model.format import hash_file
 from shoal.wire.messages import MAX_SLICES, Offer
 from shoal.worker.downlink import Downlink
-from shoal.worker.host import CannotConnect, DiskFull
+from shoal.worker.host import Broken, DiskFull
 from shoal.worker.network import proxy_for
 
 log = logging.getLogger(__name__)
 
 CHUNK_BYTES = 256 << 10
 STALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10, sock_read=30)
-UNREACHABLE = aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError, aiohttp.ClientHttpProxyError
 # What is left free of a disk: this much, or this share of a small one.
 DISK_RESERVE_BYTES, DISK_RESERVE_SHARE = 10**9, 0.1
 MIN_MAPPED_BYTES = 64 << 20  # Each mapping holds a file open.
@@ -68,6 +67,7 @@ class DiskShelf:
         """`for_gpu` maps large slices, since a card may have more memory than its host."""
         self.slices: dict[str, Slice] = {}
         self._folder, self._session, self._downlink, self._for_gpu = folder, session, downlink, for_gpu
+        self._budget_bytes = budget_bytes
         self._sizes: dict[str, int] = {}
         self._contents: dict[str, bytes] = {}  # What each slice is a view of, unless it is mapped.
         self._loader = ThreadPoolExecutor(1)  # A load that was cancelled ends before the next begins.
@@ -112,22 +112,37 @@ class DiskShelf:
         self._folder.mkdir(parents=True, exist_ok=True)
         if path.exists():  # Its loading was cancelled, or it could not be deleted.
             path.replace(part)
-        for unwanted in {*self._undeleted, *stored_files(self._folder, "*.part")} - {part}:
+        for unwanted in self._undeleted - {part}:
             self._delete(unwanted)
+        self._make_room(part, offer.size_bytes)
         part.touch()
         loaded_bytes = part.stat().st_size
         on_progress(min(loaded_bytes, offer.size_bytes))
         if loaded_bytes < offer.size_bytes:
             try:
                 await self._receive(f"{origin}/{offer.hash}", part, offer.size_bytes, on_progress)
-            except UNREACHABLE as error:
-                raise CannotConnect(str(error)) from error
             except aiohttp.ClientError as error:
-                raise ConnectionError(str(error)) from error
+                raise (Broken if part.stat().st_size > loaded_bytes else ConnectionError)(
+                    str(error)
+                ) from error
         part.replace(path)
         self._undeleted.discard(part)
         self._sizes[offer.hash] = offer.size_bytes
         await self._shelve(path)
+
+    def _make_room(self, part: Path, size_bytes: int) -> None:
+        """Other unfinished downloads stay while there is room for them, the newest longest."""
+        parts = stored_files(self._folder, "*.part")
+        loaded_bytes = parts.pop(part).st_size if part in parts else 0
+        room_bytes = min(
+            self._budget_bytes - sum(map(self._sizes.__getitem__, self.slices)),
+            disk_room_bytes(self._folder) + loaded_bytes + sum(stat.st_size for stat in parts.values()),
+        )
+        for path, stat in sorted(parts.items(), key=lambda file: -file[1].st_mtime):
+            if 0 < stat.st_size <= room_bytes - size_bytes:
+                room_bytes -= stat.st_size
+            else:
+                self._delete(path)
 
     async def _shelve(self, path: Path) -> None:
         self._undeleted.add(path)  # If this is cancelled, it would count against no budget.
@@ -171,9 +186,8 @@ class DiskShelf:
     ) -> None:
         start = part.stat().st_size
         self._expect_room(size_bytes - start)
-        request = self._session.get(
-            url, headers={"Range": f"bytes={start}-"}, timeout=STALL_TIMEOUT, proxy=proxy_for(url)
-        )
+        headers = {"Range": f"bytes={start}-", "Accept-Encoding": "identity"}  # A range counts encoded bytes.
+        request = self._session.get(url, headers=headers, timeout=STALL_TIMEOUT, proxy=proxy_for(url))
         async with request as response:
             response.raise_for_status()
             with part.open("ab" if response.status == HTTPStatus.PARTIAL_CONTENT else "wb") as file:

@@ -3,17 +3,20 @@
 import asyncio
 import logging
 import random
+from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
 
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_SLICES, Assignment, Holdings, Offer
-from shoal.worker.host import NO_RESULT, CannotConnect, DiskFull, Host, compute
+from shoal.worker.host import NO_RESULT, Broken, DiskFull, Host, compute
 from shoal.worker.receipts import Receipt, Receipts, split_hashes
 
 log = logging.getLogger(__name__)
 
 RETRY_S = (1.0, 4.0)
+# How often that pause doubles: after failures that cost little, and after downloads that were all in vain.
+DOUBLINGS, DOUBLINGS_IF_DAMAGED = 1, 5
 PROGRESS_EVERY_S = 2.0
 
 
@@ -35,7 +38,9 @@ class Downloader:
         self._wanted: dict[str, Offer] = {}
         self._origins: list[str] = []
         self._stirred = asyncio.Event()
-        self._suspicious = False
+        self._suspicious = self._pausing = False
+        self._failures: Counter[str] = Counter()  # By slice. The one that has failed least goes first.
+        self._failures_in_a_row = 0
         self._computing = 0  # Results for receipts whose slices are leaving.
         self._computed = asyncio.Event()
         self._fetching: asyncio.Task[None] | None = None
@@ -45,6 +50,7 @@ class Downloader:
         return Holdings(list(self._host.shelf.slices), loading, self.loaded_bytes)
 
     def follow(self, assignment: Assignment) -> None:
+        before = self._wanted.keys(), self._origins
         self._wanted, self._origins = {}, assignment.origins
         free_bytes = self._budget_bytes
         for offer in assignment.slices:
@@ -55,7 +61,11 @@ class Downloader:
             ):
                 self._wanted[offer.hash] = offer
                 free_bytes -= offer.size_bytes
-        if self.loading and self.loading.hash not in self._wanted:
+        self._failures = Counter(
+            {name: count for name, count in self._failures.items() if name in self._wanted}
+        )
+        is_news = before != (self._wanted.keys(), self._origins)
+        if self.loading and (self.loading.hash not in self._wanted or (self._pausing and is_news)):
             self._interrupt()
         self._stirred.set()
 
@@ -73,7 +83,8 @@ class Downloader:
                 await self._host.shelf.recheck()
                 self._on_change()
             shelved = self._host.shelf.slices
-            offer = next((offer for offer in self._wanted.values() if offer.hash not in shelved), None)
+            missing = (offer for offer in self._wanted.values() if offer.hash not in shelved)
+            offer = min(missing, key=lambda offer: self._failures[offer.hash], default=None)
             if offer is None or not self._origins:
                 await self._stirred.wait()
                 continue
@@ -126,7 +137,7 @@ class Downloader:
             self._computed.set()
 
     async def _download(self, offer: Offer) -> None:
-        """Returns when the slice is on the shelf, or the download is interrupted."""
+        """Returns when the slice is on the shelf, has failed for now, or is interrupted."""
         fetching = self._fetching = asyncio.create_task(self._fetch(offer))
         try:
             while True:
@@ -141,6 +152,34 @@ class Downloader:
             await asyncio.wait((fetching,))
 
     async def _fetch(self, offer: Offer) -> None:
+        """A front has every slice too, and may be all that this network lets through."""
+        sources = [self._rng.choice(self._origins)]
+        if fronts := self._fronts():
+            sources.append(f"{self._rng.choice(fronts)}/slices")
+        doublings = DOUBLINGS
+        for source in sources:
+            try:
+                await self._fetch_from(source, offer)
+            except (OSError, BadInput) as error:
+                self._note_failure(error)
+                if isinstance(error, BadInput) and not isinstance(error, DiskFull):
+                    doublings = DOUBLINGS_IF_DAMAGED
+            else:
+                self.trouble, self._failures_in_a_row = "", 0
+                self._failures.pop(offer.hash, None)
+                return
+        factor = 2 ** min(self._failures_in_a_row, doublings)
+        self._failures[offer.hash] += 1
+        self._failures_in_a_row += 1
+        self._pausing = True
+        try:
+            await self._host.sleep(factor * self._rng.uniform(*RETRY_S))
+        finally:
+            self._pausing = False
+
+    async def _fetch_from(self, source: str, offer: Offer) -> None:
+        """It keeps to a source for as long as that gets it further."""
+
         def on_progress(loaded_bytes: int) -> None:
             self.loaded_bytes = loaded_bytes
 
@@ -149,24 +188,16 @@ class Downloader:
                 self._computed.clear()
                 await self._computed.wait()
             try:
-                await self._fetch_by_any_way(offer, on_progress)
-            except (OSError, BadInput) as error:
-                if isinstance(error, DiskFull) and (spares := self._spares()):
-                    self._evict(spares[0])
-                    self._on_change()
-                    continue
-                self.trouble = f"a download failed and will be retried: {error}"
-                log.info(self.trouble)
+                return await self._host.shelf.fetch(offer, source, on_progress)
+            except DiskFull:
+                if not (spares := self._spares()):
+                    raise
+                self._evict(spares[0])
+                self._on_change()
+            except Broken as error:
+                self._note_failure(error)
                 await self._host.sleep(self._rng.uniform(*RETRY_S))
-            else:
-                self.trouble = ""
-                return
 
-    async def _fetch_by_any_way(self, offer: Offer, on_progress: Callable[[int], None]) -> None:
-        try:
-            await self._host.shelf.fetch(offer, self._rng.choice(self._origins), on_progress)
-        except CannotConnect:
-            if not self._fronts():
-                raise
-            # This network may let only a front's port out.
-            await self._host.shelf.fetch(offer, f"{self._rng.choice(self._fronts())}/slices", on_progress)
+    def _note_failure(self, error: Exception) -> None:
+        self.trouble = f"a download failed and will be retried: {error}"
+        log.info(self.trouble)

@@ -14,8 +14,8 @@ log = logging.getLogger(__name__)
 NO_RESULT = b"", b""
 
 
-class CannotConnect(ConnectionError):
-    """No connection could be made."""
+class Broken(ConnectionError):
+    """The download broke off, further on than it had begun."""
 
 
 class DiskFull(BadInput):

@@ -61,7 +61,10 @@ class Lending:
         downlink = Downlink(terms.down_bytes_per_s, self._rest.count)
         slices = terms.folder / "slices"
         shelf = DiskShelf(slices, terms.budget_bytes, session, downlink, for_gpu=terms.for_gpu)
-        self._machine = Machine(terms.urls, session, shelf, compute, uplink, downlink, self._enrol)
+        self._machine = Machine(terms.urls, session, shelf, compute, uplink, downlink, self._on_answer)
+        if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
+            memory.fronts = []
+        memory.urls, self._machine.earlier_fronts = terms.urls, memory.fronts
         self.receipts, self.receipts_are_kept = Receipts(), False
         self._strongbox = Strongbox(terms.folder, identity.id, self.receipts)
         self._writer = ThreadPoolExecutor(1)
@@ -110,6 +113,10 @@ class Lending:
     async def _drain_when_due(self, worker: Worker) -> None:
         await _race(self._rest.begun(), self._stopping.wait())
         await _race(worker.drain(), asyncio.sleep(DRAIN_S), self._hurried.wait())
+
+    async def _on_answer(self, url: str) -> None:
+        self._memory.fronts = self._machine.fronts or self._memory.fronts
+        await self._enrol(url)
 
     async def _enrol(self, url: str) -> None:
         """It asks each time, since the cluster may be a new one. Without the store, the last deed does."""

@@ -38,7 +38,7 @@ def install(command: list[str], folder: Path) -> str:
     for step in service.start:
         if (done := _run(step)).returncode:
             service.file.unlink()
-            raise BadInput(f"`{' '.join(step)}` failed: {(done.stderr or done.stdout).strip()}")
+            raise BadInput(_failure(done))
     return service.how_to_watch
 
 
@@ -46,9 +46,14 @@ def remove() -> None:
     service = _service([sys.executable], Path())
     if not service.file.exists():
         raise BadInput("no worker is installed as a service for this user")
-    for step in service.stop:
-        _run(step)
+    *_, done = map(_run, service.stop)
     service.file.unlink()
+    if done.returncode:
+        raise BadInput(f"the service's file is removed, but it may still run: {_failure(done)}")
+
+
+def _failure(done: subprocess.CompletedProcess[str]) -> str:
+    return f"`{' '.join(done.args)}` failed: {(done.stderr or done.stdout).strip()}"
 
 
 def _run(step: list[str]) -> subprocess.CompletedProcess[str]:
@@ -99,8 +104,11 @@ def launchd(command: list[str], folder: Path, environment: dict[str, str]) -> Se
         "ProcessType": "Interactive",  # Chats wait for it, and launchd slows all other kinds.
         "StandardErrorPath": log,
     }
-    stop, start = (["launchctl", verb, "-w", str(file)] for verb in ("unload", "load"))
-    return Service(file, plistlib.dumps(job), [stop], [start], command_line("tail", "-f", log))
+    # The older `load` and `unload` exit with 0 even when they fail.
+    domain = f"gui/{os.getuid()}"
+    stop = [["launchctl", "bootout", f"{domain}/{NAME}"]]
+    start = [["launchctl", "enable", f"{domain}/{NAME}"], ["launchctl", "bootstrap", domain, str(file)]]
+    return Service(file, plistlib.dumps(job), stop, start, command_line("tail", "-f", log))
 
 
 def scheduler(command: list[str], folder: Path, environment: dict[str, str]) -> Service:

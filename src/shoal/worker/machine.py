@@ -147,6 +147,7 @@ class Machine:
         self._downlink, self._enrol = downlink or Downlink(), enrol
         self.shelf = shelf
         self.fronts: list[str] = []  # As the cluster names them.
+        self.earlier_fronts: list[str] = []  # From the last run. They are asked if no given URL answers.
         self._urls = urls
         self._session, self._compute, self._uplink = session, compute, uplink
         self._thread = ThreadPoolExecutor(1)
@@ -158,7 +159,11 @@ class Machine:
 
     async def find_dispatchers(self) -> list[str]:
         url = self._any_coordinator()
-        directory = await self._get(f"{url}/v1/directory", Directory)
+        try:
+            directory = await get_json(self._session, f"{url}/v1/directory", Directory)
+        except OSError:
+            self.fronts = self.fronts or self.earlier_fronts
+            raise
         self.fronts = directory.coordinators
         if self._enrol:
             await self._enrol(url)
@@ -166,7 +171,9 @@ class Machine:
 
     async def read_credit(self, device: str) -> int:
         """Raises OSError."""
-        return (await self._get(f"{self._any_coordinator()}/v1/credits/{device}", CreditTotal)).total
+        return (
+            await get_json(self._session, f"{self._any_coordinator()}/v1/credits/{device}", CreditTotal)
+        ).total
 
     async def dial(self, url: str, listener: Listener) -> Connection:
         try:
@@ -207,13 +214,14 @@ class Machine:
     def _any_coordinator(self) -> str:
         return random.choice(sorted({*self._urls, *self.fronts})).rstrip("/")
 
-    async def _get(self, url: str, kind: type[T]) -> T:
-        try:
-            async with (
-                asyncio.timeout(DIAL_TIMEOUT_S),
-                self._session.get(url, proxy=proxy_for(url)) as response,
-            ):
-                response.raise_for_status()
-                return msgspec.json.decode(await response.read(), type=kind)
-        except (aiohttp.ClientError, msgspec.DecodeError) as error:
-            raise ConnectionError(f"{url}: {error}") from error
+
+async def get_json(session: aiohttp.ClientSession, url: str, kind: type[T]) -> T:
+    try:
+        async with (
+            asyncio.timeout(DIAL_TIMEOUT_S),
+            session.get(url, proxy=proxy_for(url)) as response,
+        ):
+            response.raise_for_status()
+            return msgspec.json.decode(await response.read(), type=kind)
+    except (aiohttp.ClientError, msgspec.DecodeError) as error:
+        raise ConnectionError(f"{url}: {error}") from error

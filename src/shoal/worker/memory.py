@@ -24,6 +24,8 @@ class Memory(msgspec.Struct):
     day: datetime.date | None = None
     traffic_bytes: int = 0  # On that day.
     device: str = ""  # Whose the name and the owner are.
+    urls: list[str] = []  # As they were last given.
+    fronts: list[str] = []  # The coordinators that those named.
 
 
 def load_memory(folder: Path, device: str) -> Memory:

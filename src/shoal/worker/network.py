@@ -9,6 +9,7 @@ def proxy_for(url: str) -> str | None:
     """By `http_proxy`, `https_proxy` and `no_proxy`, or the system's settings.
 
     aiohttp's `trust_env` would also send the passwords in ~/.netrc, and wants other names for WebSockets.
+    Raises OSError for a kind of proxy that aiohttp can't use.
     """
     target = urlsplit(url)
     proxy = getproxies().get(target.scheme.replace("ws", "http"))
@@ -16,7 +17,11 @@ def proxy_for(url: str) -> str | None:
         return None
     proxy = proxy if "://" in proxy else f"http://{proxy}"
     # Another machine's loopback is not this one's.
-    return None if _is_loopback(url) and not _is_loopback(proxy) else proxy
+    if _is_loopback(url) and not _is_loopback(proxy):
+        return None
+    if (kind := urlsplit(proxy).scheme) not in ("http", "https"):
+        raise ConnectionError(f"a {kind} proxy is set, and a worker can use only an HTTP proxy")
+    return proxy
 
 
 def relay_url(front: str, dispatcher: str) -> str:

@@ -21,7 +21,10 @@ def upgrade_command() -> str:
     install = sys.executable, "-m", "pip", "install", "--upgrade"
     origin = json.loads(metadata.distribution(PACKAGE).read_text("direct_url.json") or "{}")
     if "vcs_info" in origin:
-        return command_line(*install, f"{origin['vcs_info']['vcs']}+{origin['url']}")
+        source = f"{origin['vcs_info']['vcs']}+{origin['url']}"
+        source += f"@{revision}" if (revision := origin["vcs_info"].get("requested_revision")) else ""
+        source += f"#subdirectory={folder}" if (folder := origin.get("subdirectory")) else ""
+        return command_line(*install, source)
     if "dir_info" in origin:
         clone = url2pathname(urlsplit(origin["url"]).path)
         editable = ["--editable"] if origin["dir_info"].get("editable") else []

@@ -138,12 +138,11 @@ class Credit:
             self.tell(device, "claims_refused", claim.id)
             return verify_ticket(self._past_secrets, device.id, claim) is not None
         starts = range(0, len(claim.hashes), HASH_BYTES)
-        found = [self._keyring.get(claim.hashes[at : at + HASH_BYTES].hex()) for at in starts]
-        known = [entry for entry in found if entry]
-        if len(known) < len(found) or self._overfull:
+        found = self._keyring.for_claim([claim.hashes[at : at + HASH_BYTES].hex() for at in starts])
+        if not found or self._overfull:
             self._writer.date(ticket.run)
             self._deferrals.hold(device, ticket.run, claim.id)
-        elif known[0][0].check(tuple(keys for _, keys in known), claim.work, claim.sums, claim.proofs):
+        elif found[0].check(found[1], claim.work, claim.sums, claim.proofs):
             self._claims[-1].append(RightClaim(device, claim.id, ticket))
         else:
             self._writer.refuse(device.id, ticket.pieces)

@@ -1,6 +1,6 @@
 """The secret check keys of the slices that this dispatcher judges."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache
 
 from shoal.model.experts.proof import Checker, SliceKeys, key_shape
@@ -9,8 +9,11 @@ MAX_SLICES = 4096
 
 
 class Keyring:
-    def __init__(self, secret: bytes, read: Callable[[str], bytes | None]) -> None:
-        self._read = read
+    def __init__(
+        self, secret: bytes, read: Callable[[str], bytes | None], earlier: Sequence["Keyring"] = ()
+    ) -> None:
+        """`earlier` are under replaced secrets whose tickets are honoured. They serve claims alone."""
+        self._read, self._earlier = read, earlier
         self._loaded: dict[str, tuple[Checker, SliceKeys]] = {}
         self.checker = cache(lambda hidden, intermediate: Checker(secret, hidden, intermediate))
 
@@ -21,6 +24,14 @@ class Keyring:
             checker = self.checker(*key_shape(stored))
             self._loaded[slice_hash] = checker, checker.load_keys(stored)
         return self._loaded.get(slice_hash)
+
+    def for_claim(self, slice_hashes: Sequence[str]) -> tuple[Checker, tuple[SliceKeys, ...]] | None:
+        """A retired version's keys can't be made again under a new secret."""
+        for keyring in (self, *self._earlier):
+            known = [entry for entry in map(keyring.get, slice_hashes) if entry]
+            if known and len(known) == len(slice_hashes):
+                return known[0][0], tuple(keys for _, keys in known)
+        return None
 
     def forget(self) -> None:
         self._loaded.clear()

@@ -10,8 +10,12 @@ export function element(tag, textContent = "", className = "") {
 
 export const NO_ANSWER = "The coordinator does not answer.";
 
+// Of this page's coordinator. Behind a proxy it may have a path.
+export const OWN_URL = new URL("..", import.meta.url).href.slice(0, -1);
+
 export async function getJson(url, options) {
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(5000) }).catch(() => null);
+  const full = url.startsWith("/") ? OWN_URL + url : url;
+  const response = await fetch(full, { ...options, signal: AbortSignal.timeout(5000) }).catch(() => null);
   const body = await response?.json().catch(() => null); // A proxy's error is no JSON.
   if (!body || !response.ok) throw new Error(body?.error?.message ?? NO_ANSWER);
   return body;

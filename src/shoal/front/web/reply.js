@@ -1,6 +1,6 @@
 // One reply from the cluster. If it breaks off, it is asked for again under the same id, and so goes on.
 
-import { NO_ANSWER, sleep } from "./page.js";
+import { NO_ANSWER, OWN_URL, sleep } from "./page.js";
 
 const FIRST_RETRY_MS = 1000;
 const LONGEST_RETRY_MS = 8000;
@@ -45,7 +45,7 @@ async function attempt({ id, key, messages }, stopped, listener) {
     timer = setTimeout(() => silence.abort(), PATIENCE_MS);
   };
   heard();
-  const response = await fetch("/v1/chat/completions", {
+  const response = await fetch(`${OWN_URL}/v1/chat/completions`, {
     method: "POST",
     headers: { "Content-Type": "application/json", "Idempotency-Key": id, Authorization: `Bearer ${key}` },
     body: JSON.stringify({ messages, stream: true }),

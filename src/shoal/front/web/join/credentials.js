@@ -1,5 +1,6 @@
 // How a device shows who it is, as in shoal/wire/credentials.py.
 
+import { OWN_URL } from "../page.js";
 import { fromBase64, fromHex, toHex } from "./bytes.js";
 
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
@@ -31,7 +32,7 @@ export async function openCredentials({ key, secret }) {
 
 /** The secret goes only to this page's own coordinator, whose code holds it anyway. */
 async function fetchDeed(id, key, secret) {
-  const url = `/v1/deeds/${id}/${key}`;
+  const url = `${OWN_URL}/v1/deeds/${id}/${key}`;
   let response = await fetch(url);
   if (response.status === NOT_FOUND) response = await fetch(url, { method: "POST", body: secret });
   if (response.ok) return response.json();

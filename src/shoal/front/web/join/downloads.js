@@ -2,10 +2,12 @@
 
 import { sleep } from "../page.js";
 import { choice, uniform } from "./random.js";
-import { MAX_SLICES } from "./shelf.js";
-import { Unreachable } from "./transfer.js";
+import { Damaged, MAX_SLICES } from "./shelf.js";
 
 const RETRY_MS = [1000, 4000];
+// How often that pause doubles: after failures that cost little, and after downloads that were all in vain.
+const DOUBLINGS = 1;
+const DOUBLINGS_IF_DAMAGED = 5;
 
 export class Downloads {
   offer = null; // The one being fetched, also between attempts.
@@ -17,6 +19,8 @@ export class Downloads {
   #origins = [];
   #fronts = [];
   #suspicious = false;
+  #failures = new Map(); // By slice. The one that has failed least goes first.
+  #failuresInARow = 0;
   #attempt = null;
   #wake = () => {};
 
@@ -27,6 +31,7 @@ export class Downloads {
   }
 
   follow({ slices, origins, fronts }) {
+    const before = `${[...this.#wanted.keys()]} ${this.#origins}`;
     let freeBytes = this.#budgetBytes;
     this.#wanted = new Map();
     this.#origins = origins;
@@ -37,7 +42,8 @@ export class Downloads {
       freeBytes -= offer.size_bytes;
     }
     if (!this.#wanted.has(this.offer?.hash)) this.#attempt?.abort();
-    this.#wake();
+    for (const hash of this.#failures.keys()) if (!this.#wanted.has(hash)) this.#failures.delete(hash);
+    if (before !== `${[...this.#wanted.keys()]} ${origins}`) this.#wake();
   }
 
   /** A result was refused. If a slice is the cause, it is fetched again. */
@@ -53,7 +59,9 @@ export class Downloads {
         this.#suspicious = false;
         await this.#shelf.recheck();
       }
-      const missing = [...this.#wanted.values()].find(({ hash }) => !this.#shelf.slices.has(hash));
+      const failures = ({ hash }) => this.#failures.get(hash) ?? 0;
+      const lacking = [...this.#wanted.values()].filter(({ hash }) => !this.#shelf.slices.has(hash));
+      const [missing] = lacking.sort((one, other) => failures(one) - failures(other));
       this.offer = (this.#origins.length && missing) || null;
       if (this.offer) {
         await this.#download(this.offer);
@@ -65,29 +73,38 @@ export class Downloads {
     }
   }
 
+  /** A front has every slice too, and may be all that this network lets through. */
   async #download(offer) {
     const { signal } = (this.#attempt = new AbortController());
-    try {
-      await this.#makeRoom(offer.size_bytes);
-      this.#onChange();
-      await this.#fetchByAnyWay(offer, signal);
-      this.trouble = "";
-    } catch (error) {
+    await this.#makeRoom(offer.size_bytes);
+    this.#onChange();
+    let doublings = DOUBLINGS;
+    for (const source of [choice(this.#origins), ...(this.#fronts.length ? [`${choice(this.#fronts)}/slices`] : [])]) {
+      const error = await this.#fetchFrom(source, offer, signal);
       if (signal.aborted) return;
+      if (!error) {
+        [this.trouble, this.#failuresInARow] = ["", 0];
+        return void this.#failures.delete(offer.hash);
+      }
+      if (error instanceof Damaged) doublings = DOUBLINGS_IF_DAMAGED;
+    }
+    this.#failures.set(offer.hash, (this.#failures.get(offer.hash) ?? 0) + 1);
+    const pause = sleep(2 ** Math.min(this.#failuresInARow++, doublings) * uniform(...RETRY_MS));
+    await Promise.race([pause, new Promise((resolve) => (this.#wake = resolve))]);
+  }
+
+  /** It keeps to a source for as long as that gets it further. Returns the error that ends that. */
+  async #fetchFrom(source, offer, signal) {
+    for (;;) {
+      const fetchedBytes = this.#shelf.fetchedBytes(offer);
+      const error = await this.#shelf.fetch(offer, source, signal).catch((failure) => failure);
+      if (!error || signal.aborted) return error;
       this.trouble =
         error instanceof RangeError
           ? "The browser won't give this much memory. Stop, and choose less."
           : `A download failed and is being retried: ${error.message}`;
+      if (this.#shelf.fetchedBytes(offer) <= fetchedBytes) return error;
       await sleep(uniform(...RETRY_MS));
-    }
-  }
-
-  async #fetchByAnyWay(offer, signal) {
-    try {
-      await this.#shelf.fetch(offer, choice(this.#origins), signal);
-    } catch (error) {
-      if (!(error instanceof Unreachable) || !this.#fronts.length) throw error;
-      await this.#shelf.fetch(offer, `${choice(this.#fronts)}/slices`, signal);
     }
   }
 

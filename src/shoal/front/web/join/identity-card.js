@@ -45,6 +45,7 @@ async function showIdentity() {
   if (![id, null].includes(shown?.id ?? recall("device"))) onAnother();
   shown = { identity, id };
   [earlier, inLedger, isFresh] = [null, 0, false];
+  showNotice("labels", "");
   showKeyOffer(credentials);
   remember("device", id); // For the dashboard.
   setText("device", id);
@@ -64,6 +65,14 @@ function showTotal() {
   setText("lifetime", total ? `, which has ${total}` : "");
 }
 
+/** The form has what was typed here, which need not be what everybody sees. */
+function showLabels({ total, name, owner }) {
+  const quoted = (label, kind) => (label ? `the ${kind} “${label}”` : `no ${kind}`);
+  const isMissing = Object.entries({ name, owner }).some(([field, label]) => !label && recall("choices")?.[field]);
+  const why = isMissing ? " A new one appears with the next credit, unless the operator has blanked it." : "";
+  showNotice("labels", total ? `In public it has ${quoted(name, "name")} and ${quoted(owner, "owner")}.${why}` : "");
+}
+
 /** While this tab serves, it counts on by itself and asks seldom: a whole fleet of tabs does the same. */
 async function askTotal() {
   const counting = credited !== null && earlier !== null && connected;
@@ -72,6 +81,7 @@ async function askTotal() {
   const answer = await getJson(`/v1/credits/${shown.id}`).catch(() => null);
   if (answer?.device !== shown.id) return;
   inLedger = answer.total;
+  showLabels(answer);
   if (!counting) [earlier, isFresh] = [answer.total - (credited ?? 0), credited !== null];
   showTotal();
 }

@@ -10,6 +10,17 @@ const MAX_CALLS_IN_HAND = 1024;
 const MAX_UNSENT_BYTES = 16 << 20;
 const SLOWEST_BYTES_PER_MS = 10; // Heartbeats may wait behind claims for as long as these take at this rate.
 
+/** The browser throws for a ws:// URL in an https:// page. That is one more address that can't be reached. */
+function dial(url) {
+  try {
+    return new WebSocket(url);
+  } catch {
+    const unreached = { close() {} };
+    setTimeout(() => unreached.onclose());
+    return unreached;
+  }
+}
+
 export class Line {
   awaiting = { cluster: "", calls: new Map(), claims: new Map() };
   leases = new Map();
@@ -38,7 +49,7 @@ export class Line {
     this.#sign = (nonce) => volunteer.sign(url, relay, nonce);
     this.#volunteer = volunteer;
     this.ended = new Promise((resolve) => (this.#onEnd = resolve));
-    this.#socket = Object.assign(new WebSocket(dialled), {
+    this.#socket = Object.assign(dial(dialled), {
       binaryType: "arraybuffer",
       onopen: () => {
         this.reached = true;

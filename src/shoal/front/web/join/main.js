@@ -2,9 +2,11 @@
 
 import { byId, count } from "../page.js";
 import { askToPersist, heldIdentity, noteCredit, startIdentityCard } from "./identity-card.js";
+import { piecesIn } from "./receipts.js";
 import { lend, someTabLends } from "./session.js";
 import { recall, remember } from "./settings.js";
 import { showStorage } from "./storage-card.js";
+import { loadUnsettled } from "./strongbox.js";
 import { sentence, showLending, showNotice, showState, showStatus, size } from "./view.js";
 
 const form = byId("choices");
@@ -38,6 +40,16 @@ function describeUnsettled({ pieces, kept }) {
   if (!pieces) return "";
   const fate = kept ? "Start again within a day, and it is claimed." : "This browser can't store it, so it is lost.";
   return `The cluster has not yet confirmed ${count(pieces)} of this device's credit. ${fate}`;
+}
+
+/** What an earlier visit left. A tab that lends is claiming it. */
+async function showUnsettled() {
+  const unsettled = await loadUnsettled(byId("device").textContent);
+  if (!unsettled?.receipts.length || (await someTabLends()) || lending()) return;
+  showNotice("unsettled-notice", describeUnsettled({ pieces: piecesIn(unsettled.receipts), kept: true }));
+  showState("Stopped", "");
+  byId("stop").hidden = true;
+  byId("activity").hidden = false;
 }
 
 async function start() {
@@ -113,6 +125,7 @@ async function open() {
   // A duplicated tab inherits the state of one that is still alive.
   if (lending() === SERVING && !(await someTabLends())) resumeWithLess();
   else if (lending()) start();
+  else await showUnsettled();
 }
 
 const trouble = await obstacle();

@@ -103,12 +103,13 @@ function tick() {
   tickedAt = Date.now();
   if (!keeping) keepUnsettled();
   reportHoldings();
-  const { welcomedLines, receipts, assignment, trouble, leaving } = volunteer;
+  const { welcomedLines, receipts, assignment, trouble, refusal, leaving } = volunteer;
   tell(self, "status", {
     ready,
     leaving,
     stock,
     trouble,
+    turnedAway: trouble === refusal,
     connected: welcomedLines.length > 0,
     leased: new Set(welcomedLines.flatMap((line) => [...line.leases.values()])),
     idleReason: assignment.idle_reason,

@@ -8,7 +8,7 @@ const BOOKKEEPING_BYTES = 1000;
 
 export const weightBytes = ({ work, sums, proofs }) => BOOKKEEPING_BYTES + work.length + sums.length + proofs.length;
 
-const piecesIn = (receipts) => receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
+export const piecesIn = (receipts) => receipts.reduce((pieces, { ticket }) => pieces + piecesOf(ticket), 0);
 
 /** Removes the receipts with these ids, and returns them. */
 function take(receipts, ...lists) {

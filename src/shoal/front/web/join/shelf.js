@@ -8,6 +8,9 @@ import { receive } from "./transfer.js";
 export const MAX_SLICES = 4096; // As many as a device may list.
 const READ_STEP_BYTES = 8 << 20;
 
+/** A whole download was in vain. */
+export class Damaged extends Error {}
+
 export class Shelf {
   slices = new Map(); // Those that are whole and checked, by hash, in the order of their addresses.
   loading = null; // An offer, with how many of its bytes are here.
@@ -15,7 +18,8 @@ export class Shelf {
   #cache;
   #throttle;
   #end;
-  #unfinished = [];
+  #budgetBytes;
+  #unfinished = []; // The newest first.
 
   constructor(kernels, cache, throttle) {
     this.#throttle = throttle;
@@ -26,6 +30,7 @@ export class Shelf {
 
   /** Takes up what earlier visits stored. The newest files stay if the budget has shrunk. */
   async restore(budgetBytes) {
+    this.#budgetBytes = budgetBytes;
     for (const file of await this.#cache.list()) {
       if (file.size_bytes > budgetBytes || this.slices.size === MAX_SLICES) {
         await this.#cache.remove(file);
@@ -37,17 +42,27 @@ export class Shelf {
     }
   }
 
-  /** Downloads a slice, or resumes. */
+  /** Downloads a slice, or resumes. Other unfinished downloads stay while there is room for them. */
   async fetch(offer, origin, signal) {
-    for (const file of this.#unfinished) if (file.hash !== offer.hash) await this.#cache.remove(file);
     const unfinished = { ...offer, storedBytes: this.fetchedBytes(offer) };
+    const others = this.#unfinished.filter(({ hash }) => hash !== offer.hash);
+    let roomBytes = [...this.slices.values()].reduce((room, { size }) => room - size, this.#budgetBytes - offer.size_bytes);
     this.#unfinished = [unfinished];
+    for (const file of others) {
+      if (file.storedBytes && file.storedBytes <= roomBytes) {
+        roomBytes -= file.storedBytes;
+        this.#unfinished.push(file);
+      } else await this.#cache.remove(file);
+    }
     await this.#load(offer, (sink) =>
       receive(`${origin}/${offer.hash}`, sink, this.#throttle, signal).finally(() => {
         unfinished.storedBytes = sink.loadedBytes;
       }),
-    );
-    this.#unfinished = [];
+    ).catch((error) => {
+      if (error instanceof Damaged) unfinished.storedBytes = 0;
+      throw error;
+    });
+    this.#unfinished.shift();
   }
 
   /** With those that are stored, and not yet read back. */
@@ -126,10 +141,10 @@ class Sink {
         await sleep(0); // Calls go on meanwhile.
       }
       await fetchRest(this);
-      if (this.#hasher.finish(this.loadedBytes) !== this.hash) {
-        file.empty();
-        throw new Error("the slice does not match its hash");
-      }
+      if (this.#hasher.finish(this.loadedBytes) !== this.hash) throw new Damaged("the slice does not match its hash");
+    } catch (error) {
+      if (error instanceof Damaged) file.empty();
+      throw error;
     } finally {
       file.close();
     }
@@ -141,7 +156,7 @@ class Sink {
   }
 
   append(chunk) {
-    if (this.loadedBytes + chunk.length > this.size_bytes) throw new Error("the slice is longer than granted");
+    if (this.loadedBytes + chunk.length > this.size_bytes) throw new Damaged("the slice is longer than granted");
     this.#room(chunk.length).set(chunk);
     this.#file.write(chunk, this.loadedBytes);
     this.#advance(chunk.length);

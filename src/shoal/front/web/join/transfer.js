@@ -7,8 +7,6 @@ const CHUNK_BYTES = 512 << 10;
 const STALL_MS = 30_000;
 const PARTIAL_CONTENT = 206;
 
-export class Unreachable extends Error {}
-
 /** Fills the rest of `sink`, which has `size_bytes`, `loadedBytes`, `append(chunk)` and `rewind()`. */
 export async function receive(url, sink, throttle, signal) {
   while (sink.loadedBytes < sink.size_bytes) {
@@ -32,7 +30,7 @@ async function receiveRange(url, sink, throttle, signal) {
     // The HTTP cache would keep a second copy on disk.
     const response = await fetch(url, { headers, cache: "no-store", signal: transfer.signal }).catch(() => {
       signal.throwIfAborted();
-      throw new Unreachable("the origin can't be reached");
+      throw new Error("the origin can't be reached");
     });
     if (!response.ok) throw new Error(`the origin answered ${response.status}`);
     if (response.status !== PARTIAL_CONTENT) sink.rewind();

@@ -37,10 +37,10 @@ export function showLending(lending) {
   byId("loading").hidden = true;
 }
 
-function describe({ ready, leaving, connected, leased, stock, idleReason, trouble, unsettled }) {
+function describe({ ready, leaving, connected, leased, stock, idleReason, trouble, turnedAway, unsettled }) {
   if (leaving) return ["Stopping", "warn", `Settling the credit for ${plural(unsettled, "call")}.`];
   if (!ready) return ["Starting", "warn", stock.loading ? "Checking stored slices." : "Testing itself."];
-  if (!connected) return ["Connecting", "warn", sentence(trouble)];
+  if (!connected) return [turnedAway ? "Turned away" : "Connecting", "warn", sentence(trouble)];
   if (leased.size) return [`Serving ${plural(leased.size, "slice")}`, "good", "Keep this tab in front."];
   if (stock.loading) return ["Downloading", "warn", "It serves as soon as a slice is here."];
   return ["Idle", "", sentence(idleReason || "waiting for a lease")];

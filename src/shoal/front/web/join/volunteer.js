@@ -1,6 +1,6 @@
 // Dials the dispatchers that it is assigned to, and claims what they left unsettled: shoal/worker/core.py.
 
-import { getJson, sleep } from "../page.js";
+import { getJson, OWN_URL, sleep } from "../page.js";
 import { IdTaken } from "./credentials.js";
 import { Line } from "./line.js";
 import { choice, uniform } from "./random.js";
@@ -27,6 +27,7 @@ function precedes(order, other) {
 export class Volunteer {
   assignment = { order: [], dispatchers: [], idle_reason: "waiting for the market's first grant" };
   trouble = "";
+  refusal; // The trouble, if that is a dispatcher's word.
   leaving = false;
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #fronts = []; // As the cluster names them.
@@ -121,7 +122,7 @@ export class Volunteer {
 
   async #lookAround() {
     try {
-      const coordinator = choice([location.origin, ...this.#fronts]);
+      const coordinator = choice([OWN_URL, ...this.#fronts]);
       const { dispatchers, coordinators } = await getJson(`${coordinator}/v1/directory`);
       this.#fronts = coordinators;
       this.#deed = await this.#credentials.fetchDeed().catch((error) => {
@@ -150,6 +151,7 @@ export class Volunteer {
       if (refusal?.upgrade_to) this.#host.onOutdated();
       failures = welcomed && !refusal ? 0 : failures + 1;
       if (failures) this.trouble = refusal?.reason ?? `cannot reach ${url}`;
+      if (failures) this.refusal = refusal?.reason;
       await sleep(1000 * (refusal ? (refusal.retry_after_s ?? REFUSED_S) : 0) + backoffMs(failures));
     } while (this.assignment.dispatchers.includes(url));
     this.#lines.delete(url);

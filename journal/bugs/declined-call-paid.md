@@ -1,0 +1,15 @@
+# A declined call can be paid once (open)
+
+**Found by** a review of the project against its documents (model-run).
+
+**How it showed.** A device declines a call, its dispatcher dies before it has stored that, and the device claims the call with a right result. It is paid.
+
+**Cause.** The ticket is genuine, and the only record of the decline died with the dispatcher.
+
+**Fix.** None is possible that keeps the other promises. Take two runs that differ only in the last message before the dispatcher dies: a result in one, a
+decline in the other. The store, the other dispatchers and the claim are the same in both, so both claims get one fate. Refusing both would
+lose honest work at every crash. Storing declines sooner only narrows the gap, since the device can decline at any moment before the crash.
+
+**Tests.** `tests/open/test_declined_calls.py` is expected to fail.
+
+**Cost.** The device is paid once, for work that a chat asked for and that it did compute rightly, but too late to be of use.
