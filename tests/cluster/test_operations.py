@@ -1,6 +1,7 @@
 """What operators do to a deployment keeps its request ids, API keys and credit."""
 
 import asyncio
+import re
 import shutil
 import socket
 import ssl
@@ -163,6 +164,11 @@ async def test_another_version_takes_over_from_one_whose_files_are_lost(site):
     shoal("model", "toy", site.root / "toy", "--seed", 7)
     await site.start()
     await readiness_when(site.url, 503, site.ca)
+    async with asyncio.timeout(PATIENCE_S), site.session() as session:
+        while not re.search(
+            r"^shoal_ready.* 0", await (await session.get(f"{site.url}/metrics")).text(), re.M
+        ):
+            await asyncio.sleep(0.1)
     site.admin("model", "publish", site.root / "toy")
     await site.check_new_chat(key, 1)
 

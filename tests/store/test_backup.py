@@ -2,12 +2,16 @@
 
 import asyncio
 import multiprocessing
+import shutil
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
 from shoal.cli.main import main
-from shoal.cluster.settings import load_settings
+from shoal.cluster import state
+from shoal.cluster.settings import Address, load_settings
+from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.cluster.stores import take_bootstrap
 from shoal.errors import BadInput
 from shoal.ledger import records
@@ -17,6 +21,7 @@ from shoal.ledger.writer import CreditWriter
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
+from shoal.wire.cluster_map import Process
 from tests.store.fakes import Delay, MemoryStore, away, direct
 
 
@@ -30,9 +35,9 @@ def lone_coordinator(folder, name):
     return config
 
 
-async def put(store, key):
+async def put(store, key, value=None):
     try:
-        return (await store.put_if_absent(key, key.encode())).value
+        return (await store.put_if_absent(key, value or key.encode())).value
     finally:
         await store.close()
 
@@ -178,3 +183,35 @@ async def test_a_backup_takes_records_too_large_for_one_call_and_clears_a_killed
     (tmp_path / "killed.shoal-draft").write_bytes(b"half")
     assert await back_up(store, tmp_path / "backup", records.PREFIX, records.HEAD) == 20
     assert [path.name for path in tmp_path.iterdir()] == ["backup"]
+
+
+def test_reinstating_all_leaves_a_key_that_was_withheld_after_an_earlier_restore(tmp_path):
+    first, second, third = (("--config", lone_coordinator(tmp_path, name)) for name in "abc")
+    for name in "ada", "mallory":
+        asyncio.run(
+            put(SqliteStore(tmp_path / "a" / "store.sqlite"), f"account/{name}", b'{"key_hash": "x"}')
+        )
+    for old, new, good in (first, second, "ada"), (second, third, "--all"):
+        file = tmp_path / f"{old[1].stem}.backup"
+        shoal_store("backup", file, *old)
+        assert "suspended: ada mallory" in shoal_store("restore", file, "--yes", *new).output
+        assert "suspended: mallory" in shoal_store("reinstate", good, *new).output
+    assert "No key is suspended" in shoal_store("reinstate", "mallory", *third).output
+
+
+def test_a_restored_store_has_no_address_of_the_cluster_that_it_came_from(tmp_path):
+    live = msgspec.structs.replace(FIRST_STATE.map, dispatchers=[Process("d", "c0", "live.example", 1)])
+    kept = state.State(live, ["c0"], {"c0": Address("live.example", 1)}, "version")
+    for key, value in (state.STATE_KEY, kept), (f"{state.MEMBERS_PREFIX}c0", "live.example"):
+        asyncio.run(put(SqliteStore(tmp_path / "backup"), key, msgspec.msgpack.encode(value)))
+    shoal_store("restore", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "spare"))
+    restored = (tmp_path / "spare" / "store.sqlite").read_bytes()
+    assert b"version" in restored and b"live.example" not in restored
+
+
+def test_a_backup_leaves_the_store_room_on_its_own_disk(tmp_path, monkeypatch):
+    put_in_file(tmp_path / "c" / "store.sqlite", "key")
+    nearly_full = shutil.disk_usage(tmp_path)._replace(free=4 << 20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: nearly_full)
+    done = shoal_store("backup", tmp_path / "out" / "backup", "--config", lone_coordinator(tmp_path, "c"))
+    assert done.exit_code and "the store needs" in done.output and not list((tmp_path / "out").iterdir())

@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import shutil
+import time
 
 import pytest
+from bson import Int64, Timestamp
 
 from shoal.cluster.ports import reserve_ports
 from shoal.store import keys, repairs
 from shoal.store.member import MemberAddress
+from shoal.store.replica_set import ReplicaSet
 from shoal.store.sqlite import SqliteStore
 from tests.store.members import Members, founded, until
 from tests.store.test_backup import put
@@ -112,4 +115,20 @@ async def test_a_disk_from_before_the_store_was_founded_anew_is_set_aside(tmp_pa
         members.start("abc")
         await members.whole()
         assert (tmp_path / "c" / "set-aside").exists()
+        await assert_kept(members, written)
+
+
+async def test_a_log_whose_time_is_over_a_year_ahead_is_taken_by_all(tmp_path):
+    async with founded(tmp_path) as members, members.store() as store:
+        ahead = Timestamp(int(time.time()) + 400 * 86_400, 1)
+        replica_set = ReplicaSet(members.settings())
+        async with contextlib.aclosing(replica_set), replica_set._client.start_session() as session:
+            unsigned = {"hash": bytes(20), "keyId": Int64(0)}  # As a member with a wrong clock sends it.
+            session.advance_cluster_time({"clusterTime": ahead, "signature": unsigned})
+            await replica_set._client.local["system.replset"].find_one(session=session)
+        written = await write(store, "id", 5)
+        assert await members.now() > ahead
+        members.kill("abc")
+        members.start("abc")
+        await members.whole()
         await assert_kept(members, written)

@@ -8,6 +8,8 @@ import pytest
 from shoal.cluster import bans
 from shoal.cluster.settings import parse_settings
 from shoal.cluster.steward import testimony
+from shoal.cluster.stores import secret_mark
+from shoal.durable import write_private
 from shoal.store import election, guard, keys, mark
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway, upsert
@@ -23,13 +25,24 @@ def every_call_is_checked(monkeypatch):
 
 
 class Coordinator:
-    def __init__(self, folder, name, store, bootstrap=False, epoch=0):
-        values = {"name": name, "dir": name, "secret_file": "secret", "store_uri": "mongodb://shared"}
+    def __init__(self, folder, name, store, bootstrap=False, epoch=0, secret="a"):
+        values = {
+            "name": name,
+            "dir": name,
+            "secret_file": f"secret-{secret}",
+            "store_uri": "mongodb://shared",
+        }
         settings = parse_settings(values, folder)
         settings.dir.mkdir(exist_ok=True)
+        write_private(settings.secret_file, secret * 32)
         self.witness = mark.Witness(settings.dir)
         self.witness.allow_founding(bootstrap)
-        expected = Expectation(self.witness, shared=True, is_new=lambda: not self.witness.path.exists())
+        expected = Expectation(
+            self.witness,
+            shared=True,
+            is_new=lambda: not self.witness.path.exists(),
+            secret=lambda: secret_mark(settings),
+        )
         self.store = Guarded(store, expected, may_name=True)
         self._testimony = testimony.Testimony(self.store, settings, epoch)
 
@@ -105,6 +118,15 @@ async def test_a_restored_store_succeeds_the_old_one_and_gets_its_later_bans_and
     assert msgspec.json.decode(restored.records[election.KEY].value)["epoch"] > 7
     with pytest.raises(StoreAway, match="gone back in time"):
         await Coordinator(tmp_path, "a", store).serve()
+
+
+async def test_another_secret_is_refused_also_after_a_restore(tmp_path):
+    store, _ = await used_store(tmp_path)
+    await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+    await restore(restored := MemoryStore(), tmp_path / "backup")
+    for each in store, restored:
+        with pytest.raises(StoreAway, match="another cluster's secret"):
+            await Coordinator(tmp_path, "b", each, secret="b").serve()
 
 
 class Killed(Exception):

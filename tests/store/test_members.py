@@ -219,6 +219,13 @@ async def test_a_member_on_a_full_disk_waits_for_room_and_keeps_its_data(tmp_pat
             await held_by(members, "MiB free")
         await members.whole()
         await assert_kept(members, keys)
+        with monkeypatch.context() as patch:
+            patch.setattr(shutil, "disk_usage", lambda path: full)
+
+            async def is_frail():
+                return "disk space on a" in ((await repairs.survey(members.settings())).frailty or "")
+
+            await until(is_frail)
         member.cancel()
         await asyncio.wait([member])
         assert not (tmp_path / "a" / "set-aside").exists()

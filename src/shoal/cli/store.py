@@ -13,8 +13,17 @@ from typing import TypeVar
 
 import click
 
-from shoal.cluster.settings import STORE_MEMBERS, Settings, load_settings
-from shoal.cluster.stores import lacks_embedded, make_embedded, member_settings, open_guarded, open_store
+from shoal.cluster.settings import Settings, load_settings
+from shoal.cluster.state import without_hosts
+from shoal.cluster.stores import (
+    lacks_embedded,
+    make_embedded,
+    member_settings,
+    open_guarded,
+    open_store,
+    secret_mark,
+    spare_bytes,
+)
 from shoal.cluster.supervisor import own_folder
 from shoal.errors import BadInput
 from shoal.ledger import deeds, records
@@ -53,9 +62,9 @@ def command() -> None:
 def status(config: Settings, wait_s: int) -> None:
     """Show each member. The exit status is 0 if three vote, so that one may stop."""
     found = _survey_until(_members(config), lambda survey: survey.whole, wait_s)
-    if found.whole and found.size < STORE_MEMBERS:
-        click.echo("With fewer than three members, none may stop. Add one to `store_members`, and start it.")
-    raise SystemExit(0 if found.whole and found.size >= STORE_MEMBERS else 1)
+    if found.whole and found.frailty:
+        click.echo(found.frailty)
+    raise SystemExit(0 if found.whole and not found.frailty else 1)
 
 
 @command.command("replace")
@@ -92,7 +101,7 @@ def force_start(config: Settings, yes: bool) -> None:
     click.echo(VOIDS.format(since="after the store's last write"))
     if not yes:
         click.confirm("Force the start?", abort=True)
-    _set_back(config)
+    _set_back(config, mark.new_id(), secret_mark(config))
     _tell_of_suspended_keys(config)
 
 
@@ -104,9 +113,9 @@ async def _is_not_the_latest(store: Store) -> bool:
     return False
 
 
-def _set_back(config: Settings) -> None:
+def _set_back(config: Settings, name: str, secret: str = "") -> None:
     seen = mark.Witness(config.dir).read()
-    _with_store(config, lambda store: mark.set_back(store, mark.new_id(), seen), guarded=False)
+    _with_store(config, lambda store: mark.set_back(store, name, seen, secret), guarded=False)
 
 
 def _force_members(config: Settings, yes: bool) -> None:
@@ -118,9 +127,9 @@ def _force_members(config: Settings, yes: bool) -> None:
     if not yes:
         click.confirm("Force the start?", abort=True)
     asyncio.run(repairs.force_start(settings))
-    if not _survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S).serving:
+    if not (found := _survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S)).serving:
         raise click.ClickException("the store did not start; the coordinator's log says why")
-    _set_back(config)  # The members do it too, unless they run an earlier release.
+    _set_back(config, found.start or mark.new_id())  # The members do it too, unless they run 0.2.0.
     forcing.end(settings.dir)
     _tell_of_suspended_keys(config)
     click.echo("Now start the lost members, empty. Once all vote, restart the coordinators one at a time.")
@@ -131,7 +140,10 @@ def _force_members(config: Settings, yes: bool) -> None:
 @config_option
 def back_up(file: Path, config: Settings) -> None:
     """Copy the store to FILE, while the cluster runs."""
-    count = _with_store(config, lambda store: backup.back_up(store, file, records.PREFIX, records.HEAD))
+    spare = spare_bytes(config, file.absolute().parent)
+    count = _with_store(
+        config, lambda store: backup.back_up(store, file, records.PREFIX, records.HEAD, spare)
+    )
     click.echo(f"Wrote {count} records to {file}.")
 
 
@@ -149,21 +161,21 @@ def restore(file: Path, config: Settings, yes: bool) -> None:
         with own_folder(config.dir):
             make_embedded(config)
     seen = mark.Witness(config.dir).read()
-    count = _with_store(config, lambda store: backup.restore(store, file, seen), guarded=False)
+    count = _with_store(config, lambda store: backup.restore(store, file, seen, without_hosts), guarded=False)
     click.echo(f"Restored {count} records.")
     _tell_of_suspended_keys(config)
 
 
 @command.command()
 @click.argument("accounts", nargs=-1)
-@click.option("--all", "everyone", is_flag=True, help="No key was revoked or rotated since.")
+@click.option("--all", "everyone", is_flag=True, help="All that the last restore or forced start suspended.")
 @config_option
 def reinstate(accounts: tuple[str, ...], everyone: bool, config: Settings) -> None:
     """Let the suspended keys of ACCOUNTS work again. With none, list the suspended ones.
 
     Name only those whose keys were neither revoked nor rotated after the backup.
     """
-    names = _with_store(config, keys.suspended_accounts) if everyone else accounts
+    names = _with_store(config, _lately_suspended) if everyone else accounts
     if names:
         _with_store(config, lambda store: keys.reinstate(store, names))
         click.echo(f"Reinstated {' '.join(names)}. Their keys work within 5 s.")
@@ -180,6 +192,11 @@ def rebind(device: str, key: str, config: Settings) -> None:
         raise BadInput("a key is 64 hexadecimal digits")
     _with_store(config, lambda store: deeds.rebind(store, device, key))
     click.echo(f"That key holds {device} now. Start its device again.")
+
+
+async def _lately_suspended(store: Store) -> list[str]:
+    """A key that was suspended before may be one that the operator has withheld."""
+    return await keys.suspended_accounts(store, await mark.latest_setback(store))
 
 
 def _tell_of_suspended_keys(config: Settings) -> None:

@@ -19,8 +19,9 @@ from shoal.errors import BadInput
 
 MIN_SECRET_CHARS = 32
 # The purposes that a rotation leaves alone, since their bytes let nobody do or read anything. One gives a
-# request id its default seed. The other spares the store from looking up API keys that are made up.
-LASTING_PURPOSES = {"seeds", "api keys"}
+# request id its default seed. One spares the store from looking up API keys that are made up.
+# The third tells a store from another cluster's.
+LASTING_PURPOSES = {"seeds", "api keys", "store mark"}
 GRACE_S = 2 * 86_400  # Devices may claim work for a day.
 
 
@@ -102,7 +103,7 @@ def read_secrets(secret_file: Path) -> Secrets:
     text = read_private(secret_file)
     if len(text) < MIN_SECRET_CHARS:
         raise BadInput(f"the secret {secret_file} needs at least {MIN_SECRET_CHARS} characters")
-    if not text.startswith('{"founding"'):
+    if not (text.startswith("{") and '"founding"' in text):
         return Secrets.unchanged(text)
     try:
         return msgspec.json.decode(text, type=Secrets)

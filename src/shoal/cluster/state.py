@@ -43,6 +43,15 @@ class State(Message):
     unfit: tuple[str, ...] = ()  # Processes in the map that cannot work. The serial ignores these.
 
 
+def without_hosts(key: str, value: bytes) -> bytes | None:
+    """For a restored store. A backup's coordinators may be at work elsewhere, and must not be dialled."""
+    if key == STATE_KEY:
+        state = msgspec.msgpack.decode(value, type=State)
+        bare = msgspec.structs.replace(state.map, leader="", coordinators=[], engines=[], dispatchers=[])
+        return msgspec.msgpack.encode(State(bare, state.members, {}, state.wanted))
+    return None if key.startswith(MEMBERS_PREFIX) else value
+
+
 class Follow(Message):
     """Asks for the `State`, or for a `View`, now and on each change."""
 

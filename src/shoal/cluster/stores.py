@@ -3,6 +3,7 @@
 import logging
 import os
 import sqlite3
+from pathlib import Path
 
 from shoal.cluster.secrets import derive
 from shoal.cluster.settings import GATE, MONGOD, Settings
@@ -12,12 +13,14 @@ from shoal.store import forcing, founding, sqlite_file
 from shoal.store.base import Store
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.mark import Witness
+from shoal.store.mongod import MIN_FREE_BYTES
 from shoal.store.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
 
 log = logging.getLogger(__name__)
 
 EMBEDDED_NAME, MEMBER_FOLDER = "store.sqlite", "store"
+EMBEDDED_SPARE_BYTES, MEMBER_SPARE_BYTES = 64 << 20, 2 * MIN_FREE_BYTES
 
 
 def open_store(settings: Settings) -> Store:
@@ -35,9 +38,27 @@ def open_guarded(settings: Settings, *, may_name: bool) -> Store:
         Witness(settings.dir),
         shared=not is_embedded(settings),
         is_new=lambda: _is_new(settings),
+        secret=lambda: secret_mark(settings),
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
     )
     return Guarded(open_store(settings), expected, may_name=may_name)
+
+
+def secret_mark(settings: Settings) -> str:
+    return derive(settings.secret_file, "store mark")[:8].hex()
+
+
+def spare_bytes(settings: Settings, folder: Path) -> int:
+    """How much of that folder's disk the store needs left free."""
+    try:
+        is_same_disk = (
+            next(filter(Path.exists, (folder, *folder.parents))).stat().st_dev == settings.dir.stat().st_dev
+        )
+    except OSError:
+        return 0
+    if is_same_disk and settings.count("store"):
+        return MEMBER_SPARE_BYTES
+    return EMBEDDED_SPARE_BYTES if is_same_disk and is_embedded(settings) else 0
 
 
 def is_embedded(settings: Settings) -> bool:

@@ -164,6 +164,7 @@ class Front:
         return {
             "open_requests": len(self._completions.open),
             "engines_reached": len(self._engines.reached),
+            "ready": float(not (self._role.obstacle() or self._engines.obstacle)),
             "room": self._engines.room,
             "streamed_tokens_total": self._traffic.tokens,
             "moved_streams_total": self._traffic.moves,

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import shutil
 import sqlite3
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -11,34 +12,43 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.store import checksums, election, keys, mark
-from shoal.store.base import Store, StoreAway, prefix_end
+from shoal.store.base import Record, Store, StoreAway, prefix_end, scan_large
 from shoal.store.drafts import drafting
 from shoal.store.mark import RESTORING, Mark
 from shoal.store.sqlite_file import has_table
 
 MAX_ATTEMPTS = 5
-MAX_PAGE = 200
-RESTORED_AT_ONCE = 32
+RESTORED_AT_ONCE, RESTORED_BYTES_AT_ONCE = 32, 4 << 20
 _EVERY_RECORD = "SELECT key, value FROM records"
+
+Change = Callable[[str, bytes], bytes | None]  # Of a key and its value. None leaves the record out.
 
 
 class NotEmpty(BadInput):
     pass
 
 
-async def back_up(store: Store, path: Path, prefix: str, guard: str) -> int:
+async def back_up(store: Store, path: Path, prefix: str, guard: str, spare_bytes: int = 0) -> int:
     """Copy every record, and return how many there were, without the mark.
 
     Records are independent, but for those under `prefix`. Those agree with each other if the
-    record `guard` did not change while they were read.
+    record `guard` did not change while they were read. It leaves `spare_bytes` of its disk free, or fails.
     """
+
+    def write(key: str, record: Record) -> None:
+        if spare_bytes and shutil.disk_usage(path.parent).free - len(record.value) < spare_bytes:
+            raise BadInput(
+                f"cannot write {path}: the store needs the last {spare_bytes >> 20} MiB of that disk"
+            )
+        db.execute("INSERT INTO records VALUES (?, ?, ?)", (key, *record))
+
     try:
         with drafting(path) as draft, contextlib.closing(_connect(draft, "nolock=1")) as db:
             db.execute("PRAGMA journal_mode = OFF")
             db.execute("CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, revision INTEGER)")
-            await _copy(store, db, "", prefix)
-            await _copy(store, db, prefix_end(prefix), prefix_end(""))
-            await _copy_guarded(store, db, prefix, guard)
+            await _copy(store, write, "", prefix)
+            await _copy(store, write, prefix_end(prefix), prefix_end(""))
+            await _copy_guarded(store, db, write, prefix, guard)
             (count,) = db.execute("SELECT count(*) FROM records WHERE key != ?", [mark.KEY]).fetchone()
             db.execute("CREATE TABLE digest AS SELECT ? AS sha256", [_digest(db)])
             db.commit()
@@ -47,16 +57,24 @@ async def back_up(store: Store, path: Path, prefix: str, guard: str) -> int:
     return int(count)
 
 
-async def restore(store: Store, path: Path, seen: Mark | None = None) -> int:
+def _unchanged(key: str, value: bytes) -> bytes:
+    return value
+
+
+async def restore(store: Store, path: Path, seen: Mark | None = None, change: Change = _unchanged) -> int:
     """`seen` is the last mark of the store that this one succeeds."""
+    await _claim_empty(store, path)
     with _reading(path) as db:
         marks = db.execute("SELECT value FROM records WHERE key = ?", [mark.KEY]).fetchall()
-    return await copy_into(
-        store,
-        path,
-        _after_setback,
-        lambda: mark.successor(mark.new_id(), seen, *(mark.decode(value) for (value,) in marks)),
-    )
+    new = mark.successor(mark.new_id(), *(mark.decode(value) for (value,) in marks), seen)
+    name = mark.decode((await store.put_if_absent(mark.KEY, mark.encode(new))).value).id
+
+    def after_setback(key: str, value: bytes) -> bytes | None:
+        if key == election.KEY:
+            return election.leapt(value)
+        return keys.suspended(value, name) if key.startswith(keys.PREFIX) else change(key, value)
+
+    return await _fill(store, path, after_setback)
 
 
 def verify(path: Path) -> str:
@@ -99,45 +117,44 @@ def _reading(path: Path) -> Iterator[sqlite3.Connection]:
         raise BadInput(f"{path} is not a readable backup: {error}") from None
 
 
-def _after_setback(key: str, value: bytes) -> bytes:
-    if key == election.KEY:
-        return election.leapt(value)
-    return keys.suspended(value) if key.startswith(keys.PREFIX) else value
-
-
-async def copy_into(
-    store: Store,
-    path: Path,
-    change: Callable[[str, bytes], bytes] = lambda key, value: value,
-    new_mark: Callable[[], Mark] | None = None,
-) -> int:
+async def copy_into(store: Store, path: Path, change: Change = _unchanged) -> int:
     """Fill an empty store, and return how many records it got. An interrupted copy may be repeated."""
-    count = 0
-    await _claim_empty(store, (await asyncio.to_thread(verify, path)).encode())
-    if new_mark:
-        await store.put_if_absent(mark.KEY, mark.encode(new_mark()))
-    with _reading(path) as db:
-        rows = db.execute(_EVERY_RECORD)
-        while some := rows.fetchmany(RESTORED_AT_ONCE):
-            changed = [(key, change(key, value)) for key, value in some]
-            await asyncio.gather(*(store.put_if_absent(key, value) for key, value in changed))
-            count += sum(key != mark.KEY for key, _ in some)
-    await store.delete(RESTORING)
-    return count
+    await _claim_empty(store, path)
+    return await _fill(store, path, change)
 
 
 async def is_held(store: Store, path: Path) -> bool:
     """Whether the store has every record of the file, unchanged."""
-    with _reading(path) as db:
-        rows = db.execute(_EVERY_RECORD)
-        while some := rows.fetchmany(RESTORED_AT_ONCE):
-            held = await asyncio.gather(*(store.get(key) for key, _ in some))
-            if [record and record.value for record in held] != [value for _, value in some]:
-                return False
+    for some in _batches(path):
+        held = await asyncio.gather(*(store.get(key) for key in some))
+        if [record and record.value for record in held] != list(some.values()):
+            return False
     return True
 
 
-async def _claim_empty(store: Store, digest: bytes) -> None:
+async def _fill(store: Store, path: Path, change: Change) -> int:
+    count = 0
+    for some in _batches(path):
+        changed = {key: new for key, value in some.items() if (new := change(key, value)) is not None}
+        await asyncio.gather(*(store.put_if_absent(key, value) for key, value in changed.items()))
+        count += len(some.keys() - {mark.KEY})
+    await store.delete(RESTORING)
+    return count
+
+
+def _batches(path: Path) -> Iterator[dict[str, bytes]]:
+    some: dict[str, bytes] = {}
+    with _reading(path) as db:
+        for key, value in db.execute(_EVERY_RECORD):
+            some[key] = value
+            if len(some) >= RESTORED_AT_ONCE or sum(map(len, some.values())) >= RESTORED_BYTES_AT_ONCE:
+                yield some
+                some = {}
+    yield some
+
+
+async def _claim_empty(store: Store, path: Path) -> None:
+    digest = (await asyncio.to_thread(verify, path)).encode()
     if not await store.scan("", limit=1):
         await store.put_if_absent(RESTORING, digest)
     claim = await store.get(RESTORING)
@@ -149,28 +166,20 @@ async def _claim_empty(store: Store, digest: bytes) -> None:
         )
 
 
-async def _copy_guarded(store: Store, db: sqlite3.Connection, prefix: str, guard: str) -> None:
+async def _copy_guarded(
+    store: Store, db: sqlite3.Connection, write: Callable[[str, Record], None], prefix: str, guard: str
+) -> None:
     for _ in range(MAX_ATTEMPTS):
         before = await store.get(guard)
-        await _copy(store, db, prefix, prefix_end(prefix))
+        await _copy(store, write, prefix, prefix_end(prefix))
         if await store.get(guard) == before:
             return
         db.execute("DELETE FROM records WHERE key >= ? AND key < ?", (prefix, prefix_end(prefix)))
     raise StoreAway(f"the records under {prefix!r} changed during every attempt to copy them")
 
 
-async def _copy(store: Store, db: sqlite3.Connection, after: str, before: str) -> None:
-    page = MAX_PAGE
-    while True:
-        try:
-            found = await store.scan("", after, page)
-        except StoreAway:
-            if page == 1:
-                raise
-            page = 1  # Large records may not fit in the time of one call.
-            continue
-        rows = [(key, *record) for key, record in found if key < before]
-        db.executemany("INSERT INTO records VALUES (?, ?, ?)", rows)
-        if len(rows) < page:
+async def _copy(store: Store, write: Callable[[str, Record], None], after: str, before: str) -> None:
+    async for key, record in scan_large(store, "", after):
+        if key >= before:
             return
-        after, page = found[-1][0], min(2 * page, MAX_PAGE)
+        write(key, record)

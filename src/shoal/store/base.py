@@ -11,6 +11,7 @@ from typing import NamedTuple, Protocol
 from shoal.errors import BadInput
 
 MAX_VALUE_BYTES = 15 << 20  # MongoDB's limit is 16 MiB, with the key and the field names.
+MAX_PAGE = 200
 
 
 class Record(NamedTuple):
@@ -45,7 +46,7 @@ class Store(Protocol):
 
 
 async def scan_all(
-    store: Store, prefix: str, after: str = "", page: int = 200
+    store: Store, prefix: str, after: str = "", page: int = MAX_PAGE
 ) -> AsyncIterator[tuple[str, Record]]:
     while True:
         found = await store.scan(prefix, after, page)
@@ -54,6 +55,24 @@ async def scan_all(
         if len(found) < page:
             return
         after = found[-1][0]
+
+
+async def scan_large(store: Store, prefix: str, after: str = "") -> AsyncIterator[tuple[str, Record]]:
+    """Like `scan_all`, for records of which a page may not fit in one call's time. It fails twice as late."""
+    page = MAX_PAGE
+    while True:
+        try:
+            found = await store.scan(prefix, after, page)
+        except StoreAway:
+            if page == 1:
+                raise
+            page = 1
+            continue
+        for item in found:
+            yield item
+        if len(found) < page:
+            return
+        after, page = found[-1][0], min(2 * page, MAX_PAGE)
 
 
 async def update(store: Store, key: str, change: Callable[[bytes], bytes]) -> None:

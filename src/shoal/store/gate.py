@@ -60,6 +60,7 @@ class GateReport(msgspec.Struct):
     name: str = ""
     config: Config | None = None
     opened: bool = False  # Its data is of a store that has let clients in.
+    short_of_disk: bool = False  # Its mongod could not start again.
     trouble: str = ""  # Why it does not go on, in words for the operator.
 
 
@@ -154,6 +155,11 @@ def is_superseded(me: str, reports: Reports) -> bool:
     mine = reports[me].config
     stores = Counter(report.config.store for report in reports.values() if report.config)
     return mine is not None and any(store > mine.store and count > 1 for store, count in stores.items())
+
+
+def start_name(reports: Reports) -> str | None:
+    """The same on every member that one plan has started."""
+    return max((report.stop_id for report in reports.values() if report.plan), default=None)
 
 
 def stored_hosts(reports: Reports) -> list[str]:

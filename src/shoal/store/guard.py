@@ -32,6 +32,7 @@ class Expectation:
     witness: Witness
     shared: bool  # With other coordinators.
     is_new: Callable[[], bool]  # This coordinator has never had a store.
+    secret: Callable[[], str] = lambda: ""  # As a mark has it.
     is_forced: Callable[[], bool] = lambda: False  # Its member has yet to tell the store of a forced start.
 
 
@@ -109,6 +110,11 @@ class Guarded:
             raise NotTheLatest(f"the store has gone back in time. Put the latest one back, or {FORCE}")
         if seen and not found.follows(seen, expected.shared, may_found):
             raise self._another()
+        if found.secret and found.secret != expected.secret():
+            raise NotTheLatest(
+                "the store was made under another cluster's secret. Put the right `secret_file` back. "
+                "If that is lost, `shoal store force-start` keeps the credit, but no API key or request id"
+            )
         if found.owed:
             await mark.settle(store)
 
@@ -127,9 +133,9 @@ class Guarded:
             raise self._another()
         if not self._may_name:
             return None
-        first = Mark(mark.new_id())
+        first = Mark(mark.new_id(), secret=self._expected.secret())
         if is_empty and may_found:
-            first = replace(mark.successor(first.id, seen), founded=True)
+            first = replace(mark.successor(first.id, seen), founded=True, secret=first.secret)
         return mark.decode((await store.put_if_absent(mark.KEY, mark.encode(first))).value)
 
     def _another(self) -> NotTheLatest:

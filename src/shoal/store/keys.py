@@ -13,31 +13,39 @@ from shoal.store.base import Store, scan_all, update
 
 PREFIX = "account/"
 _VALID, _SUSPENDED = "key_hash", "suspended_key_hash"
+_SETBACK = "suspended_in"  # The identity that the store got with the setback that suspended it.
 
 
-def suspended(value: bytes) -> bytes:
+def suspended(value: bytes, setback: str) -> bytes:
     """An account's record, with its key suspended."""
-    return _move(value, _VALID, _SUSPENDED)
+    return _move(value, _VALID, _SUSPENDED, {_SETBACK: setback})
 
 
-async def suspended_accounts(store: Store) -> list[str]:
-    records = [item async for item in scan_all(store, PREFIX)]
-    return [key.removeprefix(PREFIX) for key, record in records if _fields(record.value).get(_SUSPENDED)]
+async def suspended_accounts(store: Store, setback: str | None = None) -> list[str]:
+    """All, or those of one setback. That of a release before 0.2.1 has an empty name."""
+    accounts = {key: _fields(record.value) async for key, record in scan_all(store, PREFIX)}
+    return [
+        key.removeprefix(PREFIX)
+        for key, fields in accounts.items()
+        if fields.get(_SUSPENDED) and setback in (None, fields.get(_SETBACK, ""))
+    ]
 
 
 async def reinstate(store: Store, names: Collection[str]) -> None:
     if unknown := set(names).difference(await suspended_accounts(store)):
         raise BadInput(f"the account {min(unknown)!r} has no suspended key")
     for name in names:
-        await update(store, PREFIX + name, lambda value: _move(value, _SUSPENDED, _VALID))
+        await update(store, PREFIX + name, lambda value: _move(value, _SUSPENDED, _VALID, {_SETBACK: ""}))
 
 
 def _fields(value: bytes) -> dict[str, object]:
     return msgspec.json.decode(value, type=dict[str, object])
 
 
-def _move(value: bytes, source: str, target: str) -> bytes:
+def _move(value: bytes, source: str, target: str, more: dict[str, str]) -> bytes:
     fields = _fields(value)
     return (
-        msgspec.json.encode(fields | {source: None, target: fields[source]}) if fields.get(source) else value
+        msgspec.json.encode(fields | {source: None, target: fields[source]} | more)
+        if fields.get(source)
+        else value
     )

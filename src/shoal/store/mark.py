@@ -8,6 +8,8 @@ import asyncio
 import os
 import secrets
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -25,6 +27,7 @@ class Mark(msgspec.Struct, frozen=True):
     id: str
     begun: int = 0  # In seconds since 1970, if an operator began it. It only ever orders identities.
     founded: bool = False  # By a bootstrap, so with nothing of the stores before it.
+    secret: str = ""  # Stands for the cluster's founding secret, which API keys and ids depend on.
     past: frozenset[str] = frozenset()
     beats: dict[str, int] = {}
     owed: bool = False  # The keys must be suspended and the epoch raised before it serves.
@@ -57,7 +60,8 @@ def decode(value: bytes) -> Mark:
 def successor(name: str, *earlier: Mark | None) -> Mark:
     known = [mark for mark in earlier if mark]
     begun = max([int(time.time()), *(mark.begun + 1 for mark in known)])
-    return Mark(name, begun, past=frozenset(each for mark in known for each in (mark.id, *mark.past)))
+    past = frozenset(each for mark in known for each in (mark.id, *mark.past))
+    return Mark(name, begun, secret=known[0].secret if known else "", past=past)
 
 
 async def read(store: Store) -> Mark | None:
@@ -65,12 +69,19 @@ async def read(store: Store) -> Mark | None:
     return decode(record.value) if record else None
 
 
-async def beat(store: Store, name: str, of: Mark) -> Mark | None:
+async def latest_setback(store: Store) -> str:
+    """Its name, as `keys` has it."""
+    mark = await read(store)
+    return mark.id if mark and mark.begun else ""
+
+
+async def beat(store: Store, name: str, of: Mark, secret: str) -> Mark | None:
     """Counts a beat, if the store still has that identity. Returns the mark, now durable."""
     while (record := await store.get(KEY)) and (mark := decode(record.value)).id == of.id:
         if mark.is_behind(of):
             break
-        mark = replace(mark, beats=mark.beats | {name: mark.beats.get(name, 0) + 1})
+        beats = mark.beats | {name: mark.beats.get(name, 0) + 1}
+        mark = replace(mark, beats=beats, secret=mark.secret or secret)  # An old backup names none.
         if await store.cas(KEY, record.revision, encode(mark)):
             return mark
     return None
@@ -86,17 +97,21 @@ async def doubt(store: Store, seen: Mark) -> None:
     await update(store, KEY, doubted)
 
 
-async def set_back(store: Store, name: str, seen: Mark | None = None) -> None:
+async def set_back(store: Store, name: str, seen: Mark | None = None, secret: str = "") -> None:
     """Goes on from a store that may have lost writes. For one `name`, it is done once."""
+
+    def owing(mark: Mark | None) -> bytes:
+        new = successor(name, mark, seen)
+        return encode(replace(new, owed=True, secret=secret or new.secret))
 
     def succeeded(value: bytes) -> bytes:
         mark = decode(value)
         is_done = name in (mark.id, *mark.past)
-        return value if is_done else encode(replace(successor(name, mark, seen), owed=True))
+        return value if is_done else owing(mark)
 
     if not await store.scan("", limit=1) or await store.get(RESTORING):
         return  # An empty store has lost nothing, and a restore takes these steps itself.
-    await store.put_if_absent(KEY, encode(replace(successor(name, seen), owed=True)))
+    await store.put_if_absent(KEY, owing(None))
     await update(store, KEY, succeeded)
     await settle(store)
 
@@ -104,7 +119,8 @@ async def set_back(store: Store, name: str, seen: Mark | None = None) -> None:
 async def settle(store: Store) -> None:
     """Takes the steps that are owed. Any number may do so at once, and be killed at any point."""
     while (owing := await store.get(KEY)) and (mark := decode(owing.value)).owed:
-        changes = {key: keys.suspended async for key, _ in scan_all(store, keys.PREFIX)}
+        suspend: Callable[[bytes], bytes] = partial(keys.suspended, setback=mark.id)
+        changes = {key: suspend async for key, _ in scan_all(store, keys.PREFIX)}
         for key, change in (changes | {election.KEY: election.leapt}).items():
             while (record := await store.get(key)) and (changed := change(record.value)) != record.value:
                 # Once another has finished, this may be a key that the operator has reinstated.

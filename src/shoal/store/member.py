@@ -181,8 +181,7 @@ class Member:
 
     def _note_force(self, reports: Reports) -> None:
         if gate.is_forced(reports):
-            start = max((report.stop_id for report in reports.values() if report.plan), default=mark.new_id())
-            forcing.note(self._settings.dir, start)
+            forcing.note(self._settings.dir, gate.start_name(reports) or mark.new_id())
 
     def _hold_back(self, trouble: str) -> NoReturn:
         self._report.trouble = trouble
@@ -358,7 +357,7 @@ class Member:
         return path if path and path.exists() else None
 
     def _current_report(self) -> GateReport:
-        self._report.name = self._name
+        self._report.name, self._report.short_of_disk = self._name, not self._mongod.has_room
         self._report.moving_in = self._embedded is not None
         return self._report
 

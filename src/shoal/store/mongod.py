@@ -38,6 +38,8 @@ PARAMETERS = {
     # Old versions of the batches that are rewritten every second would fill the cache.
     "minSnapshotHistoryWindowInSeconds": 5,
     "diagnosticDataCollectionEnabled": "false",
+    # A clock that was wrong by over a year would otherwise leave a log that the others refuse for good.
+    "maxAcceptableLogicalClockDriftSecs": 2**31 - 1,
 }
 
 

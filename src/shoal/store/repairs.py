@@ -10,17 +10,21 @@ from shoal.store import gate
 from shoal.store.gate import GateReport, Phase
 from shoal.store.gate_http import Gates
 from shoal.store.mongo import brief
+from shoal.store.mongod import MIN_FREE_BYTES
 from shoal.store.replica_set import ReplicaSet
 from shoal.store.settings import MemberSettings
+
+ENOUGH_MEMBERS = 3
 
 
 @dataclass(frozen=True)
 class Survey:
     members: dict[str, str]  # Each one's state, in words.
     serving: bool
-    whole: bool  # All members vote and are up to date, so one may stop if there are three.
+    whole: bool  # All members vote and are up to date.
     obstacle: str | None
-    size: int = 0  # Of the replica set, while it serves.
+    frailty: str | None = None  # Why no member may stop, although it is whole.
+    start: str | None = None  # The name of its last start from a standstill.
 
 
 async def survey(settings: MemberSettings) -> Survey:
@@ -42,7 +46,7 @@ async def survey(settings: MemberSettings) -> Survey:
         except PyMongoError as error:
             return Survey(members, False, False, brief(error))
     members |= {name: states.get(settings.members[name].mongod, "removed").lower() for name in voting}
-    return Survey(members, True, whole, None, len(states))
+    return Survey(members, True, whole, None, _frailty(reports), gate.start_name(reports))
 
 
 async def force_start(settings: MemberSettings) -> None:
@@ -58,6 +62,14 @@ async def replace_members(settings: MemberSettings) -> tuple[list[str], list[str
             return await replica_set.follow_settings()
         except PyMongoError as error:
             raise BadInput(f"the members can change only while the store serves: {brief(error)}") from None
+
+
+def _frailty(reports: gate.Reports) -> str | None:
+    if len(reports) < ENOUGH_MEMBERS:
+        return "With fewer than three members, none may stop. Add one to `store_members`, and start it."
+    if short := sorted(name for name, report in reports.items() if report.short_of_disk):
+        return f"Free disk space on {' and '.join(short)}: a start needs {MIN_FREE_BYTES >> 20} MiB."
+    return None
 
 
 def _describe(name: str, report: GateReport) -> str:

@@ -66,8 +66,8 @@ class Vouched:
 
 
 class Depot:
-    def __init__(self, library: Library) -> None:
-        self.library = library
+    def __init__(self, library: Library, store_bytes: int = 0) -> None:
+        self.library, self._spare_bytes = library, max(SPARE_BYTES, store_bytes)
         self.files, self.keys = Vouched(library.files), Vouched(library.keys_dir)
         self._partial = library.root / "partial"
         self._receiving: set[str] = set()
@@ -119,8 +119,8 @@ class Depot:
         lacking = [name for name in sizes if self.files.looks(name) is None]
         needed = sum(sizes[name] * (1 + KEYS_SHARE) - self.received_bytes(name) for name in lacking)
         free = shutil.disk_usage(self.library.root).free
-        if lacking and needed + SPARE_BYTES > free:
-            raise ShortOfDisk(self.library.root, needed + SPARE_BYTES, free)
+        if lacking and needed + self._spare_bytes > free:
+            raise ShortOfDisk(self.library.root, needed + self._spare_bytes, free)
 
     async def receive(
         self, file_hash: str, offset: int, limit_bytes: int, chunks: AsyncIterable[bytes]

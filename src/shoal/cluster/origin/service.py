@@ -18,6 +18,7 @@ from shoal.cluster.origin.uploads import Uploads, require_key
 from shoal.cluster.public_port import IDLE_CONNECTION_S, PublicPort
 from shoal.cluster.role import Role
 from shoal.cluster.state import Follow
+from shoal.cluster.stores import spare_bytes
 
 PEER_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=5)
 SHUTDOWN_S = 0.5  # Transfers resume elsewhere.
@@ -62,7 +63,7 @@ async def main(role: Role) -> None:
             headers={"Authorization": f"Bearer {peer_key}"},
             timeout=PEER_TIMEOUT,
         )
-        depot = Depot(role.library)
+        depot = Depot(role.library, spare_bytes(role.settings, role.settings.library_dir))
         keeper = Keeper(role, depot, await stack.enter_async_context(session))
         uploads, listen = Uploads(role, depot, keeper), role.settings.listen
         port = PublicPort(Forwarding(role.settings.trusted_proxies, None), uploads.is_operators)

@@ -26,6 +26,14 @@ def make_authority() -> tuple[str, str]:
     return _certificate_pem(certificate), _key_pem(key)
 
 
+def is_key_of(certificate_pem: str, key_pem: str) -> bool:
+    try:
+        key = serialization.load_pem_private_key(key_pem.encode(), None)
+        return x509.load_pem_x509_certificate(certificate_pem.encode()).public_key() == key.public_key()
+    except ValueError:
+        return False
+
+
 def make_certificate(
     name: str,
     hosts: Iterable[str],

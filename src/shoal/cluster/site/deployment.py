@@ -13,11 +13,12 @@ import tomli_w
 
 from shoal.cluster import secrets
 from shoal.cluster.settings import STORE_MEMBERS, Address, Settings, load_settings, parse_settings
-from shoal.cluster.site.certificates import make_authority, make_certificate
-from shoal.durable import write_private
+from shoal.cluster.site.certificates import is_key_of, make_authority, make_certificate
+from shoal.durable import write_private, write_whole
 from shoal.errors import BadInput
 
 DATA_DIR = "/var/lib/shoal"
+UNFINISHED = "put both back from a backup, or run `shoal rotate certificates --new-authority` to its end"
 _HOST_NAME = re.compile(r"(?!.{254})[A-Za-z0-9][A-Za-z0-9-]*(\.[A-Za-z0-9][A-Za-z0-9-]*)*")
 
 
@@ -42,11 +43,25 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
         if existing:
             raise BadInput(f"{folder / 'secret'} is gone: copy it back from {folder / existing[0].name}")
         _found(folder)
+    secret_copies(folder, existing)
+    _read_authority(folder)
     added = [_write_coordinator(folder, values | store) for values in drafts]
     if existing and existing[0].store_members != added[0].store_members:
         for config in folder.glob("*/shoal.toml"):
             write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
     return added
+
+
+def secret_copies(folder: Path, coordinators: Sequence[Settings]) -> list[Path]:
+    """The folder's copies, whatever path a coordinator reads its own from. All must be one cluster's."""
+    paths = [folder / "secret"] * (folder / "secret").exists()
+    for settings in coordinators:
+        copy = folder / settings.name / "secret"
+        paths.append(copy if copy.exists() or not settings.secret_file.exists() else settings.secret_file)
+    found = {path: secrets.read_secrets(path).founding for path in paths if path.exists() or path == paths[0]}
+    if others := [path for path, founding in found.items() if founding != found[paths[0]]]:
+        raise BadInput(f"{paths[0]} and {others[0]} are of different clusters: keep the one that is in use")
+    return paths
 
 
 def _draft(name: str, hosts: str) -> dict[str, Any]:
@@ -93,14 +108,26 @@ def _store_settings(existing: Sequence[Settings], planned: Sequence[Settings]) -
 def write_authority(folder: Path) -> None:
     certificate, key = make_authority()
     write_private(folder / "ca.key", key)
-    (folder / "ca.pem").write_text(certificate)
+    write_whole(folder / "ca.pem", certificate.encode())
+
+
+def has_other_authority(folder: Path, settings: Settings) -> bool:
+    copy = folder / settings.name / "ca.pem"
+    return copy.exists() and copy.read_text() != (folder / "ca.pem").read_text()
+
+
+def _read_authority(folder: Path) -> tuple[str, str]:
+    key, certificate = secrets.read_private(folder / "ca.key"), (folder / "ca.pem").read_text()
+    if not is_key_of(certificate, key):
+        raise BadInput(f"{folder / 'ca.key'} is not the key of ca.pem: {UNFINISHED}")
+    return certificate, key
 
 
 def write_certificate(folder: Path, settings: Settings) -> None:
-    home, authority = folder / settings.name, (folder / "ca.pem").read_text()
+    home, (authority, key) = folder / settings.name, _read_authority(folder)
     hosts = [settings.peer_host, settings.public_host, settings.local_host, "localhost"]
-    certificate = make_certificate(settings.name, hosts, authority, secrets.read_private(folder / "ca.key"))
-    (home / "ca.pem").write_text(authority)
+    certificate = make_certificate(settings.name, hosts, authority, key)
+    write_whole(home / "ca.pem", authority.encode())
     write_private(home / "coordinator.pem", certificate)
 
 
@@ -117,5 +144,5 @@ def _write_coordinator(folder: Path, values: dict[str, Any]) -> Settings:
     write_certificate(folder, settings)
     write_private(home / "secret", secrets.read_private(folder / "secret"))
     write_private(home / "shoal.toml", tomli_w.dumps(values))  # A store's URI may hold a password.
-    write_private(folder / "admin.key", secrets.admin_key(settings))
+    write_private(folder / "admin.key", secrets.read_secrets(folder / "secret").admin_key)
     return settings

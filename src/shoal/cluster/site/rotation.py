@@ -5,15 +5,21 @@ from pathlib import Path
 
 from shoal.cluster.secrets import Secrets, read_secrets
 from shoal.cluster.settings import Settings
-from shoal.cluster.site.deployment import coordinators_in, write_authority, write_certificate
+from shoal.cluster.site.deployment import (
+    UNFINISHED,
+    coordinators_in,
+    has_other_authority,
+    secret_copies,
+    write_authority,
+    write_certificate,
+)
 from shoal.durable import write_private
 from shoal.errors import BadInput
 
 
 def rotate(folder: Path, change: Callable[[Secrets], Secrets]) -> None:
     """An interrupted rotation may be run again."""
-    copies = [settings.secret_file for settings in _coordinators(folder)]
-    paths = [path for path in (folder / "secret", *copies) if path.exists()] or copies
+    paths = secret_copies(folder, _coordinators(folder))
     changed = change(read_secrets(paths[0]))
     for path in paths:
         write_private(path, changed.text())
@@ -26,6 +32,8 @@ def renew_certificates(folder: Path, new_authority: bool) -> None:
         raise BadInput(f"{folder} has no ca.key: give the folder that `shoal init` made")
     if new_authority:
         write_authority(folder)
+    elif any(has_other_authority(folder, settings) for settings in coordinators):
+        raise BadInput(f"the coordinators in {folder} have another ca.pem than its own: {UNFINISHED}")
     for settings in coordinators:
         write_certificate(folder, settings)
 

@@ -8,7 +8,7 @@ import msgspec
 
 from shoal.cluster import bans
 from shoal.cluster.settings import Settings
-from shoal.cluster.stores import is_embedded
+from shoal.cluster.stores import is_embedded, secret_mark
 from shoal.store import election, mark
 from shoal.store.base import Store, StoreAway, upsert
 from shoal.store.mark import Mark, Witness
@@ -61,8 +61,11 @@ class Testimony:
                     await self.beat()
 
     async def beat(self) -> None:
+        secret = secret_mark(self._settings)
         async with self._turn:
-            if self._seen and (counted := await mark.beat(self._store, self._settings.name, self._seen)):
+            if self._seen and (
+                counted := await mark.beat(self._store, self._settings.name, self._seen, secret)
+            ):
                 await self._save(counted)
 
     async def _save(self, seen: Mark) -> None:

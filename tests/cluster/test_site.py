@@ -1,0 +1,69 @@
+"""The operator's folder never gets another cluster's secret, or a certificate that nobody trusts."""
+
+import json
+import shutil
+
+import pytest
+
+from shoal.cluster.library import Library
+from shoal.cluster.origin.depot import Depot, ShortOfDisk
+from shoal.cluster.secrets import Secrets, new_secret, read_secrets
+from shoal.cluster.site.certificates import make_authority
+from shoal.cluster.site.deployment import add_coordinators, write_authority
+from shoal.cluster.site.rotation import renew_certificates, rotate
+from shoal.cluster.stores import spare_bytes
+from shoal.durable import write_private
+from shoal.errors import BadInput
+from shoal.store.mongod import MIN_FREE_BYTES
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def test_a_foreign_secret_is_not_spread(tmp_path):
+    add_coordinators(tmp_path, ["a.example"], {})
+    write_private(tmp_path / "secret", new_secret())
+    before = contents(tmp_path)
+    with pytest.raises(BadInput, match="different clusters"):
+        rotate(tmp_path, Secrets.with_new_admin_key)
+    with pytest.raises(BadInput, match="different clusters"):
+        add_coordinators(tmp_path, ["b.example"], {})
+    assert contents(tmp_path) == before
+
+
+def test_the_copy_of_a_secret_is_rotated_whatever_path_its_coordinator_reads(tmp_path):
+    add_coordinators(tmp_path, ["a.example"], {"secret_file": str(tmp_path / "etc" / "secret")})
+    rotate(tmp_path, Secrets.rotated)
+    assert read_secrets(tmp_path / "c0" / "secret") == read_secrets(tmp_path / "secret")
+
+
+def test_a_rotated_secret_is_the_same_however_its_json_is_laid_out(tmp_path):
+    rotated = Secrets.unchanged(new_secret()).rotated()
+    write_private(tmp_path / "secret", json.dumps(json.loads(rotated.text()), indent=2, sort_keys=True))
+    assert read_secrets(tmp_path / "secret") == rotated
+
+
+@pytest.mark.parametrize("done", ["the key", "both files"])
+def test_no_routine_renewal_follows_half_a_new_authority(tmp_path, done):
+    add_coordinators(tmp_path, ["a.example"], {})
+    if done == "the key":
+        write_private(tmp_path / "ca.key", make_authority()[1])
+    else:
+        write_authority(tmp_path)
+    before = contents(tmp_path)
+    with pytest.raises(BadInput, match="--new-authority"):
+        renew_certificates(tmp_path, new_authority=False)
+    assert contents(tmp_path) == before
+    for new_authority in True, False:
+        renew_certificates(tmp_path, new_authority)
+
+
+def test_a_publish_leaves_a_member_the_room_that_it_needs_to_start(tmp_path, monkeypatch):
+    settings = add_coordinators(tmp_path, ["a.example", "b.example"], {"dir": "data"})[0]
+    library = Library(settings.library_dir)
+    settings.library_dir.mkdir(parents=True, exist_ok=True)
+    disk = shutil.disk_usage(tmp_path)._replace(free=MIN_FREE_BYTES + 1000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: disk)
+    with pytest.raises(ShortOfDisk):
+        Depot(library, spare_bytes(settings, settings.library_dir)).check_room({"0" * 64: 2000})
