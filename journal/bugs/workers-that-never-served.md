@@ -16,4 +16,4 @@ A device holds at most 4,096 slices, and sends a long list at most at 200 KiB/s.
 `test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on` in `tests/browser/test_join_page.py`.
 
 **Cost.** Large claims take twice as long. A worker needs threadpoolctl. Nothing overtakes a WebSocket message, so on a link that is really slow calls
-still wait behind one claim, and a claim that takes over 90 s is cut off by the dispatcher and tried again.
+still wait behind one claim, and a claim that takes over 90 s is cut off by the dispatcher and tried again after a pause that doubles, up to an hour.

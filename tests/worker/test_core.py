@@ -259,3 +259,19 @@ async def test_a_long_list_of_slices_is_reported_seldom_and_its_last_state_alway
     await volunteer.play(3)
     lists = [messages.decode_from_device(frame).cached for frame in volunteer.sent if b'"holdings"' in frame]
     assert sum(map(len, lists)) < 20 * 1500 and lists[-1] == list(volunteer.shelf.slices)
+
+
+async def test_a_claim_that_never_gets_through_is_tried_ever_more_seldom(volunteer):
+    rig, tries = volunteer.rig, []
+
+    def choke(wire, frame):
+        if frame[0] == frames.CLAIM:
+            tries.append(rig.now)
+            wire.post = lambda frame: None
+            rig.after(10, wire.close)
+        return False
+
+    volunteer.intercept = choke
+    volunteer.receipts.restore([Receipt(bytes(44), bytes(32), bytes(8), (b"", bytes(900_000)))])
+    await volunteer.play(200)
+    assert 2 <= len(tries) <= 4 and volunteer.receipts.count == 1

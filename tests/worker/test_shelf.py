@@ -327,3 +327,16 @@ async def test_an_unfinished_download_outlasts_the_next_and_is_never_compressed(
     for offer in (second, first):
         await origin.fetch(shelf, offer)
     assert (origin.starts, origin.encodings) == ([0, 0, 1000], "identity")
+
+
+async def test_a_slice_stays_while_its_receipts_results_would_fill_the_memory(origin):
+    shelf, (used, new), receipts, work = origin.shelf(), origin.offers[:2], Receipts(), bytes(1 << 20)
+    await origin.fetch(shelf, used)
+    for call in range(100):
+        receipts.keep(Awaiting(), call, Receipt(bytes(44), bytes.fromhex(used.hash), work))
+    follow(origin, shelf, used.size_bytes, receipts)[0](new)
+    await eventually(lambda: len(origin.pauses_s) > 3 or new.hash in shelf.slices)
+    assert list(shelf.slices) == [used.hash]
+    for receipt in list(receipts.all)[1:]:
+        receipts.forget(receipt)
+    await eventually(lambda: list(shelf.slices) == [new.hash])

@@ -24,7 +24,7 @@ FIRST_REDIAL_S, LONGEST_REDIAL_S = 0.5, 8.0
 LOOK_AROUND_S = 2.0
 CLAIMS_WHEN_IDLE = 16
 CLAIM_BYTES_AT_ONCE = 256 << 10  # Unless one alone is larger.
-CLAIM_PAUSE_S = 0.05
+CLAIM_PAUSE_S, LONGEST_CLAIM_PAUSE_S = 0.05, 3600.0
 # A long list of slices is reported no more often than a tenth of an address's allowance pays for.
 LONG_HOLDINGS_BYTES, HOLDINGS_BYTES_PER_S = 8 << 10, 200 << 10
 NO_ASSIGNMENT = messages.Assignment((), [], [], [], "waiting for the market's first grant")
@@ -60,6 +60,7 @@ class Worker:
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._claimer: asyncio.Task[None] | None = None
         self._save_up = save_up
+        self._cut_claims = 0  # Large ones in a row whose connection ended first.
         self._reporter: asyncio.Task[None] | None = None
         self._unreported = False
         self._stirred = asyncio.Event()
@@ -85,6 +86,8 @@ class Worker:
     async def drain(self) -> None:
         """Takes no more calls, and returns when every answered one has its fate."""
         self._leaving = True
+        if self._claimer and self._cut_claims:  # Its pause may be long.
+            self._claimer.cancel()
         self.downloads.follow(NO_ASSIGNMENT)
         for line in self.lines.values():
             line.say(messages.Goodbye())
@@ -260,7 +263,8 @@ class Worker:
                     took_s += CLAIM_PAUSE_S
                 await line.caught_up.wait()
                 if took_s and not self._leaving:  # Nothing overtakes a message, so calls get their turn now.
-                    await self._host.sleep(took_s)
+                    self._cut_claims = min(self._cut_claims + 1, 20) if line.closed.is_set() else 0
+                    await self._host.sleep(min(took_s * 2**self._cut_claims, LONGEST_CLAIM_PAUSE_S))
             await self._host.sleep(CLAIM_PAUSE_S if lines else LOOK_AROUND_S / 4)
 
     def _calls(self) -> int:

@@ -10,7 +10,7 @@ from functools import partial
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_SLICES, Assignment, Holdings, Offer
 from shoal.worker.host import NO_RESULT, Broken, DiskFull, Host, compute
-from shoal.worker.receipts import Receipt, Receipts, split_hashes
+from shoal.worker.receipts import MAX_RESULT_BYTES, Receipt, Receipts, split_hashes
 
 log = logging.getLogger(__name__)
 
@@ -88,7 +88,10 @@ class Downloader:
             if offer is None or not self._origins:
                 await self._stirred.wait()
                 continue
-            self._make_room(offer.size_bytes)
+            if not self._make_room(offer.size_bytes):
+                self._on_change()
+                await self._host.sleep(PROGRESS_EVERY_S)
+                continue
             self.loading, self.loaded_bytes = offer, 0
             self._on_change()
             try:
@@ -107,26 +110,40 @@ class Downloader:
         spares = (slice_hash for slice_hash in self._host.shelf.slices if slice_hash not in self._wanted)
         return sorted(spares, key=self._receipts.needed_slices().__contains__)
 
-    def _make_room(self, size_bytes: int) -> None:
+    def _make_room(self, size_bytes: int) -> bool:
+        """Returns False if a slice must stay for now."""
         shelf = self._host.shelf
         used_bytes = sum(map(shelf.size_bytes, shelf.slices))
         for spare in self._spares():
             if used_bytes + size_bytes <= self._budget_bytes and len(shelf.slices) < MAX_SLICES:
                 break
             used_bytes -= shelf.size_bytes(spare)
-            self._evict(spare)
+            if not self._evict(spare):
+                return False
+        return True
 
-    def _evict(self, slice_hash: str) -> None:
+    def _evict(self, slice_hash: str) -> bool:
         """Receipts that need the slice get their results. It leaves the memory when those are computed.
 
         Waiting for their fates could deadlock: a sum's fate awaits proofs, and those may await this download.
+        It stays, and this returns False, only while the results would be too large, as after a long outage.
         """
         shelf = self._host.shelf
-        for receipt in [each for each in self._receipts.all if not each.result]:
-            if slice_hash in split_hashes(receipt.hashes) and (slices := receipt.slices_in(shelf.slices)):
-                self._computing += 1
-                compute(self._host, slices, receipt.work, partial(self._on_computed, receipt))
+        lacking = (each for each in self._receipts.all if not each.result)
+        needy = [
+            each
+            for each in lacking
+            if slice_hash in split_hashes(each.hashes) and each.slices_in(shelf.slices)
+        ]
+        if sum(receipt.claim_bytes for receipt in needy) > MAX_RESULT_BYTES:
+            return False
+        for receipt in needy:
+            self._computing += 1
+            compute(
+                self._host, receipt.slices_in(shelf.slices), receipt.work, partial(self._on_computed, receipt)
+            )
         shelf.remove(slice_hash)
+        return True
 
     def _on_computed(self, receipt: Receipt, sums: bytes, proofs: bytes) -> None:
         if (sums, proofs) != NO_RESULT:
@@ -190,9 +207,8 @@ class Downloader:
             try:
                 return await self._host.shelf.fetch(offer, source, on_progress)
             except DiskFull:
-                if not (spares := self._spares()):
+                if not any(map(self._evict, self._spares())):
                     raise
-                self._evict(spares[0])
                 self._on_change()
             except Broken as error:
                 self._note_failure(error)

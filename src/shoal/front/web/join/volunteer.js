@@ -14,6 +14,7 @@ const LOOK_AROUND_MS = 2000;
 const CLAIMS_WHEN_IDLE = 16;
 const CLAIM_BYTES_AT_ONCE = 256 << 10; // Unless one alone is larger.
 const CLAIM_PAUSE_MS = 50;
+const LONGEST_CLAIM_PAUSE_MS = 3_600_000;
 const REFUSED_S = 300;
 const DRAIN_PAUSE_MS = 100;
 
@@ -32,6 +33,7 @@ export class Volunteer {
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #fronts = []; // As the cluster names them.
   #claiming = false;
+  #cutClaims = 0; // Large ones in a row whose connection ended first.
   #closed = false;
   #credentials;
   #deed;
@@ -199,7 +201,11 @@ export class Volunteer {
       const sentAt = performance.now();
       await line.heartbeat();
       // Nothing overtakes a message, so after a large one calls get their turn.
-      await sleep(CLAIM_PAUSE_MS + (bytes > CLAIM_BYTES_AT_ONCE && !this.leaving ? performance.now() - sentAt : 0));
+      if (bytes > CLAIM_BYTES_AT_ONCE && !this.leaving) {
+        this.#cutClaims = line.open ? 0 : this.#cutClaims + 1;
+        await sleep(Math.min((performance.now() - sentAt) * 2 ** this.#cutClaims, LONGEST_CLAIM_PAUSE_MS));
+      }
+      await sleep(CLAIM_PAUSE_MS);
       [callsSeen, turns] = [calls, turns - count];
     }
     this.#claiming = false;
