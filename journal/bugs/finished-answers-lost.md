@@ -20,6 +20,7 @@ not hold, and whatever came past 10,000 unsaved ones. The sweep believed one mac
 **Tests.** `tests/front/test_answers.py`.
 
 **Cost.** A reply's last event waits for one write, or for a second while the store is away, and writes are no longer gathered.
+With three members on one busy machine's loopback, 40 idle replies ended a median of 3.6 ms after their last token, and at worst 14 ms.
 A reply that is computed within 0.25 s of its deadline may get 504 in that wait; its retry has the answer. Time in which no front
 runs does not age an answer, and those from earlier releases stay for a day after the upgrade. Records gain fields that
 older releases ignore. They compute an answer in parts again.

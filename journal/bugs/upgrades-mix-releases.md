@@ -30,6 +30,10 @@ So it counts until it has left the map, or has come back upgraded.
 The scripts that showed the two bugs beside 0.1.0 waited for `/readyz`, which now rightly fails there. Copies that also accept that
 answer gave 503 for all 44 chats at the upgraded front, and 200 for all 40 at the old ones.
 
+Three coordinators of `faaec0d`, and then of `e50028a`, were upgraded in turn under six clients, with engines killed at each stage. Clients sent
+seven kinds of request, hung up twice on most, and retried at every front. No id got a second answer. In each run two ids got 410: the last old
+coordinator had begun their changed replies, and stopped before they came back. Only the old code could have finished those.
+
 **Cost.** `Start`, `Load` and the fronts' news gain a field, which older releases ignore. During an upgrade, changed requests with an id
 are served only by the old coordinators, and by none while the last of those drains and restarts. An old front whose engines are all upgraded
 answers them with 429, since it has no 503 for that, and its replies that are under way wait until their deadline.

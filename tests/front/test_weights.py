@@ -9,6 +9,7 @@ import weakref
 from functools import partial
 
 import pytest
+from aiohttp import web
 
 from shoal.front import admission, completions, events, exchange, prompts, quotas
 from shoal.front.accounts import Account
@@ -186,3 +187,20 @@ async def test_an_accounts_long_prompts_hold_up_anothers_for_only_one_turn(monke
     may_end.set()
     await asyncio.gather(*sent)
     assert order.index("other") == 1
+
+
+async def test_a_proxy_that_speaks_http_1_0_over_tls_is_sent_chunks(rig, monkeypatch):
+    monkeypatch.setattr(web.Request, "secure", True)
+    rig.script(automatic=False)
+    reader, writer = await asyncio.open_connection("127.0.0.1", rig.roles[0].public_port)
+    data = json.dumps(chat(stream=True)).encode()
+    head = b"POST /v1/chat/completions HTTP/1.0\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+    writer.write(head % len(data) + data)
+    with contextlib.closing(writer):
+        async with asyncio.timeout(PATIENCE_S):
+            assert b"Transfer-Encoding: chunked" in await reader.readuntil(b"\r\n\r\n")
+            (await rig.next_stream()).send()
+            chunks = []
+            while size := int(await reader.readline(), 16):
+                chunks.append(await reader.readexactly(size + 2))
+            assert chunks[-1] == b"data: [DONE]\n\n\r\n" and await reader.read() == b"\r\n"

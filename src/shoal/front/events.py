@@ -35,13 +35,20 @@ def _turnstile(loop: asyncio.AbstractEventLoop) -> asyncio.Lock:
     return asyncio.Lock()
 
 
+def _is_from_tls_proxy(request: web.Request) -> bool:
+    """As nginx asks by default. Under TLS it takes even a reset for the body's end, but it reads chunks."""
+    is_old = request.version < HttpVersion11
+    return is_old and request.secure and request.headers.get("Connection", "").lower() == "close"
+
+
 class OpenResponse:
     content_type: str
 
     def __init__(self, response: web.StreamResponse, request: web.Request) -> None:
         assert request.transport is not None, "`prepare` raises if the client is gone"
         self.response = response
-        self._transport, self._chunked = request.transport, request.version >= HttpVersion11
+        self._transport, self._is_old = request.transport, request.version < HttpVersion11
+        self._chunked = not self._is_old or _is_from_tls_proxy(request)
         self._drain = request.writer.drain
         self._quiet_ticks = self._turn_bytes = self._unread_bytes = 0
         self._has_failed = False
@@ -53,6 +60,8 @@ class OpenResponse:
         response = web.StreamResponse(headers=_HEADERS | headers | {"Content-Type": cls.content_type})
         if request.version < HttpVersion11:
             response.force_close()  # Only that ends its body, and aiohttp would keep it alive if asked to.
+        if _is_from_tls_proxy(request):
+            response.headers["Transfer-Encoding"] = "chunked"
         await response.prepare(request)
         return cls(response, request)
 
@@ -106,6 +115,8 @@ class OpenResponse:
         raise NotImplementedError
 
     async def close(self) -> None:
+        if self._is_old and self._chunked and not self._transport.is_closing():
+            self._transport.write(b"0\r\n\r\n")
         try:
             async with asyncio.timeout(LAST_READ_S):
                 await self.response.write_eof()
@@ -124,7 +135,7 @@ class OpenResponse:
 
     def _reset_on_close(self, is_on: bool) -> None:
         """In HTTP/1.0, which proxies speak, a plain close ends the body. A dying process must send none."""
-        if not (self._chunked or self._transport.is_closing()):
+        if self._is_old and not self._transport.is_closing():
             linger = struct.pack("ii", is_on, 0)
             self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
