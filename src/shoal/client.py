@@ -84,6 +84,7 @@ class Attempt:
 class _Delta(msgspec.Struct):
     content: str | None = None
     reasoning_content: str | None = None
+    tool_calls: list[msgspec.Raw] | None = None
 
 
 class _Choice(msgspec.Struct):
@@ -309,6 +310,8 @@ def _take_event(event: _Event, attempt: Attempt, on_text: Callable[[str], None])
     for choice in event.choices:
         if choice.index:
             raise RequestFailed("this client follows one choice, so it takes neither `n` nor a batch", 400)
+        if choice.delta and choice.delta.tool_calls:
+            raise RequestFailed("this client follows text, so it can't pass on a call of `tools`", 400)
         attempt.note = "thinking" if choice.delta and choice.delta.reasoning_content else None
         if piece := choice.delta.content if choice.delta else choice.text:
             attempt.pieces.append(piece)

@@ -168,6 +168,20 @@ async def test_a_conversation_and_its_draft_outlast_a_reload_and_a_visit(front):
     await expect(page.locator("#turns p")).to_have_count(0)
 
 
+async def test_a_reply_that_was_cut_says_so_after_a_reload(front):
+    page = front.page
+    await say(front, "first", [text("one"), end("length")])
+    await ends_with(page, "Cut off")
+    await page.reload()
+    await ends_with(page, "The reply is incomplete")
+    await say(front, "second", [text("two"), end()])
+    await ends_with(page, "digest")
+    assert front.bodies[-1]["messages"][1] == {"role": "assistant", "content": "one"}
+    await page.reload()
+    await shows(page, "#turns", "two")
+    await expect(page.locator("#turns .note")).to_have_count(1)
+
+
 async def test_a_refusal_points_to_the_control_that_mends_it(front):
     page = front.page
     await say(front, "hello", {"status": 401, "code": "invalid_api_key", "message": "Send a header."})

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from shoal.front import chores
+from shoal.front.chat import RemoteChat
 from shoal.front.exchange import MAX_EARLY_S, Exchange, allowed_s
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
 
@@ -94,6 +95,13 @@ async def test_a_burst_of_scored_tokens_is_read_over_many_turns(rig: Rig, monkey
 
 
 async def test_a_scored_reply_does_not_wait_for_anothers_burst(rig: Rig, monkeypatch):
+    read_by_each_end, finish = [], RemoteChat._finish
+
+    def note_end(ending):
+        read_by_each_end.append(rig.roles[0].read_metrics()["streamed_tokens_total"])
+        finish(ending)
+
+    monkeypatch.setattr(RemoteChat, "_finish", note_end)
     monkeypatch.setattr(chores, "TURN_S", 0)
     rig.script(automatic=False)
     long = asyncio.create_task(rig.ask(chat(max_tokens=3000, logprobs=True)))
@@ -103,7 +111,7 @@ async def test_a_scored_reply_does_not_wait_for_anothers_burst(rig: Rig, monkeyp
     burst.send()
     await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"])
     other.send()
-    assert (await short)[0] == 200 and rig.roles[0].read_metrics()["streamed_tokens_total"] < 3000
+    assert (await short)[0] == 200 and read_by_each_end[0] < 3000
     assert (await long)[0] == 200
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import socket
 import time
 
@@ -465,3 +466,22 @@ async def test_a_takeover_goes_to_the_mirror_even_if_the_chat_once_left_it(rig: 
         running._copies[1] = first.engine.name  # As when its mirror was lost, and replaced.
         second.engine.die()
         assert (await rig.next_stream()).engine is first.engine
+
+
+async def test_a_draining_front_keeps_no_connection_alive(rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True)):
+        rig.tasks[0].cancel()
+        await until(lambda: rig.fronts[0]._completions.draining)
+        async with await rig.post(chat()) as refusal:
+            assert (refusal.status, refusal.headers.get("Connection")) == (503, "close")
+
+
+async def test_our_client_does_not_pass_a_reply_without_its_calls_as_whole(rig: Rig):
+    async def call(request):
+        choice = {"delta": {"tool_calls": [{"function": {"name": "f"}}]}, "finish_reason": "tool_calls"}
+        return web.Response(text=f"data: {json.dumps({'choices': [choice]})}\n\n")
+
+    async with stand_in(call) as front:
+        with pytest.raises(RequestFailed, match="tools"):
+            await Client(rig.session, [front]).complete(chat())

@@ -69,7 +69,7 @@ class Front:
         self._port = PublicPort(Forwarding(role.settings.trusted_proxies, None), self._has_key)
         app = web.Application(middlewares=[self._port.pace, http.openai_errors])
         app[http.SITES] = self._sites = Sites(role.settings)
-        app.on_response_prepare.append(http.add_common_headers)
+        app.on_response_prepare.extend([http.add_common_headers, self._close_if_draining])
         self._replying = set(app.add_routes(self._completions.routes()))
         app.add_routes(ReadRoutes(role, around, accounts, prompts, self._completions).routes())
         app.add_routes(credits.routes())
@@ -117,6 +117,12 @@ class Front:
         return request.match_info.route in self._replying and self._accounts.may_know(
             http.bearer_key(request)
         )
+
+    async def _close_if_draining(self, request: web.Request, response: web.StreamResponse) -> None:
+        """A client's pool would otherwise bring each retry back here."""
+        if self._completions.draining:
+            response.force_close()
+            response.headers["Connection"] = "close"
 
     def _follow(self, cluster_map: ClusterMap) -> None:
         self._engines.follow(cluster_map)

@@ -109,8 +109,12 @@ async function send(content) {
   byId("send").textContent = "Stop";
   unanswered = content;
   setPrompt("");
+  let isWhole = false;
   try {
-    turn.finish(await askForReply([...conversation, question], key.value.trim(), signal, turn));
+    const asked = [...conversation, question].map((each) => ({ role: each.role, content: each.content }));
+    const ending = await askForReply(asked, key.value.trim(), signal, turn);
+    turn.finish(ending);
+    isWhole = ending.finishReason !== "length";
   } catch (error) {
     if (!turn.text && conversation === messages) {
       turn.withdraw();
@@ -119,7 +123,7 @@ async function send(content) {
     if (signal.aborted) turn.announce("Stopped.", "muted");
     else turn.announce(`${turn.text ? "The reply is incomplete." : "Not answered."} ${explain(error)}`, "bad");
   }
-  if (turn.text) conversation.push(question, { role: "assistant", content: turn.text });
+  if (turn.text) conversation.push(question, { role: "assistant", content: turn.text, isCut: !isWhole });
   [stopper, unanswered] = [null, ""];
   setPrompt(prompt.value);
   byId("send").textContent = "Send";
@@ -153,7 +157,10 @@ byId("clear").addEventListener("click", () => {
   keep();
 });
 
-for (const { role, content } of messages) turns.append(element("p", content.trimStart(), role));
+for (const { role, content, isCut } of messages) {
+  turns.append(element("p", content.trimStart(), role));
+  if (isCut) turns.append(element("p", "The reply is incomplete.", "note warn"));
+}
 scrollToEnd();
 key.value = kept?.key ?? "";
 setPrompt(kept?.draft ?? "");
