@@ -15,6 +15,13 @@ from tests.cluster.sites import shoal
 from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, status_when
 
 
+@pytest.mark.parametrize("written", ["::ffff:192.0.2.5", "::ffff:192.0.2.4/127"])
+def test_an_ipv4_address_may_be_written_as_dual_stack_tools_do(written):
+    bans = Bans().with_ban(written, True)
+    assert bans.has_address(ip_address("192.0.2.5"))
+    assert not bans.has_address(ip_address("192.0.2.6"))
+
+
 def test_a_range_covers_its_addresses_and_no_others():
     bans = Bans()
     for subject in " 192.0.2.77/24\n", "2001:DB8::/32", "198.51.100.1":

@@ -62,8 +62,9 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
         """By IP version, and by the count of bits that a range leaves free."""
         starts: dict[int, dict[int, set[int]]] = {4: {}, 6: {}}
         for network in map(ip_network, self.networks):
-            shift = network.max_prefixlen - network.prefixlen
-            starts[network.version].setdefault(shift, set()).add(int(network.network_address) >> shift)
+            shift, start = network.max_prefixlen - network.prefixlen, network.network_address
+            start = getattr(start, "ipv4_mapped", None) or start  # As dual-stack tools write IPv4 peers.
+            starts[start.version].setdefault(shift, set()).add(int(start) >> shift)
         return starts
 
 
