@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
+from shoal.errors import BadInput
 from shoal.ledger import folding, records
 from shoal.ledger.balances import Balances, DayCredit, Owner, Volunteer
 from shoal.ledger.folding import Folder
@@ -49,6 +51,11 @@ def work(writer, pieces, device="d"):
     call = (device, *writer.issue(device, pieces), pieces)
     writer.credit(*call)
     return call
+
+
+def let_days_pass(monkeypatch, days):
+    before = time.time
+    monkeypatch.setattr(time, "time", lambda: before() + days * DAY_S)
 
 
 async def total(store):
@@ -182,11 +189,12 @@ async def test_a_reader_does_not_share_a_read_that_began_before_its_call(store, 
     assert (await early, await late) == ({"d": 1}, {"d": 3})
 
 
-async def test_after_a_day_only_totals_remain_and_claims_are_refused(store, folder):
+async def test_after_a_day_only_totals_remain_and_claims_are_refused(store, folder, monkeypatch):
     writer = await new_writer(store)
     call = work(writer, 2)
     await writer.commit()
-    await folder.fold(DAY_S, day(1))
+    await folder.fold(DAY_S, day())
+    let_days_pass(monkeypatch, 1)
     writer.credit(*call)
     assert (await writer.commit())(call[1])
     await folder.fold(PAST_WINDOW_S, day())
@@ -201,7 +209,7 @@ async def test_after_a_day_only_totals_remain_and_claims_are_refused(store, fold
 
 
 @pytest.mark.parametrize("skew_days", [-400, 400])
-async def test_a_leader_with_a_wrong_clock_only_misdates(store, folder, skew_days):
+async def test_a_leader_with_a_wrong_clock_costs_nobody_credit(store, folder, skew_days):
     writer = await new_writer(store)
     first = work(writer, 2)
     await writer.commit()
@@ -338,3 +346,76 @@ async def test_a_reader_that_leaves_does_not_take_the_read_of_the_others_with_it
     hold.released.set()
     assert await staying == {}
     assert balances._reads_begun == 1
+
+
+@pytest.mark.parametrize("days", [1, 4])
+async def test_credit_stays_on_the_day_of_its_commit_however_late_it_is_read_or_folded(
+    store, folder, monkeypatch, days
+):
+    writer, standby = await new_writer(store), await new_writer(store)
+    early = work(writer, 2)
+    writer.refuse("d", 7)
+    await writer.commit()
+    let_days_pass(monkeypatch, days)
+    work(writer, 3)
+    standby.credit(*early)
+    await writer.commit()
+    await standby.commit()
+    for _ in range(2):
+        assert (await Balances(store).of("d")).days == [DayCredit(day(days), 2, 7), DayCredit(day(), 3, 0)]
+        assert await total(store) == 5
+        await folder.fold(0, day())
+
+
+async def test_a_batch_without_a_day_counts_today(store, folder):
+    batch = records.encode([{records.new_run(0): {"d": [0, 4]}}, {}])
+    await store.put_if_absent(records.batch_prefix(0) + "old", batch)
+    for _ in range(2):
+        assert (await Balances(store).of("d")).days == [DayCredit(day(), 4, 0)]
+        await folder.fold(0, day())
+
+
+async def named_crowd(store, first, count):
+    writer = await new_writer(store)
+    for number in range(first, first + count):
+        writer.describe(f"d{number}", None, f"owner {number:050}")
+        work(writer, number, f"d{number}")
+    await writer.commit()
+
+
+async def test_a_full_shard_keeps_all_credit_and_the_names_of_those_that_earned_most(
+    store, folder, monkeypatch
+):
+    monkeypatch.setattr(records, "SHARD_COUNT", 1)
+    monkeypatch.setattr("shoal.store.base.MAX_VALUE_BYTES", 12_000)
+    monkeypatch.setattr(folding, "MAX_VALUE_BYTES", 12_000)
+    for first in 1, 101, 201:
+        await named_crowd(store, first, 100)
+        await folder.fold(0, day())
+    assert await Balances(store).page() == {f"d{number}": number for number in range(1, 301)}
+    assert (await Balances(store).top(1))[0].owner == f"owner {300:050}"
+
+
+async def test_a_fold_that_the_store_refuses_does_not_end_the_leader(store, monkeypatch):
+    fold = AsyncMock(side_effect=[BadInput("too large"), asyncio.CancelledError])
+    monkeypatch.setattr(Folder, "fold", fold)
+    monkeypatch.setattr(folding, "ROUND_S", 0)
+    with pytest.raises(asyncio.CancelledError):
+        await folding.fold_forever(store)
+
+
+async def test_a_ranking_of_many_devices_lets_other_tasks_run(store, folder):
+    await named_crowd(store, 1, 5000)
+    await folder.fold(0, day())
+    looked_at = [0]
+
+    def shown(device, label):
+        looked_at[-1] += 1
+        return label
+
+    ranking = asyncio.create_task(Balances(store, shown=shown).owners(2))
+    while not ranking.done():
+        looked_at.append(0)
+        await asyncio.sleep(0)
+    assert [owner.total for owner in ranking.result()] == [5000, 4999]
+    assert max(looked_at) < 2500

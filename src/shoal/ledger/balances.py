@@ -5,16 +5,19 @@ import contextlib
 import heapq
 import time
 from bisect import bisect_right
-from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass, field, replace
 from functools import cached_property
+from itertools import chain, islice
+from operator import itemgetter
+from typing import TypeVar
 
 import msgspec
 
 from shoal.ledger import records
 from shoal.ledger.counting import count_run
-from shoal.ledger.folding import for_each, read_run, settled_head, unite_batches
+from shoal.ledger.folding import by_day, for_each, read_run, settled_head, unite_batches
 from shoal.ledger.labels import likeness, tidy
 from shoal.ledger.records import Count, CreditBatch, Head, Label, Pieces, TotalsShard, decode
 from shoal.store.base import Store, StoreAway, scan_all
@@ -26,7 +29,9 @@ HISTORY_DAYS = 92
 MAX_ATTEMPTS = 10
 MAX_REST_S = 2.0
 CALLERS_A_TURN = 64
+DEVICES_A_STEP = 200
 
+T = TypeVar("T")
 Shown = Callable[[str, str], str]  # From a device and one of its labels, to what the public sees.
 
 
@@ -62,6 +67,7 @@ class Folded:
     shards: dict[str, TotalsShard]
     totals: dict[str, int]
     labels: dict[str, Label]
+    ids: list[list[str]]  # Each shard's, in order.
     runs: dict[bytes, Pieces] = field(default_factory=dict)
 
 
@@ -69,15 +75,18 @@ class Folded:
 class BalanceView:
     folded: Folded
     recent: CreditBatch
+    until: dict[str, CreditBatch]  # For each day of the batches, in order: they and the earlier ones.
     shown: Shown
 
     @cached_property
-    def devices(self) -> list[str]:
-        return sorted(set(self.folded.totals).union(*self.recent.runs.values()))
+    def ids(self) -> list[list[str]]:
+        """Every device once, in lists that are each in order."""
+        recent = set().union(*self.recent.runs.values())
+        return [*self.folded.ids, sorted(device for device in recent if device not in self.folded.totals)]
 
     def page(self, after: str, limit: int) -> list[str]:
-        first = bisect_right(self.devices, after)
-        return self.devices[first : first + limit]
+        tails = (map(ids.__getitem__, range(bisect_right(ids, after), len(ids))) for ids in self.ids)
+        return list(islice(heapq.merge(*tails), limit))
 
     def label(self, device: str) -> Label:
         return self.recent.labels.get(device, Label()).over(self.folded.labels.get(device, Label()))
@@ -88,16 +97,16 @@ class BalanceView:
     def owner(self, device: str) -> str:
         return self.shown(device, tidy(self.label(device).owner))
 
-    async def recent_counts(self, devices: set[str]) -> dict[str, Count]:
+    async def recent_counts(self, devices: set[str], batch: CreditBatch) -> dict[str, Count]:
         counts: dict[str, Count] = {}
-        for run, pieces in self.recent.runs.items():
+        for run, pieces in batch.runs.items():
             count_run(counts, run, pieces, self.folded.runs[run], devices.intersection(pieces))
             await asyncio.sleep(0)  # Replies stream through this process too.
         return counts
 
     async def totals(self, devices: set[str]) -> dict[str, int]:
         totals = {device: self.folded.totals.get(device, 0) for device in devices}
-        for device, count in (await self.recent_counts(devices)).items():
+        for device, count in (await self.recent_counts(devices, self.recent)).items():
             totals[device] += count.credited
         return totals
 
@@ -152,9 +161,14 @@ class Balances:
     async def _answer_devices(self, devices: list[str]) -> list[DeviceCredit]:
         async with self._turn() as view:
             days = await self._folded_days(view.folded, set(devices))
-            recent = await view.recent_counts(set(devices))
-        for device, count in recent.items():
-            days[device][records.day_of(time.time())].add(count)
+            recent: dict[str, Count] = {}
+            for day, batch in view.until.items():
+                earlier, recent = recent, await view.recent_counts(set(devices), batch)
+                for device, count in recent.items():
+                    known = earlier.get(device, Count())
+                    days[device][day].add(
+                        Count(count.credited - known.credited, count.refused - known.refused)
+                    )
 
         def credit(device: str) -> DeviceCredit:
             total = view.folded.totals.get(device, 0) + recent.get(device, Count()).credited
@@ -168,18 +182,9 @@ class Balances:
         if self._ranked_at is not None and time.monotonic() - self._ranked_at < RANKING_FRESH_S:
             return callers
         async with self._turn() as view:
-            totals = Counter(await view.totals(set(view.devices)))
-        self._top = [
-            Volunteer(device, total, view.name(device), view.owner(device))
-            for device, total in totals.most_common(RANKING_LENGTH)
-        ]
-        owners: dict[str, Owner] = {}
-        for device, total in totals.most_common():  # An owner is spelt as by its best device.
-            if name := view.owner(device):
-                owner = owners.setdefault(likeness(name), Owner(name, 0, 0))
-                owner.total += total
-                owner.devices += 1
-        self._owners = heapq.nlargest(RANKING_LENGTH, owners.values(), key=lambda owner: owner.total)
+            top, owners = await _largest(_totals(view)), await _largest(_owners(view))
+        self._top = [Volunteer(device, total, view.name(device), view.owner(device)) for total, device in top]
+        self._owners = [owner for _, owner in owners]
         self._ranked_at = time.monotonic()
         return callers
 
@@ -232,23 +237,65 @@ class Balances:
                 folded = replace(self._view.folded, runs=dict(self._view.folded.runs))
             else:
                 folded = await self._read_folded(head, revision)
-            batches = []
-            async for _, record in scan_all(self._store, records.BATCHES):
-                batches.append(decode(record, CreditBatch))
+            batches = {}
+            async for key, record in scan_all(self._store, records.BATCHES):
+                batches[key] = decode(record, CreditBatch)
                 await asyncio.sleep(0)
-            recent = await unite_batches(self._store, batches, head)
+            recent, until = CreditBatch(), {}
+            for day, its in by_day(batches, records.day_of(time.time())).items():
+                recent = until[day] = await unite_batches(self._store, [recent.copy(), *its.values()], head)
             missing = [run for run in recent.runs if run not in folded.runs]
             counted = await for_each(missing, lambda run: read_run(self._store, run))
             folded.runs.update(zip(missing, counted, strict=True))
             after = await self._store.get(records.HEAD)
             if after and after.revision == revision:
-                return BalanceView(folded, recent, self._shown)
+                return BalanceView(folded, recent, until, self._shown)
         raise StoreAway("folding overtook every attempt to read the balances")
 
     async def _read_folded(self, head: Head, revision: int) -> Folded:
-        folded = Folded(head, revision, {}, {}, {})
+        folded = Folded(head, revision, {}, {}, {}, [])
         async for key, record in scan_all(self._store, records.SHARDS, page=32):
             shard = folded.shards[key] = decode(record, TotalsShard)
             folded.totals |= shard.totals
             folded.labels |= shard.labels
+            folded.ids.append(sorted(shard.totals))
+            await asyncio.sleep(0)
         return folded
+
+
+async def _in_turns(items: Iterable[T]) -> AsyncIterator[T]:
+    """Replies stream through this process too."""
+    for count, item in enumerate(items, 1):
+        yield item
+        if count % DEVICES_A_STEP == 0:
+            await asyncio.sleep(0)
+
+
+async def _totals(view: BalanceView) -> AsyncIterator[tuple[int, str]]:
+    recent = await view.totals(set().union(*view.recent.runs.values()))
+    async for device in _in_turns(chain.from_iterable(view.ids)):
+        yield recent[device] if device in recent else view.folded.totals[device], device
+
+
+async def _owners(view: BalanceView) -> AsyncIterator[tuple[int, Owner]]:
+    """Each is spelt as by its best device."""
+    owners: dict[str, Owner] = {}
+    best: dict[str, int] = {}
+    async for total, device in _totals(view):
+        if total and (name := view.owner(device)):
+            owner = owners.setdefault(key := likeness(name), Owner(name, 0, 0))
+            owner.total += total
+            owner.devices += 1
+            if total > best.get(key, 0):
+                owner.owner, best[key] = name, total
+    async for owner in _in_turns(owners.values()):
+        yield owner.total, owner
+
+
+async def _largest(entries: AsyncIterator[tuple[int, T]]) -> list[tuple[int, T]]:
+    largest: list[tuple[int, T]] = []
+    async for entry in entries:
+        largest.append(entry)
+        if len(largest) == 2 * RANKING_LENGTH:
+            largest = heapq.nlargest(RANKING_LENGTH, largest, key=itemgetter(0))
+    return heapq.nlargest(RANKING_LENGTH, largest, key=itemgetter(0))

@@ -18,6 +18,7 @@ from typing import TypeVar
 
 import msgspec
 
+from shoal.errors import BadInput
 from shoal.ledger import records
 from shoal.ledger.counting import count_run
 from shoal.ledger.dating import date_run, read_stamp
@@ -33,7 +34,7 @@ from shoal.ledger.records import (
     decode,
     encode,
 )
-from shoal.store.base import Record, Store, StoreAway, scan_all
+from shoal.store.base import MAX_VALUE_BYTES, Record, Store, StoreAway, scan_all
 
 log = logging.getLogger(__name__)
 
@@ -56,8 +57,10 @@ async def fold_forever(store: Store) -> None:
         except StoreAway as error:
             log.warning("folding credit waits: %s", error)
             await asyncio.sleep(RETRY_S)
-        else:
-            await asyncio.sleep(ROUND_S)
+            continue
+        except BadInput as error:  # The batches keep all credit, and the leader has other work.
+            log.error("credit can't be folded: %s", error)
+        await asyncio.sleep(ROUND_S)
 
 
 class Folder:
@@ -65,8 +68,8 @@ class Folder:
         self._store = store
         self._offset_s: float | None = None  # From this process's monotonic clock to the ledger's.
 
-    async def fold(self, monotonic_s: float, day: str) -> None:
-        """One round. The wall clock only names the day, so a wrong one costs nobody credit."""
+    async def fold(self, monotonic_s: float, today: str) -> None:
+        """One round. `today` dates the batches that have no day, so a wrong clock costs nobody credit."""
         clock = await self._begin_round(monotonic_s)
         conflicts = 0
         while conflicts < MAX_CONFLICTS:  # A fold that succeeds leaves fewer batches of earlier rounds.
@@ -74,7 +77,8 @@ class Folder:
             batches = await self._seal_batches(clock.round)
             if batches:
                 head.serial += 1
-                head.fold = await self._plan(head, batches, day)
+                day, earliest = min(by_day(batches, today).items())
+                head.fold = await self._plan(head, earliest, day)
             else:
                 head.floor_s = max(head.floor_s, clock.horizon_s)
             if not await self._store.cas(records.HEAD, revision, encode(head)):
@@ -142,6 +146,14 @@ async def settled_head(store: Store) -> tuple[Head, int]:
     raise StoreAway("the ledger is being folded without a break")
 
 
+def by_day(batches: dict[str, CreditBatch], today: str) -> dict[str, dict[str, CreditBatch]]:
+    """The earliest first: a piece that was recorded on two days counts on that one."""
+    days: dict[str, dict[str, CreditBatch]] = defaultdict(dict)
+    for key, batch in batches.items():
+        days[batch.day or today][key] = batch
+    return dict(sorted(days.items()))
+
+
 async def unite_batches(store: Store, batches: Iterable[CreditBatch], head: Head) -> CreditBatch:
     united = CreditBatch()
     for batch in batches:
@@ -207,9 +219,18 @@ async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devic
                 shard.counts.setdefault(device, Count()).add(count)
             if (label := fold.labels.get(device)) and device in shard.totals:
                 records.relabel(shard.labels, device, Label(label.name, label.owner))
-        return encode(shard)
+        return _encode_within_limit(shard)
 
     await update(store, records.shard_key(index), add)
+
+
+def _encode_within_limit(shard: TotalsShard) -> bytes:
+    """Credit goes before names. Those that have earned least lose theirs, until they connect again."""
+    while len(value := encode(shard)) > MAX_VALUE_BYTES and shard.labels:
+        named = sorted(shard.labels, key=lambda device: shard.totals.get(device, 0))
+        for device in named[: 1 + len(named) // 10]:
+            del shard.labels[device]
+    return value
 
 
 async def update(

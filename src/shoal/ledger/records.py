@@ -79,10 +79,14 @@ class Count(Stored):
 
 
 class CreditBatch(Stored):
-    """What one writer has recorded in one round. It rewrites the record until a folder seals it."""
+    """What one writer has recorded in one round and day. It rewrites the record until a folder seals it."""
 
     runs: dict[bytes, Pieces] = {}
     labels: dict[str, Label] = {}
+    day: str = ""  # On which it was written. Without one, it is dated when it is folded or read.
+
+    def copy(self) -> "CreditBatch":
+        return msgspec.msgpack.decode(encode(self), type=CreditBatch)
 
     def absorb(self, other: "CreditBatch") -> None:
         for run, pieces in other.runs.items():
@@ -107,7 +111,7 @@ class CreditBatch(Stored):
 
     def first_part(self, limit_bytes: int) -> "CreditBatch":
         """As much as surely fits, but for one last entry."""
-        part, room = CreditBatch(), limit_bytes
+        part, room = CreditBatch(day=self.day), limit_bytes
         for run, device, edges in self._entries():
             taken = part.runs.setdefault(run, {})[device] = edges[: 2 + room // 18 * 2]
             room -= len(run) + len(device) + 9 * len(taken) + 16
@@ -142,7 +146,7 @@ class Head(Stored):
 
 
 class TotalsShard(Stored):
-    """Some devices' totals, and their counts on the last day that any of them earned."""
+    """Some devices' totals, and their counts on the day that was folded last."""
 
     serial: int = 0
     totals: dict[str, int] = {}

@@ -128,6 +128,8 @@ class CreditWriter:
     async def _write(self) -> None:
         # After a write of unknown outcome the key is given up. If it lands late, it only repeats.
         key, self._key = self._key, None
+        if self._batch.day != (today := records.day_of(time.time())):
+            self._batch.day, key = today, None
         if key and self._durable and len(value := encode(self._batch)) <= MAX_BATCH_BYTES:
             revision = self._durable.revision
             if await self._store.cas(key, revision, value):
