@@ -11,7 +11,7 @@ from shoal.dispatch.devices.health import Event, Patience, State
 from shoal.dispatch.devices.leases import LeaseSet
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Tables
-from shoal.model.experts.work import PROOFS, SUMS
+from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire import messages
 from tests.dispatch.fuzzing import CREDENTIALS
 
@@ -139,3 +139,12 @@ def test_nobody_is_blamed_for_what_was_asked_before_the_dispatchers_own_pause():
     assert not patience.is_over(0.0, 1.0, 0.9 + patience.seconds)
     patience.stalled_until = 0.5
     assert not patience.is_over(0.0, 1.0, 100.0)
+
+
+@pytest.mark.parametrize(("missed", "served"), [(BOTH, [SUMS, PROOFS]), (SUMS, [BOTH]), (PROOFS, [BOTH])])
+def test_a_doubt_ends_by_the_calls_that_a_device_gets_once_its_link_has_changed(patient, missed, served):
+    patient.misses(3, missed)
+    for wants in served:
+        assert patient.standing == ("last resort", False)
+        patient.serves(3, wants)
+    assert patient.standing == ("calls", True)

@@ -197,3 +197,12 @@ def test_a_domain_is_the_longest_known_prefix_or_else_a_wide_block(tmp_path):
     table.write_text("\n198.51.0.0/16\n")
     with pytest.raises(BadInput, match="line 2"):
         Domains([], table)
+
+
+def test_an_identity_that_fails_its_first_probe_leaves_nothing_in_the_ledger():
+    rig = Rig()
+    liar = rig.device()
+    liar.lie = lambda work, sums, proofs: (sums, flip_bit(proofs, 20))
+    rig.run(5)
+    assert rig.station.barred_s(liar)
+    assert not [key for key in rig.store.records if key.startswith("credit/")]

@@ -35,10 +35,15 @@ class Dispatcher:
 
 
 @pytest.fixture
-async def cluster():
+def election():
+    return SimpleNamespace(is_sure=True)
+
+
+@pytest.fixture
+async def cluster(election):
     dispatchers = [Dispatcher(), Dispatcher()]
     processes = [await dispatcher.start(str(n)) for n, dispatcher in enumerate(dispatchers)]
-    service = MarketService(7, SECURITY, may_decide=lambda: True)
+    service = MarketService(7, SECURITY, may_decide=lambda: election.is_sure)
     service.origin_bytes_per_s = 1e12
     cluster_map = ClusterMap(7, 1, "coordinator", [], [], processes, [Cell(0, ("0", "1"))], ["a"], "a")
     service.follow(cluster_map, {"a": SimpleNamespace(slices=layers(1, 2))})
@@ -76,6 +81,15 @@ async def test_a_grant_reaches_each_dispatcher_that_shows_another(cluster):
     assert await second.slots() == [(0, "a/0/1")]
 
 
+async def test_dispatchers_hear_when_the_market_may_no_longer_decide_and_when_it_may_again(cluster, election):
+    _, *dispatchers = cluster
+    for is_sure in False, True:
+        election.is_sure = is_sure
+        for dispatcher in dispatchers:
+            message = await asyncio.wait_for(dispatcher.inbox.get(), 30)
+            assert (message.grants, message.confirms_only) == ([], not is_sure)
+
+
 async def test_a_stand_in_grants_only_what_a_device_without_a_grant_has():
     dispatcher = Dispatcher()
     process = await dispatcher.start("1")
@@ -83,11 +97,13 @@ async def test_a_stand_in_grants_only_what_a_device_without_a_grant_has():
     cluster_map = ClusterMap(7, 1, "gone", [], [], [process], cells, ["a"], "a")
     stand_in = StandIn(cluster_map, Offering([0, CELL_STRIDE], {"a": layers(1, 3)}, "a"), [process], SECURITY)
     assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Lead(7)
+    assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Grants(0, [], confirms_only=True)
     redialled, granted, empty = (volunteer(name, 3) for name in ("redialled", "granted", "empty"))
     redialled.cached, redialled.loading = ["retired", "a/0/0"], "a/0/1"
     granted.cached, granted.granted = ["a/0/0"], []
     dispatcher.link.send(Report([redialled, granted, empty], [], []))
     message = await asyncio.wait_for(dispatcher.inbox.get(), 30)
-    assert message == Grants(0, [Grant("redialled", [(CELL_STRIDE, "a/0/0"), (CELL_STRIDE, "a/0/1")])])
+    slots = [(CELL_STRIDE, "a/0/0"), (CELL_STRIDE, "a/0/1")]
+    assert message == Grants(0, [Grant("redialled", slots)], confirms_only=True)
     stand_in.close()
     dispatcher.server.close()

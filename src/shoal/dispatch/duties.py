@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from shoal.dispatch.devices.shelf import marks_of
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.layer import ServedLayer
 from shoal.model.format import Manifest
@@ -22,6 +23,7 @@ class Duties:
             for layer in manifest.slices
             for info in layer
         }
+        self.offered = marks_of(self._offers)
         urls = {process.name: process.device_url for process in cluster.dispatchers}
         self._urls = {
             cell: [urls[name] for name in place.dispatchers if name in urls] for cell, place in places.items()

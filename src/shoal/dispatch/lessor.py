@@ -110,6 +110,7 @@ class Lessor:
         """Brings a device's leases, holders and assignment in line with all that is known."""
         self.changed.add(device.id)
         self._assign(device)
+        device.was_barred = self.bars.left_s(device.id, now) > 0
         wanted = self._leasable(device, now)
         before = device.leases.by_hash
         device.leases.hold({pool.layer.slices[at].hash for pool, held in wanted.items() for at in held}, now)
@@ -158,7 +159,7 @@ class Lessor:
             return {}
         if device.leases.expired(now) or self.bars.left_s(device.id, now):
             return {}
-        cached = set(device.shelf.cached)
+        cached = set(device.shelf.cached_among(device.granted))
         slots = {slot for slot in device.grant.slots if slot[1] in cached}
         cells = {cell for cell, _ in slots}
         return {

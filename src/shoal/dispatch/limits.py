@@ -7,6 +7,8 @@ CALLS_OWED_TO_PROVE = 256  # A device can ask for new leases at will, and need n
 CALLS_GIVEN_UP = 4096
 FAILED_COMMITS = 60  # After so many, a device is told to keep its oldest calls and claim them later.
 HELD_CLAIMS = 1_000_000  # Past so many, a device is told at once that its claim is deferred.
+HASHES_A_REPORT = 250_000  # The market hears of further devices in the next.
+UNPLACED_S = 15.0  # For so long a device without slices may wait at a dispatcher that has no market.
 SPARE_DESCRIPTORS = 500
 RETRY_AFTER_S, FULL_RETRY_S = 10.0, 30.0
 

@@ -1,12 +1,15 @@
 """A dispatcher's side of the market: it reports devices and demand, and takes the newest epoch's grants."""
 
+import math
 from collections import Counter
 
 import numpy as np
 from msgspec.structs import astuple
 
+from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.health import COUNTING, IN_DOUBT
+from shoal.dispatch.duties import Duties
 from shoal.dispatch.lessor import Lessor
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.gauge import waits_s
@@ -19,6 +22,8 @@ class Reports:
     def __init__(self, lessor: Lessor, planner: Planner, rules: Rules) -> None:
         self.epoch = 0
         self.market: Link | None = None  # Whichever last showed the newest epoch.
+        self.led_at = -math.inf  # When it last reported to a market that can place devices.
+        self._confirms_only = False
         self._lessor, self._planner, self._rules = lessor, planner, rules
 
     @property
@@ -32,12 +37,13 @@ class Reports:
             return
         if self.market:
             self.market.close()
-        self.market, self.epoch = market, epoch
+        self.market, self.epoch, self._confirms_only = market, epoch, False
         self._lessor.changed = set(self._lessor.devices)
         self.send(now)
 
     def take_grants(self, market: Link, grants: Grants, now: float) -> None:
         if market is self.market and self.epoch >= self._map_epoch:
+            self._confirms_only = grants.confirms_only
             for grant in grants.grants:
                 self._lessor.grant(grant, (self.epoch, grants.serial), now)
 
@@ -66,23 +72,38 @@ class Reports:
             units = waits_s(pool, now) / pool.lineup.unit_s
             waits += [(cell, slices[at].hash, units.item(at)) for at in np.flatnonzero(units)]
         if self.market:
-            present = [devices[device] for device in changed if device in devices]
+            # What the market knows of one that has redialled is of a connection that has ended.
+            timed = {device for device in changed if device in devices and devices[device].pace.timed}
             report = Report(
-                devices=[self._describe(device, now) for device in present if device.pace.timed],
-                gone=[device for device in changed if device not in devices],
+                devices=self._describe_some([devices[device] for device in timed], now),
+                gone=list(changed - timed),
                 demand=[(cell, slice_hash, float(pieces)) for (cell, slice_hash), pieces in demand.items()],
                 waits=waits,
                 turned_away=turned_away,
             )
             self.market.send(report)
+            if not self._confirms_only:
+                self.led_at = now
 
-    def _describe(self, device: ConnectedDevice, now: float) -> DeviceReport:
+    def _describe_some(self, devices: list[ConnectedDevice], now: float) -> list[DeviceReport]:
+        """As many as one report may hold: those at work first, and then those that list the least."""
+        duties, room = self._lessor.duties, limits.HASHES_A_REPORT
+        described = []
+        for device in sorted(devices, key=lambda device: (not device.proven, len(device.shelf.marks))):
+            if duties and room > 0:
+                room -= len(device.shelf.marks) + len(device.grant.slots if device.grant else ())
+                described.append(self._describe(device, duties, now))
+            else:
+                self._lessor.changed.add(device.id)
+        return described
+
+    def _describe(self, device: ConnectedDevice, duties: Duties, now: float) -> DeviceReport:
         answering, slow, _ = device.reported
         return DeviceReport(
             device=device.id,
             domain=device.domain,
             budget_bytes=device.budget_bytes,
-            cached=device.shelf.cached,
+            cached=device.shelf.cached_among(duties.offered, device.granted),  # Its map may be behind.
             loading=device.shelf.loading,
             loaded_bytes=device.shelf.loaded_bytes,
             granted=device.grant.slots if device.grant and device.grant_order else None,

@@ -89,10 +89,17 @@ class Rounds:
         heard_at = self._seats.heard_at.item(device.seat)
         if now - heard_at > max(3 * self._lessor.lease_s, self._rules.call_timeout_s):
             self._sessions[device].refuse("the device was silent for too long", 0.0, now)
-        elif device.pace.timed:
+        elif not device.pace.timed:
+            if device.ping and now - device.ping[1] > self._rules.call_timeout_s:
+                self._sessions[device].refuse("the device's first pings were not answered", 0.0, now)
+        elif self._is_stranded(device, now):
+            reason = "this dispatcher can't reach the market, which gives out slices"
+            self._sessions[device].refuse(reason, limits.RETRY_AFTER_S, now)
+        else:
             self._results.review_owed(device, now)
             leases = device.leases
             unproven = len(device.proven) < len(leases.by_hash)
+            device.outdated |= device.was_barred and not self._lessor.bars.left_s(device.id, now)
             if device.outdated or (unproven and not device.owed) or (leases.expired(now) and leases.by_hash):
                 device.outdated = False
                 self._lessor.reconcile(device, now)
@@ -102,6 +109,13 @@ class Rounds:
             self._reports.notice(device, now)
             is_pending = unproven or is_probed or device.ping or device.shelf.loading or device.conduct.misses
             self._seats.restless[device.seat] = bool(is_pending) or device.state is not State.SERVING
+
+    def _is_stranded(self, device: ConnectedDevice, now: float) -> bool:
+        """A device looks for no other dispatcher while one keeps it. With slices, it dials its cells' too."""
+        waited_s = now - max(
+            self._reports.led_at, self._sessions[device].opened_at, self._patience.stalled_until
+        )
+        return waited_s > limits.UNPLACED_S and not (device.grant and device.grant.slots) and not device.owed
 
     def _watch_silence(self, device: ConnectedDevice, quiet_s: float, now: float) -> None:
         rules, lags = self._rules, device.conduct.pong_s

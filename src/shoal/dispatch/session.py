@@ -8,6 +8,7 @@ from shoal.allowance import Allowance
 from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
+from shoal.dispatch.devices.shelf import Shelf
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.lessor import Lessor
@@ -119,10 +120,10 @@ class Session:
             case messages.Pong(nonce):
                 return self._on_pong(device, nonce, now)
             case messages.Holdings():
-                before, device.shelf = device.shelf, message
+                before, device.shelf = device.shelf, Shelf(message)
                 lessor.changed.add(device.id)
                 device.needs_a_visit()
-                if message.cached != before.cached:
+                if device.shelf.marks != before.marks:
                     self._spend(limits.NEW_HOLDINGS_UNITS, now)
                     lessor.reconcile(device, now)
             case messages.Decline(call):

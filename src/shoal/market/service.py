@@ -33,6 +33,7 @@ class MarketService:
         self._dialers: dict[tuple[str, str, int], Dialer] = {}
         self._links: dict[str, Link] = {}
         self._awaited: dict[str, float] = {}  # Dispatchers that have not reported yet, and until when.
+        self._told_sure: dict[str, bool] = {}  # By dispatcher: whether it believes that we may decide.
         self._quiet_until = 0.0
         self._following = self._rebuilt = False
         self._serial = 0
@@ -78,9 +79,12 @@ class MarketService:
         if len(self._links) < len(self._dialers):
             self._market.doubt_loads(now)
         self._serial += 1
-        for name, grants in self._market.clear(now, self._rebuilt and self._may_decide()).items():
-            if link := self._links.get(name):
-                link.send(Grants(self._serial, grants))
+        is_sure = self._may_decide()
+        grants = self._market.clear(now, self._rebuilt and is_sure)
+        for name, link in self._links.items():
+            if name in grants or self._told_sure[name] != is_sure:
+                self._told_sure[name] = is_sure
+                link.send(Grants(self._serial, grants.get(name, []), confirms_only=not is_sure))
 
     def _dial(self, addresses: set[tuple[str, str, int]]) -> None:
         for address in self._dialers.keys() - addresses:
@@ -99,8 +103,8 @@ class MarketService:
             )
 
     def _opened(self, name: str, link: Link) -> None:
-        self._market.lose(name, time.monotonic())  # The first report on a link has every device.
-        self._links[name] = link
+        self._market.lose(name, time.monotonic())  # The first reports on a link have every device.
+        self._links[name], self._told_sure[name] = link, True
         link.send(Lead(self._epoch))
 
     def _closed(self, name: str, link: Link) -> None:

@@ -27,7 +27,7 @@ class StandIn:
                 security,
                 Report,
                 on_message=partial(self._answer, process.name),
-                on_open=lambda link: link.send(Lead(cluster_map.epoch)),
+                on_open=partial(self._greet, cluster_map.epoch),
                 patience_s=PATIENCE_S,
             )
             for process in dispatchers
@@ -37,6 +37,10 @@ class StandIn:
         for dialer in self._dialers:
             dialer.close()
 
+    def _greet(self, epoch: int, link: Link) -> None:
+        link.send(Lead(epoch))
+        link.send(Grants(SERIAL, [], confirms_only=True))
+
     def _answer(self, dispatcher: str, link: Link, report: Report) -> None:
         grants = [
             Grant(device.device, slots)
@@ -44,7 +48,7 @@ class StandIn:
             if device.granted is None and (slots := self._at_hand(device, dispatcher))
         ]
         if grants:
-            link.send(Grants(SERIAL, grants))
+            link.send(Grants(SERIAL, grants, confirms_only=True))
 
     def _at_hand(self, device: DeviceReport, dispatcher: str) -> list[Slot]:
         """Where a layer has several cells, the device has dialled the dispatcher of its own."""

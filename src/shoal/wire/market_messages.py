@@ -25,7 +25,7 @@ class DeviceReport(msgspec.Struct, array_like=True):
     device: str
     domain: str
     budget_bytes: int
-    cached: list[str]  # The device's word: slices that it has, whole.
+    cached: list[str]  # The device's word: slices that it has whole, of those on offer.
     loading: str | None  # The device's word: the slice that it is downloading, and how far it is.
     loaded_bytes: int
     granted: list[Slot] | None  # The last grant that this dispatcher had for it.
@@ -47,10 +47,10 @@ class Lead(Message):
 
 
 class Report(Message):
-    """Sent a few times a second. The first on a link has every device, the others what changed."""
+    """Sent a few times a second. The first on a link have every device, the others what changed."""
 
     devices: list[DeviceReport]
-    gone: list[str]  # Devices whose connection ended.
+    gone: list[str]  # Devices whose connection ended, or whose new one is not yet timed.
     demand: list[tuple[int, str, float]]  # Cell, slice, pieces asked of it since the last report.
     # Cell, slice, and how long its queued proofs or replies now wait for a holder, in the cell's mean
     # round trips. A slice that is not listed has no queue. Only a cell's primary lists its slices.
@@ -72,6 +72,8 @@ class Grant(msgspec.Struct, array_like=True):
 class Grants(Message):
     serial: int  # Rises within an epoch, so that a device can tell which grant is the newest.
     grants: list[Grant]
+    # Its sender is not sure to lead, so it gives no device new slices. A change is sent even without grants.
+    confirms_only: bool = False
 
 
 FromMarket = Lead | Grants

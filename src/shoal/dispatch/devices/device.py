@@ -6,6 +6,7 @@ from math import inf
 from shoal.dispatch.devices.health import COUNTING, NEXT, TAKING_CALLS, Conduct, Event, Patience, State
 from shoal.dispatch.devices.leases import LeaseSet
 from shoal.dispatch.devices.pace import Pace
+from shoal.dispatch.devices.shelf import Marks, Shelf, marks_of
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Seats
 from shoal.wire import messages
@@ -29,7 +30,7 @@ class ConnectedDevice:
         self.id = device_id(hello.key, hello.deed)
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
-        self.shelf, self.release = hello.holdings, hello.release
+        self.shelf, self.release = Shelf(hello.holdings), hello.release
         self.connected = True
         self.leaving = False
 
@@ -38,6 +39,7 @@ class ConnectedDevice:
         self.assignment: messages.Assignment | None = None
         self.proven: set[int] = set()  # Leases under which it has answered a checked call.
         self.outdated = False  # The map has changed since its leases were last looked at.
+        self.was_barred = False  # When they were.
         self.reported = True, False, 0.0  # As the market knows it: answering, slow, and its unit.
 
         self.seat = seat = seats.claim()
@@ -53,6 +55,10 @@ class ConnectedDevice:
         self.owed: dict[int, int] = {}  # The slot of each call, by its id.
         self.forgotten: set[int] = set()  # Calls that were given up on.
         self.fates: dict[str, list[int]] = {}  # Durable, and not yet told.
+
+    @property
+    def granted(self) -> Marks:
+        return marks_of(slice_hash for _, slice_hash in self.grant.slots) if self.grant else {}
 
     def say(self, message: messages.Control) -> None:
         if self.connected:

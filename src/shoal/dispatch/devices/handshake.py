@@ -65,7 +65,8 @@ class Handshake:
             raise BadInput(f"the signature is not this key's, for this challenge, at {self._venue.url}")
         if (device := device_id(self._hello.key, self._hello.deed)) in self._venue.banned_devices():
             raise banned(device)
-        return self._hello
+        hello, self._hello = self._hello, None  # It may be large, and the session outlives it.
+        return hello
 
     def _read_hello(self, frame: bytes) -> messages.Hello:
         greeting = msgspec.json.decode(frame, type=Greeting)

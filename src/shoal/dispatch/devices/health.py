@@ -4,6 +4,7 @@ from enum import Enum, auto
 from math import inf
 
 from shoal.dispatch.rules import Rules
+from shoal.model.experts.work import PROOFS, SUMS
 
 
 class State(Enum):
@@ -50,7 +51,7 @@ class Conduct:
     """What a device's fitness is judged by. Pongs and probes can't make up for missed calls."""
 
     def __init__(self, rules: Rules) -> None:
-        # By what was wanted, so that answers of one kind can't make up for misses of another.
+        # Of sums and of proofs, so that answers of one kind can't make up for misses of another.
         self.misses: dict[int, float] = {}
         self.pong_s = 0.0  # What its last pong took, if that was too late.
         self.pardons = 0  # Since it last served a real call.
@@ -69,14 +70,21 @@ class Conduct:
         """Calls that were in flight together are one miss."""
         if sent_at >= self._missed_at:
             self._missed_at = now
-            self.misses[wants] = min(self.misses.get(wants, 0.0) + 1, self._rules.most_misses)
+            for kind in _kinds(wants):
+                self.misses[kind] = min(self.misses.get(kind, 0.0) + 1, self._rules.most_misses)
 
     def on_served(self, wants: int) -> None:
         self.pardons = 0
-        if (misses := self.misses.pop(wants, 0.0)) > 1 - self._rules.miss_decay:
-            self.misses[wants] = misses * self._rules.miss_decay
+        for kind in _kinds(wants):
+            if (misses := self.misses.pop(kind, 0.0)) > 1 - self._rules.miss_decay:
+                self.misses[kind] = misses * self._rules.miss_decay
 
     def pardon(self) -> None:
         """When there is no work to try it on. One more miss brings the doubt back."""
         self.pardons += 1
         self.misses = {wants: min(each, self._rules.most_misses - 1) for wants, each in self.misses.items()}
+
+
+def _kinds(wants: int) -> list[int]:
+    """A call for both counts as one of each, since a device whose link changes gets the other form."""
+    return [kind for kind in (SUMS, PROOFS) if wants & kind]

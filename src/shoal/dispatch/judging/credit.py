@@ -87,14 +87,15 @@ class Credit:
             self.pieces[name] += count
             self._recent[device, name, its_run] += ids[start:end]
 
-    def refuse(self, slot: int, now: float) -> None:
-        """The call's result is wrong."""
+    def refuse(self, slot: int, now: float, *, is_probe: bool = False) -> None:
+        """The call's result is wrong. A probe's is not recorded, since any new identity can get one."""
         calls = self._tables.calls
         if calls.fate[slot] != Fate.SETTLED:
             device, pieces = self.settle(slot, "wrong"), calls.pieces.item(slot)
             self.pieces["wrong"] += pieces
-            self._writer.refuse(device.id, pieces)
-            self.void(slot)
+            if not is_probe:
+                self._writer.refuse(device.id, pieces)
+                self.void(slot)
             self._on_lie(device, now)
 
     def void(self, slot: int) -> None:
@@ -145,7 +146,8 @@ class Credit:
         elif found[0].check(found[1], claim.work, claim.sums, claim.proofs):
             self._claims[-1].append(RightClaim(device, claim.id, ticket))
         else:
-            self._writer.refuse(device.id, ticket.pieces)
+            if not ticket.is_probe:
+                self._writer.refuse(device.id, ticket.pieces)
             self.tell(device, "claims_refused", claim.id)
             return False
         return True

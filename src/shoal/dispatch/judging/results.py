@@ -56,7 +56,7 @@ class Results:
         if terms and parts and not live:  # Its proofs may vouch for nothing but its own credit.
             parts = [] if checker.check(holder.keys, call.work, sums, proofs) else None
         if terms is None or parts is None:
-            self._credit.refuse(slot, now)
+            self._credit.refuse(slot, now, is_probe=call.purpose is PROBE)
             self._planner.pass_on(call, now)
             return True
         used, lacking = live and bool(terms) and _kernels.note_proofs(tables.bound, items, terms), False
@@ -109,7 +109,8 @@ class Results:
         if (slot := device.owed.get(call_id)) is None:
             return False
         call = self._tables.calls.owed[slot]
-        self._credit.void(slot)
+        if call.purpose is not PROBE:
+            self._credit.void(slot)
         self._on_missed(call, now)
         device.on(Event.SILENT, now)
         self._withdraw(call, now)
