@@ -15,14 +15,21 @@ SIZE = 1000
 STEP_S = 0.25
 
 
-def layers(count: int, slices: int, version: str = "a", changed: int | None = None) -> Layers:
-    """Only the first `changed` slices of each layer differ from version "a"."""
+def layers(
+    count: int, slices: int, version: str = "a", changed: int | None = None, size: int = SIZE, last: int = 0
+) -> Layers:
+    """Only the first `changed` slices of each layer differ from version "a". The last may be shorter."""
 
     def info(layer: int, place: int) -> SliceInfo:
         name = version if changed is None or place < changed else "a"
-        return SliceInfo(f"{name}/{layer}/{place}", layer, 16 * place, 16, SIZE)
+        size_bytes = last if last and place == slices - 1 else size
+        return SliceInfo(f"{name}/{layer}/{place}", layer, 16 * place, 16, size_bytes)
 
     return [[info(layer, place) for place in range(slices)] for layer in range(count)]
+
+
+def _sizes(*models: Layers) -> dict[str, int]:
+    return {info.hash: info.size_bytes for model in models for layer in model for info in layer}
 
 
 def volunteer(name: str, slices: int, network: str = "home", rtt_s: float = 0.02) -> DeviceReport:
@@ -47,7 +54,7 @@ class Bazaar:
         self.demand: list[tuple[int, str, float]] = []
         self.waits: list[tuple[int, str, float]] = []
         self._cells = list(cells_by_id(resize([], len(model), cells_per_layer)))
-        self._rules = rules
+        self._rules, self._sizes = rules, _sizes(model)
         self._offering = Offering(self._cells, {"a": model}, "a")
         self.elect()
 
@@ -58,6 +65,7 @@ class Bazaar:
 
     def offer(self, serving: str, **versions: Layers) -> None:
         self._offering = Offering(self._cells, versions, serving)
+        self._sizes |= _sizes(*versions.values())
         self.market.follow(self._offering, self.now)
 
     def resize(self, cells_per_layer: int) -> None:
@@ -109,8 +117,12 @@ class Bazaar:
         device.loading = missing
         if missing and device.device not in self.stalled and self._load(device, origin_share):
             kept = sorted(device.cached, key=lambda digest: digest not in wanted)
-            room = max(len(wanted), device.budget_bytes // SIZE)
-            device.cached, device.loading = [*kept[: room - 1], missing], None
+            while kept and kept[-1] not in wanted and self._bytes([*kept, missing]) > device.budget_bytes:
+                kept.pop()
+            device.cached, device.loading = [*kept, missing], None
+
+    def _bytes(self, digests: list[str]) -> int:
+        return sum(self._sizes.get(digest, SIZE) for digest in digests)
 
     def _load(self, device: DeviceReport, origin_share: float) -> bool:
         if device.device not in self.links:

@@ -1,5 +1,6 @@
 """Outages, failover and strangers."""
 
+import copy
 import random
 
 import pytest
@@ -329,3 +330,57 @@ def test_no_move_relies_on_holders_whose_network_is_being_missed_one_by_one():
             bazaar.run(0.25)
     bazaar.run(5)
     assert [home.granted for home in homes] == before
+
+
+@pytest.mark.parametrize("how", ["wipes", "redials", "says goodbye", "changes its budget"])
+def test_devices_that_prove_nothing_cannot_hold_a_slices_place_by_starting_again(how):
+    bazaar = Bazaar(layers(1, 4))
+    strangers = [bazaar.join(f"stranger{number}-", 1, 1, f"elsewhere{number}")[0] for number in range(4)]
+    for stranger in strangers:
+        stranger.cached, stranger.loading = ([], "a/0/0") if how == "redials" else (["a/0/0"], None)
+    bazaar.mute = bazaar.stalled = {stranger.device for stranger in strangers}
+    bazaar.run(1)
+    bazaar.join("phone", 6, slices=1)
+    for stranger in strangers * 10:
+        bazaar.run(1)
+        before = copy.copy(stranger)
+        if how == "wipes":
+            stranger.cached = []
+        elif how == "changes its budget":
+            stranger.budget_bytes, stranger.granted = 0, None
+        else:
+            stranger.leaving = how == "says goodbye"
+            bazaar.run(0.25)
+            bazaar.leave(stranger)
+        bazaar.run(0.25)
+        for field in "cached", "loading", "budget_bytes", "leaving":
+            setattr(stranger, field, getattr(before, field))
+        bazaar.devices[stranger.device] = stranger
+    assert min(bazaar.holders()) >= 1
+
+
+def with_eight_stalled_downloads():
+    bazaar = Bazaar(layers(1, 4))
+    full = bazaar.join("full", 8, slices=8)
+    bazaar.run(3)
+    bazaar.stalled |= {device.device for device in full}
+    bazaar.offer("a", a=layers(1, 4), b=layers(1, 4, "b"))
+    bazaar.run(15)
+    assert "the origin seems to be down" in bazaar.market.status()["rollout_wait"]
+    return bazaar
+
+
+def test_devices_that_cannot_download_keep_no_slice_from_one_that_can():
+    bazaar = with_eight_stalled_downloads()
+    bazaar.join("well", 1, slices=4)
+    bazaar.run(5)
+    assert bazaar.holders("b") == [1] * 4
+
+
+def test_an_origin_that_is_down_is_tested_by_one_download_at_a_time_and_nobody_is_blamed():
+    bazaar = with_eight_stalled_downloads()
+    bazaar.downloads = 0
+    bazaar.stalled |= {phone.device for phone in bazaar.join("phone", 20, slices=1, network="carrier")}
+    bazaar.run(60)
+    assert 5 <= bazaar.downloads <= 6
+    assert bazaar.market.status()["distrusted_networks"] == []

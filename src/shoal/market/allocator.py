@@ -2,12 +2,14 @@
 
 import math
 import random
+from functools import partial
 
 import numpy as np
 
 from shoal.market import placement, review
 from shoal.market.book import FIRST_COPY, is_first_copy
 from shoal.market.catalogue import Slot
+from shoal.market.cover import Cover
 from shoal.market.devices import Device, Holding
 from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
@@ -30,11 +32,12 @@ class Allocator:
         self._reviewed_at = self._shared_at = self._gathering_since = -math.inf
         self._reviewed_edits = -1
         self._unsupplied = 0
+        self._cover, self._cover_is_due = Cover(holdings), False
 
     @property
     def calm(self) -> bool:
         """Whether a whole review has found nothing to do, and nobody waits."""
-        waiting = self.volunteers or self.volunteers.reviewing
+        waiting = self.volunteers or self.volunteers.reviewing or self._cover_is_due
         return self._reviewed_edits == self._holdings.edits and not waiting
 
     def allocate(self, now: float) -> None:
@@ -52,6 +55,8 @@ class Allocator:
             self._shared_at = now
             holdings.share_origin(now)
         self._take_turns(now, thawed)
+        if self._cover_is_due and thawed and not self.busy and not self.volunteers.reviewing:
+            self._make_room(now)
         self._unsupplied = holdings.book.unsupplied
 
     def _review_is_due(self, now: float) -> bool:
@@ -61,7 +66,7 @@ class Allocator:
 
     def _review(self, now: float) -> None:
         holdings, volunteers = self._holdings, self.volunteers
-        self._reviewed_at = now
+        self._reviewed_at, self._cover_is_due = now, True
         self._reviewed_edits = -1 if holdings.book.coming else holdings.edits
         volunteers.forget_moves()
         review.bring_home(holdings, volunteers, now)
@@ -95,6 +100,13 @@ class Allocator:
             else:
                 self._fill(turn, now, thawed)
         self.busy = turns + holdings.edits - edits >= TURNS_PER_ROUND
+
+    def _make_room(self, now: float) -> None:
+        """After each review, once prices have done what they can."""
+        self._cover_is_due = False
+        admits = partial(self._admits, price=self._holdings.rules.urgent_price)
+        for move in self._cover.moves(list(self._roster.devices.values()), admits, now):
+            self._move(*move, now)
 
     def _ceiling(self) -> float:
         """No device is offered more."""
@@ -162,7 +174,7 @@ class Allocator:
         if review.dearest_move(holdings) < rules.urgent_price:
             self.volunteers.forget_moves()
             return
-        if not review.movable(holdings, device):
+        if not review.movable(holdings, device) or device in self._cover.engaged:
             return
         spares = placement.spares(holdings, device)
         cheapest = min(staying for staying, _ in spares)
@@ -172,14 +184,14 @@ class Allocator:
             return
         for staying, dropped in spares:
             prices = placement.offers(holdings, device, dropped)
-            if len(device.holdings) > 1:
+            if len(device.holdings) > len(dropped):
                 prices *= placement.reach(holdings, device, prices, turn.may_span)
             price = float(prices.max())
             pays = price >= rules.urgent_price and price > rules.move_gain * staying
-            if pays and (dropped.cached or is_first_copy(price)):
+            if pays and (dropped[0].cached or is_first_copy(price)):
                 slot = placement.ranked(holdings, device, prices, prices >= SAME_PRICE * price)[0]
                 if self._admits(slot, price):
-                    self._move(device, [dropped], slot, now)
+                    self._move(device, dropped, slot, now)
                     return
         if len(device.holdings) > 1 and not turn.may_span and holdings.book.scarce(device.network).any():
             self.volunteers.offer_span(turn)
@@ -196,6 +208,7 @@ class Allocator:
         if all(holding.slot.cell != device.cell for holding in device.holdings.values()):
             holdings.settle(device, slot.cell)
         holdings.add(device, slot, now)
+        holdings.excuse(device)
         holdings.recount(device, now)
         self.volunteers.offer(device)
         self.moves += 1

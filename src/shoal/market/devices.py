@@ -56,6 +56,7 @@ class Holding:
     cached: bool
     prove_by: float
     paused: bool = False  # Its download makes way for first copies, so it is left out of the grant.
+    proved: bool = False
     standing: SupplyKind = SupplyKind.NONE
     capacity: float = 0.0  # As booked.
 
@@ -93,6 +94,9 @@ class Device:
     trusted: bool = False
     struck: bool = False
     stalled: bool = False
+    # How far it has come with any slice since it last proved one, and by when it must come further.
+    furthest_bytes: int = -1
+    advance_by: float = math.inf
     link_bytes_per_s: float = 0.0  # 0 until a download has run at the pace of its own link.
     slow_link: bool = False  # Several times slower than most of the smallest devices.
     queued: Network | None = None  # The network under which it waits for a download.
@@ -127,6 +131,16 @@ class Device:
             if not holding.cached:
                 return holding
         return None
+
+    def room_from(self, spares: list[Holding], size_bytes: int) -> list[Holding] | None:
+        """The first of these that leave room for so large a slice. None if all of them would not."""
+        count, room_bytes = 0, self.free_bytes
+        while room_bytes < size_bytes:
+            if count == len(spares):
+                return None
+            room_bytes += spares[count].slot.info.size_bytes
+            count += 1
+        return spares[:count]
 
     def merge_reports(self) -> None:
         """Dispatchers hear the device at different moments, and each proves only its own cells' slices."""

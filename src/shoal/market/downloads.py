@@ -5,8 +5,9 @@ No link speed is assumed. A download claims what its link was seen to take, or e
 A first copy starts at once, on the largest device that is free or can be spared. It is duplicated when
 another device would finish it sooner, and any download that stalls is replaced. During a rollout, downloads
 that serve neither it nor a thin slice get only the spare share. If several proven devices stall and nobody
-advances, the origin is taken to be down, and nothing starts. A device gets one slice at a time, unless the
-origin could send the whole model in 2 s. A cold start waits a little for devices that fit a layer.
+advances, the origin is taken to be down, and only one urgent download at a time starts, to test it. A device
+gets one slice at a time, unless the origin could send the whole model in 2 s. A cold start waits a little for
+devices that fit a layer.
 """
 
 import math
@@ -40,6 +41,7 @@ class Downloads:
         self._firsts = 0
         self._limits: deque[tuple[float, float]] = deque()  # When the origin was full, and its top rate then.
         self._advanced_at = 0.0
+        self._trying = False  # Whether a download runs that has not stalled.
 
     @property
     def used_share(self) -> float:
@@ -51,8 +53,10 @@ class Downloads:
         return self.origin_bytes_per_s / max(1, self._firsts or len(self.running) - self.paused)
 
     def admits(self, price: float) -> bool:
-        if self.origin_down or is_first_copy(price):
-            return not self.origin_down
+        if self.origin_down:
+            return not self._trying and price >= self._rules.urgent_price
+        if is_first_copy(price):
+            return True
         share = self._rules.urgent_share if price >= self._rules.urgent_price else self._rules.spare_share
         if self.paused or len(self.running) >= MAX_RUNNING:
             return False
@@ -120,7 +124,7 @@ class Downloads:
 
     def _begin(self, device: Device, download: Download) -> None:
         slot = download.holding.slot
-        self.running[device] = download
+        self.running[device], self._trying = download, True
         device.network.newcomers_loading += download.newcomer
         late = self.late.pop(slot, None) is not None
         download.first = not slot.live and not slot.filling and (late or not slot.present)
@@ -176,11 +180,14 @@ class Downloads:
             for device, download in self.running.items()
             if now - download.advanced_at > stall_s and not download.holding.paused
         }
-        witnesses = sum(not d.newcomer and now - d.advanced_at < OUTAGE_MEMORY_S for d in stalled.values())
+        # One that stalled while others went on has a fault of its own.
+        since = max(now - OUTAGE_MEMORY_S, self._advanced_at - stall_s)
+        witnesses = sum(not each.newcomer and each.advanced_at > since for each in stalled.values())
         self.origin_down = witnesses >= OUTAGE_WITNESSES and now - self._advanced_at > stall_s
         for download in stalled.values():
             download.forget_rate()
-        marked = [] if self.origin_down else [device for device in stalled if not device.stalled]
+        self._trying = len(self.running) - self.paused > len(stalled)
+        marked = [device for device in stalled if not device.stalled]
         for device in marked:
             device.stalled = True
         return marked

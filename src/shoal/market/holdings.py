@@ -92,6 +92,9 @@ class FleetHoldings:
                 holding.paused, self.changed[device] = False, None
             if digest in device.proven:
                 standing = LIVE
+                if not holding.proved:
+                    holding.proved = True
+                    self.excuse(device)
             else:
                 standing, all_live = self._standing(device, holding, now), False
             if device.leaving or device.slow:
@@ -103,7 +106,9 @@ class FleetHoldings:
 
     def share_origin(self, now: float) -> None:
         paused = [] if self.roomy else self.downloads.make_way(now)
-        self.changed.update(dict.fromkeys(paused + self.downloads.resume(now)))
+        for device in paused + self.downloads.resume(now):
+            self.changed[device] = None
+            self.excuse(device)
 
     def wake(self, device: Device, at: float) -> None:
         """Have the device looked at again at that time, or earlier."""
@@ -124,6 +129,7 @@ class FleetHoldings:
         """Of a holding that is not live."""
         if holding.standing is LIVE or holding.standing is AWAY:
             holding.prove_by = now + self.rules.proof_s
+            self.excuse(device)
         if not device.present:
             if now < device.excused_until:
                 counted = device.trusted or holding.standing is not NONE
@@ -132,8 +138,10 @@ class FleetHoldings:
                 return COMING if counted and (now < device.orphaned_until or not alone) else NONE
             self.strike(device)
             return AWAY if holding.cached and device.trusted else NONE
-        if now >= holding.prove_by if holding.cached else device.stalled:
-            self.strike(device)
+        is_late = now >= holding.prove_by if holding.cached else device.stalled
+        if self._marks_time(device, holding, now) or is_late:
+            if holding.cached or not self.downloads.origin_down:
+                self.strike(device)
             return NONE
         if holding.cached:
             self.wake(device, holding.prove_by)
@@ -142,6 +150,22 @@ class FleetHoldings:
         if not device.trusted and device.network.distrusted(self.rules.free_strikes):
             return NONE
         return COMING
+
+    def _marks_time(self, device: Device, holding: Holding, now: float) -> bool:
+        """A new grant, download or connection starts its own clock, but not this one."""
+        info = holding.slot.info
+        loaded_bytes = min(device.loaded_bytes, info.size_bytes) if device.loading == info.hash else 0
+        reached_bytes = info.size_bytes if holding.cached else loaded_bytes
+        loading = device.missing()
+        if reached_bytes > device.furthest_bytes or (loading and loading.paused):
+            device.furthest_bytes, device.advance_by = reached_bytes, now + self.rules.proof_s
+        if now < device.advance_by:
+            self.wake(device, device.advance_by)
+        return now >= device.advance_by
+
+    def excuse(self, device: Device) -> None:
+        """It has proved a slice, or it was the market that broke off its download."""
+        device.furthest_bytes = -1
 
     def strike(self, device: Device) -> None:
         if not device.trusted and not device.struck:

@@ -113,7 +113,7 @@ class Market:
     def carries(self, version: str) -> bool:
         """Whether the version is covered, with the capacity to take over new requests."""
         slots = self.holdings.catalogue.by_version.get(version)
-        if slots is None or self.uncovered(version) or not all(slot.live for slot in slots):
+        if slots is None or self.uncovered(version):
             return False
         return self._rollout_idle_s > ROLLOUT_IDLE_S or not rollouts.lack(self.holdings, slots)
 

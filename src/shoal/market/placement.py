@@ -6,6 +6,8 @@ abroad for a first copy, and as a last resort for a slot with under three holder
 it gives up afterwards.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from shoal.market.book import FIRST_COPY, RESERVE_WEIGHT, Mask, Prices
@@ -17,15 +19,15 @@ UNAVAILABLE = -1.0
 EVENNESS = 0.5  # What the thinnest slot for a device's size adds to its price: less than makes it urgent.
 
 
-def offers(holdings: FleetHoldings, device: Device, dropped: Holding | None = None) -> Prices:
-    """The device's prices for its free room, or for the room of a slice that it would give up."""
+def offers(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] = ()) -> Prices:
+    """The device's prices for its free room, or for the room of slices that it would give up."""
     catalogue, book = holdings.catalogue, holdings.book
     room_bytes = device.free_bytes
-    if dropped is None:
+    if not dropped:
         prices = book.prices(device.network)
     else:
-        prices = book.moving_prices(device.network, for_rollout=dropped.slot.outgoing)
-        room_bytes += dropped.slot.info.size_bytes
+        prices = book.moving_prices(device.network, for_rollout=all(each.slot.outgoing for each in dropped))
+        room_bytes += sum(each.slot.info.size_bytes for each in dropped)
     for slot, left_s in holdings.downloads.overtakes(device):
         prices[slot.index] = left_s + (RESERVE_WEIGHT / 2 if slot.filling else FIRST_COPY / 2)
     if room_bytes < catalogue.slice_bytes:
@@ -90,13 +92,18 @@ def stands_in(holdings: FleetHoldings, device: Device) -> bool:
     )
 
 
-def spares(holdings: FleetHoldings, device: Device) -> list[tuple[float, Holding]]:
+def spares(holdings: FleetHoldings, device: Device) -> list[tuple[float, list[Holding]]]:
     """What it could give up to make room, with the worth of keeping it: its cheapest slice that a rollout
-    takes away, and its cheapest of all. A device that is still downloading can only give up that."""
+    takes away, and its cheapest of all. If no one slice makes room for the largest, also several together.
+    A device that is still downloading can only give up that."""
     needed_bytes = holdings.catalogue.slice_bytes - device.free_bytes
     loading = device.missing()
     held = [loading] if loading else list(device.holdings.values())
-    roomy = [holding for holding in held if holding.slot.info.size_bytes >= needed_bytes] or held
-    priced = sorted(((holdings.book.staying(device, each), each) for each in roomy), key=lambda pair: pair[0])
-    outgoing = [pair for pair in priced[1:] if pair[1].slot.outgoing and not priced[0][1].slot.outgoing]
-    return outgoing[:1] + priced[:1]
+    roomy = [holding for holding in held if holding.slot.info.size_bytes >= needed_bytes]
+    worth = {each: holdings.book.staying(device, each) for each in roomy or held}
+    ranked = sorted(worth, key=worth.__getitem__)
+    outgoing = [each for each in ranked[1:] if each.slot.outgoing and not ranked[0].slot.outgoing]
+    options = [[each] for each in outgoing[:1] + ranked[:1]]
+    if not roomy and (several := device.room_from(ranked, holdings.catalogue.slice_bytes)):
+        options.append(several)
+    return [(sum(worth[each] for each in option), option) for option in options]

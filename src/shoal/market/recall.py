@@ -45,6 +45,7 @@ def carry_over(holdings: FleetHoldings, device: Device, now: float) -> None:
             holding.slot = max(twins, key=lambda slot: (slot.cell == cell, slot.cell == holding.slot.cell))
         else:
             holdings.remove(device, holding)
+            holdings.excuse(device)
     holdings.changed[device] = None
     holdings.settle(device, None)
     if device.holdings:

@@ -37,7 +37,8 @@ def lack(holdings: FleetHoldings, slots: list[Slot]) -> str:
 def is_idle(holdings: FleetHoldings) -> bool:
     """Whether the origin has room, and yet no new slice is on its way: the fleet has given what it can."""
     coming = any(slot.filling and slot.present > len(slot.live) for slot in holdings.catalogue.slots)
-    return not coming and holdings.downloads.admits(holdings.rules.urgent_price)
+    downloads = holdings.downloads
+    return not coming and not downloads.origin_down and downloads.admits(holdings.rules.urgent_price)
 
 
 def explain(holdings: FleetHoldings, idle: bool) -> str:

@@ -15,7 +15,7 @@ import math
 
 import numpy as np
 
-from shoal.market.devices import Device, Network
+from shoal.market.devices import SHORT_LIST, Device, Network
 from shoal.market.holdings import FleetHoldings
 from shoal.wire.market_messages import DeviceReport, Report
 
@@ -40,7 +40,7 @@ class Roster:
         self._returns = 0.0
 
     def hear(self, dispatcher: str, report: Report, now: float) -> None:
-        connected = self._by_dispatcher.setdefault(dispatcher, {})
+        connected, known = self._by_dispatcher.setdefault(dispatcher, {}), self._holdings.catalogue.by_hash
         for name in report.gone:
             if (device := self.devices.get(name)) in connected:
                 del connected[device]
@@ -50,6 +50,8 @@ class Roster:
             device = self.devices.get(news.device) or self._enrol(news)
             if device.reports.pop(dispatcher, None) is None:  # The newest report goes last.
                 connected[device] = None
+            if len(news.cached) > SHORT_LIST:  # Any stranger may list every slice, so the strings are shared.
+                news.cached = [slots[0].info.hash if (slots := known.get(h)) else h for h in news.cached]
             device.reports[dispatcher] = news
             self.unread[device] = None
             if news.barred_s > 0 and now + news.barred_s > device.barred_until + BAR_ECHO_S:
@@ -190,6 +192,8 @@ class Roster:
         if device.holdings and now < expected_until and not device.leaving:
             holdings.wake(device, device.excused_until if now < device.excused_until else expected_until)
             return
+        if device.holdings:
+            holdings.strike(device)
         holdings.release(device, now)
         if not device.reports and self.devices.get(device.id) is device:
             del self.devices[device.id]
@@ -203,6 +207,7 @@ class Roster:
             device.network.strikes = max(0.0, device.network.strikes - 1)
 
     def _leave_network(self, device: Device) -> None:
+        self.charge_strikes()  # Or a network would be forgotten with its only member's strike.
         self._trust(device, False)
         device.network.members -= 1
         self._forget_if_empty(device.network)

@@ -1,7 +1,7 @@
 """The queues for the origin: devices with free room, and holders that could give a slice up.
 
 A newcomer gets no second download until it has proven a slice, and while the origin is scarce a network's
-newcomers get little more than an equal share. One that fails a check, stalls, vanishes or proves nothing is a
+newcomers get little more than an equal share. One that fails a check, stalls, leaves or proves nothing is a
 strike against its network, which fades. Each proven device earns its network more of both. A barred device
 gets an empty grant, which carries the bar to its other dispatchers.
 """
@@ -169,7 +169,7 @@ class Volunteers:
 
     def _turn(self, device: Device, staying: float | None) -> OriginTurn:
         return OriginTurn(
-            slow_link=device.slow_link,
+            slow_link=device.slow_link or device.stalled,
             smallness=-device.size_class,
             gives_up=staying is not None,
             keeps_its_version=not any(holding.slot.outgoing for holding in device.holdings.values()),

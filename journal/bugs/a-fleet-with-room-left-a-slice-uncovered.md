@@ -1,0 +1,15 @@
+# A fleet with room left a slice uncovered, and rollouts never ended
+
+**Found by** an independent test of leases, credit and the market, and one of the operator's tools (model-run).
+
+**How it showed.** In four ways, each for good. One worker left while a rollout waited, and two others stayed on the version that could not serve. Two cells each lacked one slice. A version with slices twice as large got no holder in a fleet with 2.3 times the room. A rollback was refused room by a model that the fleet could no longer hold.
+
+**Cause.** The last holder of any slot was priceless, also in a version or a cell that served nobody. A move gave up exactly one slice. A rollout waited for every cell.
+
+**Fix.** A move may give up several slices. After each review, if one cell of each layer is not supplied, `market/cover.py` packs one copy of the serving version into the proven devices, and takes room from whatever else they hold. If that version does not fit and the wanted one does, it packs that. For a rollout it packs both, and never takes the serving version's last holder. A version takes over with one whole cell a layer once the fleet has no more to give.
+
+The first try packed by best fit alone and guarded the new version's last holders too. Of 1,500 drawn fleets, four that were full to the brim then never ended their rollouts. With a second order of packing, and without that guard, none is left. Packing is still a heuristic, so with slices of several sizes such a fleet can exist.
+
+**Test.** `tests/market/test_cover.py`. Its property draws fleets, sizes, cells and versions, and tells what fits by trying every way. 104 of its 150 draws failed before.
+
+**Cost.** A second cell, or a version that drains, can lose its last holder to the serving one. While a slice has no holder, each review goes once more through the devices.

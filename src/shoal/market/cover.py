@@ -1,0 +1,132 @@
+"""Makes room for the slices that prices leave without a holder.
+
+Prices never move a last holder. But chats need only one whole cell of each layer, of one version, so the last
+holder of anything else is worth less than a gap there. The aims are, in order: the serving version; the
+wanted one, if only that fits; and both. Nothing is given up for an aim that does not fit, and a rollout never
+takes the last holder from a version that has chats.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from shoal.market import packing
+from shoal.market.catalogue import Catalogue, Slot
+from shoal.market.devices import NONE, Device, Holding
+from shoal.market.holdings import FleetHoldings
+from shoal.wire.cluster_map import layer_of
+
+
+class Aim(NamedTuple):
+    slots: list[Slot]
+    in_outage: bool  # Then no chat is served, so even the last holder of one of these slots may move.
+    may_repack: bool = True
+
+
+class Move(NamedTuple):
+    device: Device
+    dropped: list[Holding]
+    slot: Slot
+
+
+class Cover:
+    def __init__(self, holdings: FleetHoldings) -> None:
+        self.engaged: set[Device] = set()  # They are changing places, which a move for a price would undo.
+        self._holdings = holdings
+
+    def moves(self, devices: list[Device], admits: Callable[[Slot], bool], now: float) -> Iterator[Move]:
+        """The caller makes each move before it asks for the next."""
+        self.engaged = set()
+        aims = _aims(self._holdings.catalogue)
+        usable = [device for device in devices if self._is_usable(device, now)] if aims else []
+        for aim in aims:
+            slots = _left_to(usable, aim.slots)
+            plan = packing.around_holders(slots, usable)
+            if plan is None and aim.may_repack and (plan := packing.afresh(slots, usable)):
+                self.engaged = {device for device, planned in plan.items() if planned}
+            if plan is not None:
+                guarded = set(aim.slots) - {slot for slot in slots if aim.in_outage or slot.filling}
+                for device, planned in plan.items():
+                    loading = device.missing()
+                    if (
+                        loading
+                        and device not in self.engaged
+                        and (loading.slot in planned or not aim.in_outage)
+                    ):
+                        continue
+                    for move in self._moves_of(device, planned, guarded):
+                        if aim.in_outage or admits(move.slot):
+                            yield move
+                return
+
+    def _is_usable(self, device: Device, now: float) -> bool:
+        """A newcomer's room is only its word."""
+        if not (device.trusted and device.fit) or device.may_be_gone(now, self._holdings.rules):
+            return False
+        return all(holding.standing is not NONE for holding in device.holdings.values())
+
+    def _moves_of(self, device: Device, planned: list[Slot], guarded: set[Slot]) -> Iterator[Move]:
+        """Prices fill free room, one download at a time. Devices that change places are told all at once."""
+        for slot in planned:
+            held = device.holdings.get(slot.info.hash)
+            if held and held.slot is slot:
+                continue
+            dropped = self._room_for(device, slot, planned, guarded)
+            if dropped or (dropped is not None and device in self.engaged):
+                yield Move(device, dropped, slot)
+                if device not in self.engaged and not held:
+                    return
+
+    def _room_for(
+        self, device: Device, slot: Slot, planned: list[Slot], guarded: set[Slot]
+    ) -> list[Holding] | None:
+        """What it gives up: the same slice in another cell, and its cheapest. None if that is too little."""
+        if twin := device.holdings.get(slot.info.hash):
+            return [twin]
+        kept = {each.info.hash for each in planned}
+        worth = {
+            holding: self._holdings.book.staying(device, holding)
+            for digest, holding in device.holdings.items()
+            if digest not in kept
+        }
+        spares = [holding for holding in worth if holding.slot not in guarded or worth[holding] < math.inf]
+        spares.sort(key=lambda holding: (holding.cached, worth[holding]))
+        return device.room_from(spares, slot.info.size_bytes)
+
+
+def _aims(catalogue: Catalogue) -> list[Aim]:
+    """The best first. None while the serving version and the wanted one each have holders, or will."""
+    versions = list(catalogue.offering.versions)
+    wanted = versions[-1]
+    serving = catalogue.offering.serving if catalogue.offering.serving in versions else wanted
+    needed, next_needed = _in_best_cells(catalogue, [serving]), _in_best_cells(catalogue, [wanted])
+    if all(slot.present for slot in needed + next_needed):
+        return []
+    # One that lacks a slice anyway serves no chat that it could lose.
+    draining = [each for each in versions if each not in (serving, wanted) and not catalogue.uncovered(each)]
+    if all(slot.present for slot in needed):
+        return [Aim(_in_best_cells(catalogue, [serving, *draining, wanted]), in_outage=False)]
+    sparing = [Aim(_in_best_cells(catalogue, [serving, *draining]), True, may_repack=False)] * bool(draining)
+    return [*sparing, Aim(needed, True), *[Aim(next_needed, True)] * (wanted != serving)]
+
+
+def _in_best_cells(catalogue: Catalogue, versions: list[str]) -> list[Slot]:
+    """The versions' slots in one cell of each layer: that which lacks least, above all of the first."""
+    lacks: dict[int, list[int]] = defaultdict(lambda: [0] * 2 * len(versions))
+    for rank, version in enumerate(versions):
+        for slot in catalogue.by_version[version]:
+            lacks[slot.cell][2 * rank] += not slot.present
+            lacks[slot.cell][2 * rank + 1] += not slot.live
+    best: dict[int, int] = {}
+    for cell in sorted(lacks, key=lambda cell: (lacks[cell], cell)):
+        best.setdefault(layer_of(cell), cell)
+    slots = (slot for version in versions for slot in catalogue.by_version[version])
+    return list(dict.fromkeys(slot for slot in slots if best[layer_of(slot.cell)] == slot.cell))
+
+
+def _left_to(devices: list[Device], slots: list[Slot]) -> list[Slot]:
+    """Those that no other device holds, or is the only one to be fetching."""
+    ours = set(devices)
+    held = {holding.slot for device in devices for holding in device.holdings.values()}
+    return [slot for slot in slots if (ours.issuperset(slot.live) if slot in held else not slot.present)]
