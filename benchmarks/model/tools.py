@@ -149,7 +149,7 @@ def valid_calls(text, tools):
             jsonschema.validate(call["arguments"], schemas[call["name"]])
     except (LookupError, TypeError, ValueError, jsonschema.ValidationError):
         return None
-    return calls
+    return calls or None
 
 
 def main():

@@ -166,9 +166,14 @@ def test_a_multiple_is_allowed_with_any_count_of_decimals_and_nothing_else_is(vo
 
 @pytest.mark.parametrize(
     ("schema", "start"),
-    [({"minimum": 0, "maximum": 1}, "2.5"), ({"exclusiveMinimum": 0}, "0.0"), ({"minimum": 18}, "6.5")],
+    [
+        ({"minimum": 0, "maximum": 1}, "2.5"),
+        ({"exclusiveMinimum": 0}, "0.0"),
+        ({"minimum": 18}, "6.5"),
+        ({"minimum": 0}, "0."),
+    ],
 )
-def test_a_number_that_cannot_end_cannot_go_on_for_ever(vocabulary, schema, start):
+def test_a_bounded_number_cannot_run_on_for_ever(vocabulary, schema, start):
     follower = Follower(vocabulary, Options(grammar=grammar_of(schema)))
     assert follower.allowed_after(spelled(start)) is not None
     assert follower.allowed_after(spelled(start + "0" * 31)) is None
@@ -233,6 +238,7 @@ def test_anchors_hold_wherever_they_stand(vocabulary, seed):
     [
         {"propertyNames": {"enum": ["a"]}, "additionalProperties": True},
         {"patternProperties": {"^a$": True}},
+        {"properties": {"a": True, "b": {"type": "string", "pattern": "a^b"}}},
         {"properties": {"a": True, "b": {"type": "string", "format": "uuid", "maxLength": 9}}},
         {"properties": {"a": True, "b": {"enum": ["x"], "pattern": "y"}}},
         {"properties": {"a": True, "b": {"type": "number", "multipleOf": 5, "minimum": 1, "maximum": 4}}},

@@ -206,6 +206,7 @@ def test_tools_calls_and_results_reach_the_model_and_stay_text(toy, template):
         *[(prompt, 1, False) for prompt in ("Set it to 80%", "Commit a3e41 gets 8 out of 10")],
         *[(prompt, 1, True) for prompt in ("A rate of 3e-4.", "8 x 10^-6", "In scientific notation")],
         ("Set it to 80%", 0.001, True),
+        ("Eight times ten to the minus six", 1, True),
     ],
 )
 def test_a_number_starts_out_of_bounds_only_where_an_exponent_is_expected(
@@ -215,6 +216,11 @@ def test_a_number_starts_out_of_bounds_only_where_an_exponent_is_expected(
     body = {"messages": [{"role": "user", "content": prompt}], "response_format": wanted}
     answers = [bool(answer_if_allowed(toy, TURNS, body, text)) for text in ("0.0008", "1e-5", "8e-6")]
     assert answers == [True, True, may_start_outside]
+
+
+def test_a_large_number_may_have_an_exponent_whatever_the_prompt(toy):
+    wanted = {"type": "json_schema", "json_schema": {"schema": {"minimum": 100}}}
+    assert answer_if_allowed(toy, TURNS, {"response_format": wanted}, "6.022e23")
 
 
 def test_a_thought_that_is_cut_after_drafting_a_call_makes_none():

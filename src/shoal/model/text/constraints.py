@@ -17,7 +17,7 @@ _NO_PARAMETERS = {"additionalProperties": False}
 # As in 3e-4, 3 x 10^-4, 10⁻⁴ and 0.00003, or in words.
 _EXPONENTS = re.compile(
     r"(?<![\w.-])-?\d(\.\d+)?e[-+]?\d{1,3}(?![\w-])|10 ?(\^|\*\*[-(\d]|[⁻⁰¹²³⁴-⁹])|\b0\.0000\d*[1-9]"
-    r"|(scientific|exponential|\be)[ -]notation|\bexponents?\b",
+    r"|(scientific|exponential|\be)[ -]notation|\bexponents?\b|\b(ten|10) to the\b",
     re.IGNORECASE,
 )
 

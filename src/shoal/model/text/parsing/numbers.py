@@ -8,7 +8,7 @@ from typing import NamedTuple
 from shoal.model.text.parsing.rules import Rules, Unsupported
 
 MAX_DIGITS = 40
-MAX_RUN = 30  # Of digits in a fraction after which the number could not end.
+MAX_RUN = 30  # Of zeros in a fraction under bounds, and of decimals before an exponent that has to come.
 
 _WHOLE = "(0|[1-9][0-9]*)"
 _EXPONENT = "[eE][+-]?[0-9]{1,3}"
@@ -79,14 +79,11 @@ def _decimals(rules: Rules, within: Range, expects_exponents: bool) -> str:
     Between 0 and 1, an 8 could only go on as 8e-1 or less. A model that means 80% never gets there, but
     writes 0.8 if the 8 is refused. So such a start is allowed only where there is reason to expect it.
     """
-    low, high = within
     mantissas = [_sizes(rules, r"/[1-9](\.[0-9]+)?/", within)]
-    if expects_exponents or (high and high.value <= _EVERYDAY[0]) or (low and low.value >= _EVERYDAY[1]):
+    if expects_exponents or not (within.high and _EVERYDAY[0] < within.high.value < _EVERYDAY[1]):
         mantissas.append(rf"/[1-9](\.[0-9]{{1,{MAX_RUN}}})?/")
     form = rules.either([f"/{_PLAIN}/", f"{rules.either(mantissas)} /{_EXPONENT}/"])
-    if low and not low.is_included:
-        return rules.both([form, rf"~/[0-9]+\.[0-9]*0{{{MAX_RUN}}}.*/"])
-    return form
+    return rules.both([form, rf"~/[0-9]+\.[0-9]*0{{{MAX_RUN}}}.*/"])
 
 
 def _next_integer(low: Bound) -> Bound:

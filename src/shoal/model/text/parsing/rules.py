@@ -9,6 +9,7 @@ from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 # Work is counted, not timed, so that every machine makes the same grammar of one schema.
 MAX_STEPS = 150_000
 _CHARACTERS_A_STEP = 16
+_MOST_TRIALS = 500  # Of whether a terminal matches anything. Each takes milliseconds.
 
 # Enough for any indentation, and too little for a model to pad its reply until it runs out of tokens.
 _SPACE = r"/[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?/"
@@ -40,6 +41,7 @@ class Rules:
         self._lines = [_OPTIONS, f"SPACE: {_SPACE}"]
         self._terminals: dict[str, str] = {}
         self._bodies: dict[str, str] = {}
+        self._tried: dict[str, bool] = {}
         self._names = self._steps = 0
 
     def text(self) -> str:
@@ -52,7 +54,7 @@ class Rules:
 
     @property
     def has_steps_to_spare(self) -> bool:
-        return self._steps < MAX_STEPS // 3
+        return self._steps < MAX_STEPS // 6
 
     def new_name(self) -> str:
         self._names += 1
@@ -80,7 +82,14 @@ class Rules:
         return terminals[0] if len(terminals) == 1 else self.terminal(" & ".join(terminals))
 
     def matches_any(self, terminal: str) -> bool:
-        """Of a terminal that no empty text matches. A reply that needs one with no text is at a dead end."""
+        """Of a string whose demands each can be met. A reply that needs one with no text is at a dead end."""
+        if self._bodies[terminal] == NO_TEXT:
+            return False
+        if terminal not in self._tried and "&" in self._bodies[terminal] and len(self._tried) < _MOST_TRIALS:
+            self._tried[terminal] = self._try(terminal)
+        return self._tried.get(terminal, True)
+
+    def _try(self, terminal: str) -> bool:
         lines, unseen = {}, [terminal]
         while unseen:
             if (name := unseen.pop()) not in lines:

@@ -1,6 +1,5 @@
 """The rules for the JSON that meets a schema, whatever its order of keys, its escapes and its spacing."""
 
-import functools
 import itertools
 import json
 from collections.abc import Callable, Iterator, Sequence
@@ -51,7 +50,6 @@ class Values:
         self._document, self._rules, self._strings, self._order = document, rules, strings, order
         self._expects_exponents = expects_exponents
         self._known: dict[frozenset[int], tuple[Sequence[Schema], str | None]] = {}
-        self._matches_any = functools.cache(rules.matches_any)
         self._depth = 0
 
     def meeting(self, schemas: Sequence[Schema]) -> str | None:
@@ -143,7 +141,7 @@ class Values:
             demands.append(self._strings.of_length(least, most))
         terminal = self._rules.both(demands)
         try:
-            return None if has_pattern and not self._matches_any(terminal) else terminal
+            return None if has_pattern and not self._rules.matches_any(terminal) else terminal
         except Unsupported as cause:
             self._document.forgo(cause)
             return self._string([Keywords(minLength=least, maxLength=most)], texts)
@@ -215,7 +213,7 @@ class Values:
                     demands = [spelling, *(patterns[each] for each in chosen)]
                     demands += [f"~{self._rules.either(taken)}"] if taken else []
                     key = self._rules.both(demands)
-                    if is_open or any(self._unless_unsupported(self._matches_any, key) or [True]):
+                    if is_open or any(self._unless_unsupported(self._rules.matches_any, key) or [True]):
                         others.append(f"{key} COLON {value}")
         members = Members(
             required={name: member for name, member in listed.items() if name in required},
