@@ -1,0 +1,34 @@
+import asyncio
+import contextlib
+import signal
+
+import pytest
+
+from shoal.store.base import StoreAway
+from shoal.store.mongod import Mongod
+from tests.store.members import founded
+
+pytestmark = pytest.mark.cluster
+
+PATIENCE_S = 20  # mongod waits 30 s for the silent member, however quick the machine is.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/silent-member-behind-nat.md")
+async def test_writes_go_on_soon_after_a_mongod_behind_nat_restarts_beside_a_silent_member(tmp_path):
+    async with founded(tmp_path, proxied=True) as members, members.store() as store:
+        await members.stop("b")
+        members.signal("a", signal.SIGSTOP)
+        settings, written = members.settings("b"), None
+        restarted = Mongod(settings)  # As its gate restarts one that waits for a silent member's log.
+        await restarted.start(settings.address.mongod_port)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(PATIENCE_S):
+                    while not written:
+                        with contextlib.suppress(StoreAway):
+                            written = await store.put_if_absent("id", b"answer")
+                        await asyncio.sleep(0.1)
+        finally:
+            members.signal("a", signal.SIGCONT)
+            await restarted.stop()
+        assert written
