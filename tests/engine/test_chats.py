@@ -1,6 +1,7 @@
 import pytest
 
 from shoal.engine.rules import Rules
+from shoal.wire.row_messages import Rows
 from tests.engine.fleet import Fleet
 from tests.promises.toys import LAYERS, Reply, toy
 
@@ -113,3 +114,14 @@ def test_a_retired_version_fails_its_chats_and_no_others():
     fleet.follow({toy(1).version})
     assert old.failure == fleet.start(Reply()).failure == "version"
     fleet.finish(new)
+
+
+def test_a_pass_that_is_never_answered_holds_up_only_its_own_chat():
+    fleet = Fleet()
+    fleet.health["reply_s"], fleet.busy = 0.0002, 0.3
+    replies = [fleet.start(Reply([number + 1], 120, number)) for number in range(12)]
+    fleet.run(2)
+    fleet.run_until(lambda: any(isinstance(owed, Rows) for owed in fleet.owed.values()))
+    del fleet.owed[next(job for job, owed in fleet.owed.items() if isinstance(owed, Rows))]
+    fleet.run_until(lambda: sum(reply.done for reply in replies) == len(replies) - 1)
+    assert fleet.now < 30

@@ -184,6 +184,24 @@ def test_a_jam_a_backlog_and_their_end_are_logged():
     }
 
 
+def test_long_prompts_are_held_back_while_the_fleet_is_far_behind_and_short_ones_are_not():
+    def first_rows(backlog_s, tokens):
+        fleet = narrow_fleet()
+        fleet.health["backlog_s"] = backlog_s
+        earlier = ask(fleet, 1000)  # The window heeds a backlog once prompts wait for it.
+        fleet.run(0.8)
+        assert not earlier.done
+        earlier.stop_on(fleet.engine, fleet.now)
+        fleet.rows_a_turn = 0
+        fleet.asked.clear()
+        ask(fleet, tokens)
+        fleet.run(0.3)
+        return len(fleet.asked)
+
+    assert first_rows(5.0, LONG) == 1 < first_rows(0.0, LONG)
+    assert first_rows(5.0, 90) == first_rows(0.0, 90) == 3
+
+
 def test_a_prompt_does_not_wait_out_another_accounts_much_longer_one():
     fleet = narrow_fleet()
     book = ask(fleet, 1000)

@@ -15,9 +15,9 @@ LAYERS, CALM_S, REVIEW_S, CAPACITY = 10, 0.01, 0.2, 10_000
 class Crowd:
     """Replies whose time at a layer is `slowdown` of the prompts' share, times the calm one."""
 
-    def __init__(self):
+    def __init__(self, usual=1):
         self.window, self._totals, self._queue = PromptWindow(Rules()), Replies(), 1e6
-        self.run(5, lambda share: 1, has_prompts=False)
+        self.run(5, lambda share: usual, has_prompts=False)
 
     @property
     def tokens(self):
@@ -129,7 +129,25 @@ def test_a_long_prompt_reaches_the_first_layer_at_an_even_pace():
     fleet.rows_a_turn = 0
     ask(fleet, 1000)
     fleet.run(0.05)
-    assert 0 < len(fleet.asked) * Rules().pass_tokens <= 0.1 * CAPACITY / 2 + 200
+    assert 0 < len(fleet.asked) * Rules().pass_tokens <= 0.05 * CAPACITY + 100
+
+
+def test_beside_a_reply_a_long_prompt_starts_at_no_more_than_the_usual_share():
+    fleet = Fleet()
+    reply = ask(fleet, 1, max_tokens=500)
+    fleet.run(2)
+    assert reply.tokens and not reply.done
+    fleet.rows_a_turn = 0
+    ask(fleet, 1000)
+    fleet.run(0.1)
+    passes = sum(rows.prompt_tokens == 1000 for rows in fleet.asked)
+    assert 0 < passes * Rules().pass_tokens <= 0.1 * Rules().usual_share * CAPACITY + 100
+
+
+def test_strides_that_are_slow_whatever_prompts_do_leave_them_the_fleet():
+    crowd = Crowd(usual=30)
+    crowd.run(10, lambda share: 30)
+    assert crowd.window.share > 1
 
 
 def test_a_short_prompt_starts_though_a_long_one_fills_the_window():
