@@ -20,10 +20,12 @@ from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin import slice_routes
 from shoal.cluster.ports import reserve_ports
 from shoal.cluster.strangers import Visit, has_room
+from shoal.cluster.turnstile import Turnstile
 from shoal.wire import messages
 from shoal.wire.credentials import Credentials
 from shoal.worker.network import relay_url
 from tests.clusters import eventually
+from tests.turns import counting_turns
 
 GREEDY, OTHER, PROXY = "127.0.0.2", "127.0.0.3", "127.0.0.4"
 
@@ -259,7 +261,7 @@ async def test_a_burst_with_keys_loses_no_request_however_long_a_turn_takes(serv
 async def test_the_wait_for_a_handshake_is_not_idling(monkeypatch):
     monkeypatch.setattr(strangers, "MAX_IDLE_CONNECTIONS", 0)
     monkeypatch.setattr(strangers, "IDLE_S", 20)
-    stranger, visit = strangers.Stranger(), Visit(asyncio.Protocol(), ip_address(GREEDY), 0.0)
+    stranger, visit = strangers.Stranger(), Visit(asyncio.Protocol(), ip_address(GREEDY), 0.0, Turnstile(1))
     visit.count_for(stranger)
     visit.active_s -= 100
     visit.connection_made(SimpleNamespace(abort=lambda: None))
@@ -267,3 +269,22 @@ async def test_the_wait_for_a_handshake_is_not_idling(monkeypatch):
     assert stranger.visits
     stranger.drop_idle(time.monotonic() + 21)
     assert not stranger.visits
+
+
+async def test_requests_and_hang_ups_of_many_addresses_are_spread_over_turns(served, monkeypatch):
+    herd = [
+        socket.create_connection(("127.0.0.1", served.port), source_address=(f"127.0.1.{1 + index % 200}", 0))
+        for index in range(3 * public_port.VISITS_A_TURN)
+    ]
+    await served.get(OTHER)
+    for step, name in (
+        (lambda connection: connection.sendall(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n"), "data_received"),
+        (socket.socket.close, "connection_lost"),
+    ):
+        with counting_turns() as turns:
+            monkeypatch.setattr(web.RequestHandler, name, turns.noting(getattr(web.RequestHandler, name)))
+            for connection in herd:
+                step(connection)
+            await eventually(lambda turns=turns: turns.calls.total() >= len(herd))
+        assert turns.most <= 2 * public_port.VISITS_A_TURN
+    await eventually(lambda: len(served.met) == len(herd) + 1)

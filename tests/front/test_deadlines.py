@@ -3,10 +3,13 @@
 import asyncio
 import json
 import socket
+import struct
 import time
+from types import SimpleNamespace
 
 import pytest
 
+from shoal.cluster import arrival
 from shoal.front import chores
 from shoal.front.chat import RemoteChat
 from shoal.front.exchange import MAX_EARLY_S, Exchange, allowed_s
@@ -52,6 +55,37 @@ async def test_the_time_for_which_its_connection_was_idle_does_not(rig: Rig, sta
         connection.sendall(REQUEST)
         assert (await receive(connection)).startswith(b"HTTP/1.1 504")
     assert time.monotonic() - sent_s > 2 - MAX_EARLY_S
+
+
+@pytest.mark.parametrize("state", CONNECTIONS)
+async def test_the_time_in_which_its_head_trickled_in_counts(rig: Rig, state):
+    with await connect(rig, state) as connection:
+        connection.sendall(REQUEST[:10])
+        await asyncio.sleep(2)
+        connection.sendall(REQUEST[10:])
+        assert (await receive(connection)).startswith(b"HTTP/1.1 504")
+
+
+@pytest.mark.parametrize(("length", "rest"), [(4, b"late"), (0, b"\r\n")])
+async def test_what_trails_an_answered_request_does_not_begin_the_next(rig: Rig, length, rest):
+    rig.script(automatic=False)
+    with await connect(rig, "unaccepted") as connection:
+        connection.sendall(b"OPTIONS / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n" % length)
+        await receive(connection)
+        connection.sendall(rest)
+        await asyncio.sleep(2)
+        sent_s = time.monotonic()
+        connection.sendall(REQUEST)
+        assert (await receive(connection)).startswith(b"HTTP/1.1 504")
+    assert time.monotonic() - sent_s > 2 - MAX_EARLY_S
+
+
+@pytest.mark.parametrize(("least_us", "round_trip_s"), [(600_000, 0.6), (2**32 - 1, 0)])
+def test_the_way_there_and_back_counts_and_so_does_the_opening(monkeypatch, least_us, round_trip_s):
+    monkeypatch.setattr(arrival, "time", SimpleNamespace(monotonic=lambda: 100.0))
+    connection = SimpleNamespace(getsockopt=lambda *_: struct.pack("148xI", least_us))
+    assert arrival.sent_s(connection) == pytest.approx(100 - round_trip_s)
+    assert arrival.dialled_s(connection) == pytest.approx(100 - 2 * round_trip_s)
 
 
 async def test_a_streams_error_does_not_wait_for_its_chats_to_stop_and_nothing_follows_it(

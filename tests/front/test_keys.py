@@ -10,6 +10,7 @@ from click.testing import CliRunner
 
 from shoal.cli.main import main
 from shoal.cluster.secrets import admin_key
+from shoal.front import records
 from shoal.front.accounts import Account
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompts
@@ -204,3 +205,14 @@ async def test_an_attempt_pays_for_nothing_that_another_does(rig: Rig):
         stream.link.send(Token(number, word, stream.digest, is_repeat=is_repeat))
     assert (await asking)[0] == 200
     assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 1
+
+
+async def test_a_request_that_joins_a_keys_look_up_gets_all_of_its_own_wait(rig: Rig, monkeypatch):
+    key = await bearer(rig, "create", "ada")
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 2.0)
+    rig.store.away = True
+    first = asyncio.create_task(rig.ask(chat(), **key))
+    await asyncio.sleep(1.5)
+    began_s = time.monotonic()
+    assert (await rig.ask(chat(), **key))[0] == (await first)[0] == 503
+    assert time.monotonic() - began_s > 1.9

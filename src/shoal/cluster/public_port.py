@@ -13,9 +13,11 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from shoal.addresses import EVERY_ADDRESS, Address, block_of
+from shoal.cluster.arrival import dialled_s
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.hello import until_hello
-from shoal.cluster.strangers import MAX_CONNECTIONS, Stranger, Visit, last_heard_s
+from shoal.cluster.strangers import MAX_CONNECTIONS, Stranger, Visit
+from shoal.cluster.turnstile import Turnstile
 
 log = logging.getLogger(__name__)
 
@@ -24,6 +26,10 @@ HANDSHAKE_S = 10.0
 IDLE_CONNECTION_S = 75.0
 UNREAD_S = 60.0  # The kernel ends a connection whose peer takes nothing for this long.
 SWEEP_S = 1.0
+VISITS_A_TURN, HANDSHAKES_A_TURN = (
+    128,
+    16,
+)  # Of all addresses together. A visit's step is a request or a hang-up.
 # What the process spends outside the code that is timed.
 HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.003, 0.00005, 0.00005
 ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
@@ -36,14 +42,29 @@ class PublicPort:
         self._strangers: dict[Address, Stranger] = {}
         self._greetings: set[asyncio.Task[None]] = set()
         self._opening_cpu_s = CONNECTION_CPU_S
+        self._visits, self._handshakes = Turnstile(VISITS_A_TURN), Turnstile(HANDSHAKES_A_TURN)
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._visits.is_crowded
 
     @web.middleware
     async def pace(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """The app's first middleware."""
-        visit, forwarded = Visit.of(request), ",".join(request.headers.getall("X-Forwarded-For", []))
-        visit.address = self._forwarding.observe(request.remote or "", forwarded)
-        stranger, was_new = self._stranger(visit.address), visit.is_new
+        visit = Visit.of(request)
+        was_new = visit.is_new
         visit.begin_request()
+        try:
+            return await self._pace(request, handler, visit, was_new)
+        finally:
+            visit.end_request(request.content.is_eof())
+
+    async def _pace(
+        self, request: web.Request, handler: Handler, visit: Visit, was_new: bool
+    ) -> web.StreamResponse:
+        forwarded = ",".join(request.headers.getall("X-Forwarded-For", []))
+        visit.address = self._forwarding.observe(request.remote or "", forwarded)
+        stranger = self._stranger(visit.address)
         if self._has_key(request):
             visit.count_for(None)
             stranger.charge(-self._opening_cpu_s * was_new)
@@ -109,7 +130,7 @@ class PublicPort:
             if stranger and len(stranger.visits) >= MAX_CONNECTIONS:
                 accepted.close()
                 continue
-            visit = Visit(runner.server(), address, last_heard_s(accepted))
+            visit = Visit(runner.server(), address, dialled_s(accepted), self._visits)
             visit.count_for(stranger)
             greeting = asyncio.create_task(self._greet(accepted, visit, tls))
             self._greetings.add(greeting)
@@ -117,12 +138,14 @@ class PublicPort:
 
     async def _greet(self, accepted: socket.socket, visit: Visit, tls: ssl.SSLContext | None) -> None:
         try:
-            if (stranger := visit.stranger) and tls:
+            if tls:
                 async with asyncio.timeout(HANDSHAKE_S):
                     await until_hello(accepted)  # Or handshakes that began in turn could all come at once.
-                await stranger.pay_for_handshake(HANDSHAKE_CPU_S)
-            elif stranger:
-                stranger.charge(CONNECTION_CPU_S)
+                if visit.stranger:
+                    await visit.stranger.pay_for_handshake(HANDSHAKE_CPU_S)
+                await self._handshakes.wait()
+            elif visit.stranger:
+                visit.stranger.charge(CONNECTION_CPU_S)
             await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: visit, accepted, ssl=tls, ssl_handshake_timeout=HANDSHAKE_S if tls else None
             )

@@ -5,11 +5,8 @@ share of the core an address waits. Past its share of memory it loses the connec
 """
 
 import asyncio
-import contextlib
 import math
 import random
-import socket
-import struct
 import time
 import types
 from collections.abc import Awaitable, Generator
@@ -18,6 +15,8 @@ from typing import Any, TypeVar, cast
 from aiohttp import web
 
 from shoal.addresses import Address
+from shoal.cluster.arrival import sent_s
+from shoal.cluster.turnstile import Turnstile
 
 CORE_SHARE, BURST_S = 1 / 3, 0.06
 MOST_STRETCH = 8  # On a shared core a step holds the loop for longer than its CPU time. A pause is no step's.
@@ -28,20 +27,8 @@ HANDSHAKES_A_TURN = 8
 FIRST_REQUEST_S = 30.0
 MAX_UNFINISHED_BYTES = 16 << 20
 TURNS_TO_SHOW_A_KEY = 4  # Of the event loop. A request reaches its middleware two turns after it is read.
-KERNEL_TICK_S = 0.01  # At most.
 
 T = TypeVar("T")
-
-_LAST_DATA_MS = struct.Struct("52xI")  # In Linux's `tcp_info`.
-
-
-def last_heard_s(connection: socket.socket) -> float:
-    """When its last bytes reached this machine, which may be long before a busy process reads them."""
-    ago_ms = 0
-    with contextlib.suppress(AttributeError, OSError, struct.error):
-        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
-        (ago_ms,) = _LAST_DATA_MS.unpack(info)
-    return time.monotonic() - max(ago_ms / 1000 - KERNEL_TICK_S, 0.0)
 
 
 class Stranger:
@@ -106,7 +93,9 @@ class Stranger:
         by_age = sorted(self.visits, key=lambda visit: visit.active_s, reverse=True)
         for rank, visit in enumerate(by_age):
             limit_s = FIRST_REQUEST_S if visit.is_new else math.inf
-            if now_s - visit.active_s > (IDLE_S if rank >= MAX_IDLE_CONNECTIONS else limit_s):
+            if not visit.is_held and now_s - visit.active_s > (
+                IDLE_S if rank >= MAX_IDLE_CONNECTIONS else limit_s
+            ):
                 visit.drop()
 
     async def _trim(self) -> None:
@@ -130,16 +119,22 @@ class Stranger:
 
 
 class Visit(asyncio.Protocol):
-    """One connection. It stands before aiohttp's protocol, to count what that is given."""
+    """One connection. It stands before aiohttp's protocol, to count and to pace what that is given."""
 
-    def __init__(self, inner: asyncio.Protocol, address: Address, dialled_s: float) -> None:
+    def __init__(
+        self, inner: asyncio.Protocol, address: Address, dialled_s: float, turnstile: Turnstile
+    ) -> None:
         self.address = address  # Behind a proxy, that of its last request.
         self.stranger: Stranger | None = None  # None for one with a key, and for a proxy before its request.
         self.unfinished_bytes = 0  # Read, and not known to be dealt with.
         self.active_s = time.monotonic()
         self.is_new = True
         self.asked_s = self._opened_s = dialled_s  # When its client began to wait for its last request.
-        self._inner = inner
+        self._inner, self._turnstile = inner, turnstile
+        self._held: bytes | None = None  # Read between requests, and waiting at the turnstile.
+        self._is_answering = self._is_paused = False
+        self._is_between = True  # The next bytes are a request's first.
+        self._first_sent_s: float | None = None
         self._transport: asyncio.Transport | None = None
 
     @staticmethod
@@ -148,12 +143,19 @@ class Visit(asyncio.Protocol):
             raise web.HTTPBadRequest  # Its client has gone, and never sees this.
         return visit
 
+    @property
+    def is_held(self) -> bool:
+        return self._held is not None
+
     def begin_request(self) -> None:
         """The first has also waited for its connection to be accepted, and for the handshake."""
-        assert self._transport
-        heard_s = last_heard_s(self._transport.get_extra_info("socket"))
-        self.asked_s = self.asked_s + max(heard_s - self._opened_s, 0.0) if self.is_new else heard_s
-        self.is_new = False
+        began_s = self._first_sent_s or self._last_sent_s()
+        self.asked_s = self.asked_s + max(began_s - self._opened_s, 0.0) if self.is_new else began_s
+        self.is_new, self._is_answering, self._is_between, self._first_sent_s = False, True, False, None
+
+    def end_request(self, is_whole: bool) -> None:
+        """The rest of a body that came too late must not pass for the start of the next request."""
+        self._is_answering, self._is_between = False, is_whole
 
     def count_for(self, stranger: Stranger | None) -> None:
         self.advance(self.unfinished_bytes)
@@ -177,6 +179,31 @@ class Visit(asyncio.Protocol):
             self._transport.abort()
 
     def data_received(self, data: bytes) -> None:
+        self._release()
+        if self._is_answering:
+            self._pass_on(data)
+            return
+        if self._is_between and not data.isspace():
+            self._is_between, self._first_sent_s = False, self._last_sent_s()
+        self._held = data
+        if not self._turnstile.let(self._release) and self._transport:
+            self._transport.pause_reading()
+            self._is_paused = True
+
+    def _last_sent_s(self) -> float:
+        assert self._transport
+        return sent_s(self._transport.get_extra_info("socket"))
+
+    def _release(self) -> None:
+        data, self._held = self._held, None
+        if data is None or self._transport is None:
+            return
+        if self._is_paused:
+            self._is_paused, self.active_s = False, time.monotonic()
+            self._transport.resume_reading()
+        self._pass_on(data)
+
+    def _pass_on(self, data: bytes) -> None:
         if (stranger := self.stranger) is None:
             self._inner.data_received(data)
             return
@@ -196,9 +223,10 @@ class Visit(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.count_for(None)
         self._transport = None
-        self._inner.connection_lost(exc)
+        self._turnstile.let(lambda: self._inner.connection_lost(exc))
 
     def eof_received(self) -> bool | None:
+        self._release()
         return self._inner.eof_received()
 
     def pause_writing(self) -> None:

@@ -113,7 +113,10 @@ class Accounts:
         if self._is_placeholder(key):
             return ANONYMOUS
         name = self._sealed_name(key)
-        if name and (account := await self._by_key.get(lambda: self._look_up(name, key), key)):
+        # Each caller has its own patience, though it may join a look-up that began long ago.
+        if name and (
+            account := await patiently(lambda: self._by_key.get(lambda: self._look_up(name, key), key))
+        ):
             return account
         cause = "The API key is wrong or revoked." if key else "Send an API key: 'Authorization: Bearer KEY'."
         if name and name.startswith(shares.ACCOUNT_PREFIX) and self._is_banned(name):
@@ -142,11 +145,7 @@ class Accounts:
         return [_describe(each, terms) for each in stored]
 
     async def terms(self) -> ShareTerms | None:
-        async def read() -> ShareTerms | None:
-            record = await patiently(lambda: self._store.get(shares.KEY))
-            return msgspec.json.decode(record.value, type=ShareTerms) if record and record.value else None
-
-        return await self._terms.get(read)
+        return await patiently(lambda: self._terms.get(self._read_terms))
 
     async def set_terms(self, terms: ShareTerms | None) -> None:
         """Without terms no volunteer's key works. Those keys end for good before there are new terms."""
@@ -197,8 +196,12 @@ class Accounts:
     async def _get(self, name: str) -> Record | None:
         return await patiently(lambda: self._store.get(f"account/{name}"))
 
+    async def _read_terms(self) -> ShareTerms | None:
+        record = await self._store.get(shares.KEY)
+        return msgspec.json.decode(record.value, type=ShareTerms) if record and record.value else None
+
     async def _look_up(self, name: str, key: str) -> Account | None:
-        if (record := await self._get(name)) is None:
+        if (record := await self._store.get(f"account/{name}")) is None:
             return None
         stored = _read(record)
         if hmac.compare_digest(stored.suspended_key_hash or "", _hash(key)):
@@ -207,7 +210,7 @@ class Accounts:
             return None
         if stored.credit is None:
             return stored.account
-        return None if self._is_banned(name) else stored.under(await self.terms())
+        return None if self._is_banned(name) else stored.under(await self._terms.get(self._read_terms))
 
     def _is_banned(self, name: str) -> bool:
         return name.removeprefix(shares.ACCOUNT_PREFIX) in self._bans().devices

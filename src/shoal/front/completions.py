@@ -14,12 +14,15 @@ from shoal.front.admission import Admission, Asked
 from shoal.front.answers import Answers
 from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints
+from shoal.front.endings import Endings
 from shoal.front.errors import ApiError
 from shoal.front.exchange import Exchange
 from shoal.front.http import as_api_error, bearer_key, read_body
+from shoal.front.intake import Intake
 from shoal.front.orphans import Orphan, likeness
 from shoal.front.quotas import Bill, Quotas
 from shoal.front.records import request_key
+from shoal.front.shares import party_of
 from shoal.model.text.body import Kind, parse_request
 
 MAX_OPEN_REQUESTS = 20_000
@@ -38,6 +41,7 @@ class Completions:
         answers: Answers,
         checkpoints: Checkpoints,
         quotas: Quotas,
+        intake: Intake,
     ) -> None:
         self.open: set[Exchange] = set()
         self.closing = 0  # Replies that have ended, and are still being read.
@@ -46,6 +50,7 @@ class Completions:
         self._role, self._accounts, self._admission = role, accounts, admission
         self._engines, self._bulletins, self._traffic, _ = around
         self._answers, self._checkpoints, self._quotas = answers, checkpoints, quotas
+        self._intake, self._endings = intake, Endings()
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -112,7 +117,7 @@ class Completions:
             raise errors.overloaded()
         self.open.add(exchange)
         try:
-            async with exchange.in_time():
+            async with exchange.in_time(self._endings):
                 return await self._answer(exchange, kind)
         finally:
             self.open.remove(exchange)
@@ -124,6 +129,7 @@ class Completions:
         self._quotas.enter(account, key, time.monotonic())
         try:
             body = await read_body(exchange.request)
+            await self._intake.enter(party_of(account.name) or account.name, len(body), exchange.left_s)
             parsed = parse_request(body, kind)
             may_be_retry = exchange.given_id is not None
             asked = Asked(account, key, may_be_retry, parsed, len(body), exchange.deadline_s)

@@ -17,9 +17,10 @@ from shoal.front import errors
 from shoal.front.admission import Admitted
 from shoal.front.chat import OnPiece, RemoteChat
 from shoal.front.checkpoints import Checkpoints
+from shoal.front.endings import Endings, too_many_at_once
 from shoal.front.errors import ApiError
 from shoal.front.events import EventStream, OpenResponse, PaddedJson
-from shoal.front.http import json_response
+from shoal.front.http import bearer_key, json_response
 from shoal.front.sealing import Seal
 from shoal.model.text.body import Request
 from shoal.model.text.completion import Completion, Heading
@@ -138,7 +139,12 @@ class Exchange:
         self._checkpoints = checkpoints
         self._format: Format | None = None
         self._is_large = False
-        self._ends_s = Visit.of(request).asked_s + allowed_s(self.deadline_s)
+        self._asked_s = Visit.of(request).asked_s
+        self._ends_s = self._asked_s + allowed_s(self.deadline_s)
+
+    @property
+    def left_s(self) -> float:
+        return self._ends_s - time.monotonic()
 
     @property
     def waiting_for(self) -> str | None:
@@ -153,19 +159,24 @@ class Exchange:
                 self.outlet.send([self._format.sign_of_life()])
 
     @contextlib.asynccontextmanager
-    async def in_time(self) -> AsyncIterator[None]:
+    async def in_time(self, endings: Endings) -> AsyncIterator[None]:
         """An open response gets its error from a timer, since its tasks take several turns to stop."""
-        left_s = self._ends_s - time.monotonic()
-        timer = asyncio.get_running_loop().call_later(
-            left_s, lambda: self.outlet and self.fail(self._overdue())
-        )
+        error: ApiError | None = None
+
+        def end(is_early: bool) -> None:
+            nonlocal error
+            error = too_many_at_once() if is_early else self._overdue()
+            timeout.reschedule(0)
+            if self.outlet:
+                self.fail(error)
+
+        spare_s = self.deadline_s - allowed_s(self.deadline_s)
         try:
-            async with asyncio.timeout(left_s):
-                yield
+            async with asyncio.timeout(None) as timeout:
+                with endings.booked(bearer_key(self.request), self._ends_s, spare_s, end):
+                    yield
         except TimeoutError:
-            raise self._overdue() from None
-        finally:
-            timer.cancel()
+            raise error or self._overdue() from None
 
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
@@ -205,7 +216,7 @@ class Exchange:
     ) -> web.StreamResponse:
         computing = asyncio.create_task(self._compute(admitted, lanes, None))
         try:
-            await asyncio.wait([computing], timeout=SILENT_S)
+            await asyncio.wait([computing], timeout=self._asked_s + SILENT_S - time.monotonic())
             padded = None if computing.done() else await PaddedJson.open(self.request, headers)
             self.outlet = padded
             answers = await computing
@@ -260,7 +271,7 @@ class Exchange:
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
         self.computed = [answers[index] for index in sorted(answers)]
-        await self._keep(self.computed, max(self._ends_s - time.monotonic() - SAVE_S, SAVE_S))
+        await self._keep(self.computed, max(self.left_s - SAVE_S, SAVE_S))
         # Nothing is awaited from here to the stream's end, so no deadline can fail a reply that has ended.
         if streamer:
             streamer.end(*answers.popitem())

@@ -1,6 +1,5 @@
 """What all routes share: JSON, errors as OpenAI's objects, CORS and bounded bodies."""
 
-import asyncio
 import logging
 import traceback
 from typing import TypeVar
@@ -16,6 +15,7 @@ from shoal.front.errors import ApiError
 from shoal.front.sites import Sites
 from shoal.model.format import Damaged
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError
+from shoal.patience import patience
 from shoal.store.base import StoreAway
 
 log = logging.getLogger(__name__)
@@ -63,7 +63,7 @@ async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> by
         raise BadInput("a compressed body is not supported")
     body = bytearray()
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
+        async with patience(BODY_TIMEOUT_S, request.content.is_eof):
             async for chunk in request.content.iter_any():
                 if len(body) + len(chunk) > max_bytes:
                     raise too_large

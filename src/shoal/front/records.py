@@ -13,7 +13,9 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.front import errors
+from shoal.front.store_queue import store_queue
 from shoal.model.text.body import Defaults
+from shoal.patience import patience
 from shoal.store.base import Store, StoreAway
 
 STORE_PATIENCE_S = 5.0
@@ -47,13 +49,19 @@ def request_key(account: str, request_id: str) -> str:
 
 
 async def patiently(call: Callable[[], Awaitable[T]]) -> T:
-    """Repeat an idempotent call for a few seconds, which rides out most of a store's failover."""
+    """Repeat an idempotent call for a few seconds, which rides out most of a store's failover.
+
+    Its wait in a queue that moves does not count, until the store has failed this very call.
+    """
+    queue = store_queue()
+    at_failure: list[int] = []
     try:
-        async with asyncio.timeout(STORE_PATIENCE_S):
+        async with patience(STORE_PATIENCE_S, lambda: at_failure[0] if at_failure else queue.served):
             while True:
                 try:
                     return await call()
                 except StoreAway:
+                    at_failure.append(queue.served)
                     await asyncio.sleep(STORE_RETRY_S)
     except TimeoutError:
         raise errors.store_away() from None

@@ -27,11 +27,13 @@ from shoal.front.credits import Credits
 from shoal.front.deeds import Deeds
 from shoal.front.engines import Engines
 from shoal.front.errors import ApiError
+from shoal.front.intake import Intake
 from shoal.front.prompts import Prompts
 from shoal.front.quotas import Quotas
 from shoal.front.records import Records
 from shoal.front.reports import ReadRoutes
 from shoal.front.sites import Sites
+from shoal.front.store_queue import QueuedStore
 from shoal.front.traffic import Traffic
 from shoal.front.usage import Usage
 from shoal.front.volunteer_keys import VolunteerKeys
@@ -49,7 +51,7 @@ LAST_WRITES_S = 1.0
 class Front:
     def __init__(self, role: Role) -> None:
         self._role = role
-        self._store = store = role.open_store()
+        self._store = store = QueuedStore(role.open_store())
         self._traffic = traffic = Traffic()
         self._engines = engines = Engines(role.settings.name, role.security)
         self._answers = answers = Answers(store, role.settings.dir / "unsaved")
@@ -61,7 +63,10 @@ class Front:
         self._bulletins, quotas = Bulletins(role.settings.name, engines), Quotas(self._usage.add)
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
         admission = Admission(role, around, Records(store), answers, checkpoints, prompts, quotas)
-        self._completions = Completions(role, around, accounts, admission, answers, checkpoints, quotas)
+        intake = Intake(lambda: self._port.is_crowded)
+        self._completions = Completions(
+            role, around, accounts, admission, answers, checkpoints, quotas, intake
+        )
         credits = Credits(store, lambda: role.bans)
         self._deeds = Deeds(store, credits, role.secret("cluster id"))
 

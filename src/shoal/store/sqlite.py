@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+from shoal.patience import patience
 from shoal.store import checksums, sqlite_file
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
 from shoal.threads import WatchedThreads
@@ -26,7 +27,7 @@ class SqliteStore:
         self._path, self._create = Path(path), create
         self._thread = WatchedThreads(1, "sqlite")
         self._connection: sqlite3.Connection | None = None
-        self._inode = 0
+        self._inode = self._served = 0
         self._turn = sqlite_file.turn(self._path, BUSY_TIMEOUT_S)
 
     async def get(self, key: str) -> Record | None:
@@ -106,10 +107,12 @@ class SqliteStore:
                 self._inode = self._path.stat().st_ino
             if self._path.stat().st_ino != self._inode:  # SQLite would go on with a file that has no name.
                 raise sqlite3.DatabaseError("another file has taken its place: restart the coordinator")
-            return work(self._connection)
+            result = work(self._connection)
+            self._served += 1
+            return result
 
         try:
-            async with asyncio.timeout(PATIENCE_S):
+            async with patience(PATIENCE_S, lambda: self._served):
                 return await asyncio.get_running_loop().run_in_executor(self._thread, run)
         except checksums.Damaged as error:
             raise StoreAway(f"the store in {self._path} is damaged, so restore a backup: {error}") from error

@@ -1,0 +1,38 @@
+"""What the kernel knows of the time that a client has already waited. Elsewhere than on Linux, nothing.
+
+It knows when bytes reached this machine, which may be long before a busy process reads them, and how long a
+round trip takes. It can't know of a packet that was lost on its way here, or of a wait at a proxy.
+"""
+
+import contextlib
+import socket
+import struct
+import time
+
+KERNEL_TICK_S = 0.01  # At most.
+
+_TCP_INFO = struct.Struct(
+    "52xI92xI"
+)  # Milliseconds since the last data; the least round trip, in microseconds.
+_UNMEASURED_US = 2**32 - 1
+
+
+def sent_s(connection: socket.socket) -> float:
+    """When its last bytes were sent, set back further by the time that an answer needs to get there."""
+    heard_s, round_trip_s = _read(connection)
+    return heard_s - round_trip_s
+
+
+def dialled_s(connection: socket.socket) -> float:
+    """The same for one that has just been accepted, whose client spent a round trip on opening it."""
+    heard_s, round_trip_s = _read(connection)
+    return heard_s - 2 * round_trip_s
+
+
+def _read(connection: socket.socket) -> tuple[float, float]:
+    ago_ms = round_trip_us = 0
+    with contextlib.suppress(AttributeError, OSError, struct.error):
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        ago_ms, round_trip_us = _TCP_INFO.unpack(info)
+    heard_s = time.monotonic() - max(ago_ms / 1000 - KERNEL_TICK_S, 0.0)
+    return heard_s, 0.0 if round_trip_us == _UNMEASURED_US else round_trip_us / 1e6

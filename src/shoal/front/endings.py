@@ -1,0 +1,96 @@
+"""When each open request is ended, should it not have finished.
+
+Ending one takes time too, so a front could not keep thousands of deadlines that fall together. Each request
+therefore books a moment that has room: its own, or one a little later and still well before its deadline, or
+else an earlier one. With none it is refused.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+
+from shoal.front import errors
+from shoal.front.errors import ApiError
+
+SLOT_S, A_SLOT = 0.05, 50
+LATER_SHARE = 0.4  # Of the time by which the error is sent ahead of the deadline.
+EARLIER_SHARE, MAX_EARLIER_S = 0.1, 20.0  # The share is of the time that the request has.
+
+
+def too_many_at_once() -> ApiError:
+    return errors.overloaded(cause="More requests have their deadline at one moment than can be kept")
+
+
+class _Slot:
+    def __init__(self) -> None:
+        self.taken = 0
+        self.parties = Counter[str]()
+
+    def has_room(self, party: str) -> bool:
+        """Half of the places are for those who have none, so that one key's herd shuts nobody else out."""
+        return self.taken < (A_SLOT if self.parties[party] else 2 * A_SLOT)
+
+
+class Endings:
+    def __init__(self) -> None:
+        self._slots: dict[int, _Slot] = {}
+
+    @contextlib.contextmanager
+    def booked(
+        self, party: str, ends_s: float, spare_s: float, end: Callable[[bool], None]
+    ) -> Iterator[None]:
+        """`spare_s` lies between `ends_s` and the deadline. `end` is told whether it is called early."""
+        loop, own = asyncio.get_running_loop(), int(ends_s / SLOT_S)
+        last = own + int(LATER_SHARE * spare_s / SLOT_S)
+        first = own - int(min(EARLIER_SHARE * (ends_s - time.monotonic()), MAX_EARLIER_S) / SLOT_S)
+
+        slot: int
+        timer: asyncio.TimerHandle
+
+        def book(after: int) -> int | None:
+            return self._take(party, itertools.chain(range(own, last + 1), range(own - 1, after, -1)))
+
+        def set_timer() -> asyncio.TimerHandle:
+            return loop.call_later(ends_s + (slot - own) * SLOT_S - time.monotonic(), strike)
+
+        def strike() -> None:
+            nonlocal slot, timer
+            # Those who had the better moments have mostly finished by now.
+            if slot < own and (better := book(slot)) is not None:
+                self._free(party, slot)
+                slot = better
+                timer = set_timer()
+            else:
+                end(slot < own)
+
+        if (found := book(first - 1)) is None:
+            raise too_many_at_once()
+        slot = found
+        timer = set_timer()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            self._free(party, slot)
+
+    def _take(self, party: str, numbers: Iterable[int]) -> int | None:
+        for number in numbers:
+            if number not in self._slots:
+                self._slots[number] = _Slot()
+            if (slot := self._slots[number]).has_room(party):
+                slot.taken += 1
+                slot.parties[party] += 1
+                return number
+        return None
+
+    def _free(self, party: str, number: int) -> None:
+        slot = self._slots[number]
+        slot.taken -= 1
+        slot.parties[party] -= 1
+        if not slot.parties[party]:
+            del slot.parties[party]
+        if not slot.taken:
+            del self._slots[number]

@@ -1,0 +1,118 @@
+"""The line in which requests wait to be parsed, tokenized and bound, which is the dear part of taking one.
+
+Only a few go in with each turn of the loop, and none while the store's queue is full. So a herd waits here,
+where it costs nothing and can still be refused. Accounts take turns.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter, OrderedDict, deque
+from collections.abc import Callable
+
+from shoal.cluster.strangers import has_room
+from shoal.front import errors
+from shoal.front.errors import ApiError
+from shoal.front.store_queue import store_queue
+
+A_TURN, A_CROWDED_TURN = 8, 1
+MAX_WAIT_S, WAIT_SHARE = 30.0, 0.5  # The share is of the time that a request has left.
+MAX_WAITING_BYTES = 512 << 20
+STORE_POLL_S = 0.01
+PACE_S = 1.0  # The pace is that of so long.
+# A herd's arrival itself slows the pace. So a first look refuses only the hopeless, and a second one decides.
+HOPELESS, SECOND_LOOK_S = 8, 2.0
+
+
+def _refusal(wait_s: float = 0.0) -> ApiError:
+    return errors.overloaded(wait_s, "More requests have come at once than this coordinator can take in time")
+
+
+async def _comes_within(place: asyncio.Event, limit_s: float) -> bool:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(limit_s):
+            await place.wait()
+    return place.is_set()
+
+
+class Intake:
+    def __init__(self, is_port_crowded: Callable[[], bool]) -> None:
+        """While requests wait at the port, hearing them comes first, since most need only a refusal."""
+        self._is_port_crowded = is_port_crowded
+        self._lines: OrderedDict[str, OrderedDict[asyncio.Event, None]] = OrderedDict()
+        self._waiting = self._gone = self._bytes = 0
+        self._bytes_of = Counter[str]()
+        self._entered_s: deque[float] = deque()  # Since the line was last empty.
+        self._left: int | None = None  # Of this turn's places. None if no turn has begun.
+
+    async def enter(self, party: str, size_bytes: int, left_s: float) -> None:
+        """Returns in its turn. It is refused as soon as the pace shows that this would come too late."""
+        if self._left is None:
+            self._begin_turn()
+        if self._left and not self._waiting:
+            self._left -= 1
+            return
+        ahead = min(self._waiting, (len(self._lines.get(party, ())) + 1) * len(self._lines))
+        patience_s, number = min(WAIT_SHARE * left_s, MAX_WAIT_S), self._gone + ahead
+        self._check_wait(number, HOPELESS * patience_s)
+        if not has_room(self._bytes_of[party], self._bytes, MAX_WAITING_BYTES):
+            raise _refusal()
+        place = asyncio.Event()
+        self._lines.setdefault(party, OrderedDict())[place] = None
+        self._waiting += 1
+        self._hold(party, size_bytes)
+        try:
+            first_s = min(SECOND_LOOK_S, patience_s / 2)
+            if not await _comes_within(place, first_s):
+                self._check_wait(number, patience_s - first_s)
+                if not await _comes_within(place, patience_s - first_s):
+                    raise _refusal()
+        finally:
+            self._hold(party, -size_bytes)
+            if not place.is_set():
+                self._remove(party, place)
+
+    def _check_wait(self, number: int, most_s: float) -> None:
+        if len(self._entered_s) >= A_TURN:
+            each_s = (time.monotonic() - self._entered_s[0]) / len(self._entered_s)
+            if (number - self._gone) * each_s > most_s:
+                raise _refusal(min(self._waiting * each_s, MAX_WAIT_S))
+
+    def _hold(self, party: str, size_bytes: int) -> None:
+        self._bytes += size_bytes
+        self._bytes_of[party] += size_bytes
+        if not self._bytes_of[party]:
+            del self._bytes_of[party]
+
+    def _remove(self, party: str, place: asyncio.Event) -> None:
+        del self._lines[party][place]
+        self._waiting -= 1
+        self._gone += 1
+        if not self._lines[party]:
+            del self._lines[party]
+
+    def _begin_turn(self) -> None:
+        loop = asyncio.get_running_loop()
+        if store_queue().is_full:
+            self._left = 0
+            loop.call_later(STORE_POLL_S, self._end_turn)
+        else:
+            self._left = A_CROWDED_TURN if self._is_port_crowded() else A_TURN
+            loop.call_soon(self._end_turn)
+        while self._left and self._waiting:
+            self._left -= 1
+            party, line = next(iter(self._lines.items()))
+            place = next(iter(line))
+            self._lines.move_to_end(party)
+            self._remove(party, place)
+            self._entered_s.append(time.monotonic())
+            place.set()
+        while len(self._entered_s) > A_TURN and self._entered_s[0] < time.monotonic() - PACE_S:
+            self._entered_s.popleft()
+
+    def _end_turn(self) -> None:
+        if self._waiting:
+            self._begin_turn()
+        else:
+            self._left = None
+            self._entered_s.clear()

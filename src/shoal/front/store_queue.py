@@ -1,0 +1,72 @@
+"""A front's calls that wait for the store. A queue that moves is the front's own, and no store's fault."""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable
+from functools import lru_cache
+from typing import TypeVar
+
+from shoal.store.base import Record, Store
+
+FULL_CALLS = 256
+QUEUED_S = 0.25  # A call that took so long has stood in a queue.
+SILENT_S = 1.0
+
+T = TypeVar("T")
+
+
+class StoreQueue:
+    def __init__(self) -> None:
+        self.served = 0  # Calls that stood in it, and were answered.
+        self._calls = 0
+        self._answered_s = -math.inf
+
+    @property
+    def is_full(self) -> bool:
+        """A silent store's never is, so that requests get as far as hearing that it is away."""
+        return self._calls >= FULL_CALLS and time.monotonic() - self._answered_s < SILENT_S
+
+    async def join(self, call: Awaitable[T]) -> T:
+        began_s = time.monotonic()
+        self._calls += 1
+        try:
+            answer = await call
+        finally:
+            self._calls -= 1
+        self._answered_s = time.monotonic()
+        self.served += self._answered_s - began_s >= QUEUED_S
+        return answer
+
+
+@lru_cache(1)
+def _queue_of(loop: asyncio.AbstractEventLoop) -> StoreQueue:
+    return StoreQueue()
+
+
+def store_queue() -> StoreQueue:
+    """A front is one loop with one store."""
+    return _queue_of(asyncio.get_running_loop())
+
+
+class QueuedStore:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def get(self, key: str) -> Record | None:
+        return await store_queue().join(self._store.get(key))
+
+    async def put_if_absent(self, key: str, value: bytes) -> Record:
+        return await store_queue().join(self._store.put_if_absent(key, value))
+
+    async def cas(self, key: str, revision: int, value: bytes) -> bool:
+        return await store_queue().join(self._store.cas(key, revision, value))
+
+    async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
+        return await store_queue().join(self._store.scan(prefix, after, limit))
+
+    async def delete(self, key: str) -> None:
+        await store_queue().join(self._store.delete(key))
+
+    async def close(self) -> None:
+        await self._store.close()

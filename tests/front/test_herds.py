@@ -1,0 +1,174 @@
+"""A front takes a herd a few at a time, refuses what it can't take, and blames nobody else for its queues."""
+
+import asyncio
+import contextlib
+import json
+import time
+from collections import Counter
+
+import pytest
+
+from shoal.front import completions, endings, http, intake, records, store_queue
+from shoal.front.errors import ApiError
+from shoal.store.base import Record, StoreAway
+from tests.front.scripted import Rig, chat, until
+from tests.front.test_deadlines import connect, receive
+from tests.turns import counting_turns
+
+BODY = json.dumps(chat()).encode()
+HEAD = b"POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n" % len(BODY)
+
+
+class SlowBinds:
+    """Ids are bound one at a time, as the test allows. No disk takes part."""
+
+    def __init__(self, rig: Rig, each_s: float = 0.0) -> None:
+        self.may_go, self.asked = asyncio.Event(), 0
+        self._each_s, self._one = each_s, asyncio.Lock()
+        rig.store.put_if_absent = self._put
+
+    async def _put(self, key, value):
+        if key.startswith("request/"):
+            self.asked += 1
+            await self.may_go.wait()
+            async with self._one:
+                await asyncio.sleep(self._each_s)
+        return Record(value, 1)
+
+
+async def codes(replies):
+    return Counter(body.get("error", {}).get("code", "ok") for _, body in await asyncio.gather(*replies))
+
+
+async def test_a_herd_is_taken_over_many_turns_and_all_of_it_is_served(rig: Rig, monkeypatch):
+    SlowBinds(rig).may_go.set()
+    with counting_turns() as turns, contextlib.ExitStack() as stack:
+        monkeypatch.setattr(completions, "parse_request", turns.noting(completions.parse_request))
+        herd = [stack.enter_context(await connect(rig, "unaccepted")) for _ in range(200)]
+        for connection in herd:
+            connection.sendall(HEAD + BODY)
+        assert {(await receive(connection))[:12] for connection in herd} == {b"HTTP/1.1 200"}
+    assert turns.most <= 2 * intake.A_TURN
+
+
+async def test_a_queue_that_moves_is_not_the_stores_absence(rig: Rig, monkeypatch):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
+    SlowBinds(rig, 0.03).may_go.set()
+    assert await codes(rig.ask(chat()) for _ in range(100)) == {"ok": 100}
+
+
+async def test_a_store_that_fails_a_call_is_away_though_it_answers_others(rig: Rig, monkeypatch):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.3)
+
+    async def fail(key, value):
+        store_queue.store_queue().served += 1
+        raise StoreAway("the disk is full")
+
+    rig.store.put_if_absent = fail
+    assert await codes([rig.ask(chat(), X_Deadline_Seconds="30")]) == {"store_away": 1}
+
+
+async def test_a_fronts_own_pause_is_not_the_stores_absence(rig: Rig, monkeypatch):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
+    binds, reply = SlowBinds(rig, 0.01), asyncio.create_task(rig.ask(chat()))
+    await until(lambda: binds.asked)
+    time.sleep(1.2)
+    binds.may_go.set()
+    assert await codes([reply]) == {"ok": 1}
+
+
+async def test_a_fronts_own_pause_is_not_a_slow_body(rig: Rig, monkeypatch):
+    monkeypatch.setattr(http, "BODY_TIMEOUT_S", 1.0)
+    with await connect(rig, "unaccepted") as connection:
+        connection.sendall(HEAD)
+        await until(lambda: rig.roles[0].read_metrics()["open_requests"])
+        connection.sendall(BODY[:1])
+        time.sleep(1.2)
+        await asyncio.sleep(0.01)
+        connection.sendall(BODY[1:])
+        assert (await receive(connection)).startswith(b"HTTP/1.1 200")
+
+
+async def test_what_could_not_be_bound_in_time_is_refused_and_never_reaches_the_store(rig: Rig, monkeypatch):
+    monkeypatch.setattr(store_queue.StoreQueue, "is_full", True)
+    binds = SlowBinds(rig)
+    assert await codes([rig.ask(chat(), X_Deadline_Seconds="6")]) == {"overloaded": 1}
+    assert not binds.asked
+
+
+async def test_a_herd_hears_that_a_silent_store_is_away(rig: Rig, monkeypatch):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.5)
+    monkeypatch.setattr(store_queue, "FULL_CALLS", 2)
+    SlowBinds(rig)
+    assert await codes(rig.ask(chat()) for _ in range(50)) == {"store_away": 50}
+
+
+async def test_another_account_passes_a_herd_in_line():
+    line, entered = intake.Intake(lambda: False), []
+
+    async def enter(party):
+        await line.enter(party, 1, 1000)
+        entered.append(party)
+
+    await asyncio.gather(*map(enter, ["herd"] * 500 + ["other"]))
+    assert entered.index("other") <= 2 * intake.A_TURN and len(entered) == 501
+
+
+async def test_a_request_whose_turn_would_come_too_late_is_refused_without_waiting():
+    line = intake.Intake(lambda: False)
+    herd = [asyncio.create_task(line.enter("herd", 1, 1000)) for _ in range(5000)]
+    await herd[2 * intake.A_TURN]
+    time.sleep(0.2)
+    with pytest.raises(ApiError, match="More requests have come at once"):
+        line.enter("herd", 1, 2).send(None)
+    for task in herd:
+        task.cancel()
+
+
+async def test_the_bodies_in_line_are_bounded_for_each_account(monkeypatch):
+    monkeypatch.setattr(intake, "MAX_WAITING_BYTES", 100)
+    line = intake.Intake(lambda: False)
+    parties = ["herd"] * (intake.A_TURN + 6) + ["other"]
+    results = await asyncio.gather(
+        *(line.enter(party, 10, 1000) for party in parties), return_exceptions=True
+    )
+    assert [index for index, result in enumerate(results) if result] == [intake.A_TURN + 5]
+
+
+async def test_deadlines_that_fall_together_are_spread_and_those_past_all_room_are_refused(monkeypatch):
+    monkeypatch.setattr(endings, "A_SLOT", 2)
+    book, timers, ends_s = endings.Endings(), [], time.monotonic() + 10.25
+    call_later = asyncio.get_running_loop().call_later
+
+    def note(delay_s, callback):
+        timers.append(time.monotonic() + delay_s - ends_s)
+        return call_later(delay_s, callback)
+
+    with contextlib.ExitStack() as stack, monkeypatch.context() as patch:
+        patch.setattr(asyncio.get_running_loop(), "call_later", note)
+        with pytest.raises(ApiError, match="deadline at one moment"):
+            for _ in range(100):
+                stack.enter_context(book.booked("herd", ends_s, 1.0, print))
+        stack.enter_context(book.booked("other", ends_s, 1.0, print))
+    assert 2 * 9 < len(timers) - 1 <= 2 * (9 + 20)
+    assert min(timers[: 2 * 9]) >= 0 and timers[-1] >= 0 and min(timers) > -1.1
+    assert not book._slots
+
+
+@pytest.mark.parametrize("others_finish", [False, True])
+async def test_a_request_is_ended_early_only_while_others_hold_its_moment(monkeypatch, others_finish):
+    monkeypatch.setattr(endings, "A_SLOT", 1)
+    monkeypatch.setattr(endings, "EARLIER_SHARE", 1.0)
+    book, ended, ends_s = endings.Endings(), [], time.monotonic() + 2
+    with contextlib.ExitStack() as others:
+        others.enter_context(book.booked("herd", ends_s, 0.0, lambda is_early: None))
+        with book.booked("herd", ends_s, 0.0, ended.append):
+            if others_finish:
+                others.close()
+            await until(lambda: ended)
+    assert ended == [not others_finish]
+
+
+async def test_a_front_refuses_a_deadline_that_it_has_no_moment_for(rig: Rig, monkeypatch):
+    monkeypatch.setattr(endings, "A_SLOT", 0)
+    assert await codes([rig.ask(chat())]) == {"overloaded": 1}
