@@ -184,6 +184,8 @@ async def test_a_renewed_certificate_is_served_at_once_and_an_expired_one_is_ann
     expired = make_certificate("c0", [HOSTS[0]], *authority, lifetime=timedelta(hours=-1))
     write_private(site.folder / "c0" / "coordinator.pem", expired)
     await eventually(lambda: "has expired" in site.coordinators[0].log.read_text())
+    # Each process takes the file up by itself, and the front answers for the one that it serves.
+    await eventually(lambda: served_certificate(HOSTS[0], site.port) != first)
     async with aiohttp.ClientSession() as session, session.get(f"{site.url}/readyz", ssl=False) as response:
         assert (response.status, "has expired" in await response.text()) == (503, True)
 
