@@ -9,6 +9,7 @@ slices. One whose `slices` was deleted while it started exited.
 
 **Fix.** A thread writes the output, and lines are dropped when they can't be written. A download that finds the disk full deletes spare slices
 until it fits. Files that vanish are skipped. A worker no longer says that its receipts are kept if it could not write them.
+A second Ctrl-C drops the calls that are queued, which by reading it used to wait for.
 
 **Tests.** `test_it_serves_whatever_becomes_of_its_output` in `tests/worker/test_command.py`, and `tests/worker/test_shelf.py`.
 

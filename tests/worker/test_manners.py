@@ -2,15 +2,19 @@
 
 import asyncio
 import datetime
+import threading
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import psutil
 import pytest
 
+from shoal.model.experts.work import HEADER
+from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import Memory, load_memory, save_memory
 from shoal.worker.network import proxy_for
 from shoal.worker.rest import Rest
+from tests.clusters import eventually
 
 
 @pytest.mark.parametrize(
@@ -87,3 +91,26 @@ def test_a_socks_proxy_is_named_as_the_trouble(monkeypatch):
     monkeypatch.setenv("no_proxy", "")
     with pytest.raises(OSError, match="socks5"):
         proxy_for("https://shoal.example")
+
+
+async def test_a_stop_does_not_wait_for_the_calls_that_are_queued():
+    begun, go_on, answered = threading.Event(), threading.Event(), []
+
+    def compute(slices, work):
+        begun.set()
+        go_on.wait()
+        return b"sums", b"proofs"
+
+    machine, large = (
+        Machine([], None, None, compute, Uplink(None)),
+        SimpleNamespace(hidden=10**5, intermediate=10**5),
+    )
+    try:
+        for _ in range(5):
+            machine.compute((large,), HEADER.pack(1, 1, 0, 1), lambda *result: answered.append(result))
+        await asyncio.to_thread(begun.wait)
+        machine.close()
+    finally:
+        go_on.set()
+    await eventually(lambda: not machine._calls_in_thread)
+    assert len(answered) == 1

@@ -85,6 +85,7 @@ class Lending:
                 self._follow_credit(),
             )
         finally:
+            self._machine.close()
             self._writer.shutdown()
             self.receipts_are_kept = self._strongbox.close(time.time())
             save_memory(self._memory, self._terms.folder)

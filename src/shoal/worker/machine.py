@@ -201,6 +201,8 @@ class Machine:
 
         def finish(result: asyncio.Future[tuple[bytes, bytes]]) -> None:
             self._calls_in_thread -= 1
+            if result.cancelled():
+                return
             try:
                 done(*result.result())
             except (BadInput, MemoryError) as error:
@@ -210,6 +212,10 @@ class Machine:
         self._calls_in_thread += 1
         loop = asyncio.get_running_loop()
         loop.run_in_executor(self._thread, self._compute, slices, work).add_done_callback(finish)
+
+    def close(self) -> None:
+        """Drops the calls that wait for the thread, or the process would compute them before it ends."""
+        self._thread.shutdown(wait=False, cancel_futures=True)
 
     def _any_coordinator(self) -> str:
         return random.choice(sorted({*self._urls, *self.fronts})).rstrip("/")
