@@ -41,7 +41,7 @@ def strengths(heard):
 
 
 class Served:
-    async def open(self, exits):
+    async def open(self, exits, has_map=True):
         self._exits, self._rng, self._asked = exits, random.Random(0), 0
         parts = CreditWriter(MemoryStore()), Keyring(SECRET, read_keys), [SECRET], Venue("d0", SECRET)
         self.dispatcher, self.shelf = (
@@ -58,7 +58,10 @@ class Served:
         service = DispatcherService(role, self.dispatcher, Rules())
         processes, cells = [Process("d0", "c", "", 0, "d0")], [Cell(0, ("d0",))]
         coordinators = [Coordinator("c", "", "origin")]
-        service.on_map(ClusterMap(1, 1, "c", coordinators, [], processes, cells, [toy().version], None))
+        cluster = ClusterMap(1, 1, "c", coordinators, [], processes, cells, [toy().version], None)
+        self.give_map = partial(service.on_map, cluster)
+        if has_map:
+            self.give_map()
         ticker = self.ticker = service.ticker
         on_close = partial(ticker.put, item=None)
         for_engines = await peers.serve(HERE, 0, SECURITY, ToDispatcher, ticker.put, on_close)
@@ -247,3 +250,13 @@ async def test_two_hundred_chatterers_share_one_allowance_and_a_neighbour_still_
     neighbour.heartbeat()
     await served.ask(*engine)
     assert not neighbour.closed.is_set()
+
+
+async def test_a_dispatcher_without_a_map_hangs_up_and_holds_nothing_against_the_device():
+    async with contextlib.AsyncExitStack() as exits:
+        served = Served()
+        await served.open(exits, has_map=False)
+        early = await served.stranger(ELSEWHERE)
+        assert not early.welcomed and not early.refusal
+        served.give_map()
+        assert (await served.stranger(ELSEWHERE)).welcomed

@@ -56,12 +56,14 @@ class DispatcherService:
             role.settings.trusted_proxies, role.settings.prefix_table, role.secret("relay"), role.settings.dir
         )
         self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - limits.SPARE_DESCRIPTORS
+        self._has_map = False
         self._bouncer = Bouncer(lambda: role.bans)
         role.on_bans = lambda: self._bouncer.on_bans(clock.now())
 
     def on_map(self, cluster: ClusterMap) -> None:
         duties = Duties(self._role.name, cluster, lambda version: self._role.library.model(version).manifest)
         self._dispatcher.follow(duties, clock.now())
+        self._has_map = True
         self._blocks.dispatchers = max(len(cluster.dispatchers), 1)
 
     def on_device(self, connection: Connection, peer: str, forwarded: str) -> DeviceListener:
@@ -72,6 +74,9 @@ class DispatcherService:
             refusal = "this dispatcher is full"
         if refusal:
             session.refuse(refusal, limits.FULL_RETRY_S, now)
+        elif not self._has_map:  # It can't yet tell its own fronts, and the device soon dials again.
+            session.close()
+            session.on_close(now)
         self._bouncer.watch(session, address, now)
         return DeviceListener(session, block, self.ticker)
 
