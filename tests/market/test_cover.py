@@ -99,6 +99,24 @@ def test_a_second_cell_is_not_given_up_for_a_rollout_that_would_not_fit_anyway()
     assert bazaar.holders("a") == [1] * 8
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_a_change_of_slice_size_leaves_no_gap_in_a_thin_fleet_of_several_cells(seed):
+    rng, old, new = random.Random(seed), layers(3, 5), layers(3, 3, "b", size=2 * SIZE)
+    bazaar = Bazaar(old, cells_per_layer=3)
+    while sum(device.budget_bytes for device in bazaar.devices.values()) < 40 * SIZE:
+        bazaar.join(f"device{len(bazaar.devices)}-", 1, rng.choice([2, 4, 6]), f"network{rng.randrange(3)}")
+    bazaar.run(20)
+    before = [device.granted for device in bazaar.devices.values()]
+    bazaar.offer("a", a=old, b=new)
+    bazaar.run(1, may_decide=False)
+    assert [device.granted for device in bazaar.devices.values()] == before
+    for serving, versions in ("a", {"a": old, "b": new}), ("b", {"a": old, "b": new}), ("b", {"b": new}):
+        bazaar.offer(serving, **versions)
+        for _ in range(60):
+            bazaar.run(0.25)
+            assert not bazaar.market.uncovered(serving)
+
+
 def draw_model(rng, count, version):
     size = rng.choice([3, 5, 10, 20]) * SIZE // 10
     return layers(count, rng.randint(1, 4), version, size=size, last=rng.choice([0, 0, size // 2, size // 3]))

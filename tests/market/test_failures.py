@@ -384,3 +384,14 @@ def test_an_origin_that_is_down_is_tested_by_one_download_at_a_time_and_nobody_i
     bazaar.run(60)
     assert 5 <= bazaar.downloads <= 6
     assert bazaar.market.status()["distrusted_networks"] == []
+
+
+def test_newcomers_of_a_distrusted_network_are_granted_one_cell_of_all_that_they_claim():
+    bazaar = Bazaar(layers(6, 4))
+    bazaar.mute |= {sybil.device for sybil in bazaar.join("first", 20, 1, "stranger")}
+    bazaar.run(40)
+    (sybil,) = bazaar.join("second", 1, 24, "stranger")
+    sybil.cached = [info.hash for layer in layers(6, 4) for info in layer]
+    bazaar.mute.add(sybil.device)
+    bazaar.run(2)
+    assert len(sybil.granted) == 4

@@ -57,6 +57,16 @@ class FleetHoldings:
         if device.holdings:
             self.spanning[device] = None
 
+    def resize(self, device: Device, size_class: int) -> None:
+        """It keeps what it holds. A version with slices of another size resizes the whole fleet."""
+        booked = [(holding, holding.standing, holding.capacity) for holding in device.holdings.values()]
+        for holding, _, _ in booked:
+            self.book.enter(device, holding, NONE, 0.0)
+        device.size_class = size_class
+        self.spread.follow(device)
+        for entry in booked:
+            self.book.enter(device, *entry)
+
     def add(self, device: Device, slot: Slot, now: float) -> None:
         """Grant a slot. It is booked by the next `recount`."""
         cached = slot.info.hash in device.cached

@@ -24,7 +24,9 @@ def recall(holdings: FleetHoldings, device: Device, now: float) -> None:
         scarce = holdings.book.scarce(device.network)
         slots = [slot for slot in found if slot.cell == device.cell]
         slots.sort(key=lambda slot: (not scarce[slot.index], slot.outgoing))
-        slots += [slot for slot in found if scarce[slot.index]]
+        # Their word leaves a slot scarce, so each of them would be granted the whole model.
+        if device.trusted or not device.network.distrusted(holdings.rules.free_strikes):
+            slots += [slot for slot in found if scarce[slot.index]]
     for slot in slots:
         if slot.info.hash not in device.holdings and slot.info.size_bytes <= device.free_bytes:
             holdings.add(device, slot, now)
@@ -42,7 +44,10 @@ def carry_over(holdings: FleetHoldings, device: Device, now: float) -> None:
     for holding in held:
         holdings.book.enter(device, holding, NONE, 0.0)
         if twins := catalogue.by_hash.get(holding.slot.info.hash):
-            holding.slot = max(twins, key=lambda slot: (slot.cell == cell, slot.cell == holding.slot.cell))
+            if cell != device.cell or holding.slot.index == RETIRED:  # Or it may be a last holder.
+                holding.slot = max(
+                    twins, key=lambda slot: (slot.cell == cell, slot.cell == holding.slot.cell)
+                )
         else:
             holdings.remove(device, holding)
             holdings.excuse(device)

@@ -168,9 +168,10 @@ class Roster:
         if device.proven and not device.trusted:
             self._trust(device, True)
         size_class = holdings.catalogue.size_class(device.budget_bytes)
-        if device.size_class != size_class or device.free_bytes < 0:
+        if device.free_bytes < 0:
             holdings.release(device, now)  # What it has, and still has room for, is granted again.
-            device.size_class = size_class
+        if device.size_class != size_class:
+            holdings.resize(device, size_class)
         for digest, holding in list(device.holdings.items()):
             if digest not in device.cached:
                 if holding.cached:  # Wiped: the download must be admitted like any other.
