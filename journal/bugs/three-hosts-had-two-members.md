@@ -10,6 +10,8 @@ Found by an independent test of the store (model-run).
 **Fix.** `shoal init` fills the members up to three. An empty member enters the replica set by itself if its settings have
 all the others, and those ask it from then on, whatever their own settings say. The status exits 0 only with three.
 
+`shoal init` rewrites the earlier hosts' settings first, so an interrupted growth never leaves the first on SQLite.
+
 **Tests.** `test_hosts_that_are_added_one_at_a_time_are_three_members`, the third member in `tests/store/test_growth.py`, and
 `test_commands.py`, which used to expect exit 0 with two members.
 

@@ -8,6 +8,7 @@ import pytest
 from shoal.cluster.library import Library
 from shoal.cluster.origin.depot import Depot, ShortOfDisk
 from shoal.cluster.secrets import Secrets, new_secret, read_secrets
+from shoal.cluster.site import deployment
 from shoal.cluster.site.certificates import make_authority
 from shoal.cluster.site.deployment import add_coordinators, write_authority
 from shoal.cluster.site.rotation import renew_certificates, rotate
@@ -67,3 +68,19 @@ def test_a_publish_leaves_a_member_the_room_that_it_needs_to_start(tmp_path, mon
     monkeypatch.setattr(shutil, "disk_usage", lambda path: disk)
     with pytest.raises(ShortOfDisk):
         Depot(library, spare_bytes(settings, settings.library_dir)).check_room({"0" * 64: 2000})
+
+
+def test_a_growth_that_was_interrupted_has_told_the_first_host(tmp_path, monkeypatch):
+    add_coordinators(tmp_path, ["a.example"], {})
+    write = deployment._write_coordinator
+
+    def interrupted(folder, values):
+        write(folder, values)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(deployment, "_write_coordinator", interrupted)
+        add_coordinators(tmp_path, ["b.example", "c.example"], {})
+    assert [list(each.store_members) for each in deployment.coordinators_in(tmp_path)] == [
+        ["c0", "c1", "c2"]
+    ] * 2

@@ -45,11 +45,11 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
         _found(folder)
     secret_copies(folder, existing)
     _read_authority(folder)
-    added = [_write_coordinator(folder, values | store) for values in drafts]
-    if existing and existing[0].store_members != added[0].store_members:
+    members = store.get("store_members", {})
+    if existing and existing[0].store_members.keys() != members.keys():
         for config in folder.glob("*/shoal.toml"):
             write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
-    return added
+    return [_write_coordinator(folder, values | store) for values in drafts]
 
 
 def secret_copies(folder: Path, coordinators: Sequence[Settings]) -> list[Path]:

@@ -48,6 +48,7 @@ class Steward:
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             self._state = msgspec.msgpack.decode(self._saved.read_bytes(), type=State)
         self._saved_bans, self._bans = role.settings.dir / "bans", b""
+        self._bans_are_saved = True
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             bans.read_bans(saved := self._saved_bans.read_bytes())
             self._adopt_bans(saved)
@@ -103,7 +104,9 @@ class Steward:
         if stored != self._bans:
             self._bans = stored
             self._hub.announce_bans(stored)
-            _save(self._saved_bans, stored)
+            self._bans_are_saved = _save(self._saved_bans, stored)
+        elif not self._bans_are_saved:
+            self._bans_are_saved = _save(self._saved_bans, stored, logging.DEBUG)
 
     def _announce(self) -> None:
         if self._state:
@@ -184,12 +187,14 @@ class Steward:
         }
 
 
-def _save(path: Path, value: bytes) -> None:
+def _save(path: Path, value: bytes, level: int = logging.ERROR) -> bool:
     """For a start while the store is away."""
     try:
         write_whole(path, value)
     except OSError as error:
-        log.error("cannot save %s: %s", path, error)
+        log.log(level, "cannot save %s: %s", path, error)
+        return False
+    return True
 
 
 async def main(role: Role, market_factory: Callable[..., Market] = Market) -> None:
