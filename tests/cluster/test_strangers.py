@@ -175,7 +175,7 @@ def test_a_hello_is_partial_until_its_last_byte(records):
 
 
 @pytest.mark.parametrize("records", [0, 1, 2], ids=["silent", "in a record", "in a second record"])
-def test_handshakes_that_come_together_are_spread_over_turns_however_slow(records):
+def test_handshakes_that_come_together_are_spread_over_turns_however_slow(records, monkeypatch):
     """The server has no certificate, so each fails at its first message."""
     turn, turns = 0, []
     data = client_hello(records) if records else b"GET / HTTP/1.1\r\n\r\n"
@@ -187,7 +187,7 @@ def test_handshakes_that_come_together_are_spread_over_turns_however_slow(record
             turn += 1
             await asyncio.sleep(0)
 
-    class Slow(ssl.SSLObject):
+    class Slow(public_port.MeteredTls):
         def do_handshake(self):
             time.sleep(0.01)  # As on a crowded core.
             try:
@@ -201,7 +201,8 @@ def test_handshakes_that_come_together_are_spread_over_turns_however_slow(record
     async def greet_all():
         port, number = public_port.PublicPort(Forwarding([], None), lambda request: False), reserve_ports(1)
         runner, tls = web.AppRunner(web.Application()), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        tls.sslobject_class, counting = Slow, asyncio.create_task(count_turns())
+        monkeypatch.setattr(public_port, "MeteredTls", Slow)
+        counting = asyncio.create_task(count_turns())
         await runner.setup()
         async with port.listening(runner, "127.0.0.1", number, tls):
             with contextlib.ExitStack() as stack:

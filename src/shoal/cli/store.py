@@ -13,6 +13,7 @@ from typing import TypeVar
 
 import click
 
+from shoal.cluster import rebinding
 from shoal.cluster.settings import Settings, load_settings
 from shoal.cluster.state import without_hosts
 from shoal.cluster.stores import (
@@ -26,7 +27,7 @@ from shoal.cluster.stores import (
 )
 from shoal.cluster.supervisor import own_folder
 from shoal.errors import BadInput
-from shoal.ledger import deeds, records
+from shoal.ledger import records
 from shoal.store import backup, forcing, keys, mark, repairs
 from shoal.store.base import Store, StoreAway
 from shoal.store.guard import NotTheLatest
@@ -190,7 +191,7 @@ def rebind(device: str, key: str, config: Settings) -> None:
     """Give the id DEVICE, from release 0.1, to the public KEY. The device that is refused prints both."""
     if not re.fullmatch("[0-9a-f]{64}", key):
         raise BadInput("a key is 64 hexadecimal digits")
-    _with_store(config, lambda store: deeds.rebind(store, device, key))
+    _with_store(config, lambda store: rebinding.rebind(store, device, key))
     click.echo(f"That key holds {device} now. Start its device again.")
 
 

@@ -6,7 +6,8 @@ import logging
 import socket
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterator
 from http import HTTPStatus
 
 from aiohttp import web
@@ -16,6 +17,7 @@ from shoal.addresses import EVERY_ADDRESS, Address, block_of
 from shoal.cluster.arrival import dialled_s
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.hello import until_hello
+from shoal.cluster.metered_tls import METER, MeteredTls
 from shoal.cluster.strangers import MAX_CONNECTIONS, Stranger, Visit
 from shoal.cluster.turnstile import Turnstile
 
@@ -40,6 +42,7 @@ class PublicPort:
         """`has_key` must be cheap, and may err: a request that then gets 401 is charged after all."""
         self._forwarding, self._has_key = forwarding, has_key
         self._strangers: dict[Address, Stranger] = {}
+        self._keyed = Counter[Address]()  # Requests with a key that are being answered, by block.
         self._greetings: set[asyncio.Task[None]] = set()
         self._opening_cpu_s = CONNECTION_CPU_S
         self._visits, self._handshakes = Turnstile(VISITS_A_TURN), Turnstile(HANDSHAKES_A_TURN)
@@ -68,7 +71,8 @@ class PublicPort:
         if self._has_key(request):
             visit.count_for(None)
             stranger.charge(-self._opening_cpu_s * was_new)
-            response = await handler(request)
+            with self._counting_keyed(block_of(visit.address)):
+                response = await handler(request)
             if response.status == HTTPStatus.UNAUTHORIZED:
                 stranger = self._stranger(visit.address)
                 stranger.charge(HANDSHAKE_CPU_S)
@@ -84,12 +88,24 @@ class PublicPort:
         finally:
             visit.advance(ORDINARY_REQUEST_BYTES)
 
+    @contextlib.contextmanager
+    def _counting_keyed(self, block: Address) -> Iterator[None]:
+        self._keyed[block] += 1
+        try:
+            yield
+        finally:
+            self._keyed[block] -= 1
+            if not self._keyed[block]:
+                del self._keyed[block]
+
     @contextlib.asynccontextmanager
     async def listening(
         self, runner: web.AppRunner, host: str, port: int, tls: ssl.SSLContext | None
     ) -> AsyncIterator[None]:
         loop, family = asyncio.get_running_loop(), socket.AF_INET6 if ":" in host else socket.AF_INET
         self._opening_cpu_s = HANDSHAKE_CPU_S if tls else CONNECTION_CPU_S
+        if tls:
+            tls.sslobject_class = MeteredTls
         with socket.create_server(
             (host, port), family=family, backlog=BACKLOG, dualstack_ipv6=host == EVERY_ADDRESS
         ) as listener:
@@ -144,6 +160,7 @@ class PublicPort:
                 if visit.stranger:
                     await visit.stranger.pay_for_handshake(HANDSHAKE_CPU_S)
                 await self._handshakes.wait()
+                METER.set(visit)
             elif visit.stranger:
                 visit.stranger.charge(CONNECTION_CPU_S)
             await asyncio.get_running_loop().connect_accepted_socket(
@@ -156,5 +173,7 @@ class PublicPort:
     def _stranger(self, address: Address) -> Stranger:
         block = block_of(address)
         if block not in self._strangers:
-            self._strangers[block] = Stranger()
+            self._strangers[block] = Stranger(
+                lambda: len(self._strangers) > 1 or len(self._keyed) > (block in self._keyed)
+            )
         return self._strangers[block]

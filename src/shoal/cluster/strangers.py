@@ -9,7 +9,7 @@ import math
 import random
 import time
 import types
-from collections.abc import Awaitable, Generator
+from collections.abc import Awaitable, Callable, Generator
 from typing import Any, TypeVar, cast
 
 from aiohttp import web
@@ -24,6 +24,8 @@ RETRY_SPREAD_S = 0.0005  # For each that waits, so that waking them costs little
 MAX_OWED_S, DEAR_READ_S = 1.0, 0.001  # An address that far behind loses a connection for one such read.
 MAX_CONNECTIONS, MAX_IDLE_CONNECTIONS, IDLE_S = 4096, 512, 5.0
 HANDSHAKES_A_TURN = 8
+MAX_SECOND_HELLOS_S = 0.1  # Owed for those alone. They can't be made to wait, so past it they are refused.
+FAIR_CPU_S_PER_BYTE, MAX_WASTED_S = 20e-9, 0.003  # In decrypting. Tiny or empty records cost far more.
 FIRST_REQUEST_S = 30.0
 MAX_UNFINISHED_BYTES = 16 << 20
 TURNS_TO_SHOW_A_KEY = 4  # Of the event loop. A request reaches its middleware two turns after it is read.
@@ -31,16 +33,11 @@ TURNS_TO_SHOW_A_KEY = 4  # Of the event loop. A request reaches its middleware t
 T = TypeVar("T")
 
 
-class Stranger:
-    """All connections of one block of addresses that have shown no key."""
+class Debt:
+    """The time for which an address must rest, so that it has had no more than its share of the core."""
 
     def __init__(self) -> None:
-        self.visits: set[Visit] = set()
-        self.unfinished_bytes = 0
-        self._greeting = asyncio.Semaphore(HANDSHAKES_A_TURN)
         self._paid_at = 0.0
-        self._waiting = 0
-        self._trimming: asyncio.Task[None] | None = None
 
     @property
     def owed_s(self) -> float:
@@ -48,6 +45,20 @@ class Stranger:
 
     def charge(self, cpu_s: float) -> None:
         self._paid_at = max(self._paid_at, time.monotonic() - BURST_S) + cpu_s / CORE_SHARE
+
+
+class Stranger(Debt):
+    """All connections of one block of addresses that have shown no key."""
+
+    def __init__(self, has_company: Callable[[], bool] = lambda: True) -> None:
+        super().__init__()
+        self.has_company = has_company  # Whether another address is using the port.
+        self.second_hellos = Debt()
+        self.visits: set[Visit] = set()
+        self.unfinished_bytes = 0
+        self._greeting = asyncio.Semaphore(HANDSHAKES_A_TURN)
+        self._waiting = 0
+        self._trimming: asyncio.Task[None] | None = None
 
     async def turn(self) -> None:
         self._waiting += 1
@@ -65,14 +76,15 @@ class Stranger:
             await asyncio.sleep(0)
 
     @types.coroutine
-    def paced(self, work: Awaitable[T]) -> Generator[Any, None, T]:
-        """Awaits `work`, each step of which waits for its turn and is charged."""
+    def paced(self, work: Awaitable[T], counts: Callable[[], bool] = lambda: True) -> Generator[Any, None, T]:
+        """Awaits `work`, each step of which waits for its turn and is charged, while `counts`."""
         steps, awaited = work.__await__(), ()
         while True:
             failure = None
             try:
                 yield from awaited
-                yield from self.turn().__await__()
+                if counts():
+                    yield from self.turn().__await__()
             except BaseException as error:
                 failure = error
             began_s, began_cpu_s = time.monotonic(), time.thread_time()
@@ -82,7 +94,8 @@ class Stranger:
                 return cast(T, stop.value)
             finally:
                 cpu_s = time.thread_time() - began_cpu_s
-                self.charge(min(time.monotonic() - began_s, MOST_STRETCH * cpu_s))
+                if counts():
+                    self.charge(min(time.monotonic() - began_s, MOST_STRETCH * cpu_s))
 
     def hold(self, size_bytes: int) -> None:
         self.unfinished_bytes += size_bytes
@@ -135,6 +148,7 @@ class Visit(asyncio.Protocol):
         self._is_answering = self._is_paused = False
         self._is_between = True  # The next bytes are a request's first.
         self._first_sent_s: float | None = None
+        self._wasted_s = 0.0  # In decrypting, since its last whole message.
         self._transport: asyncio.Transport | None = None
 
     @staticmethod
@@ -169,9 +183,27 @@ class Visit(asyncio.Protocol):
         """A message of at most this size has been dealt with."""
         size_bytes = min(size_bytes, self.unfinished_bytes)
         self.unfinished_bytes -= size_bytes
-        self.active_s = time.monotonic()
+        self.active_s, self._wasted_s = time.monotonic(), 0.0
         if self.stranger:
             self.stranger.hold(-size_bytes)
+
+    def on_decrypted(self, cpu_s: float, size_bytes: int) -> None:
+        if self.stranger:
+            self.stranger.charge(cpu_s)
+            # One dear read may only have met a collection.
+            wasted_s = min(cpu_s, DEAR_READ_S) - FAIR_CPU_S_PER_BYTE * size_bytes
+            self._wasted_s = max(self._wasted_s + wasted_s, 0.0)
+            if self._wasted_s > MAX_WASTED_S and self.stranger.owed_s > 0:
+                raise ConnectionAbortedError
+
+    def before_second_flight(self) -> None:
+        if self.stranger and self.stranger.second_hellos.owed_s > MAX_SECOND_HELLOS_S:
+            raise ConnectionAbortedError
+
+    def on_second_hello(self, cpu_s: float) -> None:
+        if self.stranger:
+            self.stranger.charge(cpu_s)
+            self.stranger.second_hellos.charge(cpu_s)
 
     def drop(self) -> None:
         if self._transport:  # One that is still in its TLS handshake has a timeout of its own.

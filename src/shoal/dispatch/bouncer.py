@@ -5,8 +5,9 @@ from weakref import WeakKeyDictionary
 
 from shoal.addresses import Address
 from shoal.cluster.bans import Bans
-from shoal.dispatch.devices.handshake import banned
+from shoal.dispatch.devices.handshake import banned, rebound
 from shoal.dispatch.session import Session
+from shoal.wire.credentials import deed_name
 
 
 class Bouncer:
@@ -30,3 +31,5 @@ class Bouncer:
             session.turn_away(banned(str(address)), now)
         elif session.device and session.device.id in self._bans().devices:
             session.turn_away(banned(session.device.id), now)
+        elif session.device and deed_name(session.device.id, session.device.key) in self._bans().devices:
+            session.turn_away(rebound(session.device.id), now)

@@ -5,7 +5,6 @@ Every cluster that the device joined back then has seen that secret, so it must 
 
 from collections.abc import Awaitable, Callable
 
-from shoal.errors import BadInput
 from shoal.store.base import Store, scan_all, update
 
 PREFIX = "credit/deeds/"
@@ -24,9 +23,7 @@ async def bind(store: Store, device: str, public_key: str) -> str:
 
 
 async def rebind(store: Store, device: str, public_key: str) -> None:
-    """An operator's word, when the key that came first is lost or a stranger's."""
-    if await key_of(store, device) is None:
-        raise BadInput(f"no key holds the id {device}")
+    """Deeds that were given out stay good: see `shoal.cluster.rebinding`."""
     await update(store, PREFIX + device, lambda _: public_key.encode())
 
 

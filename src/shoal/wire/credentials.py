@@ -51,6 +51,11 @@ def asks_for_key(url: str, device: str, asked: KeyRequest) -> bool:
     return _holds(asked.key, asked.ed25519, _key_statement(url, device, asked.nonce))
 
 
+def deed_name(device: str, public_key: str) -> str:
+    """Under which a deed that has been taken away stands among the banned devices."""
+    return f"{device}/{public_key}"
+
+
 def seal_deed(cluster_secret: bytes, device: str, public_key: str) -> Deed:
     return Deed(device, hmac.digest(cluster_secret, f"deed\n{device}\n{public_key}".encode(), "sha256").hex())
 

@@ -3,10 +3,11 @@
 from pathlib import Path
 
 from aiohttp import web
+from aiohttp.abc import AbstractStreamWriter
 
 from shoal.cluster.bans import Bans
 from shoal.cluster.origin.depot import CHUNK_BYTES
-from shoal.cluster.strangers import Visit
+from shoal.cluster.strangers import Stranger, Visit
 
 CHUNKS_OF_AN_ADDRESS_BYTES, LEAST_CHUNK_BYTES = 4 << 20, 16 << 10
 FILE = "{file:[0-9a-f]{64}}"
@@ -17,11 +18,25 @@ CORS = {
 }
 
 
-def send_file(path: Path, allowed: bool, chunk_bytes: int = CHUNK_BYTES) -> web.FileResponse:
+class _Download(web.FileResponse):
+    """It is sent after its handler has returned. An address that has the port to itself may use all of it."""
+
+    stranger: Stranger | None = None
+
+    async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
+        sending = super().prepare(request)
+        return await (self.stranger.paced(sending, self.stranger.has_company) if self.stranger else sending)
+
+
+def send_file(
+    path: Path, allowed: bool, chunk_bytes: int = CHUNK_BYTES, stranger: Stranger | None = None
+) -> web.FileResponse:
     if not allowed or not path.exists():
         raise web.HTTPNotFound(headers=CORS)
     headers = CORS | {"Cache-Control": "public, max-age=31536000, immutable"}
-    return web.FileResponse(path, chunk_bytes, headers=headers)
+    download = _Download(path, chunk_bytes, headers=headers)
+    download.stranger = stranger
+    return download
 
 
 def send_to_stranger(request: web.Request, path: Path, allowed: bool, bans: Bans) -> web.FileResponse:
@@ -34,4 +49,4 @@ def send_to_stranger(request: web.Request, path: Path, allowed: bool, bans: Bans
     chunk_bytes = min(max(chunk_bytes, LEAST_CHUNK_BYTES), CHUNK_BYTES)
     assert request.transport
     request.transport.set_write_buffer_limits(chunk_bytes)
-    return send_file(path, allowed, chunk_bytes)
+    return send_file(path, allowed, chunk_bytes, stranger)

@@ -27,7 +27,7 @@ class ConnectedDevice:
         rules: Rules,
         now: float,
     ) -> None:
-        self.id = device_id(hello.key, hello.deed)
+        self.id, self.key = device_id(hello.key, hello.deed), hello.key
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
         self.shelf, self.release = Shelf(hello.holdings), hello.release

@@ -11,7 +11,7 @@ from shoal.errors import BadInput
 from shoal.version import __version__
 from shoal.wire import messages
 from shoal.wire.connection import Connection
-from shoal.wire.credentials import device_id, id_of_secret, is_signed, seal_deed
+from shoal.wire.credentials import deed_name, device_id, id_of_secret, is_signed, seal_deed
 
 BANNED_RETRY_S = 10.0
 
@@ -27,6 +27,11 @@ class TurnedAway(BadInput):
 def banned(who: str) -> TurnedAway:
     reason = f"the operator has banned {who}. Its credit stays"
     return TurnedAway(who, "banned", messages.Refusal(reason, BANNED_RETRY_S))
+
+
+def rebound(device: str) -> TurnedAway:
+    reason = f"the operator has given the id {device} to another key"
+    return TurnedAway(device, "banned", messages.Refusal(reason, BANNED_RETRY_S))
 
 
 class Venue(NamedTuple):
@@ -65,6 +70,8 @@ class Handshake:
             raise BadInput(f"the signature is not this key's, for this challenge, at {self._venue.url}")
         if (device := device_id(self._hello.key, self._hello.deed)) in self._venue.banned_devices():
             raise banned(device)
+        if deed_name(device, self._hello.key) in self._venue.banned_devices():
+            raise rebound(device)
         hello, self._hello = self._hello, None  # It may be large, and the session outlives it.
         return hello
 

@@ -1,0 +1,51 @@
+"""TLS whose work is shown to a meter. The event loop does that work before any protocol hears of it."""
+
+import ssl
+import time
+from contextvars import ContextVar
+from typing import Any, Protocol, Self
+
+FIRST_FLIGHT_STEPS = 2  # The loop tries a handshake once with no bytes, and then with the whole hello.
+
+
+class Meter(Protocol):
+    """Each call may raise an `OSError`, which ends the connection."""
+
+    def on_decrypted(self, cpu_s: float, size_bytes: int) -> None: ...
+    def before_second_flight(self) -> None: ...
+    def on_second_hello(self, cpu_s: float) -> None: ...
+
+
+METER: ContextVar[Meter] = ContextVar("meter")  # Of the connection that the current task opens.
+
+
+class MeteredTls(ssl.SSLObject):
+    _meter: Meter
+    _steps = 0
+
+    def __new__(cls) -> Self:
+        self = super().__new__(cls)
+        self._meter = METER.get()
+        return self
+
+    def do_handshake(self) -> None:
+        self._steps += 1
+        if self._steps <= FIRST_FLIGHT_STEPS:
+            super().do_handshake()
+            return
+        self._meter.before_second_flight()
+        began_s = time.thread_time()
+        try:
+            super().do_handshake()
+        except ssl.SSLError:  # An ordinary client's second flight ends the handshake.
+            self._meter.on_second_hello(time.thread_time() - began_s)
+            raise
+
+    def read(self, most: int = 1024, buffer: Any = None, /) -> Any:
+        began_s, got = time.thread_time(), b""
+        try:
+            got = super().read(most, buffer)
+            return got
+        finally:
+            size_bytes = got if isinstance(got, int) else len(got)
+            self._meter.on_decrypted(time.thread_time() - began_s, size_bytes)

@@ -1,0 +1,145 @@
+"""What TLS and downloads cost a public port counts against the address, like its handlers' work."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+import struct
+import time
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+from aiohttp.http import StreamWriter
+
+from shoal.cluster import public_port, strangers
+from shoal.cluster.bans import Bans
+from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.origin import slice_routes
+from shoal.cluster.ports import reserve_ports
+from shoal.cluster.site.certificates import make_authority, make_certificate
+from tests.cluster.test_strangers import GREEDY, OTHER
+
+KEY_SHARE = 51
+
+
+@pytest.fixture
+async def served(tmp_path):
+    (authority, key), server_tls = make_authority(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    served = SimpleNamespace(port=reserve_ports(1), trust=ssl.create_default_context(cadata=authority))
+    (tmp_path / "own.pem").write_text(make_certificate("own", ["127.0.0.1"], authority, key))
+    server_tls.load_cert_chain(tmp_path / "own.pem")
+    (tmp_path / "slice").write_bytes(bytes(8 << 20))
+
+    async def take(request):
+        async for _ in request.content.iter_any():
+            pass
+        return web.Response()
+
+    async def send(request):
+        return slice_routes.send_to_stranger(request, tmp_path / "slice", True, Bans())
+
+    def dial(source):
+        connection = socket.create_connection(("127.0.0.1", served.port), 60, (source, 0))
+        return stack.enter_context(connection)
+
+    port = public_port.PublicPort(Forwarding([], None), lambda request: "Key" in request.headers)
+    app = web.Application(middlewares=[port.pace])
+    app.add_routes([web.post("/", take), web.get("/slice", send)])
+    runner = web.AppRunner(app, shutdown_timeout=0.1)
+    await runner.setup()
+    served.dial = dial
+    served.greet = lambda source: served.trust.wrap_socket(dial(source), server_hostname="127.0.0.1")
+    with contextlib.ExitStack() as stack:
+        async with port.listening(runner, "127.0.0.1", served.port, server_tls):
+            yield served
+    await runner.cleanup()
+
+
+def is_answered(connection, *parts):
+    """Each part is a record of its own."""
+    with connection, contextlib.suppress(OSError):
+        for part in parts:
+            connection.sendall(part)
+        return connection.recv(12) == b"HTTP/1.1 200"
+    return False
+
+
+@pytest.mark.parametrize(
+    ("header", "part_bytes", "is_served"), [(b"A", 1, False), (b"Key", 1, True), (b"A", 10_000, True)]
+)
+async def test_only_a_keyless_upload_in_tiny_records_is_dropped(
+    served, monkeypatch, header, part_bytes, is_served
+):
+    monkeypatch.setattr(strangers.Stranger, "owed_s", 0.0)
+    connection = await asyncio.to_thread(served.greet, GREEDY)
+    head = b"POST / HTTP/1.1\r\nHost: a\r\n%b: k\r\nExpect: 100-continue\r\n" % header
+    connection.sendall(head + b"Content-Length: 50000\r\n\r\n")
+    await asyncio.to_thread(connection.recv, 100)
+    await asyncio.sleep(0.1)
+    monkeypatch.setattr(strangers.Stranger, "owed_s", 0.1)
+    monkeypatch.setattr(strangers.Stranger, "turn", lambda stranger: asyncio.sleep(0))
+    parts = [bytes(part_bytes)] * (50_000 // part_bytes)
+    assert await asyncio.to_thread(is_answered, connection, *parts) == is_served
+
+
+def two_hellos(trust):
+    """The first offers no key, so that the server asks for the second."""
+    sent = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        trust.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="a").do_handshake()
+    second, at = sent.read(), 43
+    for length_bytes in 1, 2, 1:  # The session, the ciphers and the compressions.
+        at += length_bytes + int.from_bytes(second[at : at + length_bytes])
+    kept, rest = b"", second[at + 2 :]
+    while rest:
+        kind, size = struct.unpack_from(">HH", rest)
+        kept += struct.pack(">HHH", kind, 2, 0) if kind == KEY_SHARE else rest[: 4 + size]
+        rest = rest[4 + size :]
+    body = second[9:at] + len(kept).to_bytes(2) + kept
+    return second[:3] + (len(body) + 4).to_bytes(2) + b"\1" + len(body).to_bytes(3) + body, second
+
+
+async def test_second_hellos_that_are_lined_up_are_refused_past_an_addresss_share(served, monkeypatch):
+    monkeypatch.setattr(strangers, "BURST_S", 0.0)
+    monkeypatch.setattr(strangers, "CORE_SHARE", 1e-6)  # One second hello is all of it.
+    monkeypatch.setattr(strangers.Stranger, "owed_s", 0.0)
+    first, second = two_hellos(served.trust)
+    connections = [served.dial(source) for source in [GREEDY] * 20 + [OTHER]]
+
+    def answers(hello):
+        for connection in connections:
+            connection.sendall(hello)
+        sizes = []
+        for connection in connections:
+            with contextlib.suppress(ConnectionError):
+                sizes.append(0)
+                sizes[-1] = len(connection.recv(10_000))
+        return sizes
+
+    assert all(await asyncio.to_thread(answers, first))
+    *greedy, other = [size > 500 for size in await asyncio.to_thread(answers, second)]
+    assert sum(greedy) == 1 and other
+
+
+@pytest.mark.parametrize("has_company", [False, True])
+async def test_a_download_counts_against_its_address_unless_that_is_alone(served, monkeypatch, has_company):
+    def download():
+        with served.greet(GREEDY) as connection, connection.makefile("rb") as reader:
+            connection.sendall(b"GET /slice HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+            return len(reader.read())
+
+    async def write(writer, chunk, write=StreamWriter.write, **more):
+        until_s = time.thread_time() + 0.02
+        while time.thread_time() < until_s:
+            pass
+        await write(writer, chunk, **more)
+
+    charged = []
+    monkeypatch.setattr("aiohttp.web_fileresponse.NOSENDFILE", True)  # As under uvloop.
+    monkeypatch.setattr(StreamWriter, "write", write)
+    monkeypatch.setattr(strangers.Stranger, "charge", lambda stranger, cpu_s: charged.append(cpu_s))
+    if has_company:
+        served.dial(OTHER).sendall(b"\x16")
+    assert await asyncio.to_thread(download) > 8 << 20
+    assert (sum(cpu_s >= 0.02 for cpu_s in charged) >= 8) == has_company
