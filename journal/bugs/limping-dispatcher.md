@@ -1,7 +1,37 @@
-# A limping dispatcher makes more work for itself (open)
+# A limping dispatcher made more work for itself
 
-**Found by** a study of runs with a limping coordinator (model-run).
+**Found by** a study of runs with a limping coordinator (model-run), which also proposed the first two parts of the fix.
 
-**Cause.** Its own lag is learned as slow experts. And when all answers are late alike, every call is hedged, and so is every hedge.
+**How it showed.** A dispatcher that was stopped for 60% of the time made up to three times the calls for a job. When all answers were late alike, gaps reached 7 s.
 
-**Tests.** `tests/open/test_limping.py` is expected to fail.
+**Cause.** There were two loops. Calls were timed from turn to turn, so the dispatcher's own lag was learned as slow experts, and rows were split among more holders.
+And every overdue call was hedged, as was every hedge, which filled the path that had made them late.
+
+**Fix** (`dispatch/lag.py`).
+
+- The ticker works out how long frames may have lain unread. An answer counts as punctual if it can have been, and nothing unread is overdue. Under lag, rows share calls.
+- While the promptest quarter of 16 devices are late, all calls get three times that as grace. An outage has no answers, so it earns none.
+- That alone left 112 hedges a row when few rows met a delay of 1.5 s, since no answer came to show it. So a hedge's hedge now waits twice as long.
+  Backing off by the row's age, and only for sums, still left 100: most of these hedges are of proofs.
+
+**Tests.** `tests/dispatch/test_limping.py` runs the real ticker in virtual time, on half of a layer of `fifth.toml`, with modelled costs. One run each:
+
+| Fault | Figure | Before | After |
+| --- | --- | --- | --- |
+| The dispatcher is stopped for 60% of 6 s, with 320 chats | A GPU's learned time for an expert, over the calm one | 3.2 | 1.0 |
+| | Calls for sums, a row (calm: 1.0); a row's mean time | 0.88; 74 ms | 0.44; 52 ms |
+| The answers' common path is stopped for 70% of 4 s | Hedges a row; a row's mean time | 10.7; 833 ms | 0.17; 90 ms |
+| All answers take 1.5 s longer, with 3 chats | Hedges a row | 183 | 44 |
+| Half of the devices fall silent | The slowest row | 164 ms | 199 ms |
+
+**Cost.** Calm runs of `benchmarks.dispatch.one_layer --seconds 12`, one each, before and after. They have no ticker, so they show the hedging's cost alone.
+Under the ticker, a calm row took 12 ms both times. The CPU of one more look at the clock for each call was not measured, and nothing was run on real sockets.
+
+| Scenario | Tokens a second | p99 gap, ms |
+| --- | --- | --- |
+| `fifth` | 5,300; 5,272 | 203; 214 |
+| `phones-fifth` | 2,213; 2,198 | 505; 502 |
+| Seed 7 of the family, at a load of 1.5 | 527; 546 | 190; 176 |
+
+**What is left.** Lateness that all devices share is still learned as slow devices, since a fleet that really is slower looks the same. Rows then take 1.3 to 2.5 calls
+while it lasts, and are as quick as before 3 s after its end.

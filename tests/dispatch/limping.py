@@ -66,6 +66,7 @@ class LimpingLayer(World):
         scenario = replace(scenario, devices=groups, model=replace(scenario.model, layers=1))
         model = Model.open(make_versions(scenario, folder)[0])
         self._sockets, self._callbacks, self._timer = [], deque(), (inf, None)
+        self.detour_s = 0.0
         self._path_free_at, self._rows_s, self._sent = 0.0, [], Counter()
         super().__init__(scenario, model, Rules(), Policy)
         self.own, self.path = Process(self.rng), Process(self.rng)
@@ -109,7 +110,7 @@ class LimpingLayer(World):
 
     def timed(self, on_frame, frame):
         self._path_free_at = max(self._path_free_at, self.now) + self.path.time_for(PATH_S)
-        self.at(self._path_free_at, self.tell, on_frame.__self__, frame)
+        self.at(self._path_free_at + self.detour_s, self.tell, on_frame.__self__, frame)
 
     def create_future(self):
         def fail(error):

@@ -12,9 +12,9 @@ class Queueing:
         self._onset_rows, self._gain = onset_rows, gain
         self._frames, self._frames_s, self._mean_s = 0, 0.0, 0.0
 
-    def add(self, queued_s: float) -> None:
-        self._frames += 1
-        self._frames_s += queued_s
+    def add(self, queued_s: float, frames: int = 1) -> None:
+        self._frames += frames
+        self._frames_s += frames * queued_s
 
     def review(self, row_s: float) -> None:
         self._mean_s += self._gain * (self._frames_s / max(self._frames, 1) - self._mean_s)

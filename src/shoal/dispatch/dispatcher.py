@@ -20,6 +20,7 @@ from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.judging.sums import give_up_sums, judge_sums
+from shoal.dispatch.lag import Lag
 from shoal.dispatch.lessor import Lessor
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.calls import Caller
@@ -54,11 +55,11 @@ class Dispatcher:
         cpu_clock: Callable[[], float] = float,
         past_secrets: Sequence[bytes] = (),
     ) -> None:
-        self.due_at = -inf
+        self.due_at, self.lag = -inf, Lag(rules)
         self._keyring, self._venue, self._rules = keyring, venue, rules
         tables, patience = self._tables, self._patience = Tables(), Patience(rules)
         self._jobs, self._jams = Jobs(tables, rules), Jams()
-        planner = self._planner = Planner(tables, Caller(tables, writer.issue), rules, make_policy)
+        planner = self._planner = Planner(tables, Caller(tables, writer.issue, self.lag), rules, make_policy)
         self._credit = Credit(
             tables, writer, keyring, ticket_secrets, lambda *its: lessor.on_lie(*its), past_secrets
         )
@@ -140,6 +141,7 @@ class Dispatcher:
             overdue_by = self._timer_at  # Results may lie unread, and their calls are not late.
             if now > self._timer_at + rules.review_s / 2:
                 self._patience.stalled_until = now
+        overdue_by = min(overdue_by, self.lag.read_until) - self.lag.grace_s
         if overdue_by >= planner.caller.alarm_at:
             self._results.hedge_overdue(overdue_by, now)
         planner.serve_new(now)
@@ -200,7 +202,7 @@ class Dispatcher:
     def _set_timer(self, now: float) -> None:
         """Platoons that are due leave first. A tick or a step may have begun others."""
         release_at = self._jobs.platoons.release_due(now)
-        self.due_at = min(self._work_at(), self._planner.caller.alarm_at, release_at)
+        self.due_at = min(self._work_at(), self._planner.caller.alarm_at + self.lag.grace_s, release_at)
         self._timer_at = max(self.due_at, now)
 
     def _work_at(self) -> float:
@@ -251,7 +253,9 @@ class Dispatcher:
             self._sum_calls += len(sums_s)
             self._sum_calls_s += float(np.minimum(sums_s, 1.0).sum())
             is_fair = (calls.sent_at[answered] > self._patience.stalled_until) & ~calls.misleads[answered]
-            learn(self._tables.seats, calls, answered[is_fair], self._rules)
+            fair = answered[is_fair]
+            self.lag.on_answers(calls.seat[fair], calls.took_s[fair] - calls.expected_s[fair])
+            learn(self._tables.seats, calls, fair, self._rules)
             calls.took_s[answered], calls.misleads[answered] = 0.0, False
 
     def _do_chore(self, now: float) -> Parts:
@@ -264,7 +268,7 @@ class Dispatcher:
             is_urgent = pool.has_changed and (lacks_holders or pool.waiting_replies)
             is_due = self._tables.rows.in_use or pool.has_changed or now > pool.arranged_at + rules.round_s
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
-                pool.arrange(now, crowding.network.level, crowding.anywhere.level)
+                pool.arrange(now, max(crowding.network.level, self.lag.level), crowding.anywhere.level)
                 policy.trials.review(now - self._lessor.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()
@@ -275,7 +279,8 @@ class Dispatcher:
         pools = [policy.pool for policy in self._planner.policies.values()]
         rules, held = self._rules, [pool for pool in pools if pool.lineup.holders]
         self._unit_s = min([rules.review_s, *(pool.lineup.unit_s for pool in held)])
-        self._jobs.crowding.review(min((pool.lineup.reply_s for pool in held), default=0.0))
+        self._jobs.crowding.review(row_s := min((pool.lineup.reply_s for pool in held), default=0.0))
+        self.lag.review(row_s)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)

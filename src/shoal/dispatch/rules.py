@@ -62,6 +62,15 @@ class Rules:
     hold_rows: float = 0.7
     platoon_jobs: int = 10
 
+    # Rows also share calls once frames lie unread for this share of an idle row's time; wholly at twice that.
+    behind_rows: float = 0.5
+    behind_gain: float = 0.3
+    longest_lag_s: float = 0.05  # A single pause counts for no more.
+    # If the promptest quarter of so many devices are late, every call gets so many times that as grace.
+    alike_devices: int = 16
+    alike_grace: float = 3.0
+    hedge_backoff: float = 2.0  # A hedge's hedge is given at least so many times as long.
+
     # A batch of prompt rows is so many of its device's units long.
     batch_units: float = 2.0
     least_batch_share: float = 0.25  # Of that, while few rows wait.

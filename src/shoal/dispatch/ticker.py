@@ -31,9 +31,14 @@ class Ticker:
         self._is_called = False
         self._began_at = self._ended_at = 0.0  # The last turn.
         self._frames, self._frames_s = 0, 0.0
+        self._looked_at = self._read_at = clock.now()  # At the sockets: for the last turn, and for the next.
+        self._sleeps_until = -inf  # At the latest, if the last turn left nothing to do.
+        dispatcher.lag.clock = clock.now
 
     def put(self, source: Session | peers.Link, item: Any) -> None:
         """A device's frame or a peer's message; or None when its connection has ended."""
+        if not self._inbox:
+            self._read_at = clock.now()
         self._inbox.append((source, item))
         if not self._is_called:
             self._call_turn()
@@ -57,6 +62,7 @@ class Ticker:
         inbox, self._inbox, dispatcher, now = self._inbox, [], self._dispatcher, clock.now()
         if self.failure.done():
             return
+        self._note_lag(len(inbox), now)
         try:
             self._take(inbox, now)
             self._outgoing.is_due = True
@@ -77,6 +83,17 @@ class Ticker:
         elif (due_at := max(dispatcher.due_at, now + tick_s)) < self._timer_at - tick_s:
             self._timer.cancel()
             self._timer, self._timer_at = self._loop.call_later(due_at - now, self._on_timer), due_at
+        self._sleeps_until = -inf if self._is_called else self._timer_at + self._rules.least_slack_s
+
+    def _note_lag(self, frames: int, now: float) -> None:
+        """Frames may have lain there since the last look. But they would have ended a sleep."""
+        looked_at, unread_s = self._read_at if frames else now, now - self._looked_at
+        if looked_at <= self._sleeps_until:
+            unread_s -= looked_at - self._ended_at
+        elif not frames:  # The process may have been stopped between its look and this turn.
+            looked_at = self._began_at
+        self._looked_at = max(self._looked_at, looked_at)
+        self._dispatcher.lag.on_turn(frames, unread_s, self._looked_at)
 
     def _take(self, inbox: Inbox, now: float) -> None:
         self._outgoing.is_due = True

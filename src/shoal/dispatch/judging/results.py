@@ -45,7 +45,12 @@ class Results:
         call: Call = calls.owed[slot]
         calls.owed[slot], calls.fate[slot] = None, USED
         holder, items, is_copy = call.holder, call.items, call.purpose is TRIAL or call.purpose is PROBE
-        is_newest = _kernels.note_answer(tables.bound, slot, now)
+        came_at, lag = now, self._caller.lag
+        if (
+            lag.unread_s and call.purpose is not PROBE
+        ):  # Nothing can be expected of a device before its probes.
+            came_at = lag.came_at(calls.sent_at.item(slot) + calls.expected_s.item(slot), now)
+        is_newest = _kernels.note_answer(tables.bound, slot, came_at)
         if is_copy or call.overdue or device.state is not SERVING or device.conduct.misses:
             self._appraise(call, is_newest, now)
 

@@ -9,6 +9,7 @@ import numpy as np
 
 from shoal.dispatch import _kernels
 from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.lag import Lag
 from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.tables import Fate, Tables
 from shoal.wire import frames
@@ -39,20 +40,31 @@ class Call(msgspec.Struct, gc=False):
     items: bytes
     work: bytes
     purpose: Purpose
+    is_hedge: bool
     overdue: bool = False
     passed_on: bool = False  # It is no longer responsible for its picks.
 
 
 class Caller:
-    def __init__(self, tables: Tables, number_pieces: Callable[[str, int], tuple[bytes, int]]) -> None:
+    def __init__(
+        self, tables: Tables, number_pieces: Callable[[str, int], tuple[bytes, int]], lag: Lag
+    ) -> None:
+        self.lag = lag
         self.alarm_at = inf  # No call is overdue before then.
         self._tables, self._number_pieces = tables, number_pieces
 
     def send(
-        self, holder: Holder, wants: int, items: bytes, purpose: Purpose, now: float, hedge: bool = False
+        self,
+        holder: Holder,
+        wants: int,
+        items: bytes,
+        purpose: Purpose,
+        now: float,
+        hedged: Call | None = None,
     ) -> None:
+        """`hedged` is the call that this one stands in for."""
         calls, device = self._tables.calls, holder.device
-        slot, is_probe = calls.claim(), purpose is PROBE
+        slot, is_probe, is_hedge = calls.claim(), purpose is PROBE, hedged is not None
         work, pieces, number, overdue_at = _kernels.write_call(
             self._tables.bound,
             holder.pool.bound,
@@ -61,20 +73,23 @@ class Caller:
             wants,
             items,
             purpose is REPLY,
-            now,
+            max(now, self.lag.clock()),
         )
         call_id = number % CALL_IDS
         run, first = self._number_pieces(device.id, pieces)
         ticket = holder.tickets.issue(run, first, pieces, work, is_probe)
         device.owed[call_id] = slot
-        calls.owed[slot] = Call(slot, call_id, holder, wants, items, work, purpose)
+        calls.owed[slot] = Call(slot, call_id, holder, wants, items, work, purpose, is_hedge)
         calls.run[slot], calls.first[slot] = run, first
+        if hedged and hedged.is_hedge:
+            least_s = self.lag.next_wait_s(now - calls.sent_at.item(hedged.slot))
+            overdue_at = calls.overdue_at[slot] = max(overdue_at, now + least_s)
         if is_probe:
             calls.overdue_at[slot] = inf
         elif overdue_at < self.alarm_at:
             self.alarm_at = overdue_at
         device.connection.send(
-            frames.pack_call(call_id, frames.HEDGE * hedge, ticket, holder.packed_ids, work)
+            frames.pack_call(call_id, frames.HEDGE * is_hedge, ticket, holder.packed_ids, work)
         )
 
     def owed_by(self, device: ConnectedDevice) -> list[Call]:

@@ -81,12 +81,12 @@ class Policy:
                 picks &= rows.unchecked[slots]
             holds_up_a_token = picks & rows.unchecked[slots] * rows.is_reply[rows.head[slots]]
             np.bitwise_or.at(rows.queued, slots, picks ^ holds_up_a_token)
-            self._hedge_proofs(slots, holds_up_a_token, call.holder.seat, now)
+            self._hedge_proofs(slots, holds_up_a_token, call, now)
             return False
         rows.unplaced[slots] |= items["picks"] & rows.unsummed[slots]
         if call.purpose is REPLY:
             calls, _ = self.plan_replies(slots, call.holder.seat, now)
-            self._send_sums(calls, REPLY, now, hedge=True)
+            self._send_sums(calls, REPLY, now, call)
         return bool(rows.unplaced[slots].any())
 
     def plan_replies(self, rows: Slots, avoided_seat: int, now: float) -> Plan:
@@ -102,7 +102,7 @@ class Policy:
         """Next door, sending a sum's proofs costs far less than computing them again."""
         return BOTH if self.tables.seats.next_door[holder.seat] else SUMS
 
-    def _hedge_proofs(self, slots: Ints, picks: Words, avoided_seat: int, now: float) -> None:
+    def _hedge_proofs(self, slots: Ints, picks: Words, hedged: Call, now: float) -> None:
         """In a second batch they would double their check, and every first token waits for such checks."""
         rows, lineup = self.tables.rows, self.pool.lineup
         at, pick = np.nonzero(each_pick(picks, rows.width))
@@ -110,19 +110,19 @@ class Policy:
         slices = rows.slices[slots, pick]
         for wanted in set(slices.tolist()):
             its = np.flatnonzero(slices == wanted)
-            if (place := lineup.soonest_prover(wanted, len(its), avoided_seat, now)) is None:
+            if (place := lineup.soonest_prover(wanted, len(its), hedged.holder.seat, now)) is None:
                 np.bitwise_or.at(rows.queued, slots[its], bits[its])
             else:
                 items = pack_items(slots[its], bits[its])
-                self.caller.send(lineup.holders[place], PROOFS, items, BATCH, now, hedge=True)
+                self.caller.send(lineup.holders[place], PROOFS, items, BATCH, now, hedged)
 
     def _send_sums(
-        self, calls: list[tuple[int, bytes]], purpose: Purpose, now: float, hedge: bool = False
+        self, calls: list[tuple[int, bytes]], purpose: Purpose, now: float, hedged: Call | None = None
     ) -> None:
         holders = self.pool.lineup.holders
         for place, items in calls:
             holder = holders[place]
-            self.caller.send(holder, self.wants_of(holder), items, purpose, now, hedge)
+            self.caller.send(holder, self.wants_of(holder), items, purpose, now, hedged)
         if calls and self.trials.waiting and (trial := self.trials.choose(holder, items)):
             holder, items = trial
             wants = PROOFS if holder.device.conduct.most_missed == PROOFS else self.wants_of(holder)

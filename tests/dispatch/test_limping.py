@@ -7,15 +7,12 @@ import pytest
 
 from tests.dispatch.limping import LimpingLayer
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/limping-dispatcher.md")
-
 
 @pytest.fixture
 def layer_of(tmp_path, monkeypatch):
     return partial(LimpingLayer, tmp_path, monkeypatch)
 
 
-@OPEN
 def test_a_dispatchers_own_lag_is_not_learned_as_slow_experts(layer_of):
     layer = layer_of(sessions=320)
     gpus = [each._session.device.seat for each in layer.devices if each.profile.group.name == "gpus"]
@@ -26,7 +23,14 @@ def test_a_dispatchers_own_lag_is_not_learned_as_slow_experts(layer_of):
     assert np.median(seats.expert_s[gpus]) < 1.5 * calm_s
 
 
-@OPEN
+def test_a_dispatcher_that_limps_makes_fewer_calls_for_a_row(layer_of):
+    layer = layer_of(sessions=30)
+    calm = layer.play(2)
+    layer.own.limp = 0.6
+    limping = layer.play(6)
+    assert limping.sum_calls + limping.hedges < 0.9 * (calm.sum_calls + calm.hedges)
+
+
 def test_answers_that_are_all_late_alike_start_no_storm_of_hedges(layer_of):
     layer = layer_of(sessions=300)
     calm = layer.play(1)
@@ -35,3 +39,19 @@ def test_answers_that_are_all_late_alike_start_no_storm_of_hedges(layer_of):
     layer.path.limp = 0
     layer.play(3)
     assert layer.play(1).row_s < 1.2 * calm.row_s
+
+
+def test_a_row_is_hedged_ever_less_often_while_nothing_is_answered(layer_of):
+    layer = layer_of(sessions=3)
+    layer.detour_s = 1.5
+    assert layer.play(4).hedges < 60  # Seven doublings, for its sum and for the proofs of up to eight slices.
+
+
+@pytest.mark.parametrize("limp", [0, 0.6])
+def test_an_outage_of_half_the_devices_is_hedged_at_once(layer_of, limp):
+    layer = layer_of(sessions=100)
+    layer.own.limp = limp
+    layer.play(2)
+    for device in layer.devices[::2]:
+        device.silent_until = layer.now + 3
+    assert layer.play(4).slowest_row_s < 1

@@ -1,0 +1,54 @@
+"""Lateness that is no device's fault: the dispatcher's own, and that of a path which all answers share.
+
+Blaming devices for either would split rows and hedge calls, and so load what is already behind.
+"""
+
+from collections.abc import Callable
+from math import inf
+
+from shoal.dispatch.crowding import Queueing
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.tables import Floats, Ints
+
+
+class Lag:
+    """A ticker tells it of the dispatcher's own. Whoever drives a dispatcher in no time need not."""
+
+    def __init__(self, rules: Rules) -> None:
+        self.clock: Callable[[], float] = float  # A turn's `now` is old by the time that its calls leave.
+        self.read_until = inf  # What came before then has been read.
+        self.unread_s = 0.0  # For so long, at most, this turn's frames have lain unread.
+        self.grace_s = 0.0  # Every call may take so much longer before it is overdue.
+        self._rules, self._queueing = rules, Queueing(rules.behind_rows, rules.behind_gain)
+        self._late_s: dict[int, float] = {}  # By seat, so that one device's stall counts once.
+
+    @property
+    def level(self) -> float:
+        """How far behind it is, from 0 to 1."""
+        return self._queueing.level
+
+    def on_turn(self, frames: int, unread_s: float, read_until: float) -> None:
+        self.unread_s, self.read_until = unread_s if unread_s > self._rules.least_slack_s else 0.0, read_until
+        self._queueing.add(min(self.unread_s + self.grace_s, self._rules.longest_lag_s), frames)
+
+    def came_at(self, expected_at: float, now: float) -> float:
+        """An answer is taken to have been as punctual as it can have been."""
+        return min(max(expected_at, now - self.unread_s), now)
+
+    def next_wait_s(self, waited_s: float) -> float:
+        """For a hedge's hedge. So these are few even while no answer comes to show that all are late."""
+        return min(self._rules.hedge_backoff * waited_s, self._rules.most_patience_s)
+
+    def on_answers(self, seats: Ints, late_s: Floats) -> None:
+        rules = self._rules
+        self._late_s.update(zip(seats.tolist(), late_s.tolist(), strict=True))
+        if len(self._late_s) >= rules.alike_devices:
+            shared_s = sorted(self._late_s.values())[len(self._late_s) // 4]
+            self._late_s.clear()
+            fading_s = self.grace_s * (1 - rules.behind_gain)
+            self.grace_s = min(max(rules.alike_grace * shared_s, fading_s), rules.most_patience_s)
+
+    def review(self, row_s: float) -> None:
+        """`row_s` is what an idle row takes. Grace fades also while nothing is answered."""
+        self._queueing.review(max(row_s, self._rules.least_unit_s))
+        self.grace_s *= 1 - self._rules.behind_gain
