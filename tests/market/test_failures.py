@@ -395,3 +395,30 @@ def test_newcomers_of_a_distrusted_network_are_granted_one_cell_of_all_that_they
     bazaar.mute.add(sybil.device)
     bazaar.run(2)
     assert len(sybil.granted) == 4
+
+
+def narrow_bazaar():
+    """Each of 256 slices has three or four holders."""
+    bazaar = Bazaar(layers(1, 256))
+    devices = [each for n in range(12) for each in bazaar.join(f"fast{n}-", 5, 16, f"isp{n}")]
+    bazaar.run(15)
+    return bazaar, devices
+
+
+def test_holders_that_turn_slow_now_and_then_start_no_wave_of_moves():
+    bazaar, devices = narrow_bazaar()
+    placed = bazaar.downloads
+    for device in devices[::4]:
+        device.slow, device.answering = True, False
+        bazaar.run(8)
+        device.slow, device.answering = False, True
+        bazaar.run(2)
+    assert bazaar.downloads == placed
+
+
+def test_a_holder_that_stays_slow_is_replaced():
+    bazaar, (device, *_) = narrow_bazaar()
+    device.slow, device.answering = True, False
+    bazaar.run(45)
+    del bazaar.devices[device.device]
+    assert min(bazaar.holders()) >= 3

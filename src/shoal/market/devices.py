@@ -78,6 +78,7 @@ class Device:
     present: bool = False
     leaving: bool = False
     slow: bool = False  # It answers too late to be of use.
+    slow_since: float = -math.inf  # When it last turned so.
 
     # What the market has decided.
     holdings: dict[str, Holding] = field(default_factory=dict)  # By hash, in the order of the grant.

@@ -96,7 +96,7 @@ class FleetHoldings:
         if not device.holdings:
             return
         self._measure(device)
-        all_live = True
+        all_live, is_expected = True, not device.leaving and now < device.slow_since + self.rules.slow_grace_s
         for digest, holding in device.holdings.items():
             if holding.paused and holding.cached:  # It ended before the pause reached the device.
                 holding.paused, self.changed[device] = False, None
@@ -108,11 +108,13 @@ class FleetHoldings:
             else:
                 standing, all_live = self._standing(device, holding, now), False
             if device.leaving or device.slow:
-                standing = NONE
+                standing = AWAY if standing is LIVE and is_expected else NONE
             if standing is not holding.standing or holding.capacity != device.share:
                 self.book.enter(device, holding, standing, device.share)
         if all_live:
             device.wake_at = math.inf  # No proof is left to wait for.
+        if device.slow and is_expected:
+            self.wake(device, device.slow_since + self.rules.slow_grace_s)
 
     def share_origin(self, now: float) -> None:
         paused = [] if self.roomy else self.downloads.make_way(now)

@@ -1,9 +1,10 @@
 """Turns the dispatchers' reports into one view of each device, and keeps the books in step with it.
 
 A silent holder counts as supply for a moment, unless it was the only one, and then for a grace period if its
-slice has two others. One that is too slow, or says goodbye, keeps its grant and counts for nothing. While a
-network is falling, no move relies on its other devices. While a herd returns, nobody moves, and only first
-copies are urgent. A lost dispatcher's devices count for a while, or go on through the standby.
+slice has two others. One that turns too slow gets a shorter grace. After that, or once it says goodbye, it
+keeps its grant and counts for nothing. While a network is falling, no move relies on its other devices.
+While a herd returns, nobody moves, and only first copies are urgent. A lost dispatcher's devices count for
+a while, or go on through the standby.
 
 A new leader adopts the reported grants, and orders no download until every dispatcher has reported or is
 late. It does not know who is away, so for a grace period it moves nobody for the risk of a slice with two
@@ -68,8 +69,10 @@ class Roster:
 
     def read(self, device: Device, now: float) -> None:
         """Take in what the reports and the clock say about the device."""
-        was_present = device.present
+        was_present, was_slow = device.present, device.slow
         device.merge_reports()
+        if device.slow and not was_slow:
+            device.slow_since = now
         device.network.present += device.present - was_present
         if now >= device.barred_until:
             device.barred_until = 0.0

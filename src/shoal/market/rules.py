@@ -30,6 +30,7 @@ class Rules:
     move_gain: float = 2.0
     cell_gain: float = 1.2  # A device goes to a cell that waits only from one that stays this much stronger.
     grace_s: float = 600.0  # How long a holder that vanished is expected back.
+    slow_grace_s: float = 30.0  # The same, for one that has turned too slow.
     freeze_s: float = 10.0  # No moves while many holders return, for at most this long.
     silence_s: float = 2.0  # A holder that is silent for less has not vanished.
     roll_call_s: float = 8.0  # From a network's fall until its idle devices have been missed too.
