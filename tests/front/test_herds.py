@@ -96,6 +96,12 @@ async def test_what_could_not_be_bound_in_time_is_refused_and_never_reaches_the_
     assert not binds.asked
 
 
+async def test_a_request_whose_deadline_comes_while_it_is_in_line_is_told_to_try_again(rig: Rig, monkeypatch):
+    monkeypatch.setattr(store_queue.StoreQueue, "is_full", True)
+    monkeypatch.setattr(intake, "WAIT_SHARE", 100)
+    assert await codes([rig.ask(chat(), X_Deadline_Seconds="1")]) == {"overloaded": 1}
+
+
 async def test_a_herd_hears_that_a_silent_store_is_away(rig: Rig, monkeypatch):
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.5)
     monkeypatch.setattr(store_queue, "FULL_CALLS", 2)

@@ -129,7 +129,9 @@ class Completions:
         self._quotas.enter(account, key, time.monotonic())
         try:
             body = await read_body(exchange.request)
+            exchange.is_in_line = True
             await self._intake.enter(party_of(account.name) or account.name, len(body), exchange.left_s)
+            exchange.is_in_line = False
             parsed = parse_request(body, kind)
             may_be_retry = exchange.given_id is not None
             asked = Asked(account, key, may_be_retry, parsed, len(body), exchange.deadline_s)

@@ -21,6 +21,7 @@ from shoal.front.endings import Endings, too_many_at_once
 from shoal.front.errors import ApiError
 from shoal.front.events import EventStream, OpenResponse, PaddedJson
 from shoal.front.http import bearer_key, json_response
+from shoal.front.intake import no_turn
 from shoal.front.sealing import Seal
 from shoal.model.text.body import Request
 from shoal.model.text.completion import Completion, Heading
@@ -133,7 +134,7 @@ class Exchange:
         self.running: list[RemoteChat] = []
         self.computed: list[ChoiceAnswer] = []
         self.outlet: OpenResponse | None = None
-        self.is_authenticated = False
+        self.is_authenticated = self.is_in_line = False
         self.has_begun = False  # An engine may have taken it.
         self.outcome: str | None = None
         self._checkpoints = checkpoints
@@ -287,6 +288,8 @@ class Exchange:
     def _overdue(self) -> ApiError:
         if not self.is_authenticated:
             return errors.unavailable("the API key could not be looked up in time")
+        if self.is_in_line:
+            return no_turn()
         if self.waiting_for:
             return errors.uncovered(self.waiting_for)
         message = f"The reply was not finished within its deadline of {self.deadline_s:g} s."

@@ -24,7 +24,7 @@ PACE_S = 1.0  # The pace is that of so long.
 HOPELESS, SECOND_LOOK_S = 8, 2.0
 
 
-def _refusal(wait_s: float = 0.0) -> ApiError:
+def no_turn(wait_s: float = 0.0) -> ApiError:
     return errors.overloaded(wait_s, "More requests have come at once than this coordinator can take in time")
 
 
@@ -56,7 +56,7 @@ class Intake:
         patience_s, number = min(WAIT_SHARE * left_s, MAX_WAIT_S), self._gone + ahead
         self._check_wait(number, HOPELESS * patience_s)
         if not has_room(self._bytes_of[party], self._bytes, MAX_WAITING_BYTES):
-            raise _refusal()
+            raise no_turn()
         place = asyncio.Event()
         self._lines.setdefault(party, OrderedDict())[place] = None
         self._waiting += 1
@@ -66,7 +66,7 @@ class Intake:
             if not await _comes_within(place, first_s):
                 self._check_wait(number, patience_s - first_s)
                 if not await _comes_within(place, patience_s - first_s):
-                    raise _refusal()
+                    raise no_turn()
         finally:
             self._hold(party, -size_bytes)
             if not place.is_set():
@@ -76,7 +76,7 @@ class Intake:
         if len(self._entered_s) >= A_TURN:
             each_s = (time.monotonic() - self._entered_s[0]) / len(self._entered_s)
             if (number - self._gone) * each_s > most_s:
-                raise _refusal(min(self._waiting * each_s, MAX_WAIT_S))
+                raise no_turn(min(self._waiting * each_s, MAX_WAIT_S))
 
     def _hold(self, party: str, size_bytes: int) -> None:
         self._bytes += size_bytes
