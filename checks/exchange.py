@@ -107,8 +107,6 @@ def _note(attempt: Attempt, data: bytes) -> None:
         attempt.prompt_tokens = usage["prompt_tokens"]
         attempt.cached_tokens = usage["prompt_tokens_details"]["cached_tokens"]
     choice = event["choices"][0]
-    if "role" not in choice.get("delta", ()):
-        attempt.last_token = now_ms()
     if text := text_of(choice):
         attempt.text += text
         attempt.first_token = attempt.first_token or now_ms()

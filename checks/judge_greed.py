@@ -2,7 +2,7 @@
 
 from checks.findings import Findings
 from checks.greed import DEADLINE_S
-from checks.judge_replies import ended_in_time, front_was_away, is_documented, lost_two_engines
+from checks.judge_replies import ended_in_time, front_was_away, is_documented
 from checks.records import Attempt, Costly, Record, Spell
 
 KINDS = ("references", "patterns", "choices", "unread retries", "uploads", "chatter")
@@ -15,7 +15,7 @@ def judge_greed(record: Record, out: Findings) -> None:
         out.expect("greed: all kinds", any(each.reached.get(kind) for each in record.spells), kind)
     for asked in record.costly:
         if not front_was_away(asked, record):
-            out.expect("greed: answered", _is_answered(asked, record), asked)
+            out.expect("greed: answered", _is_answered(asked), asked)
     for spell in record.spells:
         others = [each for each in record.attempts if each.purpose != "choice"]
         for attempt in (each for each in others if each.sent < spell.ended and spell.began < each.ended):
@@ -25,12 +25,10 @@ def judge_greed(record: Record, out: Findings) -> None:
             out.expect("bystanders: served", _was_served(probe), probe, spell)
 
 
-def _is_answered(asked: Costly, record: Record) -> bool:
+def _is_answered(asked: Costly) -> bool:
     if asked.broke_off:
         is_due = asked.ended - asked.sent >= DEADLINE_S * 1000 - EARLY_MS
         return is_due and (asked.status, asked.error.get("code")) == (504, "deadline")
-    if asked.status == 422:
-        return asked.error["code"] == "engines_lost" and lost_two_engines(asked.sent, asked.ended, record)
     refused = (asked.status, asked.error.get("code")) == (400, "bad_input")
     return asked.status == 200 or refused or is_documented(asked.status, asked.error)
 

@@ -12,7 +12,6 @@ from checks.records import Attempt, Costly, Drought, Fault, Limp, Outage, Record
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 EARLY_SLACK_MS = 20  # For timers, and the rounding of the kernel's times.
 PROBE_SLACK_MS = 2000
-NOTICE_MS = 2000  # A front knows this soon that an engine has gone.
 REVOKING_MS = 5000
 SAVING_MS = 30_000  # An answer that is unsaved for longer is not excused, although its front tries on.
 PAGE_TOKENS, PASS_TOKENS = 64, 32
@@ -107,22 +106,6 @@ def _may_have_moved(attempt: Attempt, record: Record) -> bool:
     return any(each.began < attempt.ended and attempt.sent < each.ended for each in causes)
 
 
-def lost_two_engines(began: int, ended: int, record: Record) -> bool:
-    """If the faults are on record, one is never enough, even if it takes two engines at once."""
-    losses = sum(each.takes_engine and began - NOTICE_MS <= each.began <= ended for each in record.faults)
-    return not record.faults or losses >= 2
-
-
-def _deserves_engines_lost(attempt: Attempt, record: Record) -> bool:
-    """Both losses must follow the chat's last token. A retry shares the chat of an attempt that it joins."""
-    same = (each for each in record.attempts if (each.id, each.url) == (attempt.id, attempt.url))
-    joined = [each for each in same if each.sent <= attempt.sent <= each.ended]
-    quiet_since = min(each.last_token or each.sent for each in joined)
-    return attempt.error.get("code") == "engines_lost" and lost_two_engines(
-        quiet_since, attempt.ended, record
-    )
-
-
 def is_documented(status: int, error: dict[str, Any]) -> bool:
     return error.get("code") in ERRORS.get(status, ())
 
@@ -157,10 +140,7 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
         out.expect("retry: named", attempt.named == [(attempt.id, attempt.seed)] * 2, attempt)
     if attempt.outcome == "error":
         status = attempt.error.get("status", 0)
-        known = (
-            _deserves_engines_lost(attempt, record) if status == 422 else is_documented(status, attempt.error)
-        )
-        known = known and attempt.status in (200, status)
+        known = is_documented(status, attempt.error) and attempt.status in (200, status)
         advised = attempt.retry_after or attempt.status not in (429, 503)
         keyed = (status == 401) <= (attempt.purpose in ("keyless", "revoked"))
         deserved = (status == 400) <= (attempt.purpose == "endless")

@@ -36,7 +36,6 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     status: int = 0  # Of the HTTP response.
     queued: bool = False  # It was told that it waits in line.
     first_token: int = 0
-    last_token: int = 0
     prompt_tokens: int = 0  # Only a whole reply says,
     cached_tokens: int = 0  # and how many of them were not computed again.
     text: str = ""

@@ -17,7 +17,7 @@ import aiohttp
 import msgspec
 
 DEFAULT_URL = "http://127.0.0.1:8600"
-DEFAULT_DEADLINE_S = 1800.0
+DEFAULT_DEADLINE_S = 1800.0  # Since a reply last made progress.
 MAX_DEADLINE_S = 86_400.0
 PATIENCE_S = 6.0  # Three missed keep-alives, and longer than a front waits for its store.
 UPLOAD_S = 30.0  # What a front gives a body.
@@ -75,6 +75,7 @@ class Attempt:
     receipt: Provenance | None = None
     error: RequestFailed | None = None
     note: str | None = None  # Why no text comes just now, in the front's words.
+    events: int = 0
 
     @property
     def text(self) -> str:
@@ -163,7 +164,7 @@ class Client:
         on_text: Callable[[str], None] = _ignore,
         *,
         request_id: str | None = None,
-        deadline_s: float = DEFAULT_DEADLINE_S,
+        deadline_s: float | None = None,
         first: int = 0,
         on_attempt: Callable[[Attempt], None] = _ignore,
     ) -> Attempt:
@@ -171,19 +172,23 @@ class Client:
 
         `on_text` gets each piece of text once. `on_attempt` gets each attempt as it begins, and
         the attempt is filled in as it goes. Raises `RequestFailed`, with 504 at the deadline,
-        and whatever those two raise.
+        and whatever those two raise. Without `deadline_s`, it goes on while the reply makes progress.
         """
         request_id = request_id or uuid.uuid4().hex
         transcript = _Transcript(_marking_errors(on_text))
-        deadline = time.monotonic() + deadline_s
+        clock, most_events = asyncio.get_running_loop().time, 0
+        allowed_s = DEFAULT_DEADLINE_S if deadline_s is None else deadline_s
+        deadline, latest = clock() + allowed_s, clock() + MAX_DEADLINE_S
         failures, unanswered, cause = 0, 0, "no coordinator finished the reply"
         try:
-            async with asyncio.timeout(deadline_s):
+            async with asyncio.timeout_at(deadline) as timeout:
                 while True:
                     attempt = Attempt(self.urls[(first + failures) % len(self.urls)])
                     _marking_errors(on_attempt)(attempt)
                     transcript.rewind()
-                    left_s = max(deadline - time.monotonic(), 0.001)
+                    left_s = None if deadline_s is None else max(deadline - clock(), 0.001)
+                    if deadline_s is None:  # The front ends an attempt that is stuck.
+                        timeout.reschedule(latest)
                     # A slow upload looks like silence, so it gets its time once all have seemed silent.
                     upload_s = UPLOAD_S if unanswered >= len(self.urls) else 0.0
                     await self._attempt(attempt, body, request_id, left_s, transcript.add, upload_s)
@@ -193,12 +198,15 @@ class Client:
                         return attempt
                     if attempt.error.status in FINAL_STATUSES:
                         raise attempt.error
+                    if deadline_s is None and attempt.events > most_events:
+                        most_events, deadline = attempt.events, min(clock() + allowed_s, latest)
+                    timeout.reschedule(deadline)
                     failures, cause = failures + 1, str(attempt.error)
                     await asyncio.sleep(self._backoff_s(failures, attempt.error))
         except _CallerFailed as failed:
             raise failed.error from failed.error.__cause__
         except TimeoutError:
-            raise RequestFailed(f"the deadline of {deadline_s:g} s has passed: {cause}", 504) from None
+            raise RequestFailed(f"the deadline of {allowed_s:g} s has passed: {cause}", 504) from None
 
     async def attempt(
         self,
@@ -219,12 +227,14 @@ class Client:
         attempt: Attempt,
         body: dict[str, Any],
         request_id: str,
-        deadline_s: float,
+        deadline_s: float | None,
         on_text: Callable[[str], None],
         upload_s: float = 0.0,
     ) -> None:
         url = attempt.url + ("/v1/chat/completions" if "messages" in body else "/v1/completions")
-        headers = {**self._headers, "Idempotency-Key": request_id, "X-Deadline-Seconds": f"{deadline_s:.3f}"}
+        headers = {**self._headers, "Idempotency-Key": request_id}
+        if deadline_s is not None:
+            headers["X-Deadline-Seconds"] = f"{deadline_s:.3f}"
         data = msgspec.json.encode({**body, "stream": True})
         status_s = self._patience_s + upload_s * (len(data) > SMALL_BODY_BYTES)
         timeout = aiohttp.ClientTimeout(sock_read=status_s)
@@ -307,6 +317,7 @@ def _take_event(event: _Event, attempt: Attempt, on_text: Callable[[str], None])
     if event.error:
         raise RequestFailed(event.error.message, event.error.status)
     attempt.version = event.system_fingerprint
+    attempt.events += 1
     for choice in event.choices:
         if choice.index:
             raise RequestFailed("this client follows one choice, so it takes neither `n` nor a batch", 400)

@@ -12,7 +12,6 @@ from checks.judge_greed import KINDS, SERVED_MS, calm_probes
 from checks.judge_replies import (
     CHANCE_TOKENS,
     DEADLINE_SLACK_MS,
-    NOTICE_MS,
     PAGE_TOKENS,
     PASS_TOKENS,
     PROBE_SLACK_MS,
@@ -315,8 +314,8 @@ def prying(attempt):
 def after_faults(**changes):
     def doctor(record, pick):
         attempt = in_calm(record, pick)
-        sent = max(attempt.sent, *(each.ended + NOTICE_MS + 1 for each in record.faults), 0)
-        record.attempts.append(replace(attempt, sent=sent, last_token=0, ended=sent + 1, **changes))
+        sent = max(attempt.sent, *(each.ended + 1 for each in record.faults), 0)
+        record.attempts.append(replace(attempt, sent=sent, ended=sent + 1, **changes))
 
     return doctor
 

@@ -231,3 +231,11 @@ def test_a_chat_that_has_waited_at_a_lost_engine_keeps_its_place():
     moved.waited_s = 0.31
     run_out(fleet, [fleet.start(moved)])
     assert documents[3].done and not documents[8].done
+
+
+def test_a_front_hears_how_far_a_prompt_is_read():
+    fleet = narrow_fleet()
+    fleet.rows_a_turn = 1
+    reply = ask(fleet, LONG)
+    fleet.run_until(lambda: reply.read_tokens or reply.done)
+    assert 0 < reply.read_tokens < LONG

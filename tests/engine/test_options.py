@@ -172,3 +172,13 @@ def test_of_several_attempts_one_is_to_pay_for_each_token():
     fleet.start(attempts[2])
     assert all(attempt.done for attempt in attempts)
     assert sum(not token.is_repeat for attempt in attempts for token in attempt.heard) == 60
+
+
+def test_scores_that_another_chat_makes_are_passed_on_as_they_come():
+    fleet, text = Fleet(), list(range(200)) * 2
+    fleet.rows_a_turn = 16
+    first, second = (fleet.start(scoring([*text, ending, 7])) for ending in range(2))
+    fleet.run_until(lambda: len(first.tokens) > 350)
+    assert len(second.tokens) > 150
+    fleet.run_until(lambda: second.done)
+    assert second.heard == scored_by_the_reference(second)

@@ -7,7 +7,7 @@ from shoal.engine.plan.pace import Pace
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Load
 from tests.engine.fleet import Pair
-from tests.promises.toys import Reply
+from tests.promises.toys import Reply, toy
 
 
 def others(*strides_s, chats=100):
@@ -44,7 +44,9 @@ def slow_pair(**heirs_load):
     pair.deliver()
     replies = [pair.start(Reply([number] * 100, max_tokens=200)) for number in range(4)]
     pair.fleet.run_until(lambda: all(reply.tokens for reply in replies))
-    pair.fleet.engine.handle(pair.link, replace(Load(1, 1, [], stride_s=0.001), **heirs_load), 0)
+    pair.fleet.engine.handle(
+        pair.link, replace(Load(1, 1, [], {toy().version: 512}, stride_s=0.001), **heirs_load), 0
+    )
     return pair, replies
 
 

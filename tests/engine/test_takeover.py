@@ -7,7 +7,7 @@ from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Mirror
 from shoal.wire.row_messages import Priority
 from tests.engine.fleet import Fleet, Pair
-from tests.promises.toys import Reply
+from tests.promises.toys import Reply, toy
 
 SYSTEM = list(range(90))
 FEW = Rules().tokens_worth_a_copy
@@ -104,6 +104,18 @@ def test_a_mirror_without_room_is_not_sent_the_chat_for_ever():
     for tokens in range(2, 60, 3):
         pair.run_to(reply, tokens)
     assert sum(isinstance(copy, FirstCopy) for copy in pair.sent) == 1 + Rules().most_copies_again
+
+
+def test_a_mirror_that_is_still_loading_gets_its_copy_once_it_has_the_model():
+    pair = Pair()
+    version = pair.heir.engine._chats.versions.pop(toy().version)
+    reply = pair.start(Reply(range(50), max_tokens=80))
+    for tokens in range(2, 20, 3):
+        pair.run_to(reply, tokens)
+    pair.heir.engine.add_version(version)
+    pair.run_to(reply, 30)
+    pair.copy()
+    assert pair.take_over(reply) < FEW
 
 
 def test_copies_neither_overfill_a_link_nor_hold_up_the_engine():

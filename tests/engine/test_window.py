@@ -55,6 +55,12 @@ def test_prompts_are_not_blamed_for_a_fleet_that_has_become_slower():
     assert crowd.window.share > 1
 
 
+def test_nor_are_prompts_whose_queue_drains_meanwhile():
+    crowd = Crowd()
+    crowd.run(33, lambda share: 2)
+    assert crowd.window.share > 1
+
+
 def test_a_burst_that_drains_never_slows_replies_by_more_than_a_quarter():
     assert max(Crowd().run(60, lambda share: 1 + share)[50:]) < 1.3
 

@@ -109,6 +109,7 @@ class ScriptedEngine:
     automatic: bool = True
     refuses: bool = False
     dies_of_chats: bool = False  # Before it answers.
+    restarts_of_chats: bool = False
     busy_for_s: float | None = None  # It refuses whoever can't wait so long, and the others wait.
     room: int = 1000
     load: dict[str, Any] = field(default_factory=dict)
@@ -127,6 +128,9 @@ class ScriptedEngine:
 
     def die(self) -> None:
         self.server.close()
+        self.restart()
+
+    def restart(self) -> None:
         for link in list(self.links):
             link.close()
 
@@ -145,6 +149,8 @@ class ScriptedEngine:
             self.streams[link, message.stream].start.mirror = message.mirror
         elif self.dies_of_chats:
             self.die()
+        elif self.restarts_of_chats:
+            self.restart()
         elif self.busy_for_s and self.busy_for_s > message.patience_s:
             link.send(Failed(message.stream, "busy", self.busy_for_s - message.patience_s))
         elif self.refuses:

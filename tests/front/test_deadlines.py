@@ -9,8 +9,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from shoal import chores
 from shoal.cluster import arrival
-from shoal.front import chores
 from shoal.front.chat import RemoteChat
 from shoal.front.exchange import MAX_EARLY_S, Exchange, allowed_s
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until

@@ -143,6 +143,17 @@ def test_a_token_debt_is_paid_off_just_when_it_was_said_to_be():
     quotas.check_tokens(account, 40.0)
 
 
+async def test_a_choice_that_has_ended_counts_as_no_chat(rig: Rig):
+    ada = await bearer(rig, "create", "ada", "--chats", "2")
+    rig.script(automatic=False)
+    async with await rig.post(chat(n=2, stream=True), **ada) as response:
+        ending, _ = await rig.next_stream(), await rig.next_stream()
+        ending.send()
+        await response.content.readuntil(b'"finish_reason":"length"')
+        rig.script(automatic=True)
+        assert (await rig.ask(chat(), **ada))[0] == 200
+
+
 async def test_choices_count_against_the_accounts_chats(rig: Rig):
     ada = await bearer(rig, "create", "ada", "--chats", "3")
     rig.script(automatic=False)

@@ -8,10 +8,10 @@ import pytest
 
 from shoal.cluster.local import SHOAL
 from shoal.front import bulletins, prompts
-from shoal.front.choice import EngineLoad, Wish, choose, rank
+from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.model.toy import toy_words
-from shoal.wire.chat_messages import Load, Started
-from tests.front.scripted import Rig, chat, events, until
+from shoal.wire.chat_messages import Load, Started, Waiting
+from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
 
 
 def document(seed, words=2000):
@@ -77,6 +77,66 @@ async def test_a_reply_of_the_default_length_is_never_cut_short_by_memory(rig: R
     await report(rig, context={rig.models[0].version: 100})
     assert code(await rig.ask({"prompt": [1] * 90})) == (400, "context_length_exceeded")
     assert (await rig.ask({"prompt": [1] * 90, "stop": " "}))[0] == 200
+
+
+async def test_a_reply_of_the_default_length_runs_on_any_engine_and_moves_when_it_outgrows_it(rig: Rig):
+    version, (large, *small) = rig.models[0].version, rig.engines
+    body = {"prompt": [1] * 90, "seed": 1}
+    whole = (await rig.ask(body))[1]["choices"]
+    await rig.next_stream()
+    await report(rig, small, context={version: 100})
+    large.room, large.load = 0, {"context": {version: 20_000}}
+    large.report()
+    await rig.until_metric("room", sum(engine.room for engine in small))
+    assert (await rig.ask(body))[1]["choices"] == whole
+    first, second = await rig.next_stream(), await rig.next_stream()
+    assert first.engine in small and first.start.mirror and first.start.max_tokens == 10
+    assert second.engine is large and len(second.start.reply) == 10
+
+
+async def test_a_reply_of_the_default_length_goes_on_where_less_fits_than_was_thought(rig: Rig):
+    rig.script(automatic=False)
+    answer = asyncio.create_task(rig.ask({"prompt": [1] * 90, "stop": " "}))
+    stream = await rig.next_stream()
+    await report(rig, context={rig.models[0].version: 100})
+    rig.script(automatic=True)
+    stream.engine.die()
+    assert (await answer)[0] == 200
+
+
+@pytest.mark.parametrize("has_said", [False, True])
+async def test_an_engine_that_is_loading_gets_no_request_refused_for_its_length(rig: Rig, has_said):
+    version, (large, *small) = rig.models[0].version, rig.engines
+    await report(rig, small, context={version: 50})
+    if has_said:
+        await report(rig, [large], context={version: 100})
+    await report(rig, [large], context={})
+    assert (await rig.ask({"prompt": [1] * 90, "max_tokens": 10}))[0] == 200
+
+
+async def test_a_prompt_that_was_being_read_keeps_its_place_when_its_engine_is_lost(rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True)):
+        stream = await rig.next_stream()
+        await asyncio.sleep(0.2)
+        stream.engine.die()
+        assert (await rig.next_stream()).start.waited_s > 0.15
+
+
+async def test_a_slice_is_named_only_while_the_chat_waits_for_it(rig: Rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True)) as response, asyncio.timeout(PATIENCE_S):
+        stream = await rig.next_stream()
+        stream.link.send(Waiting(stream.start.stream, "a slice"))
+        await response.content.readuntil(b"to hold a slice\n")
+        stream.engine.die()
+        await response.content.readuntil(b": keep-alive\n")
+
+
+def test_an_engine_that_is_loading_is_the_last_choice_for_a_mirror():
+    engines = [EngineLoad(name, name) for name in "abc"]
+    engines[2].report(Load(0, 1, [], {"v": 100}))
+    assert (mirror_of(engines[0], engines), mirror_of(engines[0], engines[:2])) == ("c", "b")
 
 
 async def test_a_prompt_in_line_is_told_its_wait_and_keeps_its_place(rig: Rig):

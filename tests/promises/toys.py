@@ -53,7 +53,7 @@ class Reply:
         self.cached_tokens = self.failure = self.waiting_for = None
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
-        self.party = ""
+        self.party, self.read_tokens = "", 0
         self.revision = REVISION
 
     @property
@@ -88,7 +88,7 @@ class Reply:
                 self.heard_at.append(self.clock())
                 self.digest = message.digest
             case Started():
-                self.cached_tokens = message.cached_tokens
+                self.cached_tokens, self.read_tokens = message.cached_tokens, message.read_tokens
             case Queued():
                 self.waits_s.append(message.wait_s)
             case Waiting():

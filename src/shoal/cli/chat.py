@@ -35,9 +35,7 @@ NOTE_KEPT_S = 15.0
 @click.option(
     "--deadline",
     type=click.FloatRange(0, MAX_DEADLINE_S, min_open=True),
-    default=DEFAULT_DEADLINE_S,
-    show_default=True,
-    help="Seconds to allow for each reply.",
+    help=f"Seconds to allow for each reply.  [default: {DEFAULT_DEADLINE_S:g} since its last progress]",
 )
 @click.option("--verbose", "-v", is_flag=True, help="Show each reply's version, seed and digest.")
 def command(
@@ -46,7 +44,7 @@ def command(
     ca: Path | None,
     key: str | None,
     system: str | None,
-    deadline: float,
+    deadline: float | None,
     verbose: bool,
     **sampling: float | None,
 ) -> None:

@@ -289,7 +289,7 @@ class Dispatcher:
         health = self._strongest_pools()
         for client in self._jobs.clients.values():
             client.send_news(health)
-        if any(pool.lineup.lacks_holders for pool in pools):
+        if self._jobs.has_stuck or any(pool.lineup.lacks_holders for pool in pools):
             self._jobs.tell_stuck(now)
         self._jams.watch(pools, self._tables.rows, self._patience.seconds, now)
 

@@ -31,11 +31,12 @@ class Job(msgspec.Struct, gc=False):
     is_reply: bool
     may_run_ahead: bool
     answered: bool = False
-    stuck: bool = False  # The engine has been told so.
+    lacks: int | None = None  # The slice without a holder that the engine was last told of.
 
 
 class Jobs:
     def __init__(self, tables: Tables, rules: Rules) -> None:
+        self.has_stuck = False
         self.clients: dict[Link, EngineClient] = {}
         self.replies, self.replies_s = 0, 0.0  # Those answered, and how long that took.
         self.crowding = Crowding(rules)
@@ -119,18 +120,24 @@ class Jobs:
                 client.flush()
 
     def tell_stuck(self, now: float) -> None:
-        rows = self._tables.rows
+        """Also tells when a slice that was named is held again."""
+        rows, self.has_stuck = self._tables.rows, False
         for client in self.clients.values():
             for job in client.jobs.values():
                 if job.arrived_at > now - self._rules.least_patience_s:
                     break
-                if job.pool.lineup.lacks_holders and not job.stuck:
+                lineup = job.pool.lineup
+                if lineup.lacks_holders if job.lacks is None else not lineup.uncovered[job.lacks]:
                     span = slice(job.head, job.head + job.count)
                     lacking = (rows.unsummed[span] | rows.unproved[span]) & rows.unchecked[span]
                     slices = rows.slices[span][each_pick(lacking, rows.width)]
-                    if len(uncovered := slices[job.pool.lineup.uncovered[slices]]):
-                        job.stuck = True
-                        client.send(Stuck(job.id, job.pool.layer.slices[uncovered.min()].name))
+                    if len(uncovered := slices[lineup.uncovered[slices]]):
+                        job.lacks = int(uncovered.min())
+                        client.send(Stuck(job.id, job.pool.layer.slices[job.lacks].name))
+                    elif job.lacks is not None:
+                        job.lacks = None
+                        client.send(Stuck(job.id, ""))
+                self.has_stuck |= job.lacks is not None
 
     def _answer(self, job: Job, checked: bool, now: float) -> None:
         job.answered = True

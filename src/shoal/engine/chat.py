@@ -13,7 +13,7 @@ from shoal.engine.link import Link
 from shoal.engine.version import Version
 from shoal.model.text.sampler import Sampler
 from shoal.model.trunk.forward import Hidden, KVCache
-from shoal.wire.chat_messages import Start, Started, Token
+from shoal.wire.chat_messages import Start, Started, Token, Waiting
 from shoal.wire.peers import Message
 
 
@@ -68,6 +68,8 @@ class Chat:
         self.cached_tokens = 0
         self.lacks_memory = False  # It has been first in its lane, and did not fit.
         self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.
+        self.said_read = 0  # How far its listeners know it to be read.
+        self.waiting_for = ""  # A slice without a holder.
         self.fed = 0  # How many tokens have KV or a pass.
         self.passes: deque[Pass] = deque()  # In order, until they are checked.
 
@@ -107,9 +109,20 @@ class Chat:
         for link, stream in self.listeners:
             link.send(message(stream))
 
-    def say_started(self) -> None:
+    def say_started(self, read_tokens: int = 0) -> None:
         for place, (link, stream) in enumerate(self.listeners):
-            link.send(Started(stream, self.cached_tokens, is_shared=place > 0))
+            link.send(Started(stream, self.cached_tokens, place > 0, read_tokens))
+
+    def say_progress(self) -> None:
+        """So that a front can tell a slow prompt from one that stops its engines."""
+        if (read_tokens := min(self.sequence.settled, self.read_until)) > self.said_read:
+            self.said_read = read_tokens
+            self.say_started(read_tokens)
+
+    def say_waiting(self, slice_name: str) -> None:
+        if slice_name != self.waiting_for:
+            self.waiting_for = slice_name
+            self.say(lambda stream: Waiting(stream, slice_name))
 
     def tell(self) -> None:
         """Sends each listener the released tokens that it lacks."""
@@ -120,6 +133,8 @@ class Chat:
                 listener.link.send(Token(listener.stream, *picks[at], at < sequence.told))
                 sequence.told = max(sequence.told, at + 1)
             self.listeners[listener] = max(has, released)
+            if self.waiting_for:
+                listener.link.send(Waiting(listener.stream, self.waiting_for))
 
 
 class Pass(msgspec.Struct, eq=False):

@@ -63,7 +63,7 @@ class Engine:
             NextCopy: chats.take_copy,
             Holds: lambda link, holds, now: chats.mirrors.on_holds(holds),
             Watch: self._on_watch,
-            Load: lambda link, load, now: self._others.update({link: load}),
+            Load: self._on_load,
             Bulletin: self._on_bulletin,
         }
 
@@ -183,6 +183,10 @@ class Engine:
         else:
             # An older front refuses a new chat that nobody takes only if they were busy. Otherwise it waits.
             link.send(Failed(start.stream, "busy" if start.patience_s < math.inf else "version"))
+
+    def _on_load(self, link: Link, load: Load, now: float) -> None:
+        self._others[link] = load
+        self._chats.mirrors.versions[link] = load.context
 
     def _on_watch(self, link: Link, watch: Watch, now: float) -> None:
         self._watchers[link] = watch

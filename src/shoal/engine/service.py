@@ -11,6 +11,7 @@ from shoal.cluster.role import Role
 from shoal.engine.drafter import Drafter
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.engine import Engine, Incoming
+from shoal.engine.inboxes import Inboxes
 from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
 from shoal.engine.rules import PATIENCE_S, TICK_S, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, compute
@@ -46,9 +47,8 @@ class EngineService:
         role.follow_map(self.on_map)
         role.report_metrics(self._metrics)
         accepts = ToEngine | FirstCopy | NextCopy
-        await peers.serve(
-            role.settings.listen, role.peer_port, role.security, accepts, self._on_message, self._on_close
-        )
+        take = Inboxes(self._on_message, self._on_close).add
+        await peers.serve(role.settings.listen, role.peer_port, role.security, accepts, take, take)
         while self._crash is None:
             began, cpu_s = monotonic(), process_time()
             await asyncio.sleep(TICK_S)

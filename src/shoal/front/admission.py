@@ -79,6 +79,11 @@ def _most_tokens(prompt: Prompt, resolved: Resolved) -> int:
     return min(wanted, prompt.context - len(resolved.prompt))
 
 
+def _least_tokens(asked: Asked, resolved: Resolved) -> int:
+    """That an engine must have room for. A reply of the default length moves on if it outgrows its engine."""
+    return len(resolved.options.dictated) + (1 if asked.request.max_tokens is None else resolved.max_tokens)
+
+
 def _weigh(asked: Asked, prompt: Prompt) -> Weight:
     lengths = [len(each.prompt) for each in prompt.batch]
     tokens = [_most_tokens(prompt, each) for each in prompt.batch]
@@ -166,7 +171,7 @@ class Admission:
         with self._quotas.holding(asked.account, asked.key, _weigh(asked, prompt)):
             pass  # A request that has no room binds no id.
         marks, manifest = prompt.marks[0], prompt.vocabulary.model.manifest
-        length = len(prompt.batch[0].prompt) + _most_tokens(prompt, prompt.batch[0])
+        length = len(prompt.batch[0].prompt) + _least_tokens(asked, prompt.batch[0])
         revision = self._revision_to_bind(asked, prompt)
         known = [engine for engine in self._engines.ranked(marks.opening) if engine.knows(revision)]
         ranked = [engine for engine in known if engine.fits(version, length)]
@@ -292,6 +297,7 @@ class Admission:
             copies = (binding.engine, binding.mirror) if index < n else (None, None)
             progress = found.get(start.key) or ReplyProgress([], FIRST_DIGEST, *copies)
             transcript = Transcript(prompt.vocabulary, resolved)
-            return RemoteChat(start, progress, prompt.marks[index // n], transcript, self._around)
+            marks, least_tokens = prompt.marks[index // n], _least_tokens(asked, resolved)
+            return RemoteChat(start, least_tokens, progress, marks, transcript, self._around)
 
         return ChoiceChats(len(every), make)

@@ -9,13 +9,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from shoal.chores import Chores
 from shoal.front import errors
 from shoal.front.bulletins import Bulletins
 from shoal.front.checkpoints import ReplyProgress
 from shoal.front.choice import choose, mirror_of
-from shoal.front.chores import Chores
 from shoal.front.engines import Engines, RemoteEngine
 from shoal.front.homes import Marks
+from shoal.front.losses import Losses
 from shoal.front.traffic import Traffic
 from shoal.model.text.body import REVISION
 from shoal.model.text.fields import RequestError, TooLong
@@ -23,7 +24,6 @@ from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 from shoal.wire.chat_messages import Failed, Mirror, Start, Started, Token
 
-MAX_KILLED_ENGINES = 2
 SETTLE_S = 1.0  # By then, engines that were lost together are all known to be.
 RESTART_S = 5.0  # How long a chat that only one release can run waits for an engine of it.
 
@@ -43,6 +43,7 @@ class RemoteChat:
     def __init__(
         self,
         start: Start,
+        least_tokens: int,
         progress: ReplyProgress,
         marks: Marks,
         transcript: Transcript,
@@ -51,6 +52,7 @@ class RemoteChat:
         self.key, self.version, self.transcript = start.key, start.version, transcript
         self.tokens = list(progress.tokens)
         self.heard_s = time.monotonic()  # When the last token came, or the chat began.
+        self.progressed_s = -math.inf  # When an engine last read or made any of it, if only again.
         self.waiting_for: str | None = None  # A slice without a holder.
         self.expected_wait_s: float | None = None  # While it is in line.
         self.cached_tokens: int | None = None
@@ -58,6 +60,9 @@ class RemoteChat:
         self.answered = asyncio.Event()  # An engine has taken it, or it has ended.
         self.on_piece: OnPiece = lambda text, scored: None
         self._start, self._marks = start, marks
+        self._least_tokens = least_tokens  # Of the reply, that an engine must have room for,
+        self._most_tokens = start.max_tokens  # and that its present one will send.
+        self._taken_s: float | None = None  # When an engine first took it.
         self._engines, self._bulletins, self._traffic, self._chores = around
         for token in self.tokens:
             transcript.push(token, b"")
@@ -70,8 +75,8 @@ class RemoteChat:
         self._engine: RemoteEngine | None = None
         self._stream = self._repeats = 0
         self._unread: deque[Token] = deque()  # Scored tokens from its present engine.
-        self._losses = 0  # Of engines, since its last token. It may be what kills them.
-        self._lost_s = -math.inf
+        self._losses = Losses()
+        self._lost_s = self._sits_out_until_s = -math.inf
         self._is_suspect = False  # Its engine was surely alive when it took the chat.
         self._done: asyncio.Future[ChoiceAnswer] | None = None
 
@@ -118,7 +123,7 @@ class RemoteChat:
         return self._engine is None and self._done is not None and not self._done.done()
 
     def try_all_again(self) -> None:
-        if time.monotonic() - self._lost_s >= SETTLE_S:
+        if time.monotonic() >= max(self._lost_s + SETTLE_S, self._sits_out_until_s):
             self._passed.clear()
             self._attach()
 
@@ -142,6 +147,9 @@ class RemoteChat:
         self.expected_wait_s = wait_s
 
     def on_started(self, started: Started) -> None:
+        if started.read_tokens:
+            self._progress(started.read_tokens)
+            return
         self._on_taken()
         self._is_suspect = True
         self.expected_wait_s = None
@@ -165,23 +173,31 @@ class RemoteChat:
     def _take(self, token: Token) -> None:
         if self._repeats:
             self._repeats -= 1
+            self._progress(0)
             return
-        now_s = time.monotonic()
+        self._progress(self.prompt_tokens + len(self.tokens) + 1)
+        now_s = self.progressed_s
         (self._traffic.gaps if self.tokens else self._traffic.first_tokens).add(now_s - self.heard_s)
         self._traffic.tokens += 1
         self.heard_s, self._digest = now_s, token.digest
-        self._losses = 0
         self._new_tokens += not token.is_repeat
-        self._passed.clear()  # One of those may be its mirror by its next move.
         self.tokens.append(token.token)
         self.on_piece(*self.transcript.push(token.token, token.scores))
         if self.transcript.finish_reason:
             self._finish()
         elif len(self.tokens) >= self._start.max_tokens:
             self._outgrow()
+        elif len(self.tokens) >= self._most_tokens:
+            self.stop()
+            self._attach()
+
+    def _progress(self, position: int) -> None:
+        self.progressed_s = time.monotonic()
+        self._losses.on_progress(position)
+        self._passed.clear()  # One of those may be its mirror by its next move.
 
     def on_waiting(self, slice_name: str) -> None:
-        self.waiting_for = slice_name
+        self.waiting_for = slice_name or None
 
     def on_failed(self, failure: Failed) -> None:
         if failure.is_engines_fault:
@@ -198,14 +214,18 @@ class RemoteChat:
         self._attach()
 
     def on_lost(self) -> None:
+        is_idle = self.waiting_for is not None or self.expected_wait_s is not None
+        if self._unread:  # It has made progress, however far this front is behind.
+            self._progress(0)
         self._leave()
         self._lost_s = time.monotonic()
-        is_idle = self.waiting_for is not None or self.expected_wait_s is not None
-        if self._losses and not self._is_suspect:
+        if self._losses.in_a_row and not self._is_suspect:
             return  # This engine may have gone with the last. The next is tried once that is known.
-        self._losses += not is_idle
-        if self._losses >= MAX_KILLED_ENGINES:
+        sit_out_s = 0.0 if is_idle else self._losses.add()
+        if self._losses.is_proven:
             self.fail(errors.engines_lost())
+        elif sit_out_s:
+            self._sits_out_until_s = self._lost_s + sit_out_s
         else:
             self._attach()
 
@@ -217,13 +237,14 @@ class RemoteChat:
     def _leave(self) -> None:
         assert self._engine is not None
         self._passed.add(self._engine)
-        self._engine = None
+        self._engine = self.waiting_for = None
         self._unread.clear()
         self._traffic.moves += 1
 
     @property
     def _length(self) -> int:
-        return len(self._start.prompt) + self._start.max_tokens
+        """What an engine must have room for."""
+        return self.prompt_tokens + max(self._least_tokens, len(self.tokens) + 1)
 
     @property
     def _can_resume(self) -> bool:
@@ -238,13 +259,15 @@ class RemoteChat:
         return self._engines.has_foreign or (bool(fitting) and all(is_other))
 
     def _on_taken(self) -> None:
-        self._patience_s = math.inf
+        self._patience_s, self._taken_s = math.inf, self._taken_s or time.monotonic()
         self._busy_for_s.clear()
         self.answered.set()
 
     def _outgrow(self) -> None:
         """Ending here would give a shorter answer than a cluster with more memory does."""
-        self.fail(TooLong(self._length, "the reply did not end within it", "max_tokens"))
+        self.fail(
+            TooLong(self.prompt_tokens + len(self.tokens), "the reply did not end within it", "max_tokens")
+        )
 
     def _finish(self) -> None:
         self.stop()
@@ -261,8 +284,10 @@ class RemoteChat:
 
     def _refuse_if_hopeless(self) -> None:
         """Otherwise it waits for an engine."""
-        context = self._engines.context(self.transcript.model)
-        if context < self._length:  # The engines have changed since it was let in.
+        context = self._engines.possible_context(self.transcript.model)
+        if context < self._length and len(self.tokens) >= self._least_tokens:
+            self._outgrow()
+        elif context < self._length:  # The engines have changed since it was let in.
             self.fail(TooLong(context, f"the prompt and its reply may need {self._length}"))
         elif self._busy_for_s:
             self.fail(errors.backlogged(min(self._busy_for_s)))
@@ -281,8 +306,11 @@ class RemoteChat:
         engine = copies[0] if copies else choose(untried, wish) or untried[0]
         mirror = copies[1].name if len(copies) > 1 else mirror_of(engine, untried)
         start = replace(self._start, stream=engine.new_stream(), patience_s=self._patience_s)
-        if self.expected_wait_s is not None:
-            start.waited_s = time.monotonic() - self.heard_s
+        if self.version in engine.contexts:
+            start.max_tokens = min(start.max_tokens, engine.contexts[self.version] - self.prompt_tokens)
+        self._most_tokens = start.max_tokens
+        if self._taken_s is not None:
+            start.waited_s = time.monotonic() - self._taken_s
         if self._can_resume:
             start = replace(start, reply=self.tokens.copy(), digest=self._digest, mirror=mirror)
         else:

@@ -119,8 +119,13 @@ def choose(ranked: Sequence[E], wish: Wish) -> E | None:
     return min(contenders, key=lambda engine: engine.backlog_tokens + wish.new_tokens(engine))
 
 
+def _unfitness_to_mirror(engine: EngineLoad) -> tuple[bool, bool]:
+    return not engine.load.context, engine.load.is_slow
+
+
 def mirror_of(engine: E, ranked: Sequence[E]) -> str | None:
-    """The next engine in the order that would outlive this one's coordinator. Slow ones come last."""
+    """The next engine in the order that would outlive this one's coordinator. Slow ones come last,
+    and after them those that are still loading."""
     place = ranked.index(engine)
-    following = sorted([*ranked[place + 1 :], *ranked[:place]], key=lambda other: other.load.is_slow)
+    following = sorted([*ranked[place + 1 :], *ranked[:place]], key=_unfitness_to_mirror)
     return next((other.name for other in following if other.coordinator != engine.coordinator), None)

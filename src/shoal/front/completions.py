@@ -84,7 +84,7 @@ class Completions:
     def _rescue(self, chat: RemoteChat, now_s: float) -> None:
         """Keep-alives hold a client here, so a chat that would do better elsewhere must be ended."""
         patience_s = CUT_OFF_STALL_S if chat.tokens or chat.waiting_for else CUT_OFF_PROMPT_S
-        is_stalled = now_s - max(chat.heard_s, self._cut_off_s) > patience_s
+        is_stalled = now_s - max(chat.heard_s, chat.progressed_s, self._cut_off_s) > patience_s
         # A prompt may wait or be read for long. If the store still answers, it is the others that are away.
         if is_stalled and (chat.tokens or chat.waiting_for or chat.homeless or self._role.obstacle()):
             chat.fail(errors.unavailable("it is cut off from the other coordinators"))

@@ -46,6 +46,7 @@ class RemoteEngine(EngineLoad):
         super().__init__(process.name, process.coordinator)
         self.work_tokens = 0  # Since this front began to watch it.
         self.is_foreign = False  # It answers, but is never up.
+        self.contexts: dict[str, int] = {}  # By version, also while it restarts and loads them again.
         self._on_bulletin = on_bulletin
         self._is_unmapped = False
         self._numbers = itertools.count()
@@ -56,7 +57,7 @@ class RemoteEngine(EngineLoad):
         )
 
     def fits(self, version: str, tokens: int) -> bool:
-        return tokens <= self.load.context.get(version, math.inf)
+        return tokens <= self.contexts.get(version, math.inf)
 
     def knows(self, revision: int) -> bool:
         """An engine of a later release refuses by itself what it would answer otherwise."""
@@ -104,6 +105,7 @@ class RemoteEngine(EngineLoad):
             self.is_foreign = True
         elif isinstance(message, Load):
             self.work_tokens += message.work_tokens - self.load.work_tokens if self.up else 0
+            self.contexts |= message.context
             self.report(message)
         elif isinstance(message, Bulletin):
             self._on_bulletin(message.data)
@@ -147,9 +149,14 @@ class Engines:
     def context(self, model: Model) -> int:
         """The most tokens that one chat can have. An engine that is away for now still counts."""
         version, model_context = model.version, model.manifest.architecture.context
-        reports = [engine.load.context for engine in self._engines.values()]
+        reports = [engine.contexts for engine in self._engines.values()]
         fitting = max((report[version] for report in reports if version in report), default=model_context)
         return min(fitting, model_context)
+
+    def possible_context(self, model: Model) -> int:
+        """More can surely never fit. An engine that has yet to load the model may hold all of its context."""
+        have_said = all(model.version in engine.contexts for engine in self._engines.values())
+        return self.context(model) if have_said else model.manifest.architecture.context
 
     @property
     def reached(self) -> list[RemoteEngine]:

@@ -77,7 +77,7 @@ def answer_changed() -> ApiError:
 
 
 def engines_lost() -> ApiError:
-    message = "Two engines were lost in turn while they ran this reply, so it is not tried on a third."
+    message = "One engine after another was lost while it ran this reply, so it is not tried again."
     return ApiError(422, "engines_lost", message)
 
 

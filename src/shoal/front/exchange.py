@@ -22,6 +22,7 @@ from shoal.front.errors import ApiError
 from shoal.front.events import EventStream, OpenResponse, PaddedJson
 from shoal.front.http import bearer_key, json_response
 from shoal.front.intake import no_turn
+from shoal.front.quotas import Lanes
 from shoal.front.sealing import Seal
 from shoal.model.text.body import Request
 from shoal.model.text.completion import Completion, Heading
@@ -48,7 +49,7 @@ _REQUEST_ID = re.compile(r"[ -~]{1,255}")
 
 def _deadline_s(request: web.Request) -> float:
     try:
-        deadline_s = float(request.headers.get("X-Deadline-Seconds", DEFAULT_DEADLINE_S))
+        deadline_s = float(request.headers.get("X-Deadline-Seconds", MAX_DEADLINE_S))
     except ValueError:
         deadline_s = math.nan
     if not 0 < deadline_s <= MAX_DEADLINE_S:
@@ -142,6 +143,9 @@ class Exchange:
         self._is_large = False
         self._asked_s = Visit.of(request).asked_s
         self._ends_s = self._asked_s + allowed_s(self.deadline_s)
+        # Without a deadline of the client's, the default one begins anew whenever a chat makes progress.
+        self._progressed_s = math.inf if "X-Deadline-Seconds" in request.headers else self._asked_s
+        self._end: Callable[[], None] = lambda: None
 
     @property
     def left_s(self) -> float:
@@ -151,7 +155,15 @@ class Exchange:
     def waiting_for(self) -> str | None:
         return next((chat.waiting_for for chat in self.running if chat.waiting_for), None)
 
+    @property
+    def _is_stuck(self) -> bool:
+        progressed_s = max([self._progressed_s, *(chat.progressed_s for chat in self.running)])
+        return time.monotonic() >= progressed_s + allowed_s(DEFAULT_DEADLINE_S)
+
     def tick(self) -> None:
+        if self._is_stuck:
+            self._end()
+            return
         if self.outlet:
             self.outlet.tick(self._note)
         if isinstance(self.outlet, EventStream) and isinstance(self._format, Response):
@@ -166,11 +178,14 @@ class Exchange:
 
         def end(is_early: bool) -> None:
             nonlocal error
+            if error:
+                return
             error = too_many_at_once() if is_early else self._overdue()
             timeout.reschedule(0)
             if self.outlet:
                 self.fail(error)
 
+        self._end = partial(end, False)
         spare_s = self.deadline_s - allowed_s(self.deadline_s)
         try:
             async with asyncio.timeout(None) as timeout:
@@ -178,6 +193,8 @@ class Exchange:
                     yield
         except TimeoutError:
             raise error or self._overdue() from None
+        finally:
+            self._end = lambda: None
 
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
@@ -187,8 +204,9 @@ class Exchange:
         self.outlet.fail(self._format.failure(error.body()))
         return self.outlet.response
 
-    async def reply(self, request: Request, admitted: Admitted, lanes: int, keep: Keep) -> web.StreamResponse:
-        """At most `lanes` choices run at once."""
+    async def reply(
+        self, request: Request, admitted: Admitted, lanes: Lanes, keep: Keep
+    ) -> web.StreamResponse:
         binding, self._keep = admitted.binding, keep
         self._is_large = not request.stream and admitted.weight.extra_bytes > LARGE_BYTES
         heading = Heading(
@@ -213,7 +231,7 @@ class Exchange:
                 admitted.chats.close_all()
 
     async def _whole(
-        self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: int
+        self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: Lanes
     ) -> web.StreamResponse:
         computing = asyncio.create_task(self._compute(admitted, lanes, None))
         try:
@@ -230,7 +248,7 @@ class Exchange:
         return padded.response
 
     async def _stream(
-        self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: int
+        self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: Lanes
     ) -> web.StreamResponse:
         events = self.outlet = await EventStream.open(self.request, headers)
         streamer = _Streamer(events, form)
@@ -242,7 +260,7 @@ class Exchange:
         return events.response
 
     async def _compute(
-        self, admitted: Admitted, lanes: int, streamer: _Streamer | None
+        self, admitted: Admitted, lanes: Lanes, streamer: _Streamer | None
     ) -> list[ChoiceAnswer]:
         if (chats := admitted.chats) is None:
             return admitted.answers
@@ -264,10 +282,11 @@ class Exchange:
                     chats.close(index)
                 if streamer and len(answers) < chats.count:
                     streamer.end(index, answers[index])
+            lanes.close_one()
 
         try:
             async with asyncio.TaskGroup() as group:
-                for _ in range(lanes):
+                for _ in range(lanes.count):
                     group.create_task(run_lane())
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
@@ -283,6 +302,7 @@ class Exchange:
         with self._checkpoints.following(chat.key, seal, chat.progress):
             answer = await chat.begin()
         self.running.remove(chat)  # One that broke off stays, to say what it was waiting for.
+        self._progressed_s = max(self._progressed_s, chat.progressed_s)
         return answer
 
     def _overdue(self) -> ApiError:
@@ -292,6 +312,8 @@ class Exchange:
             return no_turn()
         if self.waiting_for:
             return errors.uncovered(self.waiting_for)
+        if self._is_stuck:
+            return ApiError(504, "deadline", f"The reply has made no progress for {DEFAULT_DEADLINE_S:g} s.")
         message = f"The reply was not finished within its deadline of {self.deadline_s:g} s."
         return ApiError(504, "deadline", message)
 

@@ -100,7 +100,9 @@ class Prompts:
 
     async def _tokenize(self, request: Request, account: str, size_bytes: int, version: str) -> Prompt:
         vocabulary = await self.load(version)
-        work = partial(_prepare, request, account, vocabulary, self._engines.context(vocabulary.model))
+        work = partial(
+            _prepare, request, account, vocabulary, self._engines.possible_context(vocabulary.model)
+        )
         if size_bytes <= INLINE_BYTES:
             return work()
         lane = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow

@@ -52,6 +52,19 @@ class _Use:
         return len(self.open_keys) + self.extra_lanes
 
 
+class Lanes:
+    """Those of one request. The first is the chat that the request itself counts as."""
+
+    def __init__(self, use: _Use, count: int) -> None:
+        self._use, self.count = use, count
+        use.extra_lanes += count - 1
+
+    def close_one(self) -> None:
+        if self.count > 1:
+            self.count -= 1
+            self._use.extra_lanes -= 1
+
+
 def _count_down(counts: Counter[str], key: str) -> None:
     counts[key] -= 1
     if not counts[key]:
@@ -92,16 +105,16 @@ class Quotas:
         _count_down(self._uses[account.name].open_keys, key)
 
     @contextlib.contextmanager
-    def lanes(self, account: Account, wanted: int) -> Iterator[int]:
+    def lanes(self, account: Account, wanted: int) -> Iterator[Lanes]:
         """How many of a request's choices may run at once. Each counts as a chat."""
         use = self._uses[account.name]
         free = account.chats - use.chats if account.chats else wanted
-        extra = max(min(wanted - 1, free), 0)
-        use.extra_lanes += extra
+        lanes = Lanes(use, 1 + max(min(wanted - 1, free), 0))
         try:
-            yield 1 + extra
+            yield lanes
         finally:
-            use.extra_lanes -= extra
+            while lanes.count > 1:
+                lanes.close_one()
 
     @contextlib.contextmanager
     def holding(self, account: Account, key: str, weight: Weight) -> Iterator[None]:

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
+from shoal.chores import Chores
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.public_port import IDLE_CONNECTION_S, PublicPort
 from shoal.cluster.relay import Relay
@@ -21,7 +22,6 @@ from shoal.front.answers import Answers
 from shoal.front.bulletins import Bulletins
 from shoal.front.chat import ChatSurroundings
 from shoal.front.checkpoints import Checkpoints
-from shoal.front.chores import Chores
 from shoal.front.completions import Completions
 from shoal.front.credits import Credits
 from shoal.front.deeds import Deeds

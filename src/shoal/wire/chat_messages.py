@@ -102,9 +102,12 @@ class Queued(Message):
 
 
 class Started(Message):
+    """The chat is let in. This is repeated, with `read_tokens`, as its prompt or its past is read."""
+
     stream: int
     cached_tokens: int
     is_shared: bool = False  # Another attempt pays for the prompt.
+    read_tokens: int = 0  # From the prompt's start.
 
 
 class Token(Message):
@@ -121,7 +124,7 @@ class Waiting(Message):
     """The chat needs a slice that has no holder. It goes on by itself when one comes."""
 
     stream: int
-    slice_name: str
+    slice_name: str  # Empty once it waits no more. A token also says that.
 
 
 class Failed(Message):

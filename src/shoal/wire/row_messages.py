@@ -59,7 +59,7 @@ class Stuck(Message):
     """The job waits for a slice that has no holder here. Another dispatcher may have one."""
 
     job: int
-    slice_name: str
+    slice_name: str  # Empty if it waits no more.
     dropped: bool = False  # This dispatcher does not serve that cell and version, and keeps no job.
 
 

@@ -84,4 +84,6 @@ class CoordinatorHeartbeat:
 
     def _note_load(self, engine: int, link: Link, message: FromEngine) -> None:
         if isinstance(message, Load):
-            self._running[engine] = message.versions
+            # The chats of an engine that has restarted wait for it to load their versions again.
+            awaited = [version for version in self._running.get(engine, []) if version not in message.context]
+            self._running[engine] = [*message.versions, *awaited]

@@ -36,6 +36,7 @@ class Hub:
         self._followers: dict[Link, str] = {}
         self._peers: dict[Address, StewardLink] = {}
         self._leader: StewardLink | None = None
+        self._uncovered: dict[Address, Uncovered] = {}  # A peer's may come before it is known to lead.
         self._metrics: dict[Link, tuple[float, Metrics]] = {}
         self._news: dict[tuple[str, type], News] = {}  # The latest of each kind, for each audience.
         self._answering: set[asyncio.Task[None]] = set()
@@ -96,16 +97,22 @@ class Hub:
         addresses.pop(settings.name, None)
         for address in self._peers.keys() - addresses.values():
             self._peers.pop(address).close()
+            self._uncovered.pop(address, None)
         for address in set(addresses.values()) - self._peers.keys():
             self._peers[address] = self._dial(address)
         self._leader = self._peers[addresses[leader]] if leader in addresses else None
+        if self._leader:
+            self._tell("state", Uncovered([]))  # What it knew as the leader must not count in a later term.
+            self._tell("view", self._uncovered.get(addresses[leader], Uncovered([])))
 
     def _dial(self, address: Address) -> StewardLink:
         def hear(news: News) -> None:
             if isinstance(news, State):
                 self._on_rumour(news)
-            elif link is self._leader and isinstance(news, Uncovered):
-                self._tell("view", news)
+            elif isinstance(news, Uncovered):
+                self._uncovered[address] = news
+                if link is self._leader:
+                    self._tell("view", news)
 
         link = StewardLink(
             address.host, address.first_port + STEWARD, self._role.security, Follow("state"), hear

@@ -13,6 +13,7 @@ from tokenizers import Tokenizer
 
 from shoal.engine.drafter import Guess
 from shoal.engine.rules import SAME_WORD_CHANCE
+from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.template import compile_template
 
@@ -29,7 +30,10 @@ class Spelled(NamedTuple):
 class Translator:
     def __init__(self, served: Model, drafter: Model) -> None:
         self._served, self._own = _tokenizer(served), _tokenizer(drafter)
-        self._joints = dict(zip(_joints(served), _joints(drafter), strict=True))
+        joints, own_joints = _joints(served), _joints(drafter)
+        if len(joints) != len(own_joints):
+            raise BadInput("its chat template shows other messages than the drafter's")
+        self._joints = dict(zip(joints, own_joints, strict=True))
         longest_first = sorted(filter(None, self._joints), key=len, reverse=True)
         self._any_joint = re.compile("|".join(map(re.escape, longest_first)) or "(?!)")
         vocabulary = sorted(self._own.get_vocab(with_added_tokens=False).items())

@@ -60,6 +60,7 @@ class Mirrors:
 
     def __init__(self, rules: Rules) -> None:
         self.links: dict[str, Link] = {}
+        self.versions: dict[Link, Container[str]] = {}  # Those that each has loaded, once it has said.
         self._rules = rules
         self._copyings: OrderedDict[bytes, Copying] = OrderedDict()
         self._attempts = 0
@@ -92,6 +93,7 @@ class Mirrors:
 
     def on_close(self, link: Link) -> None:
         self.links = {name: other for name, other in self.links.items() if other is not link}
+        self.versions.pop(link, None)
 
     def on_holds(self, holds: Holds) -> None:
         copying = self._copyings.get(holds.key)
@@ -120,6 +122,8 @@ class Mirrors:
         """Returns about how many bytes it sent."""
         link = self.links.get(copying.mirror)
         sequence, tape = copying.sequence, copying.sequence.tape
+        if link in self.versions and sequence.version.id not in self.versions[link]:
+            link = None
         if copying.ended and (link is None or not sequence.settled):
             del self._copyings[sequence.key]
             return 0

@@ -121,7 +121,10 @@ class Chats:
     def review(
         self, gauge: FleetUnits, busy: float, others: Collection[Load], elapsed_s: float, now: float
     ) -> None:
+        missing = self.scheduler.jobs.missing_slices()
         for chat in list(self.by_key.values()):
+            chat.say_progress()
+            chat.say_waiting(missing.get(chat, ""))
             if chat.unheard_since is not None and now - chat.unheard_since > self._rules.unheard_s:
                 self._end(chat, now)
         self.pages.expire(now - self._rules.idle_kept_s)

@@ -112,7 +112,7 @@ class Door:
             self._lane(chat).recount(chat)
         sharing, self._sharing = self._sharing, []
         for chat in sharing:
-            self._pages.reuse(chat.sequence, now)
+            self._reuse(chat, now)
             self._join(chat, now)
         is_held = False
         for short, long in self._lanes.values():
@@ -130,7 +130,7 @@ class Door:
                 if self.waiting[chat] <= stale_at:
                     self._tell(chat, self._time_s(lane, ahead), now)
                     # This keeps its prefix from being let go. If more is known by now, it may be short.
-                    self._pages.reuse(chat.sequence, now)
+                    self._reuse(chat, now)
                     if chat.unread_tokens < chat.new_tokens:
                         lane.leave(chat)
                         self._join(chat, now)
@@ -173,7 +173,7 @@ class Door:
             if lane is long and self._must_yield(long, short):
                 lane.lacks_memory = True
                 break
-            self._pages.reuse(chat.sequence, now)
+            self._reuse(chat, now)
             if self._pages.prefixes.is_being_read(chat.sequence):
                 lane.leave(chat)
                 self._sharing.append(chat)
@@ -186,6 +186,13 @@ class Door:
             else:
                 lane.lacks_memory = chat.lacks_memory = True
         return first if first and can_read(first) else None
+
+    def _reuse(self, chat: Chat, now: float) -> None:
+        """Scores that others have made are passed on as they come, or all would leave in one turn."""
+        released = chat.tape.released
+        self._pages.reuse(chat.sequence, now)
+        if chat.tape.released > released:
+            chat.tell()
 
     def _is_starving(self, long: Lane) -> bool:
         """Whether short chats must stop taking the memory that the first long one waits for."""

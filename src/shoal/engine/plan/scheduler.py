@@ -19,7 +19,6 @@ from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Batch
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
-from shoal.wire.chat_messages import Waiting
 
 
 class Events(Protocol):
@@ -50,7 +49,7 @@ class Scheduler:
     def begin(self, chat: Chat, now: float) -> None:
         """A chat is let in. The door feeds its prompt, unless that is little enough to go as a reply."""
         settled = chat.sequence.settled
-        chat.fed, chat.new_tokens = settled, chat.unread_tokens
+        chat.fed, chat.said_read, chat.new_tokens = settled, settled, chat.unread_tokens
         is_reply = chat.new_tokens <= (self._rules.pass_tokens if chat.is_under_way else 1)
         chat.read_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
         chat.mean_burst = self._cadence.mean_burst
@@ -114,9 +113,6 @@ class Scheduler:
         self._cut_back(chat, pass_.start, max(tokens, chat.tape.checked))
         self.moved.add(chat)
         self._reply(chat, now)
-
-    def on_stuck(self, pass_: Pass, slice_name: str) -> None:
-        pass_.chat.say(lambda stream: Waiting(stream, slice_name))
 
     def _reply(self, chat: Chat, now: float) -> None:
         """Starts a pass for the newest token and its drafts, if that token has none."""

@@ -57,7 +57,7 @@ class PromptWindow:
         self._rules = rules
         self._was_free = True
         self._replies = Replies()
-        self._calm_s = self._unreplied_s = 0.0
+        self._calm_s = self._unreplied_s = self._least_s = 0.0
         self._borne_share = rules.first_share  # The last that prompts had beside replies.
         self._is_starting = True  # The share doubles with each review, until replies feel it.
         self._queues = deque([0], maxlen=round(rules.lasting_s / (2 * TICK_S)))  # All engines', by review.
@@ -101,11 +101,20 @@ class PromptWindow:
             common_share = geometric_mean([self.share, *(load.share for load in others if load.share)])
             self.share *= (common_share / self.share) ** min(elapsed_s, 1)
             self._steer(slowdown, elapsed_s)
-        self.share = max(self.share, min(least_tokens_per_s / whole_tokens_per_s, rules.usual_share / 2))
+        least_share = min(least_tokens_per_s / whole_tokens_per_s, rules.usual_share / 2)
+        self._note_least(not is_quiet and self.share <= least_share, elapsed_s)
+        self.share = max(self.share, least_share)
         shares = min(self.share / rules.long_share, rules.most_share), self.share
         for allowance, share in zip(self.allowances, shares, strict=True):
             allowance.tokens_per_s = max(share * whole_tokens_per_s, least_tokens_per_s)
             allowance.tokens = allowance.tokens_per_s * flight_s
+
+    def _note_least(self, is_least: bool, elapsed_s: float) -> None:
+        """If replies stay slow while prompts get their least, it is the fleet that has become slower."""
+        self._least_s = self._least_s + elapsed_s if is_least else max(self._least_s - elapsed_s, 0.0)
+        if self._least_s >= self._rules.lasting_s and self.slowdown > 1:
+            self._calm_s *= self.slowdown
+            self.slowdown, self._least_s = 1.0, 0.0
 
     def _may_slow(self, idle_stride_s: float) -> bool:
         """Whether the queue lasts, so that replies' slower pace should become their usual one."""

@@ -11,7 +11,7 @@ from typing import Protocol
 
 import msgspec
 
-from shoal.engine.chat import Pass
+from shoal.engine.chat import Chat, Pass
 from shoal.engine.remote.routes import Peer, Route, Routes
 from shoal.engine.rules import LEAST_SAMPLES, QUICKEST_FADES
 from shoal.model.experts.proof import mix_totals
@@ -24,8 +24,6 @@ class Outcomes(Protocol):
     def on_checked(self, pass_: Pass, now: float) -> None: ...
 
     def on_wrong(self, pass_: Pass, now: float) -> None: ...
-
-    def on_stuck(self, pass_: Pass, slice_name: str) -> None: ...
 
 
 class SentJob(msgspec.Struct, gc=False):
@@ -49,6 +47,7 @@ class Jobs:
         self._routes, self._outcomes, self._on_ready = routes, outcomes, on_ready
         self._jobs: dict[int, SentJob] = {}
         self._stuck: set[int] = set()
+        self._missing: dict[int, dict[Peer, str]] = {}  # By job, the slice that each dispatcher lacks.
         self._issued = 0
 
     def ask(self, pass_: Pass, layer: int, rows: bytes, now: float) -> None:
@@ -117,9 +116,20 @@ class Jobs:
             return
         self._stuck.add(job.id)
         if stuck.dropped:
+            peer.send(Drop(job.id))  # It may have been sent the job anew since it said so.
             self._leave(job, peer)
         else:
-            self._outcomes.on_stuck(job.pass_, stuck.slice_name)
+            self._missing.setdefault(job.id, {})[peer] = stuck.slice_name
+
+    def missing_slices(self) -> dict[Chat, str]:
+        """What chats wait for. A job does not while one of its dispatchers may only be slow."""
+        waiting: dict[Chat, str] = {}
+        for job_id, names in self._missing.items():
+            job = self._jobs[job_id]
+            named = [names[peer] for peer in job.peers if names.get(peer)]
+            if named and all(names.get(peer) for peer in job.peers if peer.may_serve(job.layer)):
+                waiting.setdefault(job.pass_.chat, named[0])
+        return waiting
 
     def on_lost(self, peer: Peer) -> None:
         for job in self._jobs.values():
@@ -182,6 +192,7 @@ class Jobs:
 
     def _leave(self, job: SentJob, peer: Peer) -> None:
         job.peers = tuple(other for other in job.peers if other is not peer)
+        self._missing.get(job.id, {}).pop(peer, None)
         if job.source is peer:
             job.source = None
 
@@ -195,6 +206,7 @@ class Jobs:
     def _close(self, job: SentJob, answerer: Peer | None) -> None:
         del self._jobs[job.id]
         self._stuck.discard(job.id)
+        self._missing.pop(job.id, None)
         job.pass_.jobs.remove(job.id)
         for peer in job.peers:
             if peer is not answerer:

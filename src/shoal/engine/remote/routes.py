@@ -16,6 +16,7 @@ class Peer:
         self.send, self.alone = send, (self,)
         self.cells: dict[int, CellHealth] = {}
         self.quiet_ticks = 0
+        self.busy: float | None = None  # As last reported: the busier it is, the more often it is quiet.
 
     @property
     def is_quiet(self) -> bool:
@@ -23,6 +24,9 @@ class Peer:
 
     def strength(self, cell: int) -> int:
         return self.cells[cell].strength if cell in self.cells else 0
+
+    def may_serve(self, layer: int) -> bool:
+        return self.is_quiet or any(layer_of(cell) == layer and self.strength(cell) for cell in self.cells)
 
 
 Route = tuple[Peer, int]  # And a cell.
@@ -57,7 +61,7 @@ class Routes:
         return quiet
 
     def update(self, peer: Peer, cells: list[CellHealth]) -> None:
-        peer.quiet_ticks = 0
+        peer.quiet_ticks, peer.busy = 0, next((cell.busy for cell in cells), None)
         self._take(peer, cells)
 
     def _take(self, peer: Peer, cells: list[CellHealth]) -> None:
@@ -83,7 +87,7 @@ class Routes:
         return [max((cell.fullness for cell in layer), default=0.0) for layer in self.health()]
 
     def busy(self) -> dict[str, float]:
-        return {name: cell.busy for name, peer in self.peers.items() for cell in peer.cells.values()}
+        return {name: peer.busy for name, peer in self.peers.items() if peer.busy is not None}
 
     def every(self, layer: int) -> list[Route]:
         return [route for cell in self._cells_of(layer) for route in self._routes_to(cell)]

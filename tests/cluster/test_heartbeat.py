@@ -1,0 +1,16 @@
+from types import SimpleNamespace
+
+from shoal.cluster.steward.heartbeat import CoordinatorHeartbeat
+from shoal.wire.chat_messages import Load
+
+
+def test_a_version_stays_busy_while_the_engine_that_ran_it_restarts_and_loads_it_again(monkeypatch):
+    monkeypatch.setattr(CoordinatorHeartbeat, "_processes", lambda self, kind: [])
+    heartbeat = CoordinatorHeartbeat(
+        SimpleNamespace(settings=SimpleNamespace(name="a", origin_gbit=1)), None, None
+    )
+    busy = []
+    for versions, context in [(["old"], {"old": 9}), ([], {}), ([], {"new": 9}), ([], {"new": 9, "old": 9})]:
+        heartbeat._note_load(0, None, Load(0, 0, versions, context))
+        busy.append(heartbeat._running[0])
+    assert busy == [["old"], ["old"], ["old"], []]
