@@ -155,6 +155,7 @@ class Engine:
             fullness=self._routes.fullness(),
             dispatchers_busy=self._routes.busy(),
             revision=REVISION,
+            lacking_layers=sum(not any(cell.strength for cell in layer) for layer in self._routes.health()),
         )
 
     def metrics(self) -> dict[str, float]:

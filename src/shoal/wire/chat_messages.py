@@ -86,6 +86,7 @@ class Load(Message):
     # For other engines' windows:
     share: float = _UNSAID  # Of the fleet, that its window gives to long prompts.
     revision: int = _UNSAID  # Of what requests come to.
+    lacking_layers: int = 0  # Those for which it reaches no dispatcher that has every slice.
 
     def __post_init__(self) -> None:
         """Releases before revision 2 don't say theirs. It shows in where their report ends."""
