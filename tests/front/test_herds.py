@@ -109,6 +109,29 @@ async def test_a_herd_hears_that_a_silent_store_is_away(rig: Rig, monkeypatch):
     assert await codes(rig.ask(chat()) for _ in range(50)) == {"store_away": 50}
 
 
+async def test_the_stores_queue_is_only_as_long_as_its_pace_has_earned(monkeypatch):
+    monkeypatch.setattr(store_queue, "SILENT_S", 1000)
+    queue, may_go = store_queue.StoreQueue(), asyncio.Event()
+    calls = [asyncio.create_task(queue.join(may_go.wait())) for _ in range(store_queue.FEW_CALLS)]
+    await asyncio.sleep(0)
+    assert queue.is_full
+    await queue.join(asyncio.sleep(0))
+    assert not queue.is_full
+    may_go.set()
+    await asyncio.gather(*calls)
+
+
+@pytest.mark.parametrize("is_crowded", [False, True])
+def test_only_a_port_that_is_behind_repeats_a_refusal_and_only_for_its_like(monkeypatch, is_crowded):
+    monkeypatch.setattr(intake, "REFUSAL_KEPT_S", 1000)
+    line = intake.Intake(lambda: is_crowded)
+    line.note_refusal("herd", 5)
+    line.refuse_alike("other", 5)
+    line.refuse_alike("herd", 60)
+    with pytest.raises(ApiError) if is_crowded else contextlib.nullcontext():
+        line.refuse_alike("herd", 5)
+
+
 async def test_another_account_passes_a_herd_in_line():
     line, entered = intake.Intake(lambda: False), []
 

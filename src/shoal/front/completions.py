@@ -115,16 +115,22 @@ class Completions:
             raise errors.unavailable("it is stopping")
         if len(self.open) >= MAX_OPEN_REQUESTS:
             raise errors.overloaded()
+        self._intake.refuse_alike(bearer_key(exchange.request), exchange.deadline_s)
         self.open.add(exchange)
         try:
             async with exchange.in_time(self._endings):
                 return await self._answer(exchange, kind)
+        except ApiError as error:
+            if exchange.is_in_line and error.code == "overloaded":
+                self._intake.note_refusal(bearer_key(exchange.request), exchange.deadline_s)
+            raise
         finally:
             self.open.remove(exchange)
 
     async def _answer(self, exchange: Exchange, kind: Kind) -> web.StreamResponse:
         account = await self._accounts.authenticate(bearer_key(exchange.request))
         exchange.is_authenticated = True
+        await self._intake.arrivals.wait()
         key = request_key(account.name, exchange.request_id)
         self._quotas.enter(account, key, time.monotonic())
         try:

@@ -11,6 +11,7 @@ from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 
 from shoal.cluster.strangers import has_room
+from shoal.cluster.turnstile import Turnstile
 from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.front.store_queue import store_queue
@@ -19,9 +20,11 @@ A_TURN, A_CROWDED_TURN = 8, 1
 MAX_WAIT_S, WAIT_SHARE = 30.0, 0.5  # The share is of the time that a request has left.
 MAX_WAITING_BYTES = 512 << 20
 STORE_POLL_S = 0.01
+ARRIVALS_A_TURN = 128
+REFUSAL_KEPT_S = 0.5
 PACE_S = 1.0  # The pace is that of so long.
 # A herd's arrival itself slows the pace. So a first look refuses only the hopeless, and a second one decides.
-HOPELESS, SECOND_LOOK_S = 8, 2.0
+HOPELESS, SECOND_LOOK_S = 8, 4.0
 
 
 def no_turn(wait_s: float = 0.0) -> ApiError:
@@ -44,9 +47,23 @@ class Intake:
         self._bytes_of = Counter[str]()
         self._entered_s: deque[float] = deque()  # Since the line was last empty.
         self._left: int | None = None  # Of this turn's places. None if no turn has begun.
+        self.arrivals = Turnstile(ARRIVALS_A_TURN)  # Thousands may have waited for one key's look-up.
+        self._refused: tuple[str, float, float] = ("", 0.0, 0.0)  # The last: its key, its deadline, and when.
+
+    def note_refusal(self, key: str, deadline_s: float) -> None:
+        self._refused = key, deadline_s, time.monotonic()
+
+    def refuse_alike(self, key: str, deadline_s: float) -> None:
+        """While the port is behind, no work goes into a request like one that has just been refused."""
+        last_key, last_deadline_s, last_s = self._refused
+        is_alike = key == last_key and deadline_s <= last_deadline_s
+        if is_alike and time.monotonic() - last_s < REFUSAL_KEPT_S and self._is_port_crowded():
+            raise no_turn()
 
     async def enter(self, party: str, size_bytes: int, left_s: float) -> None:
         """Returns in its turn. It is refused as soon as the pace shows that this would come too late."""
+        if left_s <= 0 and self._is_port_crowded():
+            raise no_turn()
         if self._left is None:
             self._begin_turn()
         if self._left and not self._waiting:

@@ -1,15 +1,18 @@
 """A front's calls that wait for the store. A queue that moves is the front's own, and no store's fault."""
 
 import asyncio
-import math
 import time
+from collections import deque
 from collections.abc import Awaitable
 from functools import lru_cache
 from typing import TypeVar
 
 from shoal.store.base import Record, Store
 
-FULL_CALLS = 256
+FEW_CALLS, FULL_CALLS = (
+    16,
+    256,
+)  # It is full at the few and as many as the last second served, or at the most.
 QUEUED_S = 0.25  # A call that took so long has stood in a queue.
 SILENT_S = 1.0
 
@@ -20,22 +23,30 @@ class StoreQueue:
     def __init__(self) -> None:
         self.served = 0  # Calls that stood in it, and were answered.
         self._calls = 0
-        self._answered_s = -math.inf
+        self._answered_s: deque[float] = deque(maxlen=FULL_CALLS)
+        self._quiet_since_s = 0.0
 
     @property
     def is_full(self) -> bool:
         """A silent store's never is, so that requests get as far as hearing that it is away."""
-        return self._calls >= FULL_CALLS and time.monotonic() - self._answered_s < SILENT_S
+        since_s = time.monotonic() - SILENT_S
+        while self._answered_s and self._answered_s[0] < since_s:
+            self._answered_s.popleft()
+        room = min(FEW_CALLS + len(self._answered_s), FULL_CALLS)
+        return self._calls >= room and self._quiet_since_s > since_s
 
     async def join(self, call: Awaitable[T]) -> T:
         began_s = time.monotonic()
+        if not self._calls:
+            self._quiet_since_s = began_s
         self._calls += 1
         try:
             answer = await call
         finally:
             self._calls -= 1
-        self._answered_s = time.monotonic()
-        self.served += self._answered_s - began_s >= QUEUED_S
+        self._quiet_since_s = now_s = time.monotonic()
+        self._answered_s.append(now_s)
+        self.served += now_s - began_s >= QUEUED_S
         return answer
 
 
