@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import socket
 from pathlib import Path
 
 import aiohttp
@@ -14,7 +15,7 @@ from shoal.cluster.publishing import publish
 from shoal.cluster.secrets import admin_key, new_secret
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
-from tests.clusters import PATIENCE_S
+from tests.clusters import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.cluster
 
@@ -35,6 +36,11 @@ SETTINGS = {
 }
 
 
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
 @contextlib.asynccontextmanager
 async def running(folder, **settings):
     coordinator = LocalCoordinator(plan_cluster(folder, [settings])[0], new_secret())
@@ -42,6 +48,8 @@ async def running(folder, **settings):
     try:
         async with asyncio.timeout(PATIENCE_S):
             await wait_until_ready([coordinator])
+            for port in coordinator.settings.public_port("origin"), coordinator.settings.peer_port("origin"):
+                await eventually(lambda port=port: is_listening(port))
             yield coordinator
     finally:
         coordinator.kill()

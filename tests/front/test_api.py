@@ -9,6 +9,7 @@ import random
 import re
 import warnings
 from collections import Counter
+from urllib.parse import urljoin
 
 import msgspec
 import openai
@@ -119,7 +120,7 @@ async def test_a_front_without_engines_is_alive_but_not_ready(rig: Rig):
 
 async def test_the_page_needs_only_files_that_are_served_and_nothing_else_is(rig: Rig):
     _, page = await rig.get("/")
-    needed = re.findall(r'(?:src|href)="([^"#]+\.\w+)"', page)
+    needed = [urljoin("/", link) for link in re.findall(r'(?:src|href)="([^"#]+\.\w+)"', page)]
     assert needed and all((WEB / path.removeprefix("/web/")).is_file() for path in needed)
     assert {(await rig.get(path))[0] for path in needed} == {200}
     status, body = await rig.get("/web/..%2Fserver.py")
