@@ -14,4 +14,9 @@ uncompressed bytes, and remembers the coordinators, which it asks when its own U
 
 **Tests.** `tests/worker/test_shelf.py`, `tests/worker/test_runs.py` and `tests/browser/test_protocol.py`.
 
+**What the first fix missed.** An independent test of it (model-run) found two more cases. A CDN whose copy was wrong and too long, or whose error page broke
+off, left wrong bytes in the unfinished file. The front's download went on from them and failed its hash, each time, so a worker held 0 of 16 slices. Fronts now get a
+second try, which begins afresh, in the tab too. And a worker read the list of coordinators only when it looked for a dispatcher, so it never heard of
+one that joined later. It now asks every ten minutes, which is about 70 small requests a second from 40,000 workers.
+
 **Cost.** When a CDN fails, the fronts carry its traffic.

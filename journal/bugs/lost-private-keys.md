@@ -15,4 +15,8 @@ again if storage has none. If another tab has made a new one meanwhile, each kee
 **Tests.** `tests/worker/test_command.py`, and `test_a_tab_whose_data_was_erased_lends_under_the_identity_that_it_shows` in `tests/browser/test_join_page.py`.
 No power was really cut: a test checks which files are synced.
 
+**What the first fix missed.** An independent test of it (model-run) followed the page's advice: it exported the erased identity, and imported the file in the same tab.
+The page compared the file only with the identity that it showed, so it stored nothing and took its warning away. It now compares with the stored one too, and
+warns for as long as the two differ. The test is `test_an_erased_identity_can_be_imported_in_the_tab_that_still_shows_it`.
+
 **Cost.** One or two more syncs for each file that is written. A key that is erased while no page is open, or before an idle page is closed, is still lost unless it was exported.

@@ -11,6 +11,9 @@ slices. One whose `slices` was deleted while it started exited.
 until it fits. Files that vanish are skipped. A worker no longer says that its receipts are kept if it could not write them.
 A second Ctrl-C drops the calls that are queued, which by reading it used to wait for.
 
-**Tests.** `test_it_serves_whatever_becomes_of_its_output` in `tests/worker/test_command.py`, and `tests/worker/test_shelf.py`.
+**Tests.** `test_it_serves_and_can_be_stopped_whatever_becomes_of_its_output` in `tests/worker/test_command.py`, and `tests/worker/test_shelf.py`.
+
+**What the first fix missed.** An independent test of it (model-run) stopped a worker whose terminal was paused. It waited to write its last lines, kept its folder
+locked, and ignored every further SIGTERM. It now frees the folder first, and once all is saved another SIGTERM ends it.
 
 **Cost.** Lines of output are lost while it is blocked.

@@ -263,6 +263,21 @@ async def test_a_tab_whose_data_was_erased_lends_under_the_identity_that_it_show
         await shows(await open_page(phone, script), "#device", device)
 
 
+async def test_an_erased_identity_can_be_imported_in_the_tab_that_still_shows_it(phone, script):
+    page = await join(phone, script.url)
+    await script.welcome()
+    await page.tap("#stop")
+    await shows(page, "#state", "Stopped")
+    await erase_site_data(phone, page, script)
+    other = await open_page(phone, script)
+    await shows(page, "#identity-notice", "Export it")
+    async with page.expect_download() as download:
+        await page.tap("#export")
+    page.on("dialog", lambda question: question.accept())
+    await page.set_input_files("#identity-file", await (await download.value).path())
+    await shows(other, "#device", await page.text_content("#device"))
+
+
 async def unchecked_call(phone, script, rng):
     """The tab has claimed it, and the dispatcher says nothing yet."""
     files = make_files(rng, 1)

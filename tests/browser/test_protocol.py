@@ -214,6 +214,14 @@ async def test_a_slice_that_its_origin_refuses_comes_from_a_front(phone, script,
     await serving(phone, script, make_files(rng, 1))
 
 
+async def test_a_damaged_download_from_a_front_is_tried_there_again_from_the_start(phone, script, rng):
+    """The first may have gone on from bytes that the origin had spoilt, as it would each time."""
+    asked, script.fronts, script.mishaps = [], [script.url], [lambda rest: rest[::-1]]
+    script.is_away = lambda path: asked.append(path.split("/")[1]) or path.startswith("/files/")
+    await serving(phone, script, make_files(rng, 1))
+    assert asked.count("files") == 1
+
+
 async def test_a_slice_that_cannot_be_had_holds_up_no_other(phone, script, rng):
     bad, good = make_files(rng, 2)
     script.is_away = lambda path: hash_of(bad) in path

@@ -210,3 +210,12 @@ def test_holders_are_dealt_over_new_cells_and_merged_again_without_downloads():
         bazaar.run(20)
         assert bazaar.holders() == pytest.approx([holders] * 8 * cells_per_layer, abs=1)
     assert bazaar.downloads == 0
+
+
+def test_no_device_is_granted_more_slices_than_it_may_list(monkeypatch):
+    monkeypatch.setattr("shoal.market.devices.MAX_SLICES", 10, raising=False)
+    bazaar = Bazaar(layers(4, 4))
+    devices = bazaar.join("worker", 2, slices=100)
+    bazaar.run(20)
+    assert [len(device.granted) for device in devices] == [10, 10]
+    assert min(bazaar.holders()) == 1

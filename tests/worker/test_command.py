@@ -161,7 +161,7 @@ def test_its_owners_file_named_lock_is_not_emptied(tmp_path, url):
 
 @pytest.mark.cluster
 @pytest.mark.parametrize("output", ["closed", "blocked"])
-async def test_it_serves_whatever_becomes_of_its_output(up, tmp_path, output):
+async def test_it_serves_and_can_be_stopped_whatever_becomes_of_its_output(up, tmp_path, output):
     cluster, (reading, writing) = up("--workers", 0), os.pipe()
     with os.fdopen(reading, "rb") as reader, os.fdopen(writing, "wb", buffering=0) as writer:
         if output == "closed":
@@ -176,6 +176,10 @@ async def test_it_serves_whatever_becomes_of_its_output(up, tmp_path, output):
             try:
                 await status_when(cluster.url, lambda status: status["uncovered_slices"] == 0, ready=True)
                 assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+                worker.terminate()
+                await asyncio.to_thread(FileLock(tmp_path / "worker" / "lock", PATIENCE_S).acquire)
+                worker.terminate()
+                await asyncio.to_thread(worker.wait, PATIENCE_S)
             finally:
                 worker.kill()
 

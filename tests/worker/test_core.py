@@ -228,8 +228,8 @@ async def test_it_shows_no_credit_twice_that_the_ledger_had_before_its_fate_came
     assert total < shown <= volunteer.worker.credited
 
 
-async def test_large_claims_on_a_slow_uplink_go_one_at_a_time_and_end(volunteer):
-    """Each takes longer than four heartbeats."""
+def claim_on_a_slow_uplink(volunteer, count, size_bytes):
+    """Returns a list that gets each claim's time in transit."""
     rig, free_at, in_transit = volunteer.rig, 0.0, []
 
     def crawl(wire, frame):
@@ -244,9 +244,15 @@ async def test_large_claims_on_a_slow_uplink_go_one_at_a_time_and_end(volunteer)
     rig.station.dispatcher._credit.judge = lambda device, claim: (
         rig.station.dispatcher._credit.tell(device, "claims_credited", claim.id) or True
     )
-    volunteer.intercept, wire = crawl, volunteer.wires["d0"]
-    ticket, result = frames.INTERVAL.pack(bytes(16), 0, 1) + bytes(16), (b"", bytes(900_000))
-    volunteer.receipts.restore(Receipt(ticket, bytes(32), bytes(8), result) for _ in range(3))
+    volunteer.intercept = crawl
+    ticket, result = frames.INTERVAL.pack(bytes(16), 0, 1) + bytes(16), (b"", bytes(size_bytes))
+    volunteer.receipts.restore(Receipt(ticket, bytes(32), bytes(8), result) for _ in range(count))
+    return in_transit
+
+
+async def test_large_claims_on_a_slow_uplink_go_one_at_a_time_and_end(volunteer):
+    """Each takes longer than four heartbeats."""
+    wire, in_transit = volunteer.wires["d0"], claim_on_a_slow_uplink(volunteer, 3, 900_000)
     await volunteer.play(200, until=lambda: volunteer.worker.credited == 3)
     assert volunteer.wires["d0"] is wire and len(in_transit) == 3 and max(in_transit) < 35
 

@@ -15,6 +15,10 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
 from shoal.cluster.local import SHOAL
+from shoal.model.experts.expert import compute
+from shoal.worker.identity import load_identity
+from shoal.worker.lending import Lending, Terms
+from shoal.worker.memory import load_memory
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster
@@ -109,3 +113,26 @@ async def test_it_remembers_the_other_coordinators_for_when_its_own_is_gone(up, 
             await serve_a_chat(cluster, output, 1)
     async with running(given, tmp_path) as output:
         await serve_a_chat(cluster, output, 2)
+
+
+async def test_it_learns_of_coordinators_that_join_while_it_runs(up, tmp_path, monkeypatch):
+    cluster, added = up("--workers", 0), []
+
+    async def directory(request):
+        answer = await read(cluster, request.path)
+        return web.json_response(answer | {"coordinators": added})
+
+    app, identity = web.Application(), load_identity(tmp_path)
+    app.router.add_get("/v1/directory", directory)
+    for pause in ("ASK_FRONTS_EVERY_S", "REMEMBER_EVERY_S"):
+        monkeypatch.setattr(f"shoal.worker.lending.{pause}", 0.1, raising=False)
+    async with Server(app) as first, aiohttp.ClientSession() as session:
+        lending = Lending(
+            Terms([f"http://127.0.0.1:{first.port}"], tmp_path, 10**9), identity, compute, session
+        )
+        run = asyncio.create_task(lending.run())
+        await status_when(cluster.url, lambda status: status["uncovered_slices"] == 0, ready=True)
+        added.append(cluster.url)
+        await eventually(lambda: load_memory(tmp_path, identity.id).fronts == added)
+        lending.stop()
+        await run

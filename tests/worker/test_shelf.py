@@ -313,6 +313,27 @@ async def test_a_slice_that_its_origin_fails_to_give_comes_from_a_front(origin, 
     await eventually(lambda: offer.hash in shelf.slices)
 
 
+async def test_a_beginning_that_the_origin_spoils_each_time_is_not_held_against_the_front(origin):
+    async def spoil(request):
+        if request.http_range.start:
+            raise web.HTTPServiceUnavailable
+        response = web.StreamResponse(headers={"Content-Length": str(offer.size_bytes)})
+        await response.prepare(request)
+        await response.write(b"<html>Please log in</html>")
+        await eventually(lambda: downloads.loaded_bytes == 26)
+        request.transport.close()
+        return response
+
+    shelf, offer, app = origin.shelf(), origin.offers[0], web.Application()
+    app.router.add_get("/{hash}", spoil)
+    async with Server(app) as cdn:
+        origin.fronts, origin.url = [origin.url], f"http://{cdn.host}:{cdn.port}"
+        assign, downloads = follow(origin, shelf)
+        assign(offer)
+        await eventually(lambda: offer.hash in shelf.slices or len(origin.starts) > 2)
+    assert (list(shelf.slices), origin.starts) == ([offer.hash], [26, 0])
+
+
 async def test_a_slice_that_is_always_damaged_holds_up_no_other_and_is_tried_ever_more_seldom(origin):
     shelf, (bad, *others) = origin.shelf(), origin.offers[:3]
     origin.lasting_faults = {bad.hash: "corrupt"}

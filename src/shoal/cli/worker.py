@@ -122,7 +122,7 @@ def command(
     if (lock := folder / "lock").is_file() and lock.stat().st_size:
         raise BadInput(f"{lock} is not a worker's, and would be emptied: use another --dir")
     try:
-        with FileLock(lock, blocking=False), harmless_output():
+        with harmless_output(), FileLock(lock, blocking=False):
             print(f"Device {identity.id}", file=sys.stderr)
             lending = asyncio.run(_lend(terms, identity, compute))
     except Timeout:
@@ -155,6 +155,7 @@ async def _lend(terms: Terms, identity: Identity, compute: Compute) -> Lending:
         for number in _stop_signals():
             signal.signal(number, lambda *_: loop.is_closed() or loop.call_soon_threadsafe(lending.stop))
         await lending.run()
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)  # All is saved, and its last lines may never be read.
     return lending
 
 

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from shoal.market.catalogue import Slot
 from shoal.market.rules import Rules
 from shoal.wire.market_messages import DeviceReport
+from shoal.wire.messages import MAX_SLICES
 
 SHORT_LIST = 8  # Searching so few hashes costs less than making a set of them.
 
@@ -110,7 +111,9 @@ class Device:
 
     @property
     def free_bytes(self) -> int:
-        return self.budget_bytes - self.held_bytes
+        """No room is left beside as many slices as a device may list."""
+        free_bytes = self.budget_bytes - self.held_bytes
+        return free_bytes if len(self.holdings) < MAX_SLICES else min(free_bytes, 0)
 
     @property
     def fit(self) -> bool:

@@ -169,10 +169,13 @@ class Downloader:
             await asyncio.wait((fetching,))
 
     async def _fetch(self, offer: Offer) -> None:
-        """A front has every slice too, and may be all that this network lets through."""
+        """A front has every slice too, and may be all that this network lets through.
+
+        Fronts get two tries, since the first goes on from what the origin left, which may be spoilt.
+        """
         sources = [self._rng.choice(self._origins)]
         if fronts := self._fronts():
-            sources.append(f"{self._rng.choice(fronts)}/slices")
+            sources += [f"{front}/slices" for front in self._rng.choices(fronts, k=2)]
         doublings = DOUBLINGS
         for source in sources:
             try:

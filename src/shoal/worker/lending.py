@@ -28,6 +28,7 @@ from shoal.worker.upgrading import command_line
 DRAIN_S = 8.0
 REMEMBER_EVERY_S, REVIEW_RECEIPTS_EVERY_S = 10.0, 0.25
 ASK_CREDIT_EVERY_S, ASK_CREDIT_AGAIN_S = 1800.0, 5.0
+ASK_FRONTS_EVERY_S = 600.0
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,7 @@ class Lending:
                 self._remember(),
                 self._guard_receipts(),
                 self._follow_credit(),
+                self._follow_fronts(),
             )
         finally:
             self._machine.close()
@@ -159,6 +161,13 @@ class Lending:
                 while time.monotonic() < due_at and (self._is_settling() or not was_unsettled):
                     await asyncio.sleep(ASK_CREDIT_AGAIN_S)
             await asyncio.sleep(ASK_CREDIT_AGAIN_S)
+
+    async def _follow_fronts(self) -> None:
+        """A worker that keeps a dispatcher never looks for one, and so would hear of no new coordinator."""
+        while True:
+            await asyncio.sleep(ASK_FRONTS_EVERY_S)
+            with contextlib.suppress(OSError, BadInput):
+                await self._machine.find_dispatchers()
 
     def _is_settling(self) -> bool:
         return self.receipts.count > len(self.receipts.stranded)

@@ -73,13 +73,17 @@ export class Downloads {
     }
   }
 
-  /** A front has every slice too, and may be all that this network lets through. */
+  /**
+   * A front has every slice too, and may be all that this network lets through. Fronts get two tries, since the
+   * first goes on from what the origin left, which may be spoilt.
+   */
   async #download(offer) {
     const { signal } = (this.#attempt = new AbortController());
     await this.#makeRoom(offer.size_bytes);
     this.#onChange();
     let doublings = DOUBLINGS;
-    for (const source of [choice(this.#origins), ...(this.#fronts.length ? [`${choice(this.#fronts)}/slices`] : [])]) {
+    const fronts = this.#fronts.length ? [choice(this.#fronts), choice(this.#fronts)] : [];
+    for (const source of [choice(this.#origins), ...fronts.map((front) => `${front}/slices`)]) {
       const error = await this.#fetchFrom(source, offer, signal);
       if (signal.aborted) return;
       if (!error) {

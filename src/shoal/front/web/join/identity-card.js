@@ -33,9 +33,8 @@ export function heldIdentity() {
 /** An import replaces an identity. One that replaces none was made because the browser had erased this one. */
 function onStorage({ key, oldValue, newValue }) {
   if (key !== "shoal.identity" || !newValue || storedIdentity().key === shown.identity.key) return;
-  const warning = "This browser has erased this identity, and another tab has made a new one. Export it to keep it.";
   if (oldValue) showIdentity();
-  else showNotice("identity-notice", warning);
+  else showStorageWarning();
 }
 
 async function showIdentity() {
@@ -55,8 +54,10 @@ async function showIdentity() {
 }
 
 function showStorageWarning() {
-  const warning = "This browser blocks storage. Export the identity, or its credit can't be added to later.";
-  showNotice("identity-notice", canRemember() ? "" : warning);
+  const blocked = "This browser blocks storage. Export the identity, or its credit can't be added to later.";
+  const erased = "This browser has erased this identity, and another tab has made a new one. Export it to keep it.";
+  const isStored = storedIdentity().key === shown.identity.key;
+  showNotice("identity-notice", !canRemember() ? blocked : isStored ? "" : erased);
 }
 
 function showTotal() {
@@ -114,8 +115,9 @@ async function importIdentity({ target }) {
   try {
     const identity = await readIdentity(target.files[0]);
     const question = "Replace this device's identity? Its credit stays with the old one: export that first.";
-    const isNew = () => !isPartOf(identity, heldIdentity());
-    if (await whileNoTabLends(() => isNew() && confirm(question) && saveIdentity(identity))) await showIdentity();
+    const isNew = () => ![heldIdentity(), storedIdentity()].every((held) => isPartOf(identity, held));
+    const whole = isPartOf(identity, shown.identity) ? shown.identity : identity;
+    if (await whileNoTabLends(() => isNew() && confirm(question) && saveIdentity(whole))) await showIdentity();
     else showStorageWarning();
   } catch (error) {
     showNotice("identity-notice", error.message);
