@@ -62,7 +62,8 @@ async def patiently(call: Callable[[], Awaitable[T]]) -> T:
                     return await call()
                 except StoreAway:
                     at_failure.append(queue.served)
-                    await asyncio.sleep(STORE_RETRY_S)
+                # Not in the handler: a shared failure holds others' live frames, which a refusal clears.
+                await asyncio.sleep(STORE_RETRY_S)
     except TimeoutError:
         raise errors.store_away() from None
 
