@@ -11,7 +11,8 @@ are sent. Forbidding the marks alone failed on Granite, which spells them: it wr
 model can't begin with `<`. It then wrote bare JSON, or said that it had booked the room. A note in the first system message changed
 little; as the last message, it left no call in 15 prompts. Granite still makes up the weather at times.
 
-**Cost.** Such a request needs a parser process, its prompt has the tools, and on Granite its content can't begin with `<`.
+**Cost.** Such a request needs a parser process, its prompt has the tools, and on Granite its content can't begin with `<`,
+[unless markup is asked for](markup-refused-after-calls.md).
 
 ## A thought that named the call mark was forced into a call
 
@@ -21,7 +22,7 @@ little; as the last message, it left no call in 15 prompts. Granite still makes 
 open. One grammar can't do both, since llguidance's lexer would keep to the free text. The splitter holds back what may be such a call.
 
 **Cost.** With thinking and tools, compiling takes up to twice as long. A thought that drafts a call is streamed late from there on.
-A reply that `max_tokens` cuts in a call inside an open thought shows it as thinking, also if 0.2.0 stored it.
+A reply that `max_tokens` cuts in a call inside an open thought shows it as thinking. At first that held for [stored answers](stored-call-replayed-as-thinking.md) too.
 
 ## Arguments that were written again lost optional keys
 

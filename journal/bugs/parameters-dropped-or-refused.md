@@ -16,3 +16,7 @@ change the request's content: an old id with them gets 409.
 **Test.** `tests/model/test_nested_parameters.py`.
 
 **Cost.** A body with over 999 brackets is walked once more.
+
+A review of the fix (model-run) found two more values that ask for nothing and got 400: `"strict": false` beside a tool's `function` or
+in a `response_format`, which 0.2.0 took, and `"n": 1` on `/v1/responses`. Both are taken now
+(`test_values_that_ask_for_nothing_may_stand_in_any_place`).

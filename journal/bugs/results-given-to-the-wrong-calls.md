@@ -13,3 +13,8 @@ gets 400, as at OpenAI. Without ids, or after a single call, the order stands.
 **Tests.** The two about results in `tests/model/test_histories.py`.
 
 **Cost.** A program that answers only a later one of several calls is now refused.
+
+## Calls that were not in the message just before
+
+A review of the fix (model-run) got the same swap from one assistant message for each call, and from text between the calls and their
+results. Calls now wait for their results past any other message. `test_results_find_their_calls_past_other_messages` shows it.

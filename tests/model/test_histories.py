@@ -84,6 +84,25 @@ def test_results_may_come_in_any_order(shown, template):
     assert shown(template, [calls, *map(result, "cab")])[0] == in_order
 
 
+@pytest.mark.parametrize(
+    "before",
+    [
+        [calling("a"), calling("b")],
+        [calling("a", "b"), {"role": "assistant", "content": "Wait."}],
+        [calling("a", "b"), {"role": "user", "content": "Hurry."}],
+        [calling("x", "a"), result("x"), calling("b")],
+        [calling("x", "a", "b"), result("x"), {"role": "system", "content": "Hurry."}],
+        [calling("b", "a"), result("b"), result("a"), calling("a", "b")],
+        [calling("never"), *HELLO["messages"], calling("a", "b")],
+    ],
+    ids=range(7),
+)
+def test_results_find_their_calls_past_other_messages(shown, before):
+    in_order, _ = shown(V3, [*before, *map(result, "ab")])
+    assert in_order.rindex("of-a") < in_order.rindex("of-b")
+    assert shown(V3, [*before, *map(result, "ba")])[0] == in_order
+
+
 @pytest.mark.parametrize("answered", ["b", "az", "aa", "abb"])
 def test_a_result_that_would_be_read_as_another_calls_is_refused(shown, answered):
     with pytest.raises(RequestError, match="tool_call_id"):

@@ -58,6 +58,18 @@ def test_a_chats_names_are_honoured_in_a_response():
     assert (request.max_tokens, request.effort) == (2, "low")
 
 
+def test_values_that_ask_for_nothing_may_stand_in_any_place():
+    tool = {"type": "function", "function": {"name": "f"}}
+    assert (
+        parsed("chat", tools=[tool | {"strict": False}]).content() == parsed("chat", tools=[tool]).content()
+    )
+    assert parsed("response", n=1).content() == parsed("response").content()
+    with pytest.raises(RequestError, match="'strict'"):
+        parsed("chat", tools=[tool | {"strict": True}])
+    with pytest.raises(RequestError, match="'n'"):
+        parsed("response", n=2)
+
+
 def test_other_servers_samplers_may_be_sent_while_they_are_off():
     off = {"min_tokens": 0, "typical_p": 1, "top_a": 0, "repeat_penalty": 1.0, "mirostat": 0}
     assert parsed("chat", **off, cache_prompt=True, keep_alive="5m").content() == parsed("chat").content()

@@ -167,13 +167,17 @@ def test_what_a_model_may_write_and_what_it_means(toy, template, body, text, exp
 
 
 @pytest.mark.parametrize("seed", range(300))
-def test_how_a_text_is_cut_into_tokens_changes_none_of_its_parts(seed):
+@pytest.mark.parametrize("may_draft_calls", [False, True])
+def test_how_a_text_is_cut_into_tokens_changes_none_of_its_parts(seed, may_draft_calls):
     rng = random.Random(seed)
     text = "".join(
         rng.choices(["<think>", "</think>", CALL, LATE, TIDE, "<", "\n", " ", "a"], k=rng.randrange(8))
     )
     markup = Markup(
-        thinking=rng.choice(["no", "may", "begun"]), openers=("<tool_call>",), calls_anywhere=seed % 2
+        thinking=rng.choice(["no", "may", "begun"]),
+        openers=("<tool_call>",),
+        calls_anywhere=seed % 2,
+        may_draft_calls=may_draft_calls,
     )
 
     def split(pieces):
@@ -223,10 +227,43 @@ def test_a_large_number_may_have_an_exponent_whatever_the_prompt(toy):
     assert answer_if_allowed(toy, TURNS, {"response_format": wanted}, "6.022e23")
 
 
-def test_a_thought_that_is_cut_after_drafting_a_call_makes_none():
-    splitter = Splitter(Markup(thinking="begun", openers=("<tool_call>",), calls_anywhere=True))
+def test_a_thought_that_is_cut_after_drafting_a_call_makes_none(toy):
+    splitter = Splitter(prepare(toy, ALWAYS_THINKS, AUTO)[2].markup)
     parts = splitter.feed(f"hm {TIDE} or") + splitter.finish(is_cut=True)
     assert parts == [("reasoning", "hm"), ("reasoning", f" {TIDE} or")]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "rest", "is_cut"),
+    [('{"sea": "Bal', "", True), ('{"sea": "</think>"}', "}</tool_call>", False)],
+)
+def test_a_call_that_release_0_2_0_stored_in_an_open_thought_stays_one(arguments, rest, is_cut):
+    stored = {"thinking": "begun", "openers": ["<tool_call>"], "calls_anywhere": True}
+    splitter = Splitter(msgspec.convert(stored, Markup))
+    parts = splitter.feed(f'hm <tool_call>{{"name": "depth", "arguments": {arguments}{rest}')
+    assert parts + splitter.finish(is_cut) == [
+        ("reasoning", "hm"),
+        ("call", "depth"),
+        ("arguments", arguments),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("asked", "text", "is_allowed"),
+    [
+        ("As HTML, please", "<p>low</p>", True),
+        ("Put it in <answer></answer>", " <answer>low</answer>", True),
+        ("As an XML tool", "<?xml", True),
+        *[("As XML", text, False) for text in ("<tool_call >", "\n<TOOL_CALL>", "<|tool", "<function_call>")],
+        ("Is 1 < 2 > 0?", "<tide>", False),
+    ],
+)
+def test_a_model_that_may_not_call_may_still_write_the_markup_that_it_is_asked_for(
+    toy, asked, text, is_allowed
+):
+    laid_out = {"role": "system", "content": "<rules>Be brief.</rules>"}
+    messages = [laid_out, *AFTER_A_CALL["messages"], {"role": "user", "content": asked}]
+    assert bool(answer_if_allowed(toy, LISTS, {"messages": messages}, text)) == is_allowed
 
 
 def test_a_model_sees_tools_that_it_may_not_call(toy):

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from shoal.model.text.chat_types import Function
+from shoal.model.text.chat_types import Function, Message
 from shoal.model.text.dialect import Dialect
 from shoal.model.text.fields import Json
 from shoal.model.text.markup import Markup
@@ -20,6 +20,8 @@ _EXPONENTS = re.compile(
     r"|(scientific|exponential|\be)[ -]notation|\bexponents?\b|\b(ten|10) to the\b",
     re.IGNORECASE,
 )
+_TAG = re.compile(r"</?[a-z][\w:-]*[\s/>]", re.IGNORECASE)
+_TAGS_BY_NAME = re.compile(r"\b(x?html|xml|svg|ssml|jsx|tags?)\b", re.IGNORECASE)
 
 
 class Shape(msgspec.Struct, frozen=True, array_like=True):
@@ -40,6 +42,7 @@ class Constraint(msgspec.Struct, frozen=True):
     markup: Markup
     expects_exponents: bool = True
     spells_opener: bool = False  # The model begins its calls with several tokens.
+    expects_tags: bool = False
 
     def pack(self) -> str:
         return msgspec.json.encode(self).decode()
@@ -51,6 +54,13 @@ class Constraint(msgspec.Struct, frozen=True):
 
 def shows_exponents(prompt: str) -> bool:
     return bool(_EXPONENTS.search(prompt))
+
+
+def asks_for_tags(messages: list[Message]) -> bool:
+    """A system message has to name them, since many are only laid out in tags."""
+    last = [each["content"] for each in messages if each["role"] == "user"][-1:]
+    standing = [each["content"] for each in messages if each["role"] == "system"]
+    return any(map(_TAG.search, last)) or any(map(_TAGS_BY_NAME.search, last + standing))
 
 
 def key_order(shapes: Iterable[Shape]) -> list[str]:

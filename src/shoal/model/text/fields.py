@@ -108,7 +108,7 @@ def _is_too_deep(given: Json) -> bool:
 def check_nested(name: str, given: object, known: Container[str]) -> None:
     """Of an object within a parameter. A schema in the wrong place would otherwise go unheeded."""
     for key, value in given.items() if isinstance(given, dict) else ():
-        if key not in known and value is not None:
+        if key not in known and value is not None and (key, value) != ("strict", False):
             raise RequestError(f"'{key[:64]}' is not supported in that place of '{name}'", name)
 
 

@@ -31,6 +31,7 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     calls_anywhere: bool = False  # Otherwise they can only stand in place of the content.
     style: CallStyle = "json"
     is_mid_thought: bool = False  # The thinking that has begun has words already.
+    may_draft_calls: bool = False  # In its thinking. Answers of before revision 2 were split without.
 
 
 NO_MARKUP = Markup()
@@ -95,10 +96,12 @@ class Splitter:
     def _thinking(self) -> Iterator[TextPart]:
         """A thought may name or draft a call. It is one only if the reply ends there."""
         held, openers = self._held, self._ways_to_calls
+        may_draft = self._markup.may_draft_calls
         at, opener = min(((held.index(mark), mark) for mark in openers if mark in held), default=(0, ""))
-        if END_THINK in held or self._is_cut or (opener and _NO_CALL.match(held, at + len(opener))):
+        is_no_call = END_THINK in held or self._is_cut or (opener and _NO_CALL.match(held, at + len(opener)))
+        if may_draft and is_no_call:
             self._state = self._only_thinking
-        elif opener and not self._is_over:
+        elif may_draft and opener and not self._is_over:
             yield TextPart("reasoning", self._take(len(held[:at].rstrip())))
         else:
             yield TextPart("reasoning", self._text_until({END_THINK: self._before_content, **openers}))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_request
-from shoal.model.text.constraints import Constraint, Shape, key_order, shows_exponents
+from shoal.model.text.constraints import Constraint, Shape, asks_for_tags, key_order, shows_exponents
 from shoal.model.text.continuing import thought_of
 from shoal.model.text.conversation import encode_conversation
 from shoal.model.text.dialect import dialect_of
@@ -69,7 +69,8 @@ def resolve(
         is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
         exponents = shows_exponents(text.show(prompt))
         spells = dialect.openers[0] not in text.special and not extras.continues
-        constraint = Constraint(content, tools, is_parallel, order, dialect, markup, exponents, spells)
+        tags = not (content or tools) and asks_for_tags(request.messages)
+        constraint = Constraint(content, tools, is_parallel, order, dialect, markup, exponents, spells, tags)
         options = replace(options, grammar=constraint.pack())
     characters = 0
     if not request.messages and (extras.echo or options.logprobs is not None):
@@ -167,6 +168,7 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     tools, dialect = request.extras.tools if request.extras.may_call else None, dialect_of(text.chat_template)
     thought = thought_of(request.messages[-1], text) if request.extras.continues else None
     return Markup(
+        may_draft_calls=tools is not None and text.can_think,
         is_mid_thought=bool(thought and thought.answer is None and thought.text.strip()),
         thinking=_thinking(request, prompt, text),
         openers=dialect.openers if tools else (),

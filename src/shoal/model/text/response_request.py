@@ -55,6 +55,8 @@ def as_chat_body(given: Json) -> Json:
     for name in ("previous_response_id", "conversation"):
         if name in body:
             raise RequestError(_STATELESS, name)
+    if body.get("n") == 1:
+        del body["n"]
     for name in _REFUSED:
         if body.pop(name, None):
             raise RequestError(f"the parameter '{name}' is not supported on this route", name)

@@ -8,9 +8,20 @@ from shoal.model.text.fields import RequestError
 
 def with_results_in_order(messages: list[Message]) -> list[Message]:
     ordered: list[Message] = []
-    for are_results, run in itertools.groupby(messages, lambda message: message["role"] == "tool"):
-        calls = ordered[-1].get("tool_calls", []) if are_results and ordered else []
-        ordered += _in_order(list(run), [call["id"] for call in calls])
+    # The ids that have no result yet: of the last message with calls, and of earlier ones, with their places.
+    latest: list[str] = []
+    earlier: dict[str, int] = {}
+    places = itertools.count()
+    for are_results, group in itertools.groupby(messages, lambda message: message["role"] == "tool"):
+        run = list(group)
+        if are_results:
+            late = {result.get("tool_call_id", "") for result in run}.difference(latest) & earlier.keys()
+            ids = sorted(late - {""}, key=earlier.pop) + latest
+            run, latest = _in_order(run, ids), ids[len(run) :]
+        for calls in filter(None, (message.get("tool_calls") for message in run)):
+            earlier.update(zip(latest, places, strict=False))
+            latest = [call["id"] for call in calls]
+        ordered += run
     return ordered
 
 

@@ -98,7 +98,8 @@ class _ReplyGrammar:
         else:
             marks = " | ".join(map(exactly, constraint.dialect.marks))
             # A model that is stopped in the middle of a mark misspells it, and goes on with its call.
-            start = r" & ~(/\s*</ TEXT)" * constraint.spells_opener
+            call = r"/\s*<\W*(?i:tool|function)/" if constraint.expects_tags else r"/\s*</"
+            start = f" & ~({call} TEXT)" * constraint.spells_opener
             answer = self._rules.terminal(f"TEXT & ~(TEXT ({marks}) TEXT){start}")
         if markup.thinking == "no":
             return [answer]
