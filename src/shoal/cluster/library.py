@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
 
-from shoal.durable import sync, write_private
+from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.model.format import Manifest, Model, read_verified
 
@@ -70,7 +70,6 @@ class Library:
     def save_keys(self, slice_hash: str, keys: bytes) -> None:
         """Durably: they outlive their slice, for late claims, and cannot be made again then."""
         write_private(self.keys_dir / slice_hash, self._seal(slice_hash, keys) + keys)
-        sync(self.keys_dir)
 
     def unseal(self, slice_hash: str, stored: bytes) -> bytes | None:
         """The keys in a file of them, unless it is damaged, another slice's, or made with another secret."""
