@@ -16,4 +16,4 @@ and `test_an_id_is_not_bound_to_a_version_that_went_while_it_was_prepared`.
 
 **Cost.** A read and a write for such a refusal, and for an id's first retry without a checkpoint. A binding gains a field. Older releases answer a void id with 410.
 
-**What is left.** A version can still retire under a retry that comes in its last half second. That needs the leader to close it to retries first.
+A version could also [retire under a retry](version-retired-under-a-retry.md).

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from shoal.cluster.rollout import Rollout
 from shoal.cluster.settings import Address, Settings
 from shoal.cluster.state import CoordinatorRecord
 from shoal.cluster.steward.planner import FIRST_STATE, Planner
@@ -126,3 +127,26 @@ def test_a_version_that_is_replaced_while_filling_never_serves():
     world.wanted = "v1"
     world.carried.add("v2")
     assert (world.run(10).versions, world.state.map.serving) == (["v1"], "v1")
+
+
+def test_a_version_is_closed_to_retries_before_it_retires():
+    """The leader hears of a retry's chat only some rounds after a front has let it in."""
+    world = settled()
+    world.wanted, world.ready = "v2", {name: ["v1", "v2"] for name in NAMES}
+    world.carried.add("v2")
+    world.running = ["v1"]
+    assert world.run(5).serving == "v2"
+    world.running = []
+    assert world.run(7.5).closing == ()
+    assert world.run(0.5).closing == world.run(1.5).closing == ("v1",)
+
+    world.running = ["v1"]
+    assert (world.run(20).versions, world.state.map.closing) == (["v1", "v2"], ())
+    world.running = []
+    assert (world.run(10).versions, world.state.map.closing) == (["v2"], ())
+
+
+def test_one_long_round_does_not_skip_the_closing():
+    rollout = Rollout()
+    versions, _ = rollout.step(["v1", "v2"], "v2", "v2", copied=bool, carries=bool, busy=[], elapsed_s=60)
+    assert (versions, rollout.closing) == (["v1", "v2"], ("v1",))

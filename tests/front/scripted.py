@@ -230,10 +230,12 @@ class Rig:
             engine.die()
         await self.store.real.close()
 
-    def serve(self, serving: Model, *draining: Model) -> None:
+    def serve(self, serving: Model, *draining: Model, closing: tuple[str, ...] = ()) -> None:
         versions = self.status["versions"] = [model.version for model in (serving, *draining)]
         fronts = [Coordinator(role.settings.name, role.settings.url, "") for role in self.roles]
-        cluster_map = ClusterMap(1, 1, "c0", fronts, self._processes, [], [], versions, serving.version)
+        cluster_map = ClusterMap(
+            1, 1, "c0", fronts, self._processes, [], [], versions, serving.version, closing
+        )
         for role, follow in zip(self.roles, self._followers, strict=True):
             role.map = cluster_map
             follow(cluster_map)

@@ -304,3 +304,26 @@ async def test_the_retry_of_a_reply_that_outgrew_memory_fails_alike(rig: Rig):
     first = await rig.ask({"prompt": [5] * 10}, "id")
     assert first[1]["error"]["code"] == "context_length_exceeded"
     assert await rig.ask({"prompt": [5] * 10}, "id", X_Deadline_Seconds="10") == first
+
+
+@pytest.mark.parametrize("closes_while_prepared", [False, True])
+async def test_a_retry_does_not_begin_on_a_version_that_is_closing(
+    rig: Rig, monkeypatch, closes_while_prepared
+):
+    (old, new), prepare = rig.models, Prompts.prepare
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True), "id"):
+        await rig.next_stream()
+    rig.script(automatic=True)
+
+    async def prepare_and_close(prompts, request, account, size_bytes, version):
+        if version == old.version:
+            rig.serve(new, old, closing=(old.version,))
+        return await prepare(prompts, request, account, size_bytes, version)
+
+    rig.serve(new, old, closing=() if closes_while_prepared else (old.version,))
+    with monkeypatch.context() as patch:
+        patch.setattr(Prompts, "prepare", prepare_and_close)
+        assert (await rig.ask(chat(), "id"))[0] == 503
+    rig.serve(new, old)
+    assert (await rig.ask(chat(), "id"))[1]["system_fingerprint"] == old.version

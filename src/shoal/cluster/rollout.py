@@ -1,9 +1,16 @@
-"""A version's life: copied, filling, serving, draining, retired. No I/O and no clock."""
+"""A version's life: copied, filling, serving, draining, closing, retired. No I/O and no clock."""
 
 from collections.abc import Callable, Collection, Sequence
 
 # Covers a request that was bound to a version but has not reached an engine, or is between two.
-RETIRE_AFTER_S = 8.0
+CLOSE_AFTER_S = 8.0
+# By then the leader has heard of any retry that was let in before it closed.
+RETIRE_AFTER_S = CLOSE_AFTER_S + 2.0
+
+
+def _idled_s(idle_s: float, elapsed_s: float) -> float:
+    """However long a round took, none of it counts as time in which fronts knew of the closing."""
+    return min(idle_s + elapsed_s, CLOSE_AFTER_S) if idle_s < CLOSE_AFTER_S else idle_s + elapsed_s
 
 
 class Rollout:
@@ -11,6 +18,13 @@ class Rollout:
 
     def __init__(self) -> None:
         self._idle_s: dict[str, float] = {}
+
+    @property
+    def closing(self) -> tuple[str, ...]:
+        """About to retire, so fronts start no retry on them. A chat that turns up opens one again."""
+        return tuple(
+            each for each, idle_s in self._idle_s.items() if CLOSE_AFTER_S <= idle_s < RETIRE_AFTER_S
+        )
 
     def step(
         self,
@@ -30,7 +44,7 @@ class Rollout:
             # The market reads the order: versions after the serving one fill, those before it drain.
             versions = [*(version for version in versions if version != wanted), wanted]
         self._idle_s = {
-            version: self._idle_s.get(version, 0.0) + elapsed_s
+            version: _idled_s(self._idle_s.get(version, 0.0), elapsed_s)
             for version in versions
             if version not in (wanted, serving) and version not in busy
         }

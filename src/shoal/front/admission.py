@@ -154,6 +154,7 @@ class Admission:
         found = await patiently(lambda: self._checkpoints.find(keys, seal))
         if not found and not await self._records.confirm(asked.key, binding):  # What has tokens stays bound.
             raise errors.overloaded()
+        await self._check_runnable(binding.version)  # All that may have taken seconds.
         return Admitted(binding, seal, self._chats(asked, binding, prompt, found), [], _weigh(asked, prompt))
 
     async def _stored_answers(self, asked: Asked, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
@@ -257,6 +258,8 @@ class Admission:
         )
 
     async def _check_runnable(self, version: str) -> None:
+        if self._role.map and version in self._role.map.closing:
+            raise errors.unavailable(f"version {version} is about to retire")
         if self._role.map and version in self._role.map.versions:
             return
         # This coordinator's map leaves out what it is still copying, so only the leader can say "gone".

@@ -41,6 +41,7 @@ class ClusterMap(Message):
     cells: list[Cell]
     versions: list[str]  # Every version that is filling, serving or draining.
     serving: str | None  # The one that takes new requests.
+    closing: tuple[str, ...] = ()  # Those that are about to retire, and take no retries.
 
 
 def cells_by_id(cells: Iterable[Cell]) -> dict[int, Cell]:

@@ -66,6 +66,7 @@ class Planner:
             cells=self._place(before, versions, dispatchers, elapsed_s),
             versions=versions,
             serving=serving,
+            closing=self._rollout.closing,
         )
         addresses = {name: member.address for name, member in roster.members.items()}
         planned = State(after, names, addresses, wanted, tuple(roster.unfit(names)))
