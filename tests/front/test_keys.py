@@ -16,7 +16,7 @@ from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompts
 from shoal.front.quotas import Quotas
 from shoal.wire.chat_messages import Started, Token
-from tests.front.scripted import Rig, chat
+from tests.front.scripted import PATIENCE_S, Rig, chat, until
 
 
 @pytest.fixture
@@ -227,3 +227,24 @@ async def test_a_request_that_joins_a_keys_look_up_gets_all_of_its_own_wait(rig:
     began_s = time.monotonic()
     assert (await rig.ask(chat(), **key))[0] == (await first)[0] == 503
     assert time.monotonic() - began_s > 1.9
+
+
+async def test_a_running_chats_cached_tokens_keep_no_other_request_out(rig: Rig, monkeypatch):
+    monkeypatch.setattr("shoal.front.quotas.CACHED_KNOWN_S", PATIENCE_S)
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
+    rig.script(automatic=False, busy_for_s=1)
+    async with await rig.post({"prompt": [5] * 3000, "stream": True, "max_tokens": 2}, **ada):
+        first = await rig.next_stream()
+        rig.script(automatic=True, busy_for_s=0)
+        second = asyncio.create_task(rig.ask({"prompt": [5], "max_tokens": 2}, **ada))
+        await until(lambda: second.done() or rig.roles[0].read_metrics()["open_requests"] == 2)
+        first.link.send(Started(first.start.stream, cached_tokens=2990))
+        assert (await second)[0] == 200
+
+
+async def test_a_prompt_that_stays_in_line_counts_in_full(rig: Rig, monkeypatch):
+    monkeypatch.setattr("shoal.front.quotas.CACHED_KNOWN_S", 0.05)
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
+    rig.script(automatic=False, busy_for_s=1)
+    async with await rig.post({"prompt": [5] * 3000, "stream": True, "max_tokens": 2}, **ada):
+        assert (await rig.ask({"prompt": [5], "max_tokens": 2}, **ada))[0] == 429

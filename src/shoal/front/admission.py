@@ -118,7 +118,7 @@ class Admission:
             return await self._admit_retry(asked, bill, await self._earlier_binding(asked, refusal), None)
         if not bid.is_new:
             return await self._admit_retry(asked, bill, bid.binding, bid.prompt)
-        chats = self._chats(asked, bid.binding, bid.prompt, {})
+        chats = self._chats(asked, bill, bid.binding, bid.prompt, {})
         chats.open(0).unread_tokens = bid.unread_tokens
         return Admitted(bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt), is_new=True)
 
@@ -155,7 +155,8 @@ class Admission:
         if not found and not await self._records.confirm(asked.key, binding):  # What has tokens stays bound.
             raise errors.overloaded()
         await self._check_runnable(binding.version)  # All that may have taken seconds.
-        return Admitted(binding, seal, self._chats(asked, binding, prompt, found), [], _weigh(asked, prompt))
+        chats = self._chats(asked, bill, binding, prompt, found)
+        return Admitted(binding, seal, chats, [], _weigh(asked, prompt))
 
     async def _stored_answers(self, asked: Asked, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         extras = asked.request.extras
@@ -164,11 +165,13 @@ class Admission:
             return await self._answers.find(asked.key, binding, seal)
 
     async def _bid(self, asked: Asked, bill: Bill) -> _Bid:
+        await self._quotas.until_sure(bill)
         self._quotas.check_tokens(asked.account, time.monotonic())
         version = await self._version_to_bind(asked)
         prompt = await self._prepare(asked, version)
         while (serving := await self._version_to_bind(asked)) != version:  # It may retire before it is bound.
             version, prompt = serving, await self._prepare(asked, serving)
+        await self._quotas.until_sure(bill)  # Nothing is awaited from here until it is charged.
         with self._quotas.holding(asked.account, asked.key, _weigh(asked, prompt)):
             pass  # A request that has no room binds no id.
         marks, manifest = prompt.marks[0], prompt.vocabulary.model.manifest
@@ -269,7 +272,7 @@ class Admission:
         raise errors.unavailable(f"it does not have version {version} yet")
 
     def _chats(
-        self, asked: Asked, binding: Binding, prompt: Prompt, found: dict[bytes, ReplyProgress]
+        self, asked: Asked, bill: Bill, binding: Binding, prompt: Prompt, found: dict[bytes, ReplyProgress]
     ) -> ChoiceChats:
         n = asked.request.extras.n
         party = party_of(asked.account.name)
@@ -301,6 +304,9 @@ class Admission:
             progress = found.get(start.key) or ReplyProgress([], FIRST_DIGEST, *copies)
             transcript = Transcript(prompt.vocabulary, resolved)
             marks, least_tokens = prompt.marks[index // n], _least_tokens(asked, resolved)
-            return RemoteChat(start, least_tokens, progress, marks, transcript, self._around)
+            chat = RemoteChat(start, least_tokens, progress, marks, transcript, self._around)
+            if index % n == 0:  # Each prompt was charged once.
+                chat.on_free = functools.partial(self._quotas.refund, bill)
+            return chat
 
         return ChoiceChats(len(every), make)

@@ -59,6 +59,7 @@ class RemoteChat:
         self.unread_tokens = 0  # As guessed before its placement was noted, which makes it look read.
         self.answered = asyncio.Event()  # An engine has taken it, or it has ended.
         self.on_piece: OnPiece = lambda text, scored: None
+        self.on_free: Callable[[int], None] = lambda tokens: None  # Of its prompt, when it first starts.
         self._start, self._marks = start, marks
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for,
         self._most_tokens = start.max_tokens  # and that its present one will send.
@@ -153,6 +154,8 @@ class RemoteChat:
         self._on_taken()
         self._is_suspect = True
         self.expected_wait_s = None
+        if self.cached_tokens is None:
+            self.on_free(max(started.cached_tokens, self.prompt_tokens * started.is_shared))
         if self.cached_tokens is None or not self.tokens:
             self.cached_tokens, self._is_shared = started.cached_tokens, started.is_shared
 

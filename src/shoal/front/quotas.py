@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ from shoal.front.shares import party_of
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
 
 LOADS_AT_ONCE = 2
+CACHED_KNOWN_S = 2.0  # How long a request may wait to hear whether earlier ones have really overdrawn.
 
 
 @dataclass
@@ -27,10 +29,14 @@ class _Debt:
         left = max(0.0, self.units - (now_s - self.counted_s) * per_minute / 60)
         self.units, self.counted_s = max(0.0, left + units), now_s
 
+    def excess(self, per_minute: int, now_s: float) -> float:
+        """With one more unit."""
+        self.add(0, per_minute, now_s)
+        return self.units + 1 - per_minute
+
     def check(self, per_minute: int, now_s: float, refusal: str) -> None:
         """Raises unless there is room for one more unit."""
-        self.add(0, per_minute, now_s)
-        if (excess := self.units + 1 - per_minute) > 0:
+        if (excess := self.excess(per_minute, now_s)) > 0:
             raise ApiError(
                 429, "rate_limit_exceeded", refusal, retry_after_s=math.ceil(excess * 60 / per_minute)
             )
@@ -43,6 +49,8 @@ class _Use:
     open_keys: Counter[str] = field(default_factory=Counter)
     running_keys: Counter[str] = field(default_factory=Counter)  # Those that have passed the token limit,
     last_key: str = ""  # and the last that did, which may be what overdrew it.
+    unsure: set["Bill"] = field(default_factory=set)  # Charged in full, though they may be cached.
+    is_surer: asyncio.Event = field(default_factory=asyncio.Event)
     extra_lanes: int = 0
     held_bytes: int = 0
     loading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(LOADS_AT_ONCE))
@@ -50,6 +58,13 @@ class _Use:
     @property
     def chats(self) -> int:
         return len(self.open_keys) + self.extra_lanes
+
+    def lets_pass(self, key: str) -> bool:
+        return key in self.running_keys or key == self.last_key
+
+    def know(self, bill: "Bill") -> None:
+        self.unsure.discard(bill)
+        self.is_surer.set()
 
 
 class Lanes:
@@ -71,7 +86,7 @@ def _count_down(counts: Counter[str], key: str) -> None:
         del counts[key]
 
 
-@dataclass
+@dataclass(eq=False)
 class Bill:
     """What one attempt at a request has been charged so far."""
 
@@ -147,9 +162,19 @@ class Quotas:
 
     def check_bill(self, bill: Bill, now_s: float) -> None:
         """A retry waits too, unless its request still runs, or was the last to be let in."""
-        use = self._uses[bill.account.name]
-        if bill.key not in use.running_keys and bill.key != use.last_key:
+        if not self._uses[bill.account.name].lets_pass(bill.key):
             self.check_tokens(bill.account, now_s)
+
+    async def until_sure(self, bill: Bill) -> None:
+        """Waits a little if the account seems overdrawn, while engines have yet to say what was cached."""
+        use, limit = self._uses[bill.account.name], bill.account.tokens_per_minute
+        if not limit or use.lets_pass(bill.key):
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CACHED_KNOWN_S):
+                while use.unsure and use.tokens.excess(limit, time.monotonic()) > 0:
+                    use.is_surer.clear()
+                    await use.is_surer.wait()
 
     def reserve(self, bill: Bill, prompt_tokens: int, now_s: float) -> None:
         """Checks and charges in one step, or any number of prompts could pass the limit together."""
@@ -159,12 +184,21 @@ class Quotas:
         use.last_key, bill.has_passed = bill.key, True
         self.charge(bill.account, prompt_tokens - bill.tokens, now_s)
         bill.tokens = prompt_tokens
+        use.unsure.add(bill)
+
+    def refund(self, bill: Bill, free_tokens: int) -> None:
+        """As soon as its engine has said that so much of a prompt need not be read."""
+        tokens = min(free_tokens, bill.tokens)
+        self.charge(bill.account, -tokens, time.monotonic())
+        bill.tokens -= tokens
+        self._uses[bill.account.name].know(bill)
 
     def settle(self, bill: Bill, used_tokens: int, now_s: float) -> None:
         if bill.has_passed:
             _count_down(self._uses[bill.account.name].running_keys, bill.key)
         self.charge(bill.account, used_tokens - bill.tokens, now_s)
         bill.tokens, bill.has_passed = used_tokens, False
+        self._uses[bill.account.name].know(bill)
 
     def charge(self, account: Account, tokens: int, now_s: float) -> None:
         self._count(account, tokens=tokens)
