@@ -9,6 +9,8 @@ while it slept in the handler had that failure as its context. Clearing the refu
 
 **Fix.** The sleep comes after the handler, so the shared failure is no part of the refusal.
 
+A test of the front's fixes (model-run) met the same in a scripted front, where requests shared a schema whose parsers were lost. Each now gets its own 503.
+
 **Test.** `tests/front/test_shared_failures.py`.
 
 **Cost.** None.

@@ -1,11 +1,17 @@
 import asyncio
+import threading
 
 import pytest
 
-from shoal.front import records
+from shoal.front import grammars, records
+from shoal.front.accounts import ANONYMOUS
 from shoal.front.errors import ApiError
+from shoal.front.grammars import Grammars
 from shoal.front.http import _drop_locals
+from shoal.front.records import request_key
+from shoal.model.text.grammar import ParsersLost
 from shoal.store.base import StoreAway
+from tests.front.scripted import PATIENCE_S, Rig, chat
 
 
 async def test_a_request_that_gives_up_on_a_shared_read_does_not_break_those_that_still_wait(monkeypatch):
@@ -25,3 +31,35 @@ async def test_a_request_that_gives_up_on_a_shared_read_does_not_break_those_tha
     _drop_locals(refusal.value)
     is_away = False
     assert await waiting == "found"
+
+
+@pytest.mark.parametrize("slow", ["a", "b"])
+async def test_all_who_wait_for_one_grammar_hear_that_its_parsers_were_lost(rig: Rig, monkeypatch, slow):
+    check, waiting, all_wait = Grammars.check, [], threading.Event()
+    slow_waits = asyncio.Event()
+
+    async def count_and_check(*arguments):
+        waiting.append(None)
+        if len(waiting) == 2:
+            asyncio.get_running_loop().call_later(0, all_wait.set)
+        await check(*arguments)
+
+    def lose(*arguments):
+        all_wait.wait(PATIENCE_S)
+        raise ParsersLost()
+
+    async def look_up(self, key):
+        """One request is refused while the other still waits for the store."""
+        if key == request_key(ANONYMOUS.name, slow):
+            slow_waits.set()
+            await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
+        else:
+            await slow_waits.wait()
+
+    monkeypatch.setattr(Grammars, "check", count_and_check)
+    monkeypatch.setattr(grammars, "check_grammar", lose)
+    monkeypatch.setattr(records.Records, "binding", look_up)
+    body = chat(response_format={"type": "json_object"})
+    asked = [asyncio.create_task(rig.ask(body, id)) for id in "ab"]
+    async with asyncio.timeout(PATIENCE_S):
+        assert [status for status, _ in await asyncio.gather(*asked)] == [503, 503]

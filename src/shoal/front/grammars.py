@@ -31,14 +31,17 @@ class Grammars:
         key = account, vocabulary.model.version, hashlib.sha256(resolved.options.grammar.encode()).digest()
         judge = partial(self._judge, request, resolved, vocabulary)
         turns = self._turns.setdefault(account, asyncio.Semaphore(AT_ONCE_FOR_AN_ACCOUNT))
-        # A request that ends while it waits for its turn leaves no work behind.
-        if key not in self._verdicts:
-            await turns.acquire()
-            verdict = asyncio.ensure_future(self._verdicts.get(judge, key))
-            verdict.add_done_callback(lambda _: turns.release())
-            refusal = await asyncio.shield(verdict)
-        else:
-            refusal = await self._verdicts.get(judge, key)
+        try:
+            # A request that ends while it waits for its turn leaves no work behind.
+            if key not in self._verdicts:
+                await turns.acquire()
+                verdict = asyncio.ensure_future(self._verdicts.get(judge, key))
+                verdict.add_done_callback(lambda _: turns.release())
+                refusal = await asyncio.shield(verdict)
+            else:
+                refusal = await self._verdicts.get(judge, key)
+        except ParsersLost as lost:  # Each needs a refusal of its own, since a refusal's frames are cleared.
+            raise errors.unavailable(str(lost)) from None
         if refusal:
             raise RequestError(str(refusal), refusal.param)
 
@@ -47,8 +50,6 @@ class Grammars:
     ) -> RequestError | None:
         try:
             await asyncio.wrap_future(self._threads.submit(check_grammar, request, resolved, vocabulary))
-        except ParsersLost as lost:  # No verdict, so it is not kept.
-            raise errors.unavailable(str(lost)) from None
         except RequestError as refusal:
             return RequestError(
                 str(refusal), refusal.param
