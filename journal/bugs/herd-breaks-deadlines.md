@@ -14,7 +14,7 @@ All of them then queued for the store, and the 5 s that were meant for its absen
 | --- | --- |
 | Requests and hang-ups that a port hears; TLS handshakes | 128 and 16 to a turn, of all addresses together |
 | Requests that are parsed, tokenized and bound | 8 to a turn, or 1 while the port is behind, and none while a second's worth of calls, 16 to 256, wait for a store that answers. The rest wait by account, or get 429 |
-| Requests that are ended | Each books its moment, and a twentieth of a second has 100 |
+| Requests that are ended | Each that has left the line books its moment, and a twentieth of a second has 100 |
 
 The waits for the store, for SQLite's thread and for a body count only steps in which the process ran and nobody ahead was served.
 

@@ -147,11 +147,50 @@ async def test_a_request_whose_turn_would_come_too_late_is_refused_without_waiti
     line = intake.Intake(lambda: False)
     herd = [asyncio.create_task(line.enter("herd", 1, 1000)) for _ in range(5000)]
     await herd[2 * intake.A_TURN]
-    time.sleep(0.2)
     with pytest.raises(ApiError, match="More requests have come at once"):
         line.enter("herd", 1, 2).send(None)
     for task in herd:
         task.cancel()
+
+
+async def test_neither_a_pause_nor_a_crowded_port_passes_for_the_lines_pace(monkeypatch):
+    monkeypatch.setattr(intake, "SECOND_LOOK_S", 0.1)
+    line = intake.Intake(lambda: True)
+    herd = [asyncio.create_task(line.enter("herd", 1, 1000)) for _ in range(2000)]
+    await herd[2 * intake.A_TURN]
+    time.sleep(0.5)
+    await asyncio.gather(line.enter("herd", 1, 8), *herd)
+
+
+async def test_a_second_look_refuses_by_the_lines_real_pace(monkeypatch):
+    monkeypatch.setattr(intake, "SECOND_LOOK_S", 0.5)
+    line, loop = intake.Intake(lambda: True), asyncio.get_running_loop()
+
+    async def slow_turns():
+        while True:
+            time.sleep(0.05)
+            await asyncio.sleep(0)
+
+    herd = [loop.create_task(line.enter("herd", 1, 1000)) for _ in range(2000)]
+    slowing = loop.create_task(slow_turns())
+    await herd[2 * intake.A_TURN]
+    with pytest.raises(ApiError) as refused:
+        await line.enter("herd", 1, 8)
+    assert int(refused.value.headers()["Retry-After"]) > 6
+    slowing.cancel()
+    await asyncio.gather(*herd, return_exceptions=True)
+
+
+async def test_those_in_line_take_no_moment_from_those_that_run(rig: Rig, monkeypatch):
+    monkeypatch.setattr(endings, "SLOT_S", 1e9)
+    monkeypatch.setattr(endings, "A_SLOT", 2)
+    monkeypatch.setattr(store_queue.StoreQueue, "is_full", True)
+    replies = [asyncio.create_task(rig.ask(chat())) for _ in range(10)]
+    await until(lambda: rig.roles[0].read_metrics()["open_requests"] == 10 or any(r.done() for r in replies))
+    assert not any(reply.done() for reply in replies)
+    monkeypatch.setattr(endings, "A_SLOT", 10)
+    monkeypatch.setattr(store_queue.StoreQueue, "is_full", False)
+    assert await codes(replies) == {"ok": 10}
 
 
 async def test_the_bodies_in_line_are_bounded_for_each_account(monkeypatch):
@@ -182,6 +221,16 @@ async def test_deadlines_that_fall_together_are_spread_and_those_past_all_room_a
     assert 2 * 9 < len(timers) - 1 <= 2 * (9 + 20)
     assert min(timers[: 2 * 9]) >= 0 and timers[-1] >= 0 and min(timers) > -1.1
     assert not book._slots
+
+
+async def test_one_keys_herd_leaves_room_for_a_burst_of_another(monkeypatch):
+    monkeypatch.setattr(endings, "SLOT_S", 1e9)
+    book, ends_s = endings.Endings(), time.monotonic() + 1000
+    with contextlib.ExitStack() as stack:
+        for party in ["herd"] * endings.A_SLOT + ["other"] * (endings.A_SLOT // 2) + ["third"] * 2:
+            stack.enter_context(book.booked(party, ends_s, 1.0, print))
+        with pytest.raises(ApiError, match="deadline at one moment"):
+            stack.enter_context(book.booked("herd", ends_s, 1.0, print))
 
 
 @pytest.mark.parametrize("others_finish", [False, True])

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections.abc import Callable
 from functools import partial
 
 from aiohttp import web
@@ -118,8 +119,8 @@ class Completions:
         self._intake.refuse_alike(bearer_key(exchange.request), exchange.deadline_s)
         self.open.add(exchange)
         try:
-            async with exchange.in_time(self._endings):
-                return await self._answer(exchange, kind)
+            async with exchange.in_time(self._endings) as book_end:
+                return await self._answer(exchange, kind, book_end)
         except ApiError as error:
             if exchange.is_in_line and error.code == "overloaded":
                 self._intake.note_refusal(bearer_key(exchange.request), exchange.deadline_s)
@@ -127,7 +128,9 @@ class Completions:
         finally:
             self.open.remove(exchange)
 
-    async def _answer(self, exchange: Exchange, kind: Kind) -> web.StreamResponse:
+    async def _answer(
+        self, exchange: Exchange, kind: Kind, book_end: Callable[[], None]
+    ) -> web.StreamResponse:
         account = await self._accounts.authenticate(bearer_key(exchange.request))
         exchange.is_authenticated = True
         await self._intake.arrivals.wait()
@@ -137,6 +140,7 @@ class Completions:
             body = await read_body(exchange.request)
             exchange.is_in_line = True
             await self._intake.enter(party_of(account.name) or account.name, len(body), exchange.left_s)
+            book_end()
             exchange.is_in_line = False
             parsed = parse_request(body, kind)
             may_be_retry = exchange.given_id is not None

@@ -1,8 +1,8 @@
 """When each open request is ended, should it not have finished.
 
 Ending one takes time too, so a front could not keep thousands of deadlines that fall together. Each request
-therefore books a moment that has room: its own, or one a little later and still well before its deadline, or
-else an earlier one. With none it is refused.
+that leaves the line therefore books a moment that has room: its own, or one a little later and still well
+before its deadline, or else an earlier one. With none it is refused.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
+from shoal.cluster.strangers import has_room
 from shoal.front import errors
 from shoal.front.errors import ApiError
 
@@ -30,8 +31,8 @@ class _Slot:
         self.parties = Counter[str]()
 
     def has_room(self, party: str) -> bool:
-        """Half of the places are for those who have none, so that one key's herd shuts nobody else out."""
-        return self.taken < (A_SLOT if self.parties[party] else 2 * A_SLOT)
+        """One key's herd takes half of the places, and the next key's half of the rest."""
+        return has_room(self.parties[party], self.taken, 2 * A_SLOT)
 
 
 class Endings:

@@ -172,8 +172,11 @@ class Exchange:
                 self.outlet.send([self._format.sign_of_life()])
 
     @contextlib.asynccontextmanager
-    async def in_time(self, endings: Endings) -> AsyncIterator[None]:
-        """An open response gets its error from a timer, since its tasks take several turns to stop."""
+    async def in_time(self, endings: Endings) -> AsyncIterator[Callable[[], None]]:
+        """Yields what books its end. Those in line need no moment, since they leave it before their deadline.
+
+        An open response gets its error from a timer, since its tasks take several turns to stop.
+        """
         error: ApiError | None = None
 
         def end(is_early: bool) -> None:
@@ -185,12 +188,16 @@ class Exchange:
             if self.outlet:
                 self.fail(error)
 
-        self._end = partial(end, False)
-        spare_s = self.deadline_s - allowed_s(self.deadline_s)
+        def book_end() -> None:
+            spare_s = self.deadline_s - allowed_s(self.deadline_s)
+            booking.enter_context(endings.booked(bearer_key(self.request), self._ends_s, spare_s, end))
+            timeout.reschedule(None)
+            self._end = partial(end, False)
+
         try:
-            async with asyncio.timeout(None) as timeout:
-                with endings.booked(bearer_key(self.request), self._ends_s, spare_s, end):
-                    yield
+            async with asyncio.timeout(self.left_s) as timeout:
+                with contextlib.ExitStack() as booking:
+                    yield book_end
         except TimeoutError:
             raise error or self._overdue() from None
         finally:

@@ -17,14 +17,14 @@ from shoal.front.errors import ApiError
 from shoal.front.store_queue import store_queue
 
 A_TURN, A_CROWDED_TURN = 8, 1
-MAX_WAIT_S, WAIT_SHARE = 30.0, 0.5  # The share is of the time that a request has left.
+MAX_WAIT_S, WAIT_SHARE = 30.0, 0.75  # The share is of the time that a request has left.
 MAX_WAITING_BYTES = 512 << 20
 STORE_POLL_S = 0.01
 ARRIVALS_A_TURN = 128
 REFUSAL_KEPT_S = 0.5
-PACE_S = 1.0  # The pace is that of so long.
-# A herd's arrival itself slows the pace. So a first look refuses only the hopeless, and a second one decides.
-HOPELESS, SECOND_LOOK_S = 8, 4.0
+PACE_GAPS, LONGEST_GAP_S = 128, 0.1  # The pace is that of so many. A pause counts as one long gap.
+# A herd's arrival itself slows the pace. So a first look goes by the best pace, and a second by the real one.
+BEST_EACH_S, SECOND_LOOK_S = 0.001, 4.0
 
 
 def no_turn(wait_s: float = 0.0) -> ApiError:
@@ -45,7 +45,8 @@ class Intake:
         self._lines: OrderedDict[str, OrderedDict[asyncio.Event, None]] = OrderedDict()
         self._waiting = self._gone = self._bytes = 0
         self._bytes_of = Counter[str]()
-        self._entered_s: deque[float] = deque()  # Since the line was last empty.
+        self._gaps_s: deque[float] = deque(maxlen=PACE_GAPS)  # Between entries, since it was last empty.
+        self._entered_s = 0.0
         self._left: int | None = None  # Of this turn's places. None if no turn has begun.
         self.arrivals = Turnstile(ARRIVALS_A_TURN)  # Thousands may have waited for one key's look-up.
         self._refused: tuple[str, float, float] = ("", 0.0, 0.0)  # The last: its key, its deadline, and when.
@@ -71,7 +72,7 @@ class Intake:
             return
         ahead = min(self._waiting, (len(self._lines.get(party, ())) + 1) * len(self._lines))
         patience_s, number = min(WAIT_SHARE * left_s, MAX_WAIT_S), self._gone + ahead
-        self._check_wait(number, HOPELESS * patience_s)
+        self._check_wait(number, BEST_EACH_S, patience_s)
         if not has_room(self._bytes_of[party], self._bytes, MAX_WAITING_BYTES):
             raise no_turn()
         place = asyncio.Event()
@@ -81,7 +82,7 @@ class Intake:
         try:
             first_s = min(SECOND_LOOK_S, patience_s / 2)
             if not await _comes_within(place, first_s):
-                self._check_wait(number, patience_s - first_s)
+                self._check_wait(number, self._each_s, patience_s - first_s)
                 if not await _comes_within(place, patience_s - first_s):
                     raise no_turn()
         finally:
@@ -89,11 +90,13 @@ class Intake:
             if not place.is_set():
                 self._remove(party, place)
 
-    def _check_wait(self, number: int, most_s: float) -> None:
-        if len(self._entered_s) >= A_TURN:
-            each_s = (time.monotonic() - self._entered_s[0]) / len(self._entered_s)
-            if (number - self._gone) * each_s > most_s:
-                raise no_turn(min(self._waiting * each_s, MAX_WAIT_S))
+    @property
+    def _each_s(self) -> float:
+        return sum(self._gaps_s) / PACE_GAPS
+
+    def _check_wait(self, number: int, each_s: float, most_s: float) -> None:
+        if (number - self._gone) * each_s > most_s:
+            raise no_turn(min(self._waiting * each_s, MAX_WAIT_S))
 
     def _hold(self, party: str, size_bytes: int) -> None:
         self._bytes += size_bytes
@@ -122,14 +125,14 @@ class Intake:
             place = next(iter(line))
             self._lines.move_to_end(party)
             self._remove(party, place)
-            self._entered_s.append(time.monotonic())
+            now_s = time.monotonic()
+            self._gaps_s.append(min(now_s - self._entered_s, LONGEST_GAP_S))
+            self._entered_s = now_s
             place.set()
-        while len(self._entered_s) > A_TURN and self._entered_s[0] < time.monotonic() - PACE_S:
-            self._entered_s.popleft()
 
     def _end_turn(self) -> None:
         if self._waiting:
             self._begin_turn()
         else:
             self._left = None
-            self._entered_s.clear()
+            self._gaps_s.clear()
