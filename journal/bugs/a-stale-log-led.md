@@ -17,4 +17,5 @@ member. The test of a full disk used to demand that the other two start without 
 as well, and demands that they wait and lose nothing.
 
 **Cost.** Availability: a store that is down stays so until the low disk has room. A dead member that was taken out of the
-settings, but never by `shoal store replace`, is still waited for.
+settings, but never by `shoal store replace`, is still waited for, unless it has
+[a successor](new-addresses-stopped-the-store.md).

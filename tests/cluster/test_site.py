@@ -84,3 +84,10 @@ def test_a_growth_that_was_interrupted_has_told_the_first_host(tmp_path, monkeyp
     assert [list(each.store_members) for each in deployment.coordinators_in(tmp_path)] == [
         ["c0", "c1", "c2"]
     ] * 2
+
+
+def test_a_further_host_gets_the_settings_that_all_must_share(tmp_path):
+    add_coordinators(tmp_path, ["a.example"], {"tls": False, "cells_per_layer": 2, "cores": 3})
+    (added,) = add_coordinators(tmp_path, ["b.example"], {})
+    assert (added.uses_tls, added.cells_per_layer) == (False, 2)
+    assert "cores" not in (tmp_path / "c1" / "shoal.toml").read_text()

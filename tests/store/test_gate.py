@@ -129,6 +129,15 @@ def test_logs_of_different_stores_are_never_compared_and_only_an_earlier_one_giv
         assert [name for name in ALL if gate.is_superseded(name, reports)] == superseded
 
 
+def test_a_member_that_is_empty_or_has_moved_is_a_successor_and_one_that_was_dropped_is_not():
+    reports = stopped(a=log(1, 1), b=log(1, 1), c=EMPTY)
+    reports["a"].config = reports["b"].config = gate.Config("1", 2, ["a:1", "b:1", "c:1"])
+    hosts = {"a": "a:1", "b": "b:2", "c": "c:2"}
+    assert gate.successors(reports, hosts) == ["b", "c"]
+    reports["c"].config = gate.Config("1", 1, ["a:1", "b:1", "c:2"])
+    assert gate.successors(reports, hosts) == ["b"]
+
+
 def test_two_bad_disks_or_a_lost_member_need_force():
     for reports in stopped(a=EMPTY, b=log(1, 1), c=UNREADABLE), stopped(a=EMPTY, b=log(1, 1)):
         assert "force-start" in obstacle(reports, ALL)

@@ -9,6 +9,7 @@ import pytest
 from bson import Int64, Timestamp
 
 from shoal.cluster.ports import reserve_ports
+from shoal.errors import BadInput
 from shoal.store import keys, repairs
 from shoal.store.member import MemberAddress
 from shoal.store.replica_set import ReplicaSet
@@ -79,6 +80,40 @@ async def test_a_third_member_enters_by_itself_and_is_asked_by_those_whose_setti
         members.start("ab", members=two)
         await assert_kept(members, written)
         await members.whole()
+
+
+async def test_members_that_were_all_stopped_start_at_other_addresses_or_under_other_host_names(tmp_path):
+    async with founded(tmp_path) as members:
+        async with members.store() as store:
+            written = await write(store, "id", 5)
+        members.kill("abc")
+        add(members, "a")
+        for name in "bc":
+            members.addresses[name] = members.addresses[name]._replace(host="localhost")
+        members.start("abc")
+        await members.whole()
+        await assert_kept(members, written)
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+async def test_a_store_that_stops_before_or_after_a_replace_starts_with_the_new_member(tmp_path, replaced):
+    async with founded(tmp_path) as members:
+        members.kill("c")
+        async with members.store() as store:
+            written = await write(store, "id", 5)
+        members.spoil_disk("c", "empty")
+        add(members, "c")
+
+        async def is_replaced():
+            with contextlib.suppress(BadInput):  # During an election.
+                return await repairs.replace_members(members.settings())
+
+        if replaced:
+            await until(is_replaced)
+        members.kill("ab")
+        members.start("abc")
+        await members.whole()
+        await assert_kept(members, written)
 
 
 async def test_the_members_suspend_the_keys_of_a_forced_start_and_then_take_in_new_addresses(tmp_path):

@@ -1,6 +1,8 @@
 """Which stores a coordinator builds on, and what it carries over into a new one."""
 
+import contextlib
 import itertools
+import os
 
 import msgspec
 import pytest
@@ -14,6 +16,8 @@ from shoal.store import election, guard, keys, mark
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway, upsert
 from shoal.store.guard import Expectation, Guarded
+from shoal.store.moving_in import move_in
+from shoal.store.sqlite import SqliteStore
 from tests.store.fakes import MemoryStore
 
 ACCOUNT = b'{"key_hash": "good"}'
@@ -38,6 +42,7 @@ class Coordinator:
         self.witness = mark.Witness(settings.dir)
         self.witness.allow_founding(bootstrap)
         expected = Expectation(
+            name,
             self.witness,
             shared=True,
             is_new=lambda: not self.witness.path.exists(),
@@ -120,6 +125,41 @@ async def test_a_restored_store_succeeds_the_old_one_and_gets_its_later_bans_and
         await Coordinator(tmp_path, "a", store).serve()
 
 
+@pytest.mark.parametrize(("drilled_as", "joins_as"), [("drill", "b"), ("b", "b"), ("drill", "a")])
+async def test_a_folder_from_a_restore_drill_stops_no_other_coordinator(tmp_path, drilled_as, joins_as):
+    live, first = await used_store(tmp_path)
+    await back_up(live, tmp_path / "backup", "credit/", "credit/head")
+    await restore(copy := MemoryStore(), tmp_path / "backup")
+    (spare := tmp_path / "spare").mkdir()
+    await Coordinator(spare, drilled_as, copy).serve()
+    (spare / drilled_as).rename(spare / joins_as)
+    with pytest.raises(StoreAway) as refusal:
+        await Coordinator(spare, joins_as, live).serve()
+    await first.serve()
+    assert "empty it" in str(refusal.value)
+
+
+async def test_a_clone_that_ran_on_stops_no_other_coordinator(tmp_path):
+    live, first = await used_store(tmp_path)
+    (clone := tmp_path / "clone").mkdir()
+    await Coordinator(clone, "a", MemoryStore(dict(live.records))).serve()
+    (clone / "a").rename(clone / "b")
+    with pytest.raises(StoreAway):
+        await Coordinator(clone, "b", live).serve()
+    await first.serve()
+
+
+async def test_a_store_from_before_a_restore_is_refused_also_by_a_coordinator_that_missed_it(tmp_path):
+    old, _ = await used_store(tmp_path)
+    absent = await Coordinator(tmp_path, "b", old).serve()
+    await back_up(old, tmp_path / "backup", "credit/", "credit/head")
+    await restore(restored := MemoryStore(), tmp_path / "backup")
+    await Coordinator(tmp_path, "a", restored).serve()
+    for each in Coordinator(tmp_path, "a", old), absent:
+        with pytest.raises(StoreAway, match="gone back in time"):
+            await each.serve()
+
+
 async def test_another_secret_is_refused_also_after_a_restore(tmp_path):
     store, _ = await used_store(tmp_path)
     await back_up(store, tmp_path / "backup", "credit/", "credit/head")
@@ -127,6 +167,21 @@ async def test_another_secret_is_refused_also_after_a_restore(tmp_path):
     for each in store, restored:
         with pytest.raises(StoreAway, match="another cluster's secret"):
             await Coordinator(tmp_path, "b", each, secret="b").serve()
+
+
+@pytest.mark.parametrize("bootstrap", [False, True])
+async def test_a_backup_from_before_marks_takes_no_secret_from_a_store_that_began_empty(tmp_path, bootstrap):
+    old = MemoryStore()
+    await old.put_if_absent("account/ada", ACCOUNT)
+    await back_up(old, tmp_path / "backup", "credit/", "credit/head")
+    trial = await Coordinator(tmp_path, "a", MemoryStore(), bootstrap, secret="b").serve()
+    await restore(restored := MemoryStore(), tmp_path / "backup", trial.witness.read())
+    await Coordinator(tmp_path, "a", restored).serve()
+
+    upgraded = await Coordinator(tmp_path, "c", old).serve()
+    await restore(restored := MemoryStore(), tmp_path / "backup", upgraded.witness.read())
+    with pytest.raises(StoreAway, match="another cluster's secret"):
+        await Coordinator(tmp_path, "c", restored, secret="b").serve()
 
 
 class Killed(Exception):
@@ -187,3 +242,37 @@ async def test_a_backup_that_is_interrupted_at_any_step_leaves_nothing(tmp_path)
             break
         except Killed:
             assert not list((tmp_path / "out").iterdir())
+
+
+async def test_a_move_in_that_is_killed_at_any_step_can_be_run_again_and_loses_nothing(tmp_path, monkeypatch):
+    values = {f"request/{index:02}": b"%d" % index for index in range(40)}
+
+    def or_killed(step):
+        def take(*arguments, **options):
+            if next(steps) >= count:
+                raise Killed
+            return step(*arguments, **options)
+
+        return take
+
+    async def network(call, key, effect):
+        return or_killed(effect)()
+
+    source = SqliteStore(tmp_path / "whole.sqlite")
+    for key, value in values.items():
+        await source.put_if_absent(key, value)
+    await source.close()
+    for count in itertools.count():
+        store, steps, file = MemoryStore(), itertools.count(), tmp_path / f"{count}.sqlite"
+        file.write_bytes((tmp_path / "whole.sqlite").read_bytes())
+        with monkeypatch.context() as patch, contextlib.suppress(Killed):
+            for name in "unlink", "rename":
+                patch.setattr(os, name, or_killed(getattr(os, name)))
+            await move_in(store.client(network), file)
+        if was_killed := file.exists():
+            await move_in(store, file)
+        assert {key: record.value for key, record in store.records.items()} == values
+        assert not file.exists()
+        if not was_killed:
+            break
+    assert count > len(values)

@@ -35,6 +35,7 @@ def open_store(settings: Settings) -> Store:
 
 def open_guarded(settings: Settings, *, may_name: bool) -> Store:
     expected = Expectation(
+        settings.name,
         Witness(settings.dir),
         shared=not is_embedded(settings),
         is_new=lambda: _is_new(settings),

@@ -67,6 +67,8 @@ async def restore(store: Store, path: Path, seen: Mark | None = None, change: Ch
     with _reading(path) as db:
         marks = db.execute("SELECT value FROM records WHERE key = ?", [mark.KEY]).fetchall()
     new = mark.successor(mark.new_id(), *(mark.decode(value) for (value,) in marks), seen)
+    if seen and seen.founded and not marks:  # The backup is older than that store, and its secret may be too.
+        new = msgspec.structs.replace(new, secret="")
     name = mark.decode((await store.put_if_absent(mark.KEY, mark.encode(new))).value).id
 
     def after_setback(key: str, value: bytes) -> bytes | None:

@@ -7,8 +7,9 @@ if at most one disk is bad. It starts with the second highest, and those two ele
 Each reads the end of its log on a port where it cannot vote. The third starts as a voter too if its log
 equals the highest. The rules hold because every acknowledged write is on two disks.
 
-"All" are the members of the settings and of the newest stored configuration. Logs of different stores
-are never compared. Releases before 0.2.1 ignore the fields that they lack, and send none of them.
+"All" are the members of the settings and of the newest stored configuration, but for silent ones that have
+successors. Logs of different stores are never compared.
+Releases before 0.2.1 ignore the fields that they lack, and send none of them.
 """
 
 from collections import Counter
@@ -165,6 +166,16 @@ def start_name(reports: Reports) -> str | None:
 def stored_hosts(reports: Reports) -> list[str]:
     configs = [report.config for report in reports.values() if report.config]
     return max(configs, key=lambda config: (config.store, config.version)).hosts if configs else []
+
+
+def successors(reports: Reports, hosts: dict[str, str]) -> list[str]:
+    """Those that are empty or have moved, at an address that the newest configuration lacks.
+
+    One whose own configuration has that address is no successor: it has been dropped since.
+    """
+    stored = stored_hosts(reports)
+    former = {name: report.config.hosts for name, report in reports.items() if report.config}
+    return [name for name, host in hosts.items() if host not in (*stored, *former.get(name, []))]
 
 
 def may_commit(reports: Reports) -> bool:

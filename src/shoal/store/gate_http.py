@@ -13,7 +13,7 @@ from aiohttp import web
 from shoal.addresses import bind_host
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
-from shoal.store.gate import GateReport, Reports, stored_hosts
+from shoal.store.gate import GateReport, Reports, stored_hosts, successors
 from shoal.store.settings import MemberAddress, MemberSettings
 
 ANSWER_S = 1.0
@@ -70,17 +70,28 @@ class Gates:
     async def with_strangers(self, reports: Reports) -> tuple[Reports, dict[str, MemberAddress]]:
         """Adds the members that the stored configuration has and the settings lack, as after `replace`.
 
-        Returns all members too. One that gives no name of its own goes by its address.
+        Returns all members too. One that gives no name of its own goes by its address. Silent ones are
+        left out if the settings have a successor for each, whose disk then counts in its place.
         """
         reports, members = dict(reports), dict(self._settings.members)
-        while unknown := set(stored_hosts(reports)) - {address.mongod for address in members.values()}:
-            host = min(unknown)
+        asked, vacated = {address.mongod for address in members.values()}, []
+        while unknown := set(stored_hosts(reports)) - asked:
+            asked.add(host := min(unknown))
             address = next(iter(members.values())).beside(host)
             report = await self._ask("GET", host, address, "report")
-            name = report.name if report and report.name and report.name not in members else host
-            members[name] = address
-            if report:
-                reports[name] = report
+            if report and any(report.stop_id == known.stop_id for known in reports.values()):
+                vacated.append(host)  # Another name of a member's host. Its disk must not count twice.
+            elif report:
+                name = report.name if report.name and report.name not in members else host
+                members[name], reports[name] = address, report
+            else:
+                members[host] = address
+                vacated.append(host)
+        hosts = {name: address.mongod for name, address in self._settings.members.items()}
+        if len(vacated) <= len(successors(reports, hosts)):
+            for host in vacated:
+                members.pop(host, None)
+                self.failures.pop(host, None)
         return reports, members
 
     async def force_start(self, name: str) -> None:

@@ -29,6 +29,7 @@ class NotTheLatest(Refused):
 
 @dataclass(frozen=True)
 class Expectation:
+    name: str  # The coordinator's.
     witness: Witness
     shared: bool  # With other coordinators.
     is_new: Callable[[], bool]  # This coordinator has never had a store.
@@ -105,6 +106,11 @@ class Guarded:
         if (found := found or await self._name(seen, may_found)) is None:
             return
         if seen and found.is_behind(seen) and expected.shared and not found.doubted:
+            if not seen.may_accuse(found, expected.name):
+                raise NotTheLatest(
+                    f"the store is behind {expected.witness.path}. If that folder comes from a clone or "
+                    f"a trial, stop this coordinator and empty it. Otherwise put the latest back, or {FORCE}"
+                )
             await mark.doubt(store, seen)
         if found.doubted or (seen and found.is_behind(seen)):
             raise NotTheLatest(f"the store has gone back in time. Put the latest one back, or {FORCE}")
@@ -133,7 +139,7 @@ class Guarded:
             raise self._another()
         if not self._may_name:
             return None
-        first = Mark(mark.new_id(), secret=self._expected.secret())
+        first = Mark(mark.new_id(), founded=is_empty, secret=self._expected.secret())
         if is_empty and may_found:
             first = replace(mark.successor(first.id, seen), founded=True, secret=first.secret)
         return mark.decode((await store.put_if_absent(mark.KEY, mark.encode(first))).value)

@@ -26,7 +26,7 @@ RESTORING = "restoring"  # While this key exists, the store holds nothing but pa
 class Mark(msgspec.Struct, frozen=True):
     id: str
     begun: int = 0  # In seconds since 1970, if an operator began it. It only ever orders identities.
-    founded: bool = False  # By a bootstrap, so with nothing of the stores before it.
+    founded: bool = False  # By a bootstrap or a first start, so with nothing of the stores before it.
     secret: str = ""  # Stands for the cluster's founding secret, which API keys and ids depend on.
     past: frozenset[str] = frozenset()
     beats: dict[str, int] = {}
@@ -37,6 +37,10 @@ class Mark(msgspec.Struct, frozen=True):
         if self.id != seen.id:
             return self.id in seen.past
         return any(self.beats.get(name, 0) < count for name, count in seen.beats.items())
+
+    def may_accuse(self, found: "Mark", name: str) -> bool:
+        """Not if the folder of the coordinator `name` has it from a clone, or from a restored copy."""
+        return name in self.beats and (self.id == found.id or name in found.beats)
 
     def follows(self, seen: "Mark", shared: bool, may_found: bool) -> bool:
         """A shared store may have been begun by a coordinator that knew nothing of the last one."""

@@ -30,7 +30,8 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     """Each host is `HOST` or `PEER_HOST,PUBLIC_HOST`. The first call founds the deployment."""
     existing = coordinators_in(folder)
     names = (name for index in itertools.count() if not (folder / (name := f"c{index}")).exists())
-    drafts = [_draft(name, host) | overrides for host, name in zip(hosts, names, strict=False)]
+    shared = {"tls": existing[0].uses_tls, "cells_per_layer": existing[0].cells_per_layer} if existing else {}
+    drafts = [_draft(name, host) | shared | overrides for host, name in zip(hosts, names, strict=False)]
     planned = [parse_settings(values, folder / str(values["name"])) for values in drafts]
     for key, values in (
         ("name", [each.name for each in existing + planned]),
