@@ -13,7 +13,7 @@ READMES = [
     path for name in ("benchmarks", "checks", "scenarios") for path in (ROOT / name).rglob("README.md")
 ]
 MANUAL = sorted([ROOT / "README.md", *ROOT.glob("docs/*.md"), *READMES])
-PAGES = sorted([*MANUAL, ROOT / "CHANGELOG.md", *ROOT.glob("journal/*.md")])
+PAGES = sorted([*MANUAL, ROOT / "CHANGELOG.md", *ROOT.glob("journal/**/*.md")])
 FENCED = re.compile(r"^```.*?^```", re.DOTALL | re.MULTILINE)
 CODE = re.compile(r"`[^`]+`")
 FILE = re.compile(r"(?<![\w/])(?:benchmarks|checks|scenarios|src|tests)/[a-z0-9_/-]+\.(?:py|toml)\b")

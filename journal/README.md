@@ -1,0 +1,185 @@
+# Journal
+
+Past runs, failed tries and wrong guesses. The [manual](../README.md#documentation) describes the product as it is.
+
+## Decisions and measurements
+
+- [A constraint that leaves valid calls alone](valid-calls.md)
+- [A device's identity, and the ids that were hashes of secrets](device-identity.md)
+- [A GPU trunk that is not in the product](gpu-trunk.md)
+- [A paged cache, and attention over long contexts](paged-cache.md)
+- [A status that names the cause](bottleneck.md)
+- [API keys for 40,000 volunteers](volunteer-keys.md)
+- [Chains of drafts](chains.md)
+- [Checking every result](checking-results.md)
+- [Convoys for busy layers](convoys.md)
+- [Credit](credit.md)
+- [Credit that was minted, and credit that was lost](minted-and-lost-credit.md)
+- [Damaged files and hung roles](damage-and-hangs.md)
+- [Deadlines at a busy front](deadlines.md)
+- [DeepSeek-V3's architecture, and an importer for 700 GB](deepseek.md)
+- [Drafts under load](drafts-under-load.md)
+- [Evening out the engines](slow-engines.md)
+- [Exact by arithmetic](arithmetic.md)
+- [Failover](failover.md)
+- [First copies, moves and rollouts on real sockets](moves-and-first-copies.md)
+- [Grammars in processes that can be lost](grammar-processes.md)
+- [Kernels for Windows and Arm, without either at hand](portability.md)
+- [Longer batches of proofs for a strained dispatcher](strained-batches.md)
+- [Making the docs a manual](manual.md)
+- [Membership, the map, and placing cells](membership.md)
+- [Narrow slices on slow phones](narrow-slices.md)
+- [One address, or one account, against everybody else](greed.md)
+- [One dispatch policy for any fleet](dispatch-rules.md)
+- [One throttle on prompts](prompt-window.md)
+- [Packing sums and proofs near their entropy](packing.md)
+- [Platoons: fewer packets without a barrier](platoons.md)
+- [Pricing slices, and the rules around the price](pricing.md)
+- [Quicker checks and prompts, and what else was tried on the rebuilt dispatcher](quick-checks.md)
+- [Real chats, drafts, faults and 100,000 devices at `5f42106`](full-scale.md)
+- [Real checkpoints, and the trunk that runs them](real-checkpoints.md)
+- [Real machines](real-machines.md)
+- [Replies first, and how far the main job is from its limits](replies-first.md)
+- [Request ids](request-ids.md)
+- [Restores, rotation and growth](operators.md)
+- [Split proofs](split-proofs.md)
+- [The black-box check, with a greedy account](bystanders.md)
+- [The browser's worker](browser-worker.md)
+- [The cost of a row at real width](rows-at-real-width.md)
+- [The dispatcher as tables and a tick](tables-and-tick.md)
+- [The engine as one step](engine.md)
+- [The figures of `54de758`](figures-of-54de758.md)
+- [The figures of `e50028a`](figures-of-e50028a.md)
+- [The figures of version 0.1](figures-of-0.1.md)
+- [The first token and the release buffer](release-buffer.md)
+- [The independent check](independent-check.md)
+- [The store and its start gate](store.md)
+- [The wire](wire.md)
+- [The yardstick](baseline.md)
+- [Tools, schemas, scores and slow replies](apps.md)
+- [Upgrading a fleet that nobody can order about](upgrades.md)
+- [What a replaced secret can still do](replaced-secrets.md)
+- [What a row costs an engine](engine-cost.md)
+- [What the emulator costs, and where a layer's time goes](emulator.md)
+- [What the fixes of 0.2.1 cost](cost-of-0.2.1.md)
+- [Where dispatchers sit, and how they choose](dispatchers.md)
+- [Which drafters, and how their chances are set](drafters.md)
+
+## Bugs
+
+Each page says who found the bug, how it showed, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists those that are open.
+
+- ["No device holds the slice" was said when one did](bugs/slices-blamed-falsely.md)
+- [A ban of `::ffff:192.0.2.5` banned nobody](bugs/a-mapped-address-banned-nobody.md)
+- [A busy dispatcher went unnamed in half of the statuses](bugs/busy-dispatcher-unnamed.md)
+- [A clock that was a year ahead stranded a member](bugs/a-clock-ahead-stranded-a-member.md)
+- [A continued message lost its thinking](bugs/continued-thoughts.md)
+- [A coordinator that could not serve said that it could](bugs/health-that-was-not-true.md)
+- [A cut-off coordinator's dispatcher kept workers idle](bugs/a-cut-off-dispatcher-kept-workers-idle.md)
+- [A declined call can be paid once (open)](bugs/declined-call-paid.md)
+- [A device got no leases after its bar ended](bugs/no-lease-after-a-bar.md)
+- [A device showed more credit than the ledger had](bugs/more-credit-than-the-ledger.md)
+- [A device that redialled and fell silent stayed a holder](bugs/a-redial-left-a-ghost-holder.md)
+- [A device's private key was lost](bugs/lost-private-keys.md)
+- [A dispatcher without a map refused its own cluster's relay](bugs/a-dispatcher-without-a-map-refused-its-relay.md)
+- [A doubt never ended once a device's link had changed](bugs/a-doubt-never-ended.md)
+- [A draining front kept its clients](bugs/drain-keeps-pooled-clients.md)
+- [A fleet with room left a slice uncovered, and rollouts never ended](bugs/a-fleet-with-room-left-a-slice-uncovered.md)
+- [A folder from a restore drill stopped the whole cluster](bugs/a-drills-folder-stopped-the-cluster.md)
+- [A full disk or a paused terminal ended a worker, or stuck it](bugs/workers-that-ended-or-stuck.md)
+- [A further host lacked the settings that all must share](bugs/a-further-host-lacked-shared-settings.md)
+- [A herd made deadlines late, and blamed the store](bugs/herd-breaks-deadlines.md)
+- [A ledger that is slow to copy is never backed up](bugs/a-slow-backup-never-ends.md)
+- [A limping dispatcher made more work for itself](bugs/limping-dispatcher.md)
+- [A mirror that was still loading was given up for good](bugs/loading-mirror-given-up.md)
+- [A new owner was lost, and an emptied name stayed public](bugs/labels-that-did-not-change.md)
+- [A prompt lost its place in line with its engine](bugs/place-lost-with-engine.md)
+- [A publish opened gaps in a thin fleet of several cells](bugs/a-publish-opened-gaps.md)
+- [A publish or a backup took the store's room](bugs/the-stores-room-was-taken.md)
+- [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)
+- [A renewal after half a new authority locked users out](bugs/half-a-new-authority.md)
+- [A reply that was cut looked whole](bugs/cut-replies-look-whole.md)
+- [A request that waited for the store got 500](bugs/shared-failure-gives-500.md)
+- [A request that was slow to arrive ended after its client's deadline](bugs/slow-arrival-misses-deadline.md)
+- [A restarted standby issued no leases for 3 s (not shown)](bugs/standby-without-leases.md)
+- [A restore drill fenced the live market](bugs/a-restore-drill-fenced-the-live-market.md)
+- [A restore from before the last publish served nothing, unseen](bugs/a-restore-served-nothing-unseen.md)
+- [A retry was charged for its whole chat again](bugs/retry-charged-again.md)
+- [A rolling upgrade gave wrong replies, false errors and hangs](bugs/upgrades-mix-releases.md)
+- [A schema changed the model's numbers](bugs/schemas-changed-numbers.md)
+- [A scored prompt's cached prefix was charged again](bugs/scored-prefix-charged-again.md)
+- [A short reply got a final 400 for its length](bugs/short-replies-get-400.md)
+- [A silent member behind NAT pauses writes for 45 s (open)](bugs/silent-member-behind-nat.md)
+- [A stale log led the store](bugs/a-stale-log-led.md)
+- [A stolen identity from 0.1 outlasted `shoal store rebind`](bugs/stolen-identity-outlasts-rebind.md)
+- [A store that went back in time was taken in silence](bugs/a-store-went-back-in-silence.md)
+- [A template that did not match ended the drafter](bugs/template-ends-drafter.md)
+- [A version could retire while its restarted engine loaded it](bugs/version-retires-while-engine-loads.md)
+- [A version retired under a retry](bugs/version-retired-under-a-retry.md)
+- [A worker deleted its owner's files](bugs/worker-deleted-foreign-files.md)
+- [A worker lost the receipts of unsettled work](bugs/lost-receipts.md)
+- [A worker took up to twice its budget in memory](bugs/worker-passed-its-budget.md)
+- [A wrong secret was taken, and spread](bugs/a-wrong-secret-was-taken.md)
+- [Abandoned prompts filled an engine](bugs/abandoned-prompts-filled-an-engine.md)
+- [Accounts' use was lost while the store was away](bugs/use-lost-while-store-away.md)
+- [After a call, Granite could not answer in HTML or XML](bugs/markup-refused-after-calls.md)
+- [After an upgrade, a stored call was replayed as thinking](bugs/stored-call-replayed-as-thinking.md)
+- [An empty store was founded by accident](bugs/an-empty-store-was-founded.md)
+- [An engine could send a dispatcher one job twice](bugs/job-sent-twice.md)
+- [An engine that reaches no dispatcher got chats (partly open)](bugs/engine-without-dispatchers.md)
+- [An id got 410 though it had never run](bugs/id-gone-though-it-never-ran.md)
+- [An idle worker uploaded old claims for ever](bugs/claims-deferred-for-ever.md)
+- [An old backup took the secret of a trial](bugs/an-old-backup-took-a-trials-secret.md)
+- [Anybody could replace the model](bugs/publishing-without-the-admin-key.md)
+- [Backups and copies that were not whole](bugs/backups-that-were-not-whole.md)
+- [Bans that could not be saved were not saved again](bugs/bans-were-not-saved-again.md)
+- [Cached scored prompts made a front give up a healthy engine](bugs/cached-scores-stall-engine.md)
+- [Cached tokens kept an account's other requests out](bugs/cached-tokens-kept-requests-out.md)
+- [Calls came as content, out of thoughts, or without their options](bugs/calls-that-went-wrong.md)
+- [Choices that had ended counted as chats](bugs/ended-choices-count-as-chats.md)
+- [Credit moved to a later day](bugs/credit-moved-to-a-later-day.md)
+- [Damage in SQLite was believed](bugs/sqlite-damage-was-believed.md)
+- [DeepSeek's prompts with tools differed from the published ones](bugs/deepseek-tool-prompts.md)
+- [Devices that never computed held a slice's place](bugs/a-stranger-held-a-place-by-starting-again.md)
+- [Echoed choices passed the front's limits on memory](bugs/echoed-choices-fill-front.md)
+- [Eight full disks stopped all downloads](bugs/eight-full-disks-stopped-all-downloads.md)
+- [Every slow spell started a wave of downloads](bugs/slow-spells-start-downloads.md)
+- [Finished answers were lost](bugs/finished-answers-lost.md)
+- [Growing to three dropped the live store](bugs/growth-dropped-the-live-store.md)
+- [Healthy streams were cut, or hung](bugs/streams-cut-without-error.md)
+- [Honest workers were barred after the secret was replaced](bugs/barred-after-a-rotation.md)
+- [Identities that computed nothing filled the ledger](bugs/idle-identities-filled-the-ledger.md)
+- [Idle devices cut the market off from a dispatcher](bugs/idle-devices-cut-the-market-off.md)
+- [Imports deleted the user's files](bugs/imports-deleted-users-files.md)
+- [Innocent chats got the final 422](bugs/innocent-chats-get-422.md)
+- [`logprobs` listed more than the content](bugs/logprobs-listed-more-than-content.md)
+- [New addresses stopped a healthy store](bugs/new-addresses-stopped-the-store.md)
+- [One address took more of a port than its share](bugs/uncharged-work-at-public-ports.md)
+- [One bad source stopped all of a device's downloads](bugs/downloads-that-never-ended.md)
+- [One engine's crash became a lasting outage](bugs/a-crash-became-an-outage.md)
+- [One key passed its limits, or held up the others](bugs/token-limit-passed.md)
+- [Our client gave up on slow uploads and proxies](bugs/client-gives-up.md)
+- [Our clients showed part of a reply as the whole](bugs/clients-hide-missing-parts.md)
+- [Parameters were dropped in silence, or refused for nothing](bugs/parameters-dropped-or-refused.md)
+- [Prompts stayed at their least pace after the fleet became slower](bugs/window-stays-at-floor.md)
+- [Publishes that never ended, and a `shoal up` that waited for one](bugs/publishes-that-never-ended.md)
+- [`reinstate --all` revived a withheld key](bugs/reinstating-all-revived-a-withheld-key.md)
+- [Repairs left the store down](bugs/repairs-left-the-store-down.md)
+- [Replacing the secret forfeited unsettled work](bugs/work-forfeited-by-a-rotation.md)
+- [Replies broke their schemas](bugs/replies-broke-their-schemas.md)
+- [Requests with a key were dropped in a burst](bugs/keyed-bursts-dropped.md)
+- [Results of parallel calls were given to the wrong calls](bugs/results-given-to-the-wrong-calls.md)
+- [`shoal init` replaced a site's authority](bugs/init-replaced-the-authority.md)
+- [Some workers never served](bugs/workers-that-never-served.md)
+- [`store_away` came without the wait of 5 s](bugs/store-away-without-waiting.md)
+- [Tests that failed by chance](bugs/tests-that-failed-by-chance.md)
+- [Tests that were loosened or dropped](bugs/loosened-tests.md)
+- [The default deadline cut a steady reply](bugs/default-deadline-cuts-replies.md)
+- [The line refused bursts that a front could serve](bugs/servable-bursts-refused.md)
+- [The pages failed behind a proxy, and said too little](bugs/pages-behind-a-proxy.md)
+- [The worker's commands said what was untrue](bugs/worker-commands-that-misreported.md)
+- [Three hosts had a store of two members](bugs/three-hosts-had-two-members.md)
+- [Valid schemas got "too intricate" in mid-reply](bugs/valid-schemas-called-too-intricate.md)
+- [What the operator had ended came back](bugs/what-was-ended-came-back.md)
+- [With full memory, long prompts starved running replies and short prompts](bugs/full-memory-starved-short-prompts.md)
+- [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)
