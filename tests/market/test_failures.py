@@ -422,3 +422,25 @@ def test_a_holder_that_stays_slow_is_replaced():
     bazaar.run(45)
     del bazaar.devices[device.device]
     assert min(bazaar.holders()) >= 3
+
+
+@pytest.mark.parametrize("redials", ["before", "meanwhile"])
+def test_a_download_counts_as_supply_though_its_device_has_had_to_prove_its_slices_again(redials):
+    bazaar = Bazaar(layers(1, 1))
+    (laptop,) = bazaar.join("laptop", 1, slices=2)
+    bazaar.links[laptop.device] = 10
+    bazaar.run(110)
+
+    def redial():
+        laptop.proven = []
+        bazaar.run(40)
+        assert laptop.proven
+
+    if redials == "before":
+        redial()
+    bazaar.offer("a", a=layers(1, 1), b=layers(1, 1, "b"))
+    bazaar.run(5)
+    if redials == "meanwhile":
+        redial()
+    assert laptop.loading == "b/0/0"
+    assert [each["coming"] for each in bazaar.market.status()["slices"]] == [0, 1]

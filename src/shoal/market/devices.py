@@ -57,7 +57,6 @@ class Holding:
     cached: bool
     prove_by: float
     paused: bool = False  # Its download makes way for first copies, so it is left out of the grant.
-    proved: bool = False
     standing: SupplyKind = SupplyKind.NONE
     capacity: float = 0.0  # As booked.
 

@@ -102,8 +102,7 @@ class FleetHoldings:
                 holding.paused, self.changed[device] = False, None
             if digest in device.proven:
                 standing = LIVE
-                if not holding.proved:
-                    holding.proved = True
+                if holding.standing is not LIVE:
                     self.excuse(device)
             else:
                 standing, all_live = self._standing(device, holding, now), False
