@@ -103,9 +103,12 @@ def as_api_error(failure: Exception) -> ApiError:
 
 
 def _drop_locals(failure: BaseException | None) -> None:
-    """A traceback's frames form cycles, which would keep each refused body until a full collection."""
+    """A traceback's frames form cycles, which would keep each refused body until a full collection.
+
+    The frames are left as they are: some may be those of other requests, which shared a read that failed.
+    """
     while failure is not None:
-        traceback.clear_frames(failure.__traceback__)
+        failure.__traceback__ = None
         failure = failure.__context__
 
 
