@@ -2,6 +2,8 @@
 
 import threading
 
+from shoal.front.grammars import Grammars
+from shoal.model.text.grammar import MAX_LOSSES, PATIENCE_S
 from shoal.threads import WatchedThreads
 
 
@@ -23,3 +25,13 @@ def test_a_thread_that_takes_up_no_job_counts_too():
         looks = [threads.look() for _ in range(5)]
         may_begin.set()
     assert looks == [0, 1, 2, 3, 4]
+
+
+def test_a_front_whose_parsers_are_slow_has_no_hung_thread():
+    threads, began, may_end = Grammars()._threads, threading.Event(), threading.Event()
+    with threads:
+        threads.submit(lambda: began.set() or may_end.wait())
+        began.wait()
+        looks = [threads.look() for _ in range(round(MAX_LOSSES * PATIENCE_S) + 3)]
+        may_end.set()
+    assert not any(looks[:-2]) and looks[-2:] == [1, 2]

@@ -9,13 +9,16 @@ from typing import Any, ParamSpec, TypeVar
 P = ParamSpec("P")
 T = TypeVar("T")
 
+LOOK_S = 1.0
+
 _pools: "weakref.WeakSet[WatchedThreads]" = weakref.WeakSet()
 
 
 class WatchedThreads(ThreadPoolExecutor):
-    def __init__(self, count: int, name: str) -> None:
+    def __init__(self, count: int, name: str, *, waits_s: float = 0.0) -> None:
+        """`waits_s` is for how long a healthy job may wait for another process."""
         super().__init__(count, name)
-        self.name = name
+        self.name, self._excused_looks = name, round(waits_s / LOOK_S)
         self._open: set[Future[Any]] = set()
         self._looks: dict[Future[Any], int] = {}
         self._probe: Future[None] | None = None
@@ -28,14 +31,14 @@ class WatchedThreads(ThreadPoolExecutor):
         return future
 
     def look(self) -> int:
-        """For how many looks one job has run, or the probe has waited while none ran."""
+        """For how many looks one job has run, or the probe has waited while none ran, beyond `waits_s`."""
         if self._probe is None or self._probe.done():
             with contextlib.suppress(RuntimeError):  # It has been shut down.
                 self._probe = self.submit(lambda: None)
         jobs = self._open.copy()
         watched = {job for job in jobs if job.running()} or jobs & {self._probe}
         self._looks = {job: self._looks.get(job, -1) + 1 for job in watched}
-        return max(self._looks.values(), default=0)
+        return max(0, max(self._looks.values(), default=0) - self._excused_looks)
 
 
 def look_at_threads() -> tuple[int, str]:

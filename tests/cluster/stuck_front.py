@@ -6,7 +6,7 @@ from shoal.cluster import role as roles
 from shoal.front import server
 from shoal.threads import WatchedThreads
 
-roles.THREAD_LOOK_S, roles.STORE_MISSED_S = 0.1, 5.0
+roles.LOOK_S, roles.STORE_MISSED_S = 0.1, 5.0
 
 
 async def main(role):

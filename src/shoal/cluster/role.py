@@ -35,14 +35,14 @@ from shoal.cluster.stores import open_guarded
 from shoal.cores import pin_to
 from shoal.renewal import renew_forever
 from shoal.store.base import Store, StoreAway
-from shoal.threads import look_at_threads
+from shoal.threads import LOOK_S, look_at_threads
 from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
 
 METRICS_PERIOD_S = 1.0
 STORE_MISSED_S = 15.0  # Longer than the store takes to choose a new primary.
-THREAD_LOOK_S, THREAD_HUNG_S = 1.0, 90.0
+THREAD_HUNG_S = 90.0
 MAP_TRUSTED_S = 4.0  # Half of the least time from a version's last request to its retirement.
 # A collection holds up every chat of the process. It begins when the heap has grown by so many objects.
 GC_THRESHOLDS = 20_000, 10, 100
@@ -165,10 +165,10 @@ class Role:
 
     async def _watch_threads(self) -> None:
         while True:
-            await asyncio.sleep(THREAD_LOOK_S)
+            await asyncio.sleep(LOOK_S)
             looks, name = look_at_threads()
-            self._stuck_threads = name if looks * THREAD_LOOK_S > STORE_MISSED_S else ""
-            if looks * THREAD_LOOK_S > THREAD_HUNG_S:
+            self._stuck_threads = name if looks * LOOK_S > STORE_MISSED_S else ""
+            if looks * LOOK_S > THREAD_HUNG_S:
                 log.error("its thread for %s has not answered for %g s", name, THREAD_HUNG_S)
                 _die()  # An orderly end would wait for that thread.
 
