@@ -35,3 +35,5 @@ Under the ticker, a calm row took 12 ms both times. The CPU of one more look at 
 
 **What is left.** Lateness that all devices share is still learned as slow devices, since a fleet that really is slower looks the same. Rows then take 1.3 to 2.5 calls
 while it lasts, and are as quick as before 3 s after its end.
+
+`tests/open/test_shared_lateness.py` shows what is left: behind a path that limps, a GPU's expert is learned as 13 ms, against 0.3 ms before.

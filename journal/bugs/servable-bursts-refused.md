@@ -19,3 +19,6 @@ Of 2,000 with 10 s, 366 were still refused after 7 s. Release 0.2.0 served those
 and `test_one_keys_herd_leaves_room_for_a_burst_of_another`.
 
 **Cost.** A hopeless request may hear so later, and one that is let in late may get 504 where it got 429.
+
+**Open.** A request in line hears nothing, so `shoal.client` leaves after 6 s and joins the line's end again. Of 5,000 such clients at one front, all were served,
+but in 55 s and with 8,746 attempts given up, where plain clients got 220 replies a second. `tests/open/test_silent_line.py` shows it.

@@ -17,3 +17,5 @@ drained. The test for that had been loosened.
 jobs as 240 units late at every layer. Tries to show it in virtual time, with two layers, throttled devices and up to 60 short chats, did
 not: a long prompt still had 24% of the work at worst. It probably needs many layers. The order was not changed without a case to measure it
 on.
+
+Nor did a real cluster with 12 layers and 60 users of short prompts: a prompt of 1,500 tokens took 1.4 s, or 14 s with larger experts. It had 12% and 19% of the tokens read meanwhile.
