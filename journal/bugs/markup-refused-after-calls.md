@@ -16,3 +16,9 @@ got a call in made-up tags when no tools were sent.
 
 **Cost.** It is a guess from words. Markup that is asked for in other words still can't come first. Asked for markup and for what only
 a tool knows, Granite may answer `<no_tool>`, or put a call into tags of its own.
+
+## The next turn of a chat in markup
+
+A second review (model-run) followed an answer in XML with "The same for Rome at 23 C", and got `18 C`. A reply may now also begin
+with a tag if the last answer did: `test_a_model_that_may_not_call_may_go_on_in_the_markup_of_its_last_answer`.
+What is still refused has `tests/open/test_markup_without_calls.py`.

@@ -103,6 +103,22 @@ def test_results_find_their_calls_past_other_messages(shown, before):
     assert shown(V3, [*before, *map(result, "ba")])[0] == in_order
 
 
+@pytest.mark.parametrize("between", [HELLO["messages"][0], {"role": "assistant", "content": "Wait."}])
+@pytest.mark.parametrize("ids", ["ab", "abc"])
+def test_a_result_that_comes_apart_from_a_later_calls_must_come_before_it(shown, between, ids):
+    calls = list(map(calling, ids))
+    in_order, _ = shown(V3, [*calls, result("a"), between, result("b")])
+    assert in_order.index("of-a") < in_order.index("of-b")
+    with pytest.raises(RequestError, match="tool_call_id"):
+        shown(V3, [*calls, result("b"), between, result("a")])
+
+
+def test_a_call_may_stay_unanswered_and_its_id_be_used_again(shown):
+    rounds = [calling("a"), *HELLO["messages"], calling("b"), result("b"), calling("a"), result("a")]
+    prompt, _ = shown(V3, rounds)
+    assert prompt.index("of-b") < prompt.index("of-a")
+
+
 @pytest.mark.parametrize("answered", ["b", "az", "aa", "abb"])
 def test_a_result_that_would_be_read_as_another_calls_is_refused(shown, answered):
     with pytest.raises(RequestError, match="tool_call_id"):

@@ -266,6 +266,16 @@ def test_a_model_that_may_not_call_may_still_write_the_markup_that_it_is_asked_f
     assert bool(answer_if_allowed(toy, LISTS, {"messages": messages}, text)) == is_allowed
 
 
+@pytest.mark.parametrize(
+    ("earlier", "is_allowed"),
+    [("<p>high</p>", True), ("<?xml?>", True), ("It is <b>high</b>", False), ("<tool_call>", False)],
+)
+def test_a_model_that_may_not_call_may_go_on_in_the_markup_of_its_last_answer(toy, earlier, is_allowed):
+    turn = [{"role": "assistant", "content": earlier}, {"role": "user", "content": "And later?"}]
+    body = {"messages": [*AFTER_A_CALL["messages"], *turn]}
+    assert bool(answer_if_allowed(toy, LISTS, body, "<p>low</p>")) == is_allowed
+
+
 def test_a_model_sees_tools_that_it_may_not_call(toy):
     vocabulary, _, resolved = prepare(toy, TURNS, NONE)
     assert all(

@@ -21,6 +21,7 @@ _EXPONENTS = re.compile(
     re.IGNORECASE,
 )
 _TAG = re.compile(r"</?[a-z][\w:-]*[\s/>]", re.IGNORECASE)
+_BEGINS_WITH_TAG = re.compile(r"\s*<(?!think|tool|function)[a-z!?]", re.IGNORECASE)
 _TAGS_BY_NAME = re.compile(r"\b(x?html|xml|svg|ssml|jsx|tags?)\b", re.IGNORECASE)
 
 
@@ -60,6 +61,9 @@ def asks_for_tags(messages: list[Message]) -> bool:
     """A system message has to name them, since many are only laid out in tags."""
     last = [each["content"] for each in messages if each["role"] == "user"][-1:]
     standing = [each["content"] for each in messages if each["role"] == "system"]
+    answers = [each["content"] for each in messages if each["role"] == "assistant" and each["content"]]
+    if answers and _BEGINS_WITH_TAG.match(answers[-1]):
+        return True
     return any(map(_TAG.search, last)) or any(map(_TAGS_BY_NAME.search, last + standing))
 
 

@@ -11,12 +11,16 @@ def with_results_in_order(messages: list[Message]) -> list[Message]:
     # The ids that have no result yet: of the last message with calls, and of earlier ones, with their places.
     latest: list[str] = []
     earlier: dict[str, int] = {}
-    places = itertools.count()
+    places, reached = itertools.count(), -1  # No call before that place can still be answered.
     for are_results, group in itertools.groupby(messages, lambda message: message["role"] == "tool"):
         run = list(group)
         if are_results:
             late = {result.get("tool_call_id", "") for result in run}.difference(latest) & earlier.keys()
-            ids = sorted(late - {""}, key=earlier.pop) + latest
+            waiting = sorted((earlier.pop(call_id), call_id) for call_id in late - {""})
+            if waiting and waiting[0][0] < reached:
+                raise RequestError("a result stands apart from that of a later 'tool_call_id', and after it")
+            reached = next(places) if len(run) > len(waiting) else waiting[-1][0]
+            ids = [call_id for _, call_id in waiting] + latest
             run, latest = _in_order(run, ids), ids[len(run) :]
         for calls in filter(None, (message.get("tool_calls") for message in run)):
             earlier.update(zip(latest, places, strict=False))
