@@ -13,6 +13,10 @@ Otherwise it takes the next free name. An import locks its folder, removes only 
 files' sizes before it writes the manifest. The same mistake was in the first run of `shoal up`, which wrote over `admin.key`,
 `cluster.json`, a deployment's `c0/` and a checkpoint in `model/`. Those are now refused.
 
+A later test (model-run) gave it a folder that held a deployment's `c0/` without the authority's key. It rewrote `shoal.toml`, without
+TLS and keys. A coordinator's certificate now tells such a folder too. A `c0/shoal.toml` that was written by hand, with no certificate
+beside it, is still taken for that of a first run which was cut short.
+
 **Tests.** The last four in `tests/model/test_import_runs.py`, and `tests/cli/test_up_folder.py`.
 
 **Cost.** An import made by 0.1.0 has no stamp, so it can't be told from the user's own, and stays on the disk.

@@ -23,6 +23,13 @@ def test_a_deployments_folder_is_refused(tmp_path):
     assert is_refused_and_unchanged(tmp_path)
 
 
+def test_a_deployments_coordinator_is_refused_without_the_rest(tmp_path):
+    add_coordinators(tmp_path / "site", ["127.0.0.1"], {})
+    (tmp_path / "host").mkdir()
+    (tmp_path / "site" / "c0").rename(tmp_path / "host" / "c0")
+    assert is_refused_and_unchanged(tmp_path / "host")
+
+
 @pytest.mark.parametrize("name", ["admin.key", "cluster.json", "model/model.safetensors"])
 def test_a_file_in_its_way_is_kept(tmp_path, name):
     (tmp_path / name).parent.mkdir(exist_ok=True)

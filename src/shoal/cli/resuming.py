@@ -59,7 +59,7 @@ def followed(model_dir: str, folder: Path) -> str:
 
 def check_unused(folder: Path) -> None:
     """Before a first run, which would write over what has the names that it uses."""
-    if (folder / "ca.key").exists() or (folder / "secret").exists():
+    if (folder / "ca.key").exists() or (folder / "secret").exists() or any(folder.glob("c*/coordinator.pem")):
         raise BadInput(f"{folder} holds a deployment's secrets: use another --dir")
     if not (folder / "c0" / "shoal.toml").exists():  # Otherwise a first run was cut short.
         for path in (folder / "admin.key", folder / "cluster.json"):
