@@ -37,7 +37,8 @@ def test_a_file_in_its_way_is_kept(tmp_path, name):
     assert is_refused_and_unchanged(tmp_path)
 
 
-def test_the_port_may_be_given_as_a_setting(tmp_path):
+async def test_the_port_may_be_given_as_a_setting(tmp_path):
     port = reserve_ports(1)
-    [coordinator] = LoopbackCluster(tmp_path, Wishes(settings={"port": port}), print).coordinators
-    assert coordinator.settings.port == port
+    cluster = LoopbackCluster(tmp_path, Wishes(settings={"port": port}), print)
+    await cluster.stop()
+    assert [each.settings.port for each in cluster.coordinators] == [port]
