@@ -14,3 +14,6 @@ does, and is otherwise written after the turn's opening. `prefix` is refused by 
 **Tests.** The last three in `tests/model/test_histories.py`.
 
 **Cost.** These replies change, so their requests have revision 2.
+
+The script that first showed the lost space read the model's token from `logprobs`, which now list only the content's. A copy without
+that look, and with the same verdict, passes.
