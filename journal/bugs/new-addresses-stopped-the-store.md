@@ -16,5 +16,4 @@ as when the settings lack the third member, the gate waits as before.
 
 **Tests.** In `tests/store/test_growth.py`, the tests of other addresses and of a stop around a replace. In `test_gate.py`, who is a successor.
 
-**Cost.** A member that was left running when it was replaced has the new configuration, and passes for one that moved. That
-matters only while the others' settings still name it, its replacement is silent, and a second disk is bad.
+**Cost.** A member that was left running when it was replaced [passed for one that moved](a-replaced-member-let-a-stale-log-lead.md).

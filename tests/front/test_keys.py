@@ -14,7 +14,7 @@ from shoal.front import records
 from shoal.front.accounts import Account
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompts
-from shoal.front.quotas import Quotas
+from shoal.front.quotas import Bill, Quotas
 from shoal.wire.chat_messages import Started, Token
 from tests.front.scripted import PATIENCE_S, Rig, chat, until
 
@@ -248,3 +248,18 @@ async def test_a_prompt_that_stays_in_line_counts_in_full(rig: Rig, monkeypatch)
     rig.script(automatic=False, busy_for_s=1)
     async with await rig.post({"prompt": [5] * 3000, "stream": True, "max_tokens": 2}, **ada):
         assert (await rig.ask({"prompt": [5], "max_tokens": 2}, **ada))[0] == 429
+
+
+async def test_a_batchs_cached_tokens_keep_no_other_request_out(monkeypatch):
+    monkeypatch.setattr("shoal.front.quotas.CACHED_KNOWN_S", PATIENCE_S)
+    quotas, ada = Quotas(), Account("ada", tokens_per_minute=100)
+    batch = Bill(ada, "batch")
+    quotas.reserve(batch, 6000, time.monotonic(), prompts=2)
+    waiting = asyncio.create_task(quotas.until_sure(Bill(ada, "next")))
+    for _ in range(2):
+        for _ in range(5):
+            await asyncio.sleep(0)
+        assert not waiting.done()
+        quotas.refund(batch, 2990)
+    await waiting
+    quotas.check_tokens(ada, time.monotonic())

@@ -11,6 +11,8 @@ from bson import Int64, Timestamp
 from shoal.cluster.ports import reserve_ports
 from shoal.errors import BadInput
 from shoal.store import keys, repairs
+from shoal.store.gate import Phase
+from shoal.store.gate_http import Gates
 from shoal.store.member import MemberAddress
 from shoal.store.replica_set import ReplicaSet
 from shoal.store.sqlite import SqliteStore
@@ -113,6 +115,40 @@ async def test_a_store_that_stops_before_or_after_a_replace_starts_with_the_new_
         members.kill("ab")
         members.start("abc")
         await members.whole()
+        await assert_kept(members, written)
+
+
+async def test_a_member_that_ran_on_while_it_was_replaced_does_not_stand_in_for_its_successor(tmp_path):
+    async with founded(tmp_path) as members:
+        before, old = members.addresses, members.settings("c")
+        async with members.store() as store:
+            await write(store, "early", 1)
+        members.addresses = {name: before[name] for name in "ab"}
+        add(members, "d")
+
+        async def is_replaced():
+            with contextlib.suppress(BadInput):  # During an election.
+                return await repairs.replace_members(members.settings())
+
+        async def has_heard_of_it():
+            async with contextlib.aclosing(Gates(old)) as gates:
+                return [each.phase for each in (await gates.reports("c")).values()] == [Phase.STOPPED]
+
+        await until(is_replaced)
+        await until(has_heard_of_it)
+        members.start("d")
+        await members.whole()
+        members.kill("bc")
+        async with members.store() as store:
+            written = await write(store, "id", 5)
+        members.kill("ad")
+        members.spoil_disk("a", "empty")
+        now, members.addresses = members.addresses, before
+        members.start("abc")
+        await held_by(members, f"waiting for {now['d'].mongod};")
+        members.kill("abc")
+        members.addresses = now
+        members.start("abd")
         await assert_kept(members, written)
 
 

@@ -148,7 +148,7 @@ class Admission:
         if prompt is None or prompt.vocabulary.model.version != binding.version:
             self._quotas.check_bill(bill, time.monotonic())
             prompt = await self._prepare(asked, binding.version)
-        self._quotas.reserve(bill, prompt.tokens, time.monotonic())
+        self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
         count = len(prompt.batch) * asked.request.extras.n
         keys = [_chat_key(asked, binding, index) for index in range(count)]
         found = await patiently(lambda: self._checkpoints.find(keys, seal))
@@ -182,7 +182,7 @@ class Admission:
         wish = self._around.bulletins.wish(marks)
         if (engine := choose(ranked, wish)) is None:
             raise self._no_room()
-        self._quotas.reserve(bill, prompt.tokens, time.monotonic())
+        self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
         defaults, mirror = Defaults.of(manifest, revision), mirror_of(engine, ranked)
         content = self._sealing.content(asked.key, asked.request.with_defaults(defaults))
         seed = self._sealing.seed(asked.key) if asked.request.seed is None else asked.request.seed

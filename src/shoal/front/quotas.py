@@ -63,7 +63,8 @@ class _Use:
         return key in self.running_keys or key == self.last_key
 
     def know(self, bill: "Bill") -> None:
-        self.unsure.discard(bill)
+        if bill.unstarted <= 0:
+            self.unsure.discard(bill)
         self.is_surer.set()
 
 
@@ -94,6 +95,7 @@ class Bill:
     key: str
     tokens: int = 0
     has_passed: bool = False
+    unstarted: int = 0  # Of its prompts.
 
 
 class Quotas:
@@ -176,28 +178,28 @@ class Quotas:
                     use.is_surer.clear()
                     await use.is_surer.wait()
 
-    def reserve(self, bill: Bill, prompt_tokens: int, now_s: float) -> None:
+    def reserve(self, bill: Bill, prompt_tokens: int, now_s: float, prompts: int = 1) -> None:
         """Checks and charges in one step, or any number of prompts could pass the limit together."""
         self.check_bill(bill, now_s)
         use = self._uses[bill.account.name]
         use.running_keys[bill.key] += not bill.has_passed
         use.last_key, bill.has_passed = bill.key, True
         self.charge(bill.account, prompt_tokens - bill.tokens, now_s)
-        bill.tokens = prompt_tokens
+        bill.tokens, bill.unstarted = prompt_tokens, prompts
         use.unsure.add(bill)
 
     def refund(self, bill: Bill, free_tokens: int) -> None:
         """As soon as its engine has said that so much of a prompt need not be read."""
         tokens = min(free_tokens, bill.tokens)
         self.charge(bill.account, -tokens, time.monotonic())
-        bill.tokens -= tokens
+        bill.tokens, bill.unstarted = bill.tokens - tokens, bill.unstarted - 1
         self._uses[bill.account.name].know(bill)
 
     def settle(self, bill: Bill, used_tokens: int, now_s: float) -> None:
         if bill.has_passed:
             _count_down(self._uses[bill.account.name].running_keys, bill.key)
         self.charge(bill.account, used_tokens - bill.tokens, now_s)
-        bill.tokens, bill.has_passed = used_tokens, False
+        bill.tokens, bill.has_passed, bill.unstarted = used_tokens, False, 0
         self._uses[bill.account.name].know(bill)
 
     def charge(self, account: Account, tokens: int, now_s: float) -> None:

@@ -60,6 +60,7 @@ class GateReport(msgspec.Struct):
     moving_in: bool = False  # It has an embedded store to copy, before the new one may open.
     name: str = ""
     config: Config | None = None
+    seat: str = ""  # The address at which it last found itself in its configuration.
     opened: bool = False  # Its data is of a store that has let clients in.
     short_of_disk: bool = False  # Its mongod could not start again.
     trouble: str = ""  # Why it does not go on, in words for the operator.
@@ -171,10 +172,10 @@ def stored_hosts(reports: Reports) -> list[str]:
 def successors(reports: Reports, hosts: dict[str, str]) -> list[str]:
     """Those that are empty or have moved, at an address that the newest configuration lacks.
 
-    One whose own configuration has that address is no successor: it has been dropped since.
+    One whose own configuration has or had that address is no successor: it has been dropped since.
     """
     stored = stored_hosts(reports)
-    former = {name: report.config.hosts for name, report in reports.items() if report.config}
+    former = {name: [*each.config.hosts, each.seat] for name, each in reports.items() if each.config}
     return [name for name, host in hosts.items() if host not in (*stored, *former.get(name, []))]
 
 

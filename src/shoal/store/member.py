@@ -15,7 +15,7 @@ from pymongo.errors import OperationFailure, PyMongoError
 
 from shoal import renewal
 from shoal.errors import BadInput
-from shoal.store import forcing, founding, gate, mark
+from shoal.store import forcing, founding, gate, mark, seat
 from shoal.store.base import StoreAway
 from shoal.store.gate import Disk, GateReport, Phase, Reports, Step
 from shoal.store.gate_http import Gates, serve_gate
@@ -95,6 +95,7 @@ class Member:
         if settings.bootstrap:
             founding.allow(settings)
         self._report = GateReport(secrets.token_hex(8), founding=founding.is_allowed(settings))
+        self._seat = seat.read(settings.dir)
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
         self._superseded = False  # Its data is of a store that the others have left behind.
@@ -312,6 +313,10 @@ class Member:
                 await self._restart("mongod runs but does not answer")
             raise
         self._patience_s = DEAF_S
+        config, host = self._report.config, self._settings.address.mongod
+        if config and host in config.hosts and host != self._seat:
+            seat.note(self._settings.dir, host)
+            self._seat = host
         return standing
 
     async def _open_to_clients(self, reports: Reports) -> None:
@@ -358,7 +363,7 @@ class Member:
 
     def _current_report(self) -> GateReport:
         self._report.name, self._report.short_of_disk = self._name, not self._mongod.has_room
-        self._report.moving_in = self._embedded is not None
+        self._report.moving_in, self._report.seat = self._embedded is not None, self._seat
         return self._report
 
     async def _renew_certificate(self) -> None:
