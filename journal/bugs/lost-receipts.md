@@ -17,3 +17,9 @@ dispatcher, and after 10 to 20 s without a fate. SIGHUP stops a worker in order.
 
 **Cost.** Up to 128 MiB more memory, and disk writes during an outage. The file's entries have more fields: that of 0.2.0 opens, but 0.2.0 does not read the new one.
 A worker that is killed in the same second as its dispatcher still loses the work that neither had stored, none of which was confirmed.
+
+## A file that could not be read was deleted
+
+A review (model-run) took away the right to read the receipts' file for one start, as a run under `sudo` would. The worker took it
+for empty and deleted it, and its 162 calls were never paid. Such a file is now left alone, like another identity's:
+`test_a_file_that_one_run_cannot_read_is_left_for_the_next`. So a damaged file stays until its owner deletes it.

@@ -63,6 +63,20 @@ def test_they_outlast_a_kill_once_in_peril_and_leave_no_file_once_settled(tmp_pa
     assert not any(tmp_path.iterdir())
 
 
+def test_a_file_that_one_run_cannot_read_is_left_for_the_next(tmp_path, monkeypatch):
+    run = Run(tmp_path)
+    kept = {run.answer(1)}
+    assert run.box.close(NOW)
+    with monkeypatch.context() as failing:
+        failing.setattr("pathlib.Path.read_bytes", Mock(side_effect=OSError(errno.EIO, "unreadable")))
+        run = Run(tmp_path)
+    assert not run.found
+    kept.add(run.answer(2))
+    run.review()
+    assert run.box.close(NOW)
+    assert Run(tmp_path).found == kept
+
+
 def test_a_full_disk_is_told_and_tried_again(tmp_path, monkeypatch):
     run = Run(tmp_path)
     kept = {run.answer(1)}

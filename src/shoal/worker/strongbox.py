@@ -37,8 +37,8 @@ class Strongbox:
         by_ticket: dict[bytes, Receipt] = {}
         for path in [*folder.glob(FILE_NAME), *folder.glob(ADDED_FILES)]:
             kept = read_kept(path, Unsettled)
-            if kept.receipts and kept.device != device:
-                if path == self._last_file:  # That identity may come back.
+            if kept.device != device:
+                if path == self._last_file:  # That identity may come back, or the file become readable.
                     self._last_file = self._new_file()
                 continue
             self._files[path] = []
