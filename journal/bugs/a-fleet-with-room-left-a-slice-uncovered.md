@@ -13,3 +13,7 @@ The first try packed by best fit alone and guarded the new version's last holder
 **Test.** `tests/market/test_cover.py`. Its property draws fleets, sizes, cells and versions, and tells what fits by trying every way. 104 of its 150 draws failed before.
 
 **Cost.** A second cell, or a version that drains, can lose its last holder to the serving one. While a slice has no holder, each review goes once more through the devices.
+
+**What is left.** Nothing is packed for a version that only finishes its chats. A later test (model-run) had two cells a layer and twelve
+workers, of which nine can hold one cell of both versions. After a rollout it replaced two workers, and a reply of the old version
+still waited for its slice 45 s later. With one cell a layer, the reply went on while all twelve were replaced in turn.
