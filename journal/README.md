@@ -98,6 +98,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A publish or a backup took the store's room](bugs/the-stores-room-was-taken.md)
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)
 - [A renewal after half a new authority locked users out](bugs/half-a-new-authority.md)
+- [A replaced member let a stale log lead](bugs/a-replaced-member-let-a-stale-log-lead.md)
 - [A reply that was cut looked whole](bugs/cut-replies-look-whole.md)
 - [A request that waited for the store got 500](bugs/shared-failure-gives-500.md)
 - [A request that was slow to arrive ended after its client's deadline](bugs/slow-arrival-misses-deadline.md)
@@ -123,6 +124,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Abandoned prompts filled an engine](bugs/abandoned-prompts-filled-an-engine.md)
 - [Accounts' use was lost while the store was away](bugs/use-lost-while-store-away.md)
 - [After a call, Granite could not answer in HTML or XML](bugs/markup-refused-after-calls.md)
+- [After a redial, a device's downloads counted for nothing](bugs/a-redial-brought-a-herd.md)
 - [After an upgrade, a stored call was replayed as thinking](bugs/stored-call-replayed-as-thinking.md)
 - [An empty store was founded by accident](bugs/an-empty-store-was-founded.md)
 - [An engine could send a dispatcher one job twice](bugs/job-sent-twice.md)
@@ -137,6 +139,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Cached tokens kept an account's other requests out](bugs/cached-tokens-kept-requests-out.md)
 - [Calls came as content, out of thoughts, or without their options](bugs/calls-that-went-wrong.md)
 - [Choices that had ended counted as chats](bugs/ended-choices-count-as-chats.md)
+- [Costly schemas made a healthy front fail `/readyz`](bugs/costly-schemas-failed-readiness.md)
 - [Credit moved to a later day](bugs/credit-moved-to-a-later-day.md)
 - [Damage in SQLite was believed](bugs/sqlite-damage-was-believed.md)
 - [DeepSeek's prompts with tools differed from the published ones](bugs/deepseek-tool-prompts.md)
@@ -158,6 +161,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [One bad source stopped all of a device's downloads](bugs/downloads-that-never-ended.md)
 - [One engine's crash became a lasting outage](bugs/a-crash-became-an-outage.md)
 - [One key passed its limits, or held up the others](bugs/token-limit-passed.md)
+- [One request's refusal hung another](bugs/a-refusal-hung-other-requests.md)
 - [Our client gave up on slow uploads and proxies](bugs/client-gives-up.md)
 - [Our clients showed part of a reply as the whole](bugs/clients-hide-missing-parts.md)
 - [Parameters were dropped in silence, or refused for nothing](bugs/parameters-dropped-or-refused.md)
@@ -180,6 +184,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The worker's commands said what was untrue](bugs/worker-commands-that-misreported.md)
 - [Three hosts had a store of two members](bugs/three-hosts-had-two-members.md)
 - [Valid schemas got "too intricate" in mid-reply](bugs/valid-schemas-called-too-intricate.md)
+- [What a restore still gets wrong](bugs/what-a-restore-still-gets-wrong.md)
 - [What the operator had ended came back](bugs/what-was-ended-came-back.md)
 - [With full memory, long prompts starved running replies and short prompts](bugs/full-memory-starved-short-prompts.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)

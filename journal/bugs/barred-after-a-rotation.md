@@ -12,3 +12,6 @@ device forgot only the receipts that no connection still awaited, and later clai
 **Test.** `tests/promises/test_claims_end.py`, and `tests/worker/test_core.py`.
 
 **Cost.** A forged claim is checked against each earlier secret. Whoever has an old secret can send refused claims without a bar, within the rate limits.
+
+The script that first showed this keeps its data in the default folder, under a new secret each time. A second run there is now refused as
+another cluster's store. A copy with a folder of its own passes.
