@@ -15,3 +15,6 @@ random 3 to 10 s, and gets 422 if its next engine is lost as well. The black-box
 
 **Cost.** A chat that really kills takes three engines in place of two, or six if it kills far into a prompt that is read anew each time.
 `Started` has one more field, which older fronts ignore. Older engines report no reading.
+
+The script that first showed the two pauses waits 12 s before the second. The prompt now keeps what was read, and is done by then.
+A copy that pauses after 3 s and 4 s more passes.
