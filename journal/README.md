@@ -189,3 +189,4 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [What the operator had ended came back](bugs/what-was-ended-came-back.md)
 - [With full memory, long prompts starved running replies and short prompts](bugs/full-memory-starved-short-prompts.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)
+- [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)

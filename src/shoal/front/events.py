@@ -49,7 +49,7 @@ class OpenResponse:
         self.response = response
         self._transport, self._is_old = request.transport, request.version < HttpVersion11
         self._chunked = not self._is_old or _is_from_tls_proxy(request)
-        self._drain = request.writer.drain
+        self._drain, self._protocol = request.writer.drain, request.protocol
         self._quiet_ticks = self._turn_bytes = self._unread_bytes = 0
         self._has_failed = False
         self._reset_on_close(True)
@@ -119,13 +119,16 @@ class OpenResponse:
             self._transport.write(b"0\r\n\r\n")
         try:
             async with asyncio.timeout(LAST_READ_S):
-                await self.response.write_eof()
-                while self._transport.get_write_buffer_size() and not self._transport.is_closing():
-                    await asyncio.sleep(FLUSH_POLL_S)
+                await self._finish()
             self._reset_on_close(False)
             self._allow_pause(UNREAD_S)
         except (TimeoutError, ConnectionError):
             self._transport.abort()
+
+    async def _finish(self) -> None:
+        await self.response.write_eof()
+        while self._transport.get_write_buffer_size() and not self._transport.is_closing():
+            await asyncio.sleep(FLUSH_POLL_S)
 
     def _allow_pause(self, pause_s: float) -> None:
         """For how long the kernel lets a reader take nothing. 0 is no limit."""
@@ -191,6 +194,13 @@ class PaddedJson(OpenResponse):
         self.write(b"error: %b\n" % _encode(error))
         self._reset_on_close(False)  # That would drop the error.
         self._transport.close()
+
+    async def _finish(self) -> None:
+        """An error waits behind all that is unread, and the connection ends once it has gone out."""
+        if not self._has_failed:
+            await super()._finish()
+        while self._has_failed and self._protocol.transport:
+            await asyncio.sleep(FLUSH_POLL_S)
 
 
 def _parts(value: object) -> Iterator[bytes]:
