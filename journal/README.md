@@ -67,8 +67,6 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 
 ## Bugs
 
-Each page says who found the bug, how it showed, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists those that are open.
-
 - ["No device holds the slice" was said when one did](bugs/slices-blamed-falsely.md)
 - [A ban of `::ffff:192.0.2.5` banned nobody](bugs/a-mapped-address-banned-nobody.md)
 - [A busy dispatcher went unnamed in half of the statuses](bugs/busy-dispatcher-unnamed.md)
@@ -94,6 +92,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A mirror that was still loading was given up for good](bugs/loading-mirror-given-up.md)
 - [A new owner was lost, and an emptied name stayed public](bugs/labels-that-did-not-change.md)
 - [A prompt lost its place in line with its engine](bugs/place-lost-with-engine.md)
+- [A publish ended with its origin](bugs/publish-ended-with-origin.md)
 - [A publish opened gaps in a thin fleet of several cells](bugs/a-publish-opened-gaps.md)
 - [A publish or a backup took the store's room](bugs/the-stores-room-was-taken.md)
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)

@@ -18,6 +18,8 @@ The review forced seven of the causes, and read the rest from the code. No mend 
 | A killed process was still there just after `shoal up` ended | What is left is frozen, so only what was killed already can end |
 | A bound on `Retry-After` allowed 11 s for the test itself | It allows the time that has passed |
 | A day ended during a test | Those tests run at noon |
+| A stand-in for `Credit.refuse` lacked a new argument. Each wrong proof raised, the run stalled, and only 0 to 11 wrong answers were left to notice | It takes the argument, and four runs had 127 to 174. The test fails on any `TypeError` in the log |
+| A publish ended when its origin was killed at one moment | A bug of the product: [its page](publish-ended-with-origin.md) |
 | A publish said that it was replaced | A bug of the product: [its page](publish-said-replaced.md) |
 
 **Tried and failed.** `test_a_busy_dispatcher` can still fail on a crowded machine. Running its dispatcher as on a core a tenth as fast

@@ -16,6 +16,8 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
+from shoal.wire.bearer import bearer
+
 DEFAULT_URL = "http://127.0.0.1:8600"
 DEFAULT_DEADLINE_S = 1800.0  # Since a reply last made progress.
 MAX_DEADLINE_S = 86_400.0
@@ -122,10 +124,6 @@ def _marking_errors(callback: Callable[[T], None]) -> Callable[[T], None]:
             raise _CallerFailed(error) from error
 
     return call
-
-
-def bearer(key: str | None) -> dict[str, str]:
-    return {"Authorization": f"Bearer {key}"} if key else {}
 
 
 async def refusal(response: aiohttp.ClientResponse) -> RequestFailed:

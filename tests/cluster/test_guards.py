@@ -9,12 +9,12 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from shoal.client import bearer
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.cluster.publishing import publish
 from shoal.cluster.secrets import admin_key, new_secret
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
+from shoal.wire.bearer import bearer
 from tests.clusters import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.cluster

@@ -7,9 +7,9 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from shoal.client import bearer
 from shoal.cluster.publishing import publish
 from shoal.model.toy import make_toy
+from shoal.wire.bearer import bearer
 from tests.clusters import status_when
 
 pytestmark = pytest.mark.cluster

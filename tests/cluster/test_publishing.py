@@ -1,4 +1,5 @@
 import asyncio
+import io
 import itertools
 import shutil
 import socket
@@ -9,7 +10,6 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from shoal.client import bearer
 from shoal.cluster import publishing
 from shoal.cluster.library import Library
 from shoal.cluster.origin.depot import Depot, Interrupted, hash_file
@@ -17,6 +17,7 @@ from shoal.cluster.publishing import publish
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.toy import make_toy, vary_toy
+from shoal.wire.bearer import bearer
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, reference_reply, status_when
 
 
@@ -141,7 +142,11 @@ async def test_the_origin_resumes_refuses_damage_and_shows_only_slices(up, tmp_p
         assert (await session.put(commit, headers=from_a_page)).status == 403
 
 
-async def publish_while_told(folder, answers):
+async def lacks_nothing(request):
+    return web.json_response({})
+
+
+async def publish_while_told(folder, answers, take=lacks_nothing):
     """Each status says the next of these: which version is wanted, and which serves."""
 
     async def status(request):
@@ -150,11 +155,8 @@ async def publish_while_told(folder, answers):
         coordinator = {"name": "c0", "url": url, "publish_url": url, "live": True} | versions
         return web.json_response({"coordinators": [coordinator], "joining": [], "wanted": wanted} | versions)
 
-    async def lacks_nothing(request):
-        return web.json_response({})
-
     app = web.Application()
-    app.add_routes([web.get("/v1/status", status), web.put("/{path:.+}", lacks_nothing)])
+    app.add_routes([web.get("/v1/status", status), web.put("/{path:.+}", take)])
     async with TestServer(app) as server, asyncio.timeout(PATIENCE_S):
         url = str(server.make_url(""))
         return await publish(folder, url, until_serving=True)
@@ -172,6 +174,29 @@ async def test_a_version_that_was_replaced_is_said_to_be(tmp_path):
     answers = itertools.chain([("old", "old"), (new, "old")], itertools.repeat(("rival", "old")))
     with pytest.raises(BadInput, match="version rival was published in the meantime"):
         await publish_while_told(tmp_path, answers)
+
+
+@pytest.mark.parametrize(
+    "first", ["its last key", ConnectionResetError(), ConnectionRefusedError()], ids=repr
+)
+async def test_a_publish_without_the_admin_key_outlasts_a_restart_of_the_origin(tmp_path, monkeypatch, first):
+    new, keys = make_toy(tmp_path, layers=1, experts=8).version, iter([first])
+
+    async def connect(name):
+        reader, key = asyncio.StreamReader(), next(keys, "its new key")
+        if isinstance(key, Exception):
+            reader.set_exception(key)
+        else:
+            reader.feed_data(key.encode())
+            reader.feed_eof()
+        return reader, io.BytesIO()
+
+    async def take(request):
+        is_allowed = request.headers.get("Authorization") == "Bearer its new key"
+        return web.json_response({}, status=200 if is_allowed else 401)
+
+    monkeypatch.setattr(asyncio, "open_unix_connection", connect)
+    assert await publish_while_told(tmp_path, itertools.repeat((new, new)), take) == new
 
 
 async def test_a_coordinator_that_never_answers_is_said_to(tmp_path, monkeypatch):

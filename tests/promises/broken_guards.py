@@ -25,7 +25,7 @@ def check():
             return np.ones(len(other), bool)
 
     sums._add_terms = lambda terms: np.zeros(len(terms)).view(Anything)
-    Credit.refuse = lambda self, slot, now: None
+    Credit.refuse = lambda self, slot, now, is_probe=False: None
 
 
 def fence():

@@ -36,6 +36,8 @@ def bench(folder, changes, guard=None):
         environment["BROKEN_GUARD"] = guard
     done = subprocess.run(command, env=environment, capture_output=True, text=True)
     assert report.exists(), done.stdout + done.stderr
+    log = (folder / "out" / "c0.log").read_text()
+    assert "TypeError" not in log, f"A stand-in no longer fits what it replaces.\n{log}"
     return done.returncode, json.loads(report.read_text())
 
 

@@ -10,8 +10,9 @@ import aiohttp
 import click
 import msgspec
 
-from shoal.client import DEFAULT_URL, bearer, refusal
+from shoal.client import DEFAULT_URL, refusal
 from shoal.terminal import printable
+from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
 
 CALL_TIMEOUT_S = 30.0

@@ -13,6 +13,7 @@ from shoal.cluster.origin import local_key
 from shoal.cluster.origin.depot import CHUNK_BYTES
 from shoal.errors import BadInput
 from shoal.model.format import Damaged, Model, hash_file
+from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
 
 PATIENCE_S = 60.0  # Of failures with no progress in between.
@@ -100,7 +101,7 @@ async def publish(
     model = Model.open(folder)
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=client_context(ca)),
-        headers={"Authorization": f"Bearer {admin_key}"} if admin_key else None,
+        headers=bearer(admin_key),
         timeout=aiohttp.ClientTimeout(sock_connect=5),
     ) as session:
         await _Publisher(model, url.rstrip("/"), session, on_progress).run(until_serving)
@@ -247,12 +248,16 @@ class _Publisher:
                 self._on_progress("sending", self._sent_bytes, total_bytes)
 
     async def _put(self, url: str, data: bytes | AsyncIterator[bytes]) -> bytes:
-        headers = {}
-        if "Authorization" not in self._session.headers:
-            key = await local_key.ask_for(url.partition(f"/{self._model.version}")[0])
-            headers = {"Authorization": f"Bearer {key}"} if key else {}
-        async with self._session.put(url, data=data, headers=headers) as response:
+        key = await self._local_key(url)
+        async with self._session.put(url, data=data, headers=bearer(key)) as response:
+            if response.status == 401 and await self._local_key(url) != key:
+                raise _Setback(f"the origin at {response.url.origin()} has restarted")
             return await _read(response)
+
+    async def _local_key(self, url: str) -> str | None:
+        if "Authorization" in self._session.headers:
+            return None
+        return await local_key.ask_for(url.partition(f"/{self._model.version}")[0])
 
 
 async def _read(response: aiohttp.ClientResponse) -> bytes:

@@ -28,8 +28,8 @@ async def offering(key: str, publish_url: str) -> AsyncIterator[None]:
 
 
 async def ask_for(publish_url: str) -> str | None:
-    """None if that origin is not a private one on this machine."""
-    with contextlib.suppress(ConnectionRefusedError, FileNotFoundError):
+    """None if that origin is not a private one on this machine, or is down."""
+    with contextlib.suppress(ConnectionError, FileNotFoundError):
         async with asyncio.timeout(PATIENCE_S):
             reader, writer = await asyncio.open_unix_connection(_socket_name(publish_url))
             with contextlib.closing(writer):
