@@ -67,6 +67,8 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 
 ## Bugs
 
+Each page says who found the bug, how it showed, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists those that are open.
+
 - ["No device holds the slice" was said when one did](bugs/slices-blamed-falsely.md)
 - [A ban of `::ffff:192.0.2.5` banned nobody](bugs/a-mapped-address-banned-nobody.md)
 - [A busy dispatcher went unnamed in half of the statuses](bugs/busy-dispatcher-unnamed.md)
@@ -87,6 +89,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [A full disk or a paused terminal ended a worker, or stuck it](bugs/workers-that-ended-or-stuck.md)
 - [A further host lacked the settings that all must share](bugs/a-further-host-lacked-shared-settings.md)
 - [A herd made deadlines late, and blamed the store](bugs/herd-breaks-deadlines.md)
+- [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)
 - [A ledger that is slow to copy is never backed up](bugs/a-slow-backup-never-ends.md)
 - [A limping dispatcher made more work for itself](bugs/limping-dispatcher.md)
 - [A mirror that was still loading was given up for good](bugs/loading-mirror-given-up.md)
@@ -188,4 +191,3 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [What the operator had ended came back](bugs/what-was-ended-came-back.md)
 - [With full memory, long prompts starved running replies and short prompts](bugs/full-memory-starved-short-prompts.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)
-- [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)
