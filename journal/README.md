@@ -119,7 +119,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A template that did not match ended the drafter](bugs/template-ends-drafter.md)
 - [A version could retire while its restarted engine loaded it](bugs/version-retires-while-engine-loads.md)
 - [A version retired under a retry](bugs/version-retired-under-a-retry.md)
-- [A very large reply delays the endings of others](bugs/large-reply-delays-endings.md)
+- [A front that had just started took the old release for gone](bugs/unheard-release-taken-for-gone.md)
+- [An old id lost its answer to a stricter parser](bugs/old-ids-read-otherwise.md)
+- [A very large reply delayed the endings of others](bugs/large-reply-delays-endings.md)
 - [A worker deleted its owner's files](bugs/worker-deleted-foreign-files.md)
 - [A worker lost the receipts of unsettled work](bugs/lost-receipts.md)
 - [A worker took up to twice its budget in memory](bugs/worker-passed-its-budget.md)

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from shoal.cluster.rollout import Rollout
 from shoal.cluster.settings import Address, Settings
 from shoal.cluster.state import CoordinatorRecord
@@ -17,7 +19,7 @@ class World:
         self.state, self.wanted, self.epoch = FIRST_STATE, "v1", 0
         self.ready = {name: ["v1"] for name in NAMES}
         self.beating, self.carried, self.running = set(NAMES), set(), []
-        self.beats = {}
+        self.beats, self.said = {}, {}
         self.elect()
 
     def elect(self):
@@ -39,6 +41,7 @@ class World:
                     1,
                     self.ready[name],
                     self.running,
+                    **self.said.get(name, {}),
                 )
                 self.beats[name] = self.beats.get(name, (0,))[0] + 1, member
             self.state = self.planner.step(self.state, self.beats, self.wanted, ROUND_S)
@@ -144,6 +147,47 @@ def test_a_version_is_closed_to_retries_before_it_retires():
     assert (world.run(20).versions, world.state.map.closing) == (["v1", "v2"], ())
     world.running = []
     assert (world.run(10).versions, world.state.map.closing) == (["v2"], ())
+
+
+def about_to_close():
+    world = settled()
+    world.wanted, world.ready = "v2", {name: ["v1", "v2"] for name in NAMES}
+    world.carried.add("v2")
+    world.running = ["v1"]
+    world.run(5)
+    world.running = []
+    world.run(7.5)
+    return world
+
+
+@pytest.mark.parametrize("late_s", [2.5, 20])
+def test_a_version_does_not_retire_under_a_retry_whose_coordinator_beats_late(late_s):
+    world = about_to_close()
+    world.beating.remove("b")  # Its front lets a retry in now.
+    world.run(late_s)
+    world.beating.add("b")
+    world.running = ["v1"]
+    assert "v1" in world.run(0.5).versions
+
+
+def test_a_version_retires_only_once_each_coordinator_has_heard_that_it_is_closing():
+    world = about_to_close()
+    world.said["b"] = {"closing": ()}
+    assert world.run(20).closing == ("v1",)
+    world.said["b"] = {"closing": ("v1",)}
+    assert world.run(2).versions == ["v2"]
+
+
+def test_a_dead_coordinator_keeps_a_version_only_until_it_leaves_the_map():
+    world = about_to_close()
+    world.beating.remove("b")
+    assert world.run(32).versions == ["v2"]
+
+
+def test_the_map_has_the_revisions_that_coordinators_say():
+    world = settled()
+    world.said["b"] = {"revision": 2}
+    assert world.run(0.5).revisions == {"b": 2}
 
 
 def test_one_long_round_does_not_skip_the_closing():

@@ -236,6 +236,7 @@ class Rig:
         cluster_map = ClusterMap(
             1, 1, "c0", fronts, self._processes, [], [], versions, serving.version, closing
         )
+        cluster_map.revisions = {front.name: REVISION for front in fronts}
         for role, follow in zip(self.roles, self._followers, strict=True):
             role.map = cluster_map
             follow(cluster_map)

@@ -76,3 +76,59 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
 async def test_another_spelling_of_a_call_is_another_request(rig: Rig):
     assert (await rig.ask(chat(messages=calling('{"a": 1}')), "id"))[0] == 200
     assert (await rig.ask(chat(messages=calling('{"a":1}')), "id"))[0] == 409
+
+
+async def send(rig: Rig, body, front=0):
+    route = "responses" if "input" in body else "chat/completions"
+    headers = {"Idempotency-Key": "id"}
+    async with rig.session.post(f"{rig.urls[front]}/v1/{route}", json=body, headers=headers) as response:
+        return response.status, await response.json()
+
+
+async def unsign_binding(rig: Rig) -> None:
+    """As an earlier release would have written it."""
+    ((key, record),) = await rig.store.real.scan("request/")
+    binding = msgspec.msgpack.decode(record.value)
+    binding.pop("read_as", None)
+    assert await rig.store.real.cas(key, record.revision, msgspec.msgpack.encode(binding))
+
+
+RESPONSE, TEXT = {"input": "hi", "max_output_tokens": 6}, {"type": "text"}
+# What earlier releases made of a body, the keys that they passed over, and what those get now.
+PASSED_OVER = [
+    (chat(), {"response_format": TEXT | {"schema": {}}}, 400),
+    (chat(), {"messages": [{"role": "user", "content": "hello", "prefix": True}]}, 200),
+    (RESPONSE, {"text": {"verbosity": "low"}}, 400),
+    (RESPONSE, {"text": {"format": TEXT, "more": 1}}, 400),
+    (RESPONSE, {"text": {"format": TEXT}, "response_format": {"type": "json_object"}}, 400),
+    (RESPONSE, {"reasoning": {"max_tokens": 5}}, 400),
+    (RESPONSE, {"max_completion_tokens": 3}, 400),
+    (RESPONSE | {"max_output_tokens": None, "stop": "e"}, {"max_completion_tokens": 1}, 409),
+]
+
+
+@pytest.mark.parametrize(("heeded", "more", "status"), PASSED_OVER)
+async def test_an_old_id_keeps_its_answer_though_its_body_is_now_read_otherwise(
+    rig: Rig, heeded, more, status
+):
+    first = await send(rig, heeded)
+    await rig.until_answers_kept(1)
+    assert first[0] == 200 and (await send(rig, heeded | more))[0] == status
+    await unsign_binding(rig)
+    assert await send(rig, heeded | more, front=1) == first
+    for key in dict(await rig.store.real.scan("answer/")):
+        await rig.store.real.delete(key)
+    assert await send(rig, heeded | more, front=1) == first
+    assert (await send(rig, heeded | more | {"seed": 5}))[0] == 409
+
+
+async def test_a_new_id_is_refused_such_a_body_and_stays_free(rig: Rig):
+    assert (await send(rig, RESPONSE | {"text": {"verbosity": "low"}}))[0] == 400
+    assert not await rig.store.real.scan("request/")
+
+
+@pytest.mark.parametrize("more", [{"max_completion_tokens": 6}, {"reasoning_effort": "none"}])
+async def test_a_response_that_an_old_front_would_read_otherwise_is_of_revision_2(rig: Rig, more):
+    assert (await send(rig, RESPONSE | more))[0] == 200
+    ((_, record),) = await rig.store.real.scan("request/")
+    assert msgspec.msgpack.decode(record.value)["defaults"]["revision"] == 2

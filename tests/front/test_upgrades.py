@@ -10,7 +10,7 @@ from shoal.front import chat as chat_module
 from shoal.front.records import Binding
 from shoal.model.text.body import REVISION
 from shoal.wire.chat_messages import FOREIGN, Load
-from shoal.wire.cluster_map import Coordinator
+from shoal.wire.cluster_map import Coordinator, Process
 from tests.front.scripted import PATIENCE_S, Rig, chat, events
 
 JSON = {"response_format": {"type": "json_object"}}
@@ -114,3 +114,34 @@ async def test_beside_the_first_release_no_chat_is_taken_and_the_front_is_not_re
             await asyncio.sleep(0.01)
     assert error_of(await rig.ask(chat(top_k=1), "id")) == (503, "unavailable")
     assert rig.started.empty()
+
+
+def add_unheard_coordinator(rig: Rig) -> None:
+    """As a front sees any other just after its own start. The engine listens nowhere."""
+    cluster_map = rig.roles[0].map
+    cluster_map.coordinators.append(Coordinator("c3", "http://c3", ""))
+    cluster_map.engines = [*cluster_map.engines, Process("c3/engine-0", "c3", "127.0.0.1", 0)]
+    rig.fronts[0]._follow(cluster_map)
+
+
+async def test_a_coordinator_that_was_never_heard_may_be_old_unless_the_map_knows_better(rig: Rig):
+    add_unheard_coordinator(rig)
+    assert error_of(await rig.ask(chat(**JSON), "changed")) == (503, "unavailable")
+    assert not await rig.store.real.scan("request/")
+    assert (await rig.ask(chat(), "plain"))[0] == 200
+    rig.roles[0].map.revisions = {"c3": REVISION}
+    assert (await rig.ask(chat(**JSON), "changed"))[0] == 200
+
+
+async def test_an_id_that_an_unheard_old_front_has_yet_to_store_is_not_gone(rig: Rig, monkeypatch):
+    """Earlier releases store an answer only after its reply has ended."""
+    with monkeypatch.context() as older:
+        older.setattr(admission, "lowest_revision", lambda request, text: 1)
+        first = await rig.ask(chat(**JSON), "id")
+    await rig.until_answers_kept(1)
+    ((key, answer),) = await rig.store.real.scan("answer/")
+    await rig.store.real.delete(key)
+    add_unheard_coordinator(rig)
+    assert error_of(await rig.ask(chat(**JSON), "id")) == (503, "unavailable")
+    await rig.store.real.put_if_absent(key, answer.value)
+    assert await rig.ask(chat(**JSON), "id") == first

@@ -4,13 +4,16 @@ from collections.abc import Callable, Collection, Sequence
 
 # Covers a request that was bound to a version but has not reached an engine, or is between two.
 CLOSE_AFTER_S = 8.0
-# By then the leader has heard of any retry that was let in before it closed.
+# By then the leader has heard of any retry that was let in before it closed, since only time in which
+# every coordinator is heard counts.
 RETIRE_AFTER_S = CLOSE_AFTER_S + 2.0
 
 
-def _idled_s(idle_s: float, elapsed_s: float) -> float:
+def _idled_s(idle_s: float, elapsed_s: float, is_closed: bool) -> float:
     """However long a round took, none of it counts as time in which fronts knew of the closing."""
-    return min(idle_s + elapsed_s, CLOSE_AFTER_S) if idle_s < CLOSE_AFTER_S else idle_s + elapsed_s
+    return (
+        min(idle_s + elapsed_s, CLOSE_AFTER_S) if idle_s < CLOSE_AFTER_S else idle_s + elapsed_s * is_closed
+    )
 
 
 class Rollout:
@@ -36,15 +39,16 @@ class Rollout:
         carries: Callable[[str], bool],
         busy: Collection[str],
         elapsed_s: float,
+        is_closed: Callable[[str], bool] = bool,
     ) -> tuple[list[str], str | None]:
-        """The versions in the next map, and the one that serves."""
+        """The versions in the next map, and the one that serves. One closes only while `is_closed` holds."""
         if wanted is not None and wanted != serving and copied(wanted):
             if serving is None or (wanted in versions and carries(wanted)):
                 serving = wanted
             # The market reads the order: versions after the serving one fill, those before it drain.
             versions = [*(version for version in versions if version != wanted), wanted]
         self._idle_s = {
-            version: _idled_s(self._idle_s.get(version, 0.0), elapsed_s)
+            version: _idled_s(self._idle_s.get(version, 0.0), elapsed_s, is_closed(version))
             for version in versions
             if version not in (wanted, serving) and version not in busy
         }

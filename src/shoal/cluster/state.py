@@ -31,6 +31,8 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     loading: list[str] = []  # Ready versions that one of its processes cannot run yet.
     unfit: list[str] = []  # Its processes that are silent, or cannot run the serving version.
     serving: str | None = None  # The version that it binds new requests to.
+    closing: tuple[str, ...] | None = None  # Versions that it knows to take no retries. None before 0.2.1.
+    revision: int = 0  # Of what requests come to. Not said before 0.2.1.
 
 
 class State(Message):

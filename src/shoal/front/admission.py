@@ -25,7 +25,7 @@ from shoal.front.records import Binding, Records, patiently
 from shoal.front.sealing import Seal, Sealing
 from shoal.front.shares import party_of
 from shoal.front.weights import Weight, weigh, weigh_stored
-from shoal.model.text.body import REVISION, Defaults, Request
+from shoal.model.text.body import REVISION, Defaults, Request, parse_as_before
 from shoal.model.text.fields import RequestError
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved, choices, is_as_before, lowest_revision
@@ -45,11 +45,13 @@ class Asked(NamedTuple):
     key: str  # Of the account and the request id.
     may_be_retry: bool  # False when the front made the id up.
     request: Request
-    size_bytes: int
+    body: bytes
     deadline_s: float
+    refusal: RequestError | None = None  # Then `request` is what earlier releases made of the body.
 
 
 class Admitted(NamedTuple):
+    request: Request  # As it was read when its id was bound.
     binding: Binding
     seal: Seal
     chats: ChoiceChats | None
@@ -120,7 +122,9 @@ class Admission:
             return await self._admit_retry(asked, bill, bid.binding, bid.prompt)
         chats = self._chats(asked, bill, bid.binding, bid.prompt, {})
         chats.open(0).unread_tokens = bid.unread_tokens
-        return Admitted(bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt), is_new=True)
+        return Admitted(
+            asked.request, bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt), is_new=True
+        )
 
     async def withdraw(self, asked: Asked, admitted: Admitted) -> None:
         """Frees the id of a request that no engine took, unless an older front may be running it."""
@@ -131,18 +135,23 @@ class Admission:
     async def _admit_retry(
         self, asked: Asked, bill: Bill, binding: Binding, prompt: Prompt | None
     ) -> Admitted:
+        if not binding.read_as:
+            asked, prompt = asked._replace(request=parse_as_before(asked.body, asked.request.kind)), None
+        elif asked.refusal:
+            raise asked.refusal
         request = asked.request.with_defaults(binding.defaults)
         seal = self._sealing.seal_of_retry(asked.key, request, binding.content)
         if seal is None or not binding.version.startswith(asked.request.pinned_version or ""):
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
+        may_come = not self._fronts_are_alike()  # Another release may yet run it, or store its answer.
         if answers := await self._stored_answers(asked, binding, seal):
             self._quotas.settle(bill, 0, time.monotonic())
-            return Admitted(binding, seal, None, answers, weigh_stored(answers))
+            return Admitted(asked.request, binding, seal, None, answers, weigh_stored(answers))
         self._refuse_beside_foreign()
         await self._check_runnable(binding.version)
         vocabulary = await self._prompts.load(binding.version)
         if not is_as_before(asked.request, vocabulary.text, binding.defaults.revision):
-            if binding.defaults.revision in self._other_revisions():
+            if may_come:
                 raise errors.other_release("this request's id was used at a coordinator of another release")
             raise errors.answer_changed()
         if prompt is None or prompt.vocabulary.model.version != binding.version:
@@ -156,7 +165,7 @@ class Admission:
             raise errors.overloaded()
         await self._check_runnable(binding.version)  # All that may have taken seconds.
         chats = self._chats(asked, bill, binding, prompt, found)
-        return Admitted(binding, seal, chats, [], _weigh(asked, prompt))
+        return Admitted(asked.request, binding, seal, chats, [], _weigh(asked, prompt))
 
     async def _stored_answers(self, asked: Asked, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         extras = asked.request.extras
@@ -165,6 +174,8 @@ class Admission:
             return await self._answers.find(asked.key, binding, seal)
 
     async def _bid(self, asked: Asked, bill: Bill) -> _Bid:
+        if asked.refusal:
+            raise asked.refusal
         await self._quotas.until_sure(bill)
         self._quotas.check_tokens(asked.account, time.monotonic())
         version = await self._version_to_bind(asked)
@@ -187,7 +198,15 @@ class Admission:
         content = self._sealing.content(asked.key, asked.request.with_defaults(defaults))
         seed = self._sealing.seed(asked.key) if asked.request.seed is None else asked.request.seed
         proposal = Binding(
-            content.hash, version, manifest.name, seed, time.time(), engine.name, mirror, defaults
+            content.hash,
+            version,
+            manifest.name,
+            seed,
+            time.time(),
+            engine.name,
+            mirror,
+            defaults,
+            read_as=REVISION,
         )
         # At once, so that prompts that come together, with one prefix, go to one engine.
         self._around.bulletins.place(marks, engine.name, mirror)
@@ -225,11 +244,15 @@ class Admission:
 
     def _other_revisions(self) -> set[int]:
         """Those of the releases that serve beside this one, with fronts and engines of their own."""
-        return set() if self._fronts_are_alike() else self._engines.revisions - {REVISION}
+        if self._role.map is None or self._fronts_are_alike():
+            return set()
+        return self._engines.revisions(self._role.map.revisions) - {REVISION}
 
     def _fronts_are_alike(self) -> bool:
-        fronts = [each.name for each in self._role.map.coordinators if each.url] if self._role.map else []
-        return all(self._around.bulletins.revisions.get(front) == REVISION for front in fronts)
+        if (cluster_map := self._role.map) is None:
+            return True
+        revisions = {**cluster_map.revisions, **self._around.bulletins.revisions}
+        return all(revisions.get(each.name) == REVISION for each in cluster_map.coordinators if each.url)
 
     def _refuse_beside_foreign(self) -> None:
         if self._engines.has_foreign:
@@ -240,7 +263,7 @@ class Admission:
         return errors.overloaded(min(waits_s)) if waits_s else errors.unavailable("no engine can be reached")
 
     async def _prepare(self, asked: Asked, version: str) -> Prompt:
-        return await self._prompts.prepare(asked.request, asked.account.name, asked.size_bytes, version)
+        return await self._prompts.prepare(asked.request, asked.account.name, len(asked.body), version)
 
     async def _earlier_binding(self, asked: Asked, refusal: ApiError | RequestError) -> Binding:
         """What refuses a new request does not refuse one that was accepted before."""

@@ -1,6 +1,7 @@
 """The routes that reply: deadlines, limits, and what all open requests need once a second."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Callable
@@ -24,12 +25,24 @@ from shoal.front.orphans import Orphan, likeness
 from shoal.front.quotas import Bill, Quotas
 from shoal.front.records import request_key
 from shoal.front.shares import party_of
-from shoal.model.text.body import Kind, parse_request
+from shoal.model.text.body import Kind, Request, parse_as_before, parse_request
+from shoal.model.text.fields import RequestError
 
 MAX_OPEN_REQUESTS = 20_000
 MAX_LANES = 16  # How many of one request's choices run at once.
 CUT_OFF_STALL_S = 5.0
 CUT_OFF_PROMPT_S = 30.0
+
+
+def _read(body: bytes, kind: Kind, may_be_retry: bool) -> tuple[Request, RequestError | None]:
+    """A body that is refused now may have been answered by an earlier release. Its id will show."""
+    try:
+        return parse_request(body, kind), None
+    except RequestError as refusal:
+        if may_be_retry:
+            with contextlib.suppress(RequestError):
+                return parse_as_before(body, kind), refusal
+        raise
 
 
 class Completions:
@@ -142,18 +155,18 @@ class Completions:
             await self._intake.enter(party_of(account.name) or account.name, len(body), exchange.left_s)
             book_end()
             exchange.is_in_line = False
-            parsed = parse_request(body, kind)
             may_be_retry = exchange.given_id is not None
-            asked = Asked(account, key, may_be_retry, parsed, len(body), exchange.deadline_s)
+            parsed, refusal = _read(body, kind, may_be_retry)
+            asked = Asked(account, key, may_be_retry, parsed, body, exchange.deadline_s, refusal)
             if may_be_retry or parsed.stream:
                 return await self._reply(exchange, asked)
-            return await self._reply_to_unnamed(exchange, asked, body)
+            return await self._reply_to_unnamed(exchange, asked)
         finally:
             self._quotas.leave(account, key)
 
-    async def _reply_to_unnamed(self, exchange: Exchange, asked: Asked, body: bytes) -> web.StreamResponse:
+    async def _reply_to_unnamed(self, exchange: Exchange, asked: Asked) -> web.StreamResponse:
         version = (self._role.map and self._role.map.serving) or ""
-        looks = likeness(asked.account.name, version, asked.request.kind, body)
+        looks = likeness(asked.account.name, version, asked.request.kind, asked.body)
         if orphan := self._bulletins.adopt(looks):
             exchange.request_id = orphan.request_id
             asked = asked._replace(key=request_key(asked.account.name, orphan.request_id), may_be_retry=True)
@@ -174,7 +187,7 @@ class Completions:
                     self._quotas.lanes(account, min(chats.count if chats else 0, MAX_LANES)) as lanes,
                 ):
                     keep = partial(self._answers.keep, asked.key, admitted.binding, admitted.seal)
-                    return await exchange.reply(asked.request, admitted, lanes, keep)
+                    return await exchange.reply(admitted, lanes, keep)
             except ApiError:
                 if not exchange.has_begun:
                     await self._admission.withdraw(asked, admitted)

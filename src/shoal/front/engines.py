@@ -3,7 +3,7 @@
 import itertools
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Protocol
 
 from shoal.front.choice import EngineLoad, rank
@@ -162,10 +162,10 @@ class Engines:
     def reached(self) -> list[RemoteEngine]:
         return [engine for engine in self._engines.values() if engine.up]
 
-    @property
-    def revisions(self) -> set[int]:
-        """As last reported. An engine that is away for now still counts."""
-        return {engine.load.revision for engine in self._engines.values()} - {FOREIGN}
+    def revisions(self, by_coordinator: Mapping[str, int]) -> set[int]:
+        """As last reported. An engine that is away still counts, and one that was never heard may be old."""
+        reported = [(engine.load.revision, engine.coordinator) for engine in self._engines.values()]
+        return {by_coordinator.get(name, 0) if said == FOREIGN else said for said, name in reported}
 
     @property
     def has_foreign(self) -> bool:

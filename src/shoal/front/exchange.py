@@ -24,7 +24,6 @@ from shoal.front.http import bearer_key, json_response
 from shoal.front.intake import no_turn
 from shoal.front.quotas import Lanes
 from shoal.front.sealing import Seal
-from shoal.model.text.body import Request
 from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.response import Format, Response, format_of
@@ -211,10 +210,8 @@ class Exchange:
         self.outlet.fail(self._format.failure(error.body()))
         return self.outlet.response
 
-    async def reply(
-        self, request: Request, admitted: Admitted, lanes: Lanes, keep: Keep
-    ) -> web.StreamResponse:
-        binding, self._keep = admitted.binding, keep
+    async def reply(self, admitted: Admitted, lanes: Lanes, keep: Keep) -> web.StreamResponse:
+        request, binding, self._keep = admitted.request, admitted.binding, keep
         self._is_large = not request.stream and admitted.weight.extra_bytes > LARGE_BYTES
         heading = Heading(
             request=request,

@@ -34,6 +34,7 @@ class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
     mirror: str | None  # and where it finds a copy.
     defaults: Defaults = Defaults()  # The version's, which a retry needs even after it has retired.
     is_retried: bool = False  # Another attempt than the one that bound it may have run it.
+    read_as: int = 0  # The revision of the front that read its body. Not said before 0.2.1.
 
     @property
     def is_void(self) -> bool:

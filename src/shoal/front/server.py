@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import sys
 import time
 from collections.abc import AsyncIterator
 
@@ -46,6 +47,9 @@ TICK_S = 1.0
 SWEEP_PERIOD_S = 60.0
 STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients, before the supervisor kills us.
 LAST_WRITES_S = 1.0
+# A thread asks for Python's lock after waiting this long, and starts to wait anew at each of the loop's calls
+# to the kernel. So it must be shorter than a busy loop's turn, or the store's thread never gets to run.
+SWITCH_S = 1e-5
 
 
 class Front:
@@ -183,4 +187,5 @@ class Front:
 
 
 async def main(role: Role) -> None:
+    sys.setswitchinterval(SWITCH_S)
     await Front(role).run()

@@ -10,6 +10,7 @@ from shoal.cluster.settings import WORKING_KINDS, Address, Kind, load_settings
 from shoal.cluster.state import MEMBERS_PREFIX, MISSING_DISK_METRIC, CoordinatorRecord, State, overwrite
 from shoal.cluster.steward.hub import Hub
 from shoal.errors import BadInput
+from shoal.model.text.body import REVISION
 from shoal.store.base import Store
 from shoal.wire.chat_messages import FromEngine, Load, Watch
 from shoal.wire.cluster_map import Coordinator, Process
@@ -67,6 +68,8 @@ class CoordinatorHeartbeat:
             loading=[version for version in ready if any(version not in each.runnable for each in working)],
             unfit=unfit,
             serving=serving if all(each.serving == serving for each in working) else None,
+            closing=state.map.closing if state else (),
+            revision=REVISION,
         )
 
     def _processes(self, kind: Kind) -> list[Process]:

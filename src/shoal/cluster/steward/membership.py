@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from shoal.cluster.state import CoordinatorRecord
 
 LIVE_S = 4.0
+PROMPT_S = 1.0  # A heartbeat that is this old is late.
 BYPASS_S = 10.0  # Longer than it takes to notice a hung process and start it again.
 
 
@@ -73,6 +74,11 @@ class Membership:
 
     def all_live_run(self, version: str) -> bool:
         return not any(version in member.loading for member in self._live_members())
+
+    def all_say_closed(self, version: str) -> bool:
+        """Whether all in the map know that it takes no retries, and would have told of a chat on it."""
+        said = [(self._silent_s[name], self.members[name].closing) for name in self.mapped]
+        return all(age_s < PROMPT_S and (closing is None or version in closing) for age_s, closing in said)
 
     def is_lost(self, version: str) -> bool:
         """Whether no coordinator has it or can get it. One that is silent may have it."""

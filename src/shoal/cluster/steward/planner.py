@@ -53,6 +53,7 @@ class Planner:
             carries=lambda version: roster.all_live_run(version) and self._carries(version),
             busy={version for member in members for version in member.busy},
             elapsed_s=elapsed_s,
+            is_closed=roster.all_say_closed,
         )
         dispatchers = [process for member in members for process in member.dispatchers]
         dispatchers = [each for each in dispatchers if each.name not in roster.bypassed] or dispatchers
@@ -67,6 +68,7 @@ class Planner:
             versions=versions,
             serving=serving,
             closing=self._rollout.closing,
+            revisions={each.coordinator.name: each.revision for each in members if each.revision},
         )
         addresses = {name: member.address for name, member in roster.members.items()}
         planned = State(after, names, addresses, wanted, tuple(roster.unfit(names)))

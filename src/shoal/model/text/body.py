@@ -21,7 +21,7 @@ from shoal.model.text.chat_types import (
 )
 from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
 from shoal.model.text.options import PLAIN, Options
-from shoal.model.text.response_request import as_chat_body, as_sent
+from shoal.model.text.response_request import as_chat_body, as_sent, has_chat_names, heeded_before
 from shoal.model.text.template import variables_read
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
@@ -157,6 +157,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     given: frozenset[str]  # The parameters that the body has.
     offers_tools: bool  # Even if it may call none.
     has_prefix: bool  # DeepSeek's way to ask for what `extras.continues` does.
+    has_chat_names: bool = False  # A response that names a parameter as a chat does.
     revision: int = 0
 
     @property
@@ -223,14 +224,22 @@ def parse_request(body: bytes, kind: Kind) -> Request:
     if kind != "response":
         return _parse(given, kind)
     try:
-        return _parse(as_chat_body(given), kind)
+        return replace(_parse(as_chat_body(given), kind), has_chat_names=has_chat_names(given))
     except RequestError as error:
         raise as_sent(error, given) from None
 
 
-def _parse(given: Json, kind: Kind) -> Request:
+def parse_as_before(body: bytes, kind: Kind) -> Request:
+    """As releases before revision 2 read it, which passed over some keys that are now heeded or refused."""
+    given = decode_body(body)
+    given = as_chat_body(heeded_before(given)) if kind == "response" else given
+    return replace(_parse(given, kind, is_strict=False), has_prefix=False)
+
+
+def _parse(given: Json, kind: Kind, is_strict: bool = True) -> Request:
     fields = check_fields(given, _COMPLETION_TYPES if kind == "completion" else _CHAT_TYPES)
-    check_places(given)
+    if is_strict:
+        check_places(given)
     required = "prompt" if kind == "completion" else "messages"
     if required not in fields:
         raise RequestError(f"'{required}' is required", required)

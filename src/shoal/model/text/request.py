@@ -115,6 +115,8 @@ def lowest_revision(request: Request, text: Text) -> int:
         return 2
     if extras.options.logprobs is not None and not extras.echo:
         return 2
+    if request.has_chat_names:
+        return 2
     may_switch = (request.effort is not None or extras.variables) and "thinking" in text.chat_template
     return 1 if text.unflagged or (request.messages and (text.can_think or may_switch)) else 0
 

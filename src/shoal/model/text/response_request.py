@@ -9,6 +9,7 @@ from shoal.model.text.fields import Json, RequestError, check_nested, convert
 
 _STATELESS = "this server keeps no responses: send the whole conversation as 'input', with 'store' false"
 _REFUSED = ("messages", "n", "logprobs", "top_logprobs")
+_CHAT_NAMES = ("max_completion_tokens", "reasoning_effort")  # Heeded since revision 2.
 _OWN_NAMES = {
     "messages": "input",
     "max_completion_tokens": "max_output_tokens",
@@ -84,6 +85,18 @@ def as_chat_body(given: Json) -> Json:
             _nested(wanted, "json_schema") if wanted.get("type") == "json_schema" else wanted,
         )
     return body
+
+
+def has_chat_names(given: Json) -> bool:
+    return any(given.get(name) is not None for name in _CHAT_NAMES)
+
+
+def heeded_before(given: Json) -> Json:
+    """What releases before revision 2 read of a body."""
+    body = {name: value for name, value in given.items() if name not in _CHAT_NAMES}
+    for name, key in (("reasoning", "effort"), ("text", "format")):
+        body[name] = {key: (convert(name, body.get(name), Json | None) or {}).get(key)}
+    return body | {"response_format": None} if body["text"]["format"] else body
 
 
 def as_sent(error: RequestError, given: Json) -> RequestError:
