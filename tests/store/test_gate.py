@@ -138,6 +138,28 @@ def test_a_member_that_is_empty_or_has_moved_is_a_successor_and_one_that_was_dro
     assert gate.successors(reports, hosts) == ["b"]
 
 
+def test_a_silent_host_counts_as_taken_out_only_of_settings_that_once_had_it():
+    reports = stopped(a=log(1, 1), b=log(1, 1), c=log(1, 1))
+    reports["a"].config = gate.Config("1", 2, ["a:1", "b:1", "d:1"], replaced=True)
+    reports["a"].known, reports["b"].known = ["a:1", "b:1", "d:1"], ["a:1", "b:1"]
+    assert [gate.were_taken_out(["d:1"], name, reports) for name in ALL] == [True, False, False]
+    reports["a"].config = gate.Config("1", 2, ["a:1", "b:1", "d:1"])
+    assert gate.were_taken_out(["d:1"], "c", reports)  # It comes from 0.2.0, and nobody was ever replaced.
+
+
+def test_a_member_of_the_last_release_that_may_only_be_short_of_disk_is_waited_for():
+    """That release gives no name, and calls such a disk unreadable. Its log may be the only whole one."""
+    reports = stopped(a=UNREADABLE, b=log(1, 1), c=log(1, 5))
+    old_leaders_plan = make_plan(reports, ALL)
+    reports["b"].name, reports["c"].name = "bc"
+    assert make_plan(reports, ALL) is None
+    assert next_step("b", reports | {"c": running("cb", old_leaders_plan, "c-1")}, ALL) is Step.WAIT
+    reports["b"].forced = True
+    assert make_plan(reports, ALL).voters == ["c", "b"]
+    reports["a"].name, reports["b"].forced = "a", False
+    assert make_plan(reports, ALL).voters == ["c", "b"]
+
+
 def test_two_bad_disks_or_a_lost_member_need_force():
     for reports in stopped(a=EMPTY, b=log(1, 1), c=UNREADABLE), stopped(a=EMPTY, b=log(1, 1)):
         assert "force-start" in obstacle(reports, ALL)

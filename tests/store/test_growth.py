@@ -152,6 +152,41 @@ async def test_a_member_that_ran_on_while_it_was_replaced_does_not_stand_in_for_
         await assert_kept(members, written)
 
 
+@pytest.mark.parametrize("notes", ["kept", "none, as under 0.2.0"])
+async def test_a_replaced_member_that_returns_empty_does_not_stand_in_for_its_successor(tmp_path, notes):
+    async with founded(tmp_path) as members:
+        before = members.addresses
+        members.kill("c")
+        members.addresses = {name: before[name] for name in "ab"}
+        add(members, "d")
+
+        async def is_replaced():
+            with contextlib.suppress(BadInput):  # During an election.
+                return await repairs.replace_members(members.settings())
+
+        await until(is_replaced)
+        members.start("d")
+        await members.whole()
+        members.save_disk("a")
+        members.kill("b")
+        async with members.store() as store:
+            written = await write(store, "id", 5)
+        members.kill("ad")
+        members.spoil_disk("a", "old")
+        members.spoil_disk("c", "empty")
+        if notes != "kept":
+            for note in [*tmp_path.glob("*/seat"), *tmp_path.glob("*/known-hosts")]:
+                note.unlink()
+        now, members.addresses = members.addresses, before
+        members.start("abc")
+        await members.waiting("abc")
+        await held_by(members, f"waiting for {now['d'].mongod};")
+        members.kill("abc")
+        members.addresses = now
+        members.start("abd")
+        await assert_kept(members, written)
+
+
 async def test_the_members_suspend_the_keys_of_a_forced_start_and_then_take_in_new_addresses(tmp_path):
     async with founded(tmp_path) as members, members.store() as store:
         await until(lambda: store.put_if_absent("account/ada", b'{"key_hash": "good"}'))

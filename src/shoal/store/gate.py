@@ -39,6 +39,7 @@ class Config(msgspec.Struct, frozen=True):
     store: str  # MongoDB's id of the replica set, which begins with the time of its founding.
     version: int
     hosts: list[str]
+    replaced: bool = False  # Its members' ids show that one has taken another's place.
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -61,6 +62,7 @@ class GateReport(msgspec.Struct):
     name: str = ""
     config: Config | None = None
     seat: str = ""  # The address at which it last found itself in its configuration.
+    known: list[str] | None = None  # The hosts of its configuration that its settings have had too.
     opened: bool = False  # Its data is of a store that has let clients in.
     short_of_disk: bool = False  # Its mongod could not start again.
     trouble: str = ""  # Why it does not go on, in words for the operator.
@@ -89,7 +91,8 @@ def next_step(me: str, reports: Reports, members: Collection[str]) -> Step:
         return Step.LEAD if alone and _stands(mine.plan, reports) else Step.STOP
     for report in _running(reports).values():
         if report.plan and me in report.plan.voters and _stands(report.plan, reports):
-            return Step.FOLLOW
+            # A leader of an earlier release does not wait for these.
+            return Step.WAIT if _maybe_whole(reports) and not may_commit(reports) else Step.FOLLOW
     if may_commit(reports):
         return Step.JOIN
     if mine.disk is None:
@@ -115,6 +118,8 @@ def obstacle(reports: Reports, members: Collection[str]) -> str | None:
     """Why rule 2 cannot start the store now, in words for the operator."""
     if missing := _awaited(reports, members):
         return f"waiting for {_names(missing)}; if gone for good, see `shoal store force-start`"
+    if unsure := _maybe_whole(reports):
+        return f"the disk of {_names(unsure)} is full or unreadable; free space there, or upgrade that member"
     disks = {name: r.disk for name, r in reports.items() if r.disk and r.phase is Phase.STOPPED}
     if busy := reports.keys() - disks.keys():
         troubles = "".join(f" ({name}: {why})" for name in sorted(busy) if (why := reports[name].trouble))
@@ -132,6 +137,13 @@ def obstacle(reports: Reports, members: Collection[str]) -> str | None:
     if len(bad) > 1 and not founding and not is_forced(reports):
         return f"{_names(bad)} have no readable data, so writes may be lost; see `shoal store force-start`"
     return None
+
+
+def _maybe_whole(reports: Reports) -> list[str]:
+    """Before 0.2.1, a member that is only short of disk calls it unreadable. Later ones wait for its log."""
+    if is_forced(reports) or not any(report.name for report in reports.values()):
+        return []
+    return [name for name, each in reports.items() if not each.name and each.disk and each.disk.unreadable]
 
 
 def _rivalry(reports: Reports) -> str | None:
@@ -164,9 +176,22 @@ def start_name(reports: Reports) -> str | None:
     return max((report.stop_id for report in reports.values() if report.plan), default=None)
 
 
-def stored_hosts(reports: Reports) -> list[str]:
+def _newest_config(reports: Reports) -> Config:
     configs = [report.config for report in reports.values() if report.config]
-    return max(configs, key=lambda config: (config.store, config.version)).hosts if configs else []
+    return max(configs, key=lambda config: (config.store, config.version), default=Config("", 0, []))
+
+
+def stored_hosts(reports: Reports) -> list[str]:
+    return _newest_config(reports).hosts
+
+
+def were_taken_out(hosts: Collection[str], me: str, reports: Reports) -> bool:
+    """Whether this member's settings once had these hosts.
+
+    If not, they may be from before a `replace`, and then what looks like a successor is the predecessor.
+    """
+    known = reports[me].known if me in reports else None
+    return not _newest_config(reports).replaced if known is None else set(hosts) <= set(known)
 
 
 def successors(reports: Reports, hosts: dict[str, str]) -> list[str]:

@@ -13,7 +13,7 @@ from aiohttp import web
 from shoal.addresses import bind_host
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
-from shoal.store.gate import GateReport, Reports, stored_hosts, successors
+from shoal.store.gate import GateReport, Reports, stored_hosts, successors, were_taken_out
 from shoal.store.settings import MemberAddress, MemberSettings
 
 ANSWER_S = 1.0
@@ -88,10 +88,11 @@ class Gates:
                 members[host] = address
                 vacated.append(host)
         hosts = {name: address.mongod for name, address in self._settings.members.items()}
-        if len(vacated) <= len(successors(reports, hosts)):
-            for host in vacated:
-                members.pop(host, None)
-                self.failures.pop(host, None)
+        silent = [host for host in vacated if host in members]
+        is_meant = were_taken_out(silent, self._settings.name, reports)
+        if is_meant and len(vacated) <= len(successors(reports, hosts)):
+            for host in silent:
+                del members[host], self.failures[host]
         return reports, members
 
     async def force_start(self, name: str) -> None:

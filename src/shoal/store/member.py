@@ -95,7 +95,7 @@ class Member:
         if settings.bootstrap:
             founding.allow(settings)
         self._report = GateReport(secrets.token_hex(8), founding=founding.is_allowed(settings))
-        self._seat = seat.read(settings.dir)
+        self._seat, self._known = seat.read(settings.dir), seat.read_known(settings.dir)
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
         self._superseded = False  # Its data is of a store that the others have left behind.
@@ -313,11 +313,19 @@ class Member:
                 await self._restart("mongod runs but does not answer")
             raise
         self._patience_s = DEAF_S
-        config, host = self._report.config, self._settings.address.mongod
-        if config and host in config.hosts and host != self._seat:
-            seat.note(self._settings.dir, host)
-            self._seat = host
+        if self._report.config:
+            self._note_seat(self._report.config.hosts)
         return standing
+
+    def _note_seat(self, stored: list[str]) -> None:
+        settings = self._settings
+        if (host := settings.address.mongod) in stored and host != self._seat:
+            seat.note(settings.dir, host)
+            self._seat = host
+        ever = {*(self._known or ()), *(address.mongod for address in settings.members.values())}
+        if (known := sorted(ever.intersection(stored))) != self._known:
+            seat.note_known(settings.dir, known)
+            self._known = known
 
     async def _open_to_clients(self, reports: Reports) -> None:
         """A new store opens only once it is whole, and holds the embedded store that it succeeds."""
@@ -364,6 +372,7 @@ class Member:
     def _current_report(self) -> GateReport:
         self._report.name, self._report.short_of_disk = self._name, not self._mongod.has_room
         self._report.moving_in, self._report.seat = self._embedded is not None, self._seat
+        self._report.known = self._known
         return self._report
 
     async def _renew_certificate(self) -> None:

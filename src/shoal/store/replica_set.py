@@ -67,7 +67,9 @@ class MongoAdmin:
         if (config := await self.config()) is None:
             return None, []
         names = {address.mongod: name for name, address in members.items()}
-        stored = Config(str(config["settings"]["replicaSetId"]), config["version"], list(_votes(config)))
+        hosts = list(_votes(config))
+        replaced = any(member["_id"] >= len(hosts) for member in config["members"])
+        stored = Config(str(config["settings"]["replicaSetId"]), config["version"], hosts, replaced)
         return stored, [names.get(host, host) for host in _voting_hosts(config)]
 
 

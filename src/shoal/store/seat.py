@@ -1,10 +1,13 @@
-"""Where a member last belonged to the replica set. It tells one that was dropped from one that has moved."""
+"""Where a member last belonged to the replica set, and whom its settings had beside it.
+
+These tell a member that was dropped from one that has moved, and old settings from new ones.
+"""
 
 from pathlib import Path
 
 from shoal.durable import write_private
 
-NOTE = "seat"
+NOTE, KNOWN = "seat", "known-hosts"
 
 
 def note(folder: Path, host: str) -> None:
@@ -16,3 +19,14 @@ def read(folder: Path) -> str:
         return (folder / NOTE).read_text(errors="replace")
     except FileNotFoundError:
         return ""
+
+
+def note_known(folder: Path, hosts: list[str]) -> None:
+    write_private(folder / KNOWN, "\n".join(hosts))
+
+
+def read_known(folder: Path) -> list[str] | None:
+    try:
+        return (folder / KNOWN).read_text(errors="replace").split()
+    except FileNotFoundError:
+        return None
