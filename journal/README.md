@@ -70,11 +70,13 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 Each page says who found the bug, how it showed, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - ["No device holds the slice" was said when one did](bugs/slices-blamed-falsely.md)
+- [A 0.2.0 member that was short of disk let a stale log lead](bugs/an-old-member-short-of-disk.md)
 - [A ban of `::ffff:192.0.2.5` banned nobody](bugs/a-mapped-address-banned-nobody.md)
 - [A busy dispatcher went unnamed in half of the statuses](bugs/busy-dispatcher-unnamed.md)
 - [A clock that was a year ahead stranded a member](bugs/a-clock-ahead-stranded-a-member.md)
 - [A continued message lost its thinking](bugs/continued-thoughts.md)
 - [A coordinator that could not serve said that it could](bugs/health-that-was-not-true.md)
+- [A corrupt member voted again](bugs/a-corrupt-member-voted-again.md)
 - [A cut-off coordinator's dispatcher kept workers idle](bugs/a-cut-off-dispatcher-kept-workers-idle.md)
 - [A declined call can be paid once (open)](bugs/declined-call-paid.md)
 - [A device got no leases after its bar ended](bugs/no-lease-after-a-bar.md)
@@ -91,6 +93,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A herd made deadlines late, and blamed the store](bugs/herd-breaks-deadlines.md)
 - [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)
 - [A ledger that is slow to copy is never backed up](bugs/a-slow-backup-never-ends.md)
+- [A ledger that was slow to copy was never backed up](bugs/a-slow-backup-never-ends.md)
 - [A limping dispatcher made more work for itself](bugs/limping-dispatcher.md)
 - [A mirror that was still loading was given up for good](bugs/loading-mirror-given-up.md)
 - [A new owner was lost, and an emptied name stayed public](bugs/labels-that-did-not-change.md)
@@ -101,6 +104,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)
 - [A renewal after half a new authority locked users out](bugs/half-a-new-authority.md)
 - [A replaced member let a stale log lead](bugs/a-replaced-member-let-a-stale-log-lead.md)
+- [A replaced member that returned empty let a stale log lead](bugs/a-replaced-member-returned-empty.md)
 - [A reply that was cut looked whole](bugs/cut-replies-look-whole.md)
 - [A request that waited for the store got 500](bugs/shared-failure-gives-500.md)
 - [A request that was slow to arrive ended after its client's deadline](bugs/slow-arrival-misses-deadline.md)
@@ -179,6 +183,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Requests with a key were dropped in a burst](bugs/keyed-bursts-dropped.md)
 - [Results of parallel calls were given to the wrong calls](bugs/results-given-to-the-wrong-calls.md)
 - [`shoal init` replaced a site's authority](bugs/init-replaced-the-authority.md)
+- [`shoal up` overwrote handwritten settings](bugs/up-overwrote-handwritten-settings.md)
 - [Some workers never served](bugs/workers-that-never-served.md)
 - [`store_away` came without the wait of 5 s](bugs/store-away-without-waiting.md)
 - [Tests that failed by chance](bugs/tests-that-failed-by-chance.md)

@@ -1,13 +1,14 @@
-# A ledger that is slow to copy is never backed up
+# A ledger that was slow to copy was never backed up
 
-Found by reading, in an independent test of the operator's tools (model-run). It is open, and was not shown on a running cluster.
+Found by reading, in an independent test of the operator's tools (model-run). It was not shown on a running cluster.
 
-**How it shows.** If the ledger takes longer to copy than a round of two minutes, `shoal store backup` fails after five
-attempts, says why, and leaves no file.
+**How it showed.** If the ledger took longer to copy than a round of two minutes, `shoal store backup` failed after five attempts.
 
-**Cause.** The ledger's records agree only between two folds, and a scan is no snapshot, so the copy starts over at each fold.
+**Cause.** The ledger's records agree only between two folds, and a scan is no snapshot, so the copy started over at each fold.
 
-**No fix yet.** No order of copying is safe across a fold: totals before runs loses credit, and runs before totals doubles it.
-It needs a way to hold folds off, or a scan of revisions alone, so that only the changed records are read again.
+**Fix.** From its second attempt on, a backup writes a request to wait, every 2 s. The folder deletes that and leaves out the
+round's fold, so a backup that is killed costs one fold. The head is still compared, so the copy is right also if a fold goes on.
 
-**Tests.** `tests/open/test_slow_backup.py`.
+**Tests.** `test_a_ledger_that_takes_rounds_to_copy_is_backed_up_and_then_folded`.
+
+**Cost.** One read a round. Batches pile up during a long backup, and balances are slower to read until the next fold.

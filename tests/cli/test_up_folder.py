@@ -1,11 +1,17 @@
 """`shoal up` in a folder that holds the user's own files."""
 
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
+from shoal.cli import loopback
 from shoal.cli.loopback import LoopbackCluster, Wishes
+from shoal.cli.resuming import read_choices
+from shoal.cluster.local import LocalCoordinator
 from shoal.cluster.ports import reserve_ports
 from shoal.cluster.site.deployment import add_coordinators
 from shoal.errors import BadInput
+from shoal.model.toy import make_toy
 
 
 def is_refused_and_unchanged(folder):
@@ -30,7 +36,37 @@ def test_a_deployments_coordinator_is_refused_without_the_rest(tmp_path):
     assert is_refused_and_unchanged(tmp_path / "host")
 
 
-@pytest.mark.parametrize("name", ["admin.key", "cluster.json", "model/model.safetensors"])
+def test_the_users_own_settings_are_kept(tmp_path):
+    (tmp_path / "c0").mkdir()
+    (tmp_path / "c0" / "shoal.toml").write_text('name = "c0"\ndir = "data"\nsecret_file = "secret"\n')
+    (tmp_path / "admin.key").write_text("mine")
+    assert is_refused_and_unchanged(tmp_path)
+
+
+async def test_a_first_run_that_was_cut_short_goes_on_with_its_key(tmp_path):
+    keys = set()
+    for _ in range(2):
+        await LoopbackCluster(tmp_path, Wishes(port=0), print).stop()
+        keys.add((tmp_path / "admin.key").read_text())
+    assert len(keys) == 1
+
+
+async def test_a_model_that_was_not_published_is_not_the_next_runs_choice(tmp_path, monkeypatch):
+    monkeypatch.setattr(LocalCoordinator, "start", Mock())
+    monkeypatch.setattr(LocalCoordinator, "pgid", 0)
+    monkeypatch.setattr(loopback, "Reaper", Mock())
+    monkeypatch.setattr(loopback, "wait_until_ready", AsyncMock(return_value={"wanted": None}))
+    monkeypatch.setattr(loopback, "publish", AsyncMock(side_effect=BadInput("the disk is full")))
+    other = make_toy(tmp_path / "other").files.parent
+    for model in None, str(other):
+        with pytest.raises(BadInput, match="disk is full"):
+            await LoopbackCluster(tmp_path / "up", Wishes(port=0, workers=0, model=model), print).start()
+    assert read_choices(tmp_path / "up" / "choices.json").model_dir == str(tmp_path / "up" / "model")
+
+
+@pytest.mark.parametrize(
+    "name", ["admin.key", "cluster.json", "model/model.safetensors", "c1/shoal.toml", "c1/secret"]
+)
 def test_a_file_in_its_way_is_kept(tmp_path, name):
     (tmp_path / name).parent.mkdir(exist_ok=True)
     (tmp_path / name).write_text("mine")

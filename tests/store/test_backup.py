@@ -18,6 +18,7 @@ from shoal.ledger import records
 from shoal.ledger.balances import Balances
 from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
+from shoal.store import holds
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
@@ -83,6 +84,34 @@ async def test_a_fold_during_a_backup_neither_loses_nor_doubles_credit(tmp_path)
     assert not folds
     await restore(restored, tmp_path / "b")
     assert await Balances(restored).page() == {"device": 5}
+
+
+@pytest.mark.parametrize("rounds", [1, 4])
+async def test_a_ledger_that_takes_rounds_to_copy_is_backed_up_and_then_folded(tmp_path, monkeypatch, rounds):
+    monkeypatch.setattr(holds, "RENEW_S", 0)
+    store, restored = MemoryStore(), MemoryStore()
+    writer = CreditWriter(store)
+    await writer.commit()
+    writer.credit("device", *writer.issue("device", 5), 5)
+    await writer.commit()
+    await Folder(store).fold(0, "2031-01-01")
+
+    async def rounds_pass_in_each_copy(call, key, effect):
+        result = effect()
+        if call == "scan" and result and result[0][0] == records.HEAD:
+            for _ in range(rounds):
+                await Folder(store).fold(0, "2031-01-01")
+                for _ in range(3):
+                    await asyncio.sleep(0)
+        return result
+
+    await back_up(store.client(rounds_pass_in_each_copy), tmp_path / "b", records.PREFIX, records.HEAD)
+    await restore(restored, tmp_path / "b")
+    assert await Balances(restored).page() == {"device": 5}
+    held = await store.get(records.HEAD)
+    for _ in range(2):
+        await Folder(store).fold(0, "2031-01-01")
+    assert await store.get(records.HEAD) != held
 
 
 async def test_an_interrupted_restore_may_be_repeated_but_not_with_another_backup(tmp_path):

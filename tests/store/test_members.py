@@ -6,11 +6,12 @@ import math
 import secrets
 import shutil
 import signal
+import socket
 from dataclasses import replace
 
 import psutil
 import pytest
-from pymongo.errors import OperationFailure
+from pymongo.errors import OperationFailure, PyMongoError
 
 from shoal.cluster.ports import reserve_ports
 from shoal.cluster.site.certificates import make_authority, make_certificate
@@ -142,6 +143,55 @@ async def test_a_member_whose_place_in_the_log_is_gone_copies_everything(tmp_pat
         assert (tmp_path / "c" / "set-aside").exists()
         members.kill("a")
         await assert_kept(members, keys)
+
+
+async def test_a_member_that_crashes_once_on_a_bad_block_copies_everything_before_it_votes(tmp_path):
+    async with founded(tmp_path) as members, members.store() as store:
+        values = {f"id/{index}": secrets.token_bytes(100_000) for index in range(10)}
+        for key, value in values.items():
+            await until(lambda key=key, value=value: store.put_if_absent(key, value))
+        await members.whole()
+        settings = members.settings("a")
+        async with contextlib.aclosing(OwnMember(settings, settings.address.mongod_port)) as own:
+            records = own._client.shoal.records
+
+            async def own_copy():
+                with contextlib.suppress(PyMongoError):
+                    return {each["_id"]: each["value"] async for each in records.find({"_id": {"$gt": "id"}})}
+                return {}
+
+            async def has_them_on_disk():
+                """A start replays what came after the last checkpoint, and would meet the block too."""
+                with contextlib.suppress(PyMongoError):
+                    await own._client.admin.command("fsync")
+                    return (await own.status())["lastStableRecoveryTimestamp"] >= written_at
+
+            async def has_crashed():
+                return "exited with status" in (tmp_path / "a.log").read_text()
+
+            async def is_mended():
+                return values.items() <= (await own_copy()).items()
+
+            written_at = await members.now()
+            await until(has_them_on_disk)
+            table = (await records.database.command("collStats", "records"))["wiredTiger"]["uri"]
+            await members.stop("a")
+            file = tmp_path / "a" / "data" / f"{table.rpartition(':')[2]}.wt"
+            file.write_bytes(file.read_bytes().replace(values["id/5"][5000:5100], bytes(100)))
+            members.start("a")
+            await members.whole()
+            assert not await own_copy()
+            await until(has_crashed)
+            await members.whole()
+            assert (tmp_path / "a" / "set-aside").exists()
+            await until(is_mended)
+
+
+async def test_a_spare_port_is_given_to_nobody_else_until_mongod_listens(tmp_path):
+    with mongod.Mongod(Members(tmp_path).settings()).spare_port() as port:
+        with socket.socket() as other, pytest.raises(OSError, match="in use"):
+            other.bind(("127.0.0.1", port))
+        socket.create_server(("127.0.0.1", port)).close()  # As mongod does it.
 
 
 async def test_wiped_disks_found_no_new_store_and_force_starts_the_last_one(tmp_path):

@@ -16,6 +16,7 @@ import msgspec
 from shoal.cli.complaints import passing_on_complaints
 from shoal.cli.reaper import Reaper
 from shoal.cli.resuming import (
+    OWN_MARK,
     Choices,
     check_room_for_toy,
     check_unused,
@@ -94,11 +95,12 @@ class LoopbackCluster:
             self._reaper.watch(coordinator.pgid, turn=2)
         with passing_on_complaints([each.log for each in self.coordinators], self._say):
             status = await wait_until_ready(self.coordinators)
-        write_private(self._choices_file, msgspec.json.encode(self._choices))
+        self._save_choices(model_is_published=False)
         # What was published into the cluster since the last run stays, unless a model is asked for.
         if self._wishes.model or status["wanted"] in (None, self._model.version):
             self._say(f"Publishing {self._model.manifest.name}")
             await self._publish(self.coordinators[0])
+            self._save_choices(model_is_published=True)
             self._make_room_beside(status["serving"])
         else:
             self._say(f"Resuming version {status['wanted']}. If its files are lost, publish it again")
@@ -122,6 +124,13 @@ class LoopbackCluster:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repair_forever())
             await self._report_stops()
+
+    def _save_choices(self, model_is_published: bool) -> None:
+        """A model that fails to be published must not take the place of the one that serves."""
+        choices = self._choices
+        if self._resumed and self._wishes.model and not model_is_published:
+            choices = msgspec.structs.replace(choices, model_dir=read_choices(self._choices_file).model_dir)
+        write_private(self._choices_file, msgspec.json.encode(choices))
 
     async def _move_old_ids(self) -> None:
         """The workers in this folder have this cluster alone."""
@@ -187,6 +196,7 @@ class LoopbackCluster:
     def _choose(self) -> Choices:
         wishes, last = self._wishes, Choices(self._wishes.coordinators or 1, DEFAULT_WORKERS, "")
         if self._resumed:
+            write_private(self._folder / OWN_MARK, b"")  # Damaged choices may have to be removed.
             last = read_choices(self._choices_file)
         else:
             check_unused(self._folder)
@@ -227,6 +237,7 @@ class LoopbackCluster:
         for settings in plan:
             check_free(settings.listen, [settings.port, *settings.ports])
         secret = last_secret(plan)
+        write_private(self._folder / OWN_MARK, b"")
         coordinators = [LocalCoordinator(settings, secret) for settings in plan]
         write_private(self._folder / "admin.key", secrets.admin_key(plan[0]))
         return coordinators

@@ -10,6 +10,8 @@ from shoal.cluster.settings import Settings, load_settings
 from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model
 
+OWN_MARK = ".made-by-shoal-up"  # Tells the files of a run that was cut short from the user's own.
+
 
 class Choices(msgspec.Struct):
     coordinators: int
@@ -61,8 +63,9 @@ def check_unused(folder: Path) -> None:
     """Before a first run, which would write over what has the names that it uses."""
     if (folder / "ca.key").exists() or (folder / "secret").exists() or any(folder.glob("c*/coordinator.pem")):
         raise BadInput(f"{folder} holds a deployment's secrets: use another --dir")
-    if not (folder / "c0" / "shoal.toml").exists():  # Otherwise a first run was cut short.
-        for path in (folder / "admin.key", folder / "cluster.json"):
+    if not (folder / OWN_MARK).exists():
+        coordinators = [path for name in ("shoal.toml", "secret") for path in folder.glob(f"c[0-9]*/{name}")]
+        for path in (folder / "admin.key", folder / "cluster.json", *coordinators):
             if path.exists():
                 raise BadInput(f"{path} would be overwritten: use another --dir")
 

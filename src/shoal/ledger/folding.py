@@ -34,6 +34,7 @@ from shoal.ledger.records import (
     decode,
     encode,
 )
+from shoal.store import holds
 from shoal.store.base import MAX_VALUE_BYTES, Record, Store, StoreAway, scan_all
 
 log = logging.getLogger(__name__)
@@ -71,6 +72,8 @@ class Folder:
     async def fold(self, monotonic_s: float, today: str) -> None:
         """One round. `today` dates the batches that have no day, so a wrong clock costs nobody credit."""
         clock = await self._begin_round(monotonic_s)
+        if await holds.grant(self._store, records.HEAD):  # To a backup. The batches keep all credit.
+            return
         conflicts = 0
         while conflicts < MAX_CONFLICTS:  # A fold that succeeds leaves fewer batches of earlier rounds.
             head, revision = await settled_head(self._store)

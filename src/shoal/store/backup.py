@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.store import checksums, election, keys, mark
+from shoal.store import checksums, election, holds, keys, mark
 from shoal.store.base import Record, Store, StoreAway, prefix_end, scan_large
 from shoal.store.drafts import drafting
 from shoal.store.mark import RESTORING, Mark
@@ -171,12 +171,18 @@ async def _claim_empty(store: Store, path: Path) -> None:
 async def _copy_guarded(
     store: Store, db: sqlite3.Connection, write: Callable[[str, Record], None], prefix: str, guard: str
 ) -> None:
-    for _ in range(MAX_ATTEMPTS):
+    async def attempt() -> bool:
+        db.execute("DELETE FROM records WHERE key >= ? AND key < ?", (prefix, prefix_end(prefix)))
         before = await store.get(guard)
         await _copy(store, write, prefix, prefix_end(prefix))
-        if await store.get(guard) == before:
-            return
-        db.execute("DELETE FROM records WHERE key >= ? AND key < ?", (prefix, prefix_end(prefix)))
+        return await store.get(guard) == before
+
+    if await attempt():  # Most do, and frequent backups must not keep its writer waiting for good.
+        return
+    for _ in range(MAX_ATTEMPTS):
+        async with holds.holding(store, guard):
+            if await attempt():
+                return
     raise StoreAway(f"the records under {prefix!r} changed during every attempt to copy them")
 
 

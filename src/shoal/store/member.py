@@ -214,14 +214,11 @@ class Member:
             self._hold_back(f"the disk of {self._settings.dir} needs {MIN_FREE_BYTES >> 20} MiB free")
         if self._unreadable or not self._mongod.has_room:
             return Disk(unreadable=True)
-        port = self._mongod.spare_port()
-        own = OwnMember(self._settings, port)
-        try:
-            await self._mongod.start(port)
-            disk = await self._once_started(own.read_disk)
-            config, _ = await self._once_started(lambda: own.membership(self._members))
-        finally:
-            await own.aclose()
+        with self._mongod.spare_port() as port:
+            async with contextlib.aclosing(OwnMember(self._settings, port)) as own:
+                await self._mongod.start(port)
+                disk = await self._once_started(own.read_disk)
+                config, _ = await self._once_started(lambda: own.membership(self._members))
         await self._mongod.stop()
         self._report.config, self._report.opened = config, founding.was_opened(self._settings)
         return disk
@@ -241,7 +238,7 @@ class Member:
 
     async def _start_behind_others(self) -> None:
         """Others hold every acknowledged write, so data that is of no use may go."""
-        if self._mongod.has_room and (self._unreadable or self._outdated):
+        if self._mongod.has_room and (self._unreadable or self._outdated or self._mongod.is_corrupt):
             self._mongod.set_data_aside()
             self._crashed_at.clear()
             self._outdated = self._superseded = False
@@ -405,6 +402,7 @@ class Member:
         self._note(f"the store member starts over: {error}", logging.ERROR)
         if blames_data(self._mongod.exit_code) and self._mongod.has_room:
             self._crashed_at.append(time.monotonic())
+            self._mongod.note_corruption()
         await self._stop()
 
     async def _once_started(self, command: Callable[[], Awaitable[T]]) -> T:

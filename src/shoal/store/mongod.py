@@ -10,6 +10,7 @@ import shutil
 import signal
 import socket
 import time
+from collections.abc import Iterator
 
 import psutil
 
@@ -26,6 +27,7 @@ MAX_CLOCK_STEP_S = 3.0
 LOOK_S, MAX_STOPPED_LOOKS = 0.5, 10
 # Exits that say nothing about the data: asked to stop, killed, a CPU without AVX, bad options, port in use.
 BLAMELESS_EXITS = {0, -signal.SIGTERM, -signal.SIGINT, -signal.SIGKILL, -signal.SIGILL, 1, 2, 48}
+CORRUPTION = b"potential hardware corruption"  # WiredTiger's words for a block that fails its checksum.
 # On these kernels the per-CPU caches of MongoDB 8's allocator crash it, and its later builds refuse to start.
 FIRST_BAD_KERNEL, FIRST_MENDED_KERNEL = (6, 19), (7, 0, 14)
 PARAMETERS = {
@@ -106,6 +108,8 @@ class Mongod:
         self._settings, self._program = settings, find_mongod()
         self._data, self._key_file = settings.dir / "data", settings.dir / "key"
         self.log_file = settings.dir / "mongod.log"
+        self._corrupt_note = self._data / "corrupt"  # It goes wherever the data goes.
+        self._logged_before = 0  # Bytes of the log that are of earlier runs.
         self._process: asyncio.subprocess.Process | None = None
         self._highest_offset_s = _clock_offset_s()
 
@@ -120,6 +124,17 @@ class Mongod:
     @property
     def has_room(self) -> bool:
         return shutil.disk_usage(self._settings.dir).free >= MIN_FREE_BYTES
+
+    @property
+    def is_corrupt(self) -> bool:
+        return self._corrupt_note.exists()
+
+    def note_corruption(self) -> None:
+        """After a crash. A bad block that is seldom read would not crash it again soon."""
+        with contextlib.suppress(OSError), self.log_file.open("rb") as lines:
+            lines.seek(self._logged_before)
+            if any(CORRUPTION in line and b'"c":"WT"' in line for line in lines):
+                self._corrupt_note.touch()
 
     def clock_went_back(self) -> bool:
         """Its timers go by the wall clock, so its heartbeats and elections then stop for as long."""
@@ -155,6 +170,7 @@ class Mongod:
         self._key_file.write_text(self._settings.password("members"))
         self._highest_offset_s = _clock_offset_s()
         with self.log_file.open("ab") as output:
+            self._logged_before = output.tell()
             self._process = await asyncio.create_subprocess_exec(
                 self._program, *self._options(port), stdout=output, stderr=output, env=environment()
             )
@@ -182,11 +198,16 @@ class Mongod:
         with contextlib.suppress(FileNotFoundError):
             if self.log_file.stat().st_size > MAX_LOG_BYTES:
                 os.truncate(self.log_file, 0)
+                self._logged_before = 0
 
-    def spare_port(self) -> int:
+    @contextlib.contextmanager
+    def spare_port(self) -> Iterator[int]:
+        """It stays bound, so the kernel gives it to nobody else. Linux lets mongod listen on it even so."""
         family = socket.AF_INET6 if ":" in self._settings.listen else socket.AF_INET
-        with socket.create_server((self._settings.listen, 0), family=family) as server:
-            return int(server.getsockname()[1])
+        with socket.socket(family) as holder:
+            holder.bind((self._settings.listen, 0))
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            yield holder.getsockname()[1]
 
     def _options(self, port: int) -> list[str]:
         settings = self._settings
