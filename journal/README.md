@@ -136,7 +136,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After an upgrade, a stored call was replayed as thinking](bugs/stored-call-replayed-as-thinking.md)
 - [An empty store was founded by accident](bugs/an-empty-store-was-founded.md)
 - [An engine could send a dispatcher one job twice](bugs/job-sent-twice.md)
-- [An engine that reaches no dispatcher got chats (partly open)](bugs/engine-without-dispatchers.md)
+- [An engine that reaches no dispatcher got chats](bugs/engine-without-dispatchers.md)
 - [An id got 410 though it had never run](bugs/id-gone-though-it-never-ran.md)
 - [An idle worker uploaded old claims for ever](bugs/claims-deferred-for-ever.md)
 - [An old backup took the secret of a trial](bugs/an-old-backup-took-a-trials-secret.md)
@@ -196,4 +196,5 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [What a restore still gets wrong](bugs/what-a-restore-still-gets-wrong.md)
 - [What the operator had ended came back](bugs/what-was-ended-came-back.md)
 - [With full memory, long prompts starved running replies and short prompts](bugs/full-memory-starved-short-prompts.md)
+- [Short prompts passed long ones anew at every layer](bugs/long-prompts-passed-at-every-layer.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)

@@ -92,7 +92,7 @@ What is left:
 - If the fleet itself becomes slower while prompts queue, they stay at their floor until the queue stands still and the idle time is learnt anew. A test that wanted them back within 30 s was loosened to that.
 - A prompt that waits for the trunk does not count as held, so a busy engine takes the fleet for calm, and its share returns to 0.4. We tried counting it, and raising no share while replies are slow.
   Bursts then held on nine of ten (worst 1.51). But the share stayed whole while no reply ran, so the next reply met all of it, and a short prompt passed a long one later. We took it out.
-- Where short prompts alone fill the fleet, long ones wait over 100 s, as at `e50028a`. Their passes are in flight, but dispatchers put them behind the standing queue at every layer.
+- Where short prompts alone fill the fleet, long ones wait over 100 s, as at `e50028a`. Their passes are in flight, but dispatchers put them behind the standing queue at every layer. [That was mended later](bugs/long-prompts-passed-at-every-layer.md).
 - On `stars-fifth.toml`, six VMs gave a first token of 13 s at p99 with the first two rules. None of it was at the door: conversations are read again under the new version, and that took 10 s.
 
 ## The long lane

@@ -1,4 +1,4 @@
-# An engine that reaches no dispatcher got chats (partly open)
+# An engine that reaches no dispatcher got chats
 
 **Found by** a run under faults (model-run), in which a restarted coordinator's engines took chats and gave nothing for 25 s.
 
@@ -10,8 +10,9 @@ without dispatchers does get chats. That gives the symptom, but we don't know th
 
 **Fix.** Its report counts the layers that it lacks. A front passes over such an engine while another with room lacks none.
 
-**What is left.** A chat that is already there waits for the engine's links.
+A chat that was already there still waited for the engine's links. So an engine that has lacked a layer for 5 s, while another lacked none, gives up
+each chat that such an engine could hold. The front moves it as after a loss, to its mirror first.
 
-**Tests.** `tests/engine/test_restarted.py`. `tests/open/test_stranded_chat.py` is expected to fail.
+**Tests.** `tests/engine/test_restarted.py`.
 
 **Cost.** One more field in the report, which older releases ignore and don't send. A turn that is passed on may have to be read again.

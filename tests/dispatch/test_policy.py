@@ -1,5 +1,6 @@
 """Who gets which work, in what order; and that no jam outlasts its cause."""
 
+import itertools
 from functools import partial
 
 import pytest
@@ -108,6 +109,24 @@ def test_a_short_prompt_passes_a_long_one_and_a_reply_passes_both():
     assert asker.health.rows_per_s == pytest.approx(1 / (2 * TOP_K * 0.001), rel=0.3)
     assert list(asker.checked_at) == [reply, short, long]
     assert asker.answered_at[reply] - asker.asked_at[reply] < 0.05
+
+
+@pytest.mark.parametrize("short_tokens", [(20,), (10, 60, 120), (10,) * 9 + (250,)])
+def test_short_prompts_that_fill_the_fleet_pass_long_ones_but_leave_them_about_a_quarter(short_tokens):
+    """Each kind keeps a window of passes in flight, as at a door."""
+    rig = Rig()
+    throttle(rig.device(delay_s=0.02), 0.001)
+    rig.warm_up()
+    asker, lengths = Asker(rig), itertools.cycle(short_tokens)
+    asked = {False: [], True: []}
+    for _ in range(2000):
+        for is_long, jobs in asked.items():
+            while sum(job not in asker.checked_at for job in jobs) < 20:
+                tokens = 4000 if is_long else next(lengths)
+                jobs.append(asker.ask(*(asker.row() for _ in range(8)), prompt_tokens=tokens))
+        rig.run(0.01)
+    short, long = (sum(job in asker.checked_at for job in jobs) for jobs in asked.values())
+    assert 0.2 < long / (short + long) < 0.35
 
 
 def test_the_market_hears_how_long_rows_really_wait_for_one_busy_slice():

@@ -202,6 +202,22 @@ def test_long_prompts_are_held_back_while_the_fleet_is_far_behind_and_short_ones
     assert first_rows(5.0, 90) == first_rows(0.0, 90) == 3
 
 
+def test_the_first_long_prompt_to_meet_a_backlog_is_held_back_after_two_reviews():
+    def passes(backlog_s):
+        fleet = narrow_fleet()
+        fleet.health["backlog_s"], fleet.rows_a_turn = backlog_s, 0
+        fleet.pass_time(0.2)
+        ask(fleet, 1000)
+        fleet.run(0.4)
+        early, window_tokens = len(fleet.asked), fleet.metric("window_tokens")
+        fleet.run(2)
+        return early, len(fleet.asked), window_tokens
+
+    early, late, window_tokens = passes(5.0)
+    assert early == late < passes(0.0)[0]
+    assert window_tokens == pytest.approx(Rules().pass_tokens)
+
+
 def test_a_prompt_does_not_wait_out_another_accounts_much_longer_one():
     fleet = narrow_fleet()
     book = ask(fleet, 1000)

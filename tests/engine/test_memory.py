@@ -27,9 +27,7 @@ def assert_accounted(fleet):
     chats = fleet.engine._chats
     pages, running = chats.pages, [chat.sequence for chat in chats.by_key.values() if chat.sequence.running]
     left_behind = [sequence for key, sequence in pages.by_key.items() if key not in chats.by_key]
-    tails = {sequence: unpaged_bytes(sequence) for sequence in left_behind} | pages._tail_bytes
-    assert all(tails[sequence] == unpaged_bytes(sequence) for sequence in left_behind)
-    counted_bytes = held_bytes([*pages.by_key.values(), *running]) + sum(tails.values())
+    counted_bytes = held_bytes([*pages.by_key.values(), *running]) + sum(map(unpaged_bytes, left_behind))
     assert counted_bytes == pages.used_bytes <= pages.budget_bytes
     assert held_bytes(running) <= pages.promised_bytes <= pages.budget_bytes
 

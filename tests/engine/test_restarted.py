@@ -2,10 +2,12 @@
 
 import pytest
 
+from shoal.engine.rules import Rules
 from shoal.front.choice import EngineLoad, Wish, choose
 from shoal.wire.row_messages import CellHealth, Health
-from tests.engine.fleet import Fleet
-from tests.promises.toys import LAYERS
+from tests.engine.fleet import Fleet, Pair
+from tests.engine.test_memory import pages_bytes
+from tests.promises.toys import LAYERS, Reply
 
 
 def reported(name, covered_layers):
@@ -24,3 +26,44 @@ def test_a_chat_passes_over_an_engine_that_lacks_a_layer_unless_all_do(covered_l
     restarted, well = reported("restarted", covered_layers), reported("well", LAYERS)
     assert choose([restarted, well], wish) is well
     assert choose([restarted, reported("other", covered_layers)], wish) is restarted
+
+
+def without_dispatchers(pair, seconds, *fleets):
+    for fleet in fleets:
+        fleet.engine.on_close(fleet._link, fleet.now)
+    for _ in range(round(seconds / 0.1)):
+        for fleet in pair.fleet, pair.heir:
+            fleet.now += 0.1
+            fleet.tick() if fleet._link in fleet.engine._peers else fleet.engine.tick(fleet.now)
+        pair.deliver()
+
+
+def test_an_engine_that_reaches_no_dispatcher_gives_its_chats_up_to_one_that_does():
+    pair = Pair()
+    reply = pair.start(Reply(max_tokens=200))
+    pair.run_to(reply, 5)
+    prompt = pair.fleet.start(Reply(range(100), seed=1))
+    without_dispatchers(pair, Rules().stranded_s - 1, pair.fleet)
+    assert not reply.failure and not prompt.failure
+    without_dispatchers(pair, 2)
+    assert reply.failure == prompt.failure == "full"
+    reply.failure = None
+    assert pair.take_over(reply) <= Rules().tokens_worth_a_copy
+
+
+def test_it_keeps_them_while_the_others_reach_none_either():
+    pair = Pair()
+    reply = pair.start(Reply(max_tokens=200))
+    pair.run_to(reply, 5)
+    without_dispatchers(pair, 20, pair.fleet, pair.heir)
+    pair.heir.engine.on_dispatcher("d", pair.heir._link)
+    without_dispatchers(pair, Rules().stranded_s - 1)
+    assert not reply.failure
+
+
+def test_it_keeps_a_chat_that_no_other_has_room_for():
+    pair = Pair(heir=Fleet(kv_bytes=pages_bytes(1)))
+    reply = pair.start(Reply(range(100), max_tokens=200))
+    pair.run_to(reply, 5)
+    without_dispatchers(pair, 20, pair.fleet)
+    assert not reply.failure

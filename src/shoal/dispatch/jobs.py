@@ -61,7 +61,27 @@ class Jobs:
         if request.sent_at:
             self.crowding.on_trip(client, now - request.sent_at)
         pool.recent_jobs.append(request.rows)
+        pool.long_heads.pop(head, None)
+        if request.prompt_tokens >= rules.long_prompt_tokens:
+            pool.long_heads[head] = None
+        elif request.prompt_tokens:
+            self._take_along(pool, count, now)
         return job
+
+    def _take_along(self, pool: Pool, passing_rows: int, now: float) -> None:
+        """Short prompts take long ones along, which would otherwise be passed anew at every layer."""
+        rows = self._tables.rows
+        pool.passed_rows += passing_rows
+        while pool.long_heads:
+            head = next(iter(pool.long_heads))
+            oldest: Job | None = rows.job[head] if head < rows.size else None
+            if oldest and oldest.pool is pool and rows.order[head] > now:
+                if pool.passed_rows < (due_rows := self._rules.passing_rows * oldest.count):
+                    return
+                pool.passed_rows -= due_rows
+                rows.order[head : head + oldest.count] = now
+            del pool.long_heads[head]
+        pool.passed_rows = 0
 
     def keep(self, job: Job, count: int) -> None:
         """Only so many of an answered job's rows still matter. The others' proofs go last."""

@@ -42,6 +42,7 @@ class Rules:
     # Work waits in order of arrival, and a long prompt's as if it had come this much later.
     long_prompt_tokens: int = 256
     long_prompt_units: float = 240.0
+    passing_rows: int = 3  # For so many rows of shorter prompts, one of a long prompt goes along.
     most_rows_a_serve: int = 128
     most_passed_over: int = 32
     longest_queue_units: float = 4.0  # Past this, even replies wait at the dispatcher.

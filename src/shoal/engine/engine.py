@@ -53,7 +53,7 @@ class Engine:
         self._gauge = FleetUnits()
         self._ticks = 0
         self._reviewed_at: float | None = None
-        self._busy = 0.0
+        self._busy = self._stranded_s = 0.0
         self.ready, self.commit = chats.scheduler.ready, chats.scheduler.commit
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
             Start: self._on_start,
@@ -155,7 +155,7 @@ class Engine:
             fullness=self._routes.fullness(),
             dispatchers_busy=self._routes.busy(),
             revision=REVISION,
-            lacking_layers=sum(not any(cell.strength for cell in layer) for layer in self._routes.health()),
+            lacking_layers=self._routes.lacking_layers(),
         )
 
     def metrics(self) -> dict[str, float]:
@@ -168,7 +168,16 @@ class Engine:
         self._jobs.offer_stuck()
         self._chats.review(self._gauge, self._busy, self._others.values(), elapsed_s, now)
         self._chats.even_out(self._others, elapsed_s, now)
+        self._leave_if_stranded(elapsed_s, now)
         self._report()
+
+    def _leave_if_stranded(self, elapsed_s: float, now: float) -> None:
+        """Earlier releases don't say what they lack."""
+        others = self._others if self._routes.lacking_layers() else {}
+        well = {link: load for link, load in others.items() if load.revision >= 2 and not load.lacking_layers}
+        self._stranded_s = self._stranded_s + min(elapsed_s, 2 * TICK_S) if well else 0.0
+        if self._stranded_s >= self._rules.stranded_s:
+            self._chats.give_up(well, now)
 
     def _report(self) -> None:
         if self._watchers:

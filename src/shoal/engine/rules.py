@@ -39,6 +39,7 @@ class Rules:
 
     # Waiting for others.
     unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
+    stranded_s: float = 5.0  # For a layer that another engine reaches. Then its chats are given up.
     place_kept_s: float = 10.0  # At the door, for a retry.
     notice_period_s: float = 2.0
     idle_kept_s: float = 3600.0

@@ -132,7 +132,8 @@ class Failed(Message):
     """This engine will not run the chat; another may, unless its grammar is at fault."""
 
     stream: int
-    # "full": it can never fit this engine's memory. "busy", after a token: its mirror is quicker.
+    # "full": it can never fit this engine's memory, or this engine can't reach a layer that others do.
+    # "busy", after a token: its mirror is quicker.
     # "version": it lacks the model, or its release would answer otherwise.
     cause: Literal["full", "version", "busy", "grammar"]
     retry_after_s: float = 0.0  # If "busy", when it should be let in.

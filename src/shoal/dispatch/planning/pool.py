@@ -1,6 +1,6 @@
 """The holders of one version's layer, in one cell, and the work that they have lately been given."""
 
-from collections import deque
+from collections import OrderedDict, deque
 from math import exp, inf
 
 import numpy as np
@@ -39,6 +39,8 @@ class Pool:
         slices = len(layer.slices)
         self.recent_jobs: deque[bytes] = deque(maxlen=layer.top_k + rules.probe_pieces)  # For probes' looks.
         self.waiting_replies = self.waiting_prompts = 0  # Rows.
+        self.long_heads = OrderedDict[int, None]()  # Of long prompts' jobs, oldest first. Some have ended.
+        self.passed_rows = 0  # Of shorter prompts, that have gone before the first of those.
         self.demand = np.zeros(slices, np.int64)  # Pieces, until the market is told.
 
         # For each slice: the proofs that the last deal left, and when it was last served, and last empty.

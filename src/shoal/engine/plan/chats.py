@@ -153,6 +153,14 @@ class Chats:
                 moves -= 1
                 self._fail(chat, "busy", now)
 
+    def give_up(self, others: Mapping[Link, Load], now: float) -> None:
+        """Those that one of the others could run. Their fronts then try each engine in turn."""
+        for chat in list(self.by_key.values()):
+            context = max(load.context.get(chat.version.id, 0) for load in others.values())
+            if chat.sequence.known < context and not chat.sampled_all:
+                self.mirrors.hand_over(chat.sequence, others)
+                self._fail(chat, "full", now)
+
     def metrics(self) -> dict[str, float]:
         unpaced_gaps_s = self._cadence.unpaced_gaps.sorted()
         return {
@@ -249,7 +257,7 @@ class Chats:
                 chat.unheard_since = now
         return chat
 
-    def _fail(self, chat: Chat, cause: Literal["version", "busy"], now: float) -> None:
+    def _fail(self, chat: Chat, cause: Literal["version", "busy", "full"], now: float) -> None:
         chat.say(lambda stream: Failed(stream, cause))
         self._end(chat, now)
 

@@ -83,6 +83,9 @@ class Routes:
             [peer.cells[cell] for peer, cell in self._of(layer) if cell in peer.cells] for layer in layers
         ]
 
+    def lacking_layers(self) -> int:
+        return sum(not any(cell.strength for cell in layer) for layer in self.health())
+
     def fullness(self) -> list[float]:
         return [max((cell.fullness for cell in layer), default=0.0) for layer in self.health()]
 
