@@ -209,9 +209,9 @@ def test_the_first_long_prompt_to_meet_a_backlog_is_held_back_after_two_reviews(
         fleet.pass_time(0.2)
         ask(fleet, 1000)
         fleet.run(0.4)
-        early, window_tokens = len(fleet.asked), fleet.metric("window_tokens")
+        early = len(fleet.asked)
         fleet.run(2)
-        return early, len(fleet.asked), window_tokens
+        return early, len(fleet.asked), fleet.metric("window_tokens")
 
     early, late, window_tokens = passes(5.0)
     assert early == late < passes(0.0)[0]
