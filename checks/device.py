@@ -107,7 +107,7 @@ async def live(plan: Plan) -> None:
     async with open_session(Path(plan.ca) if plan.ca else None, reuse=True) as session:
         shelf = DiskShelf(folder / "slices", budget_bytes, session, None)
         machine = TappedMachine(plan.role, habits, plan.urls, session, shelf, compute, Uplink(None))
-        worker = Worker(machine, identity.credentials(), budget_bytes, plan.role)
+        worker = Worker(machine, identity.credentials(), budget_bytes, plan.role, claims_in_parts=False)
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(worker.run()),

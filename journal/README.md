@@ -127,6 +127,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A very large reply delayed the endings of others](bugs/large-reply-delays-endings.md)
 - [A worker deleted its owner's files](bugs/worker-deleted-foreign-files.md)
 - [A worker lost the receipts of unsettled work](bugs/lost-receipts.md)
+- [A worker that was killed together with its dispatcher lost work](bugs/killed-with-its-dispatcher.md)
+- [A claim that took over 90 s to send was never paid](bugs/a-slow-claim-was-never-paid.md)
+- [A worker did not take a quota for a full disk](bugs/a-quota-was-no-full-disk.md)
 - [A worker took up to twice its budget in memory](bugs/worker-passed-its-budget.md)
 - [A wrong secret was taken, and spread](bugs/a-wrong-secret-was-taken.md)
 - [Abandoned prompts filled an engine](bugs/abandoned-prompts-filled-an-engine.md)

@@ -13,3 +13,7 @@ lose honest work at every crash. Storing declines sooner only narrows the gap, s
 **Tests.** `tests/open/test_declined_calls.py` is expected to fail.
 
 **Cost.** The device is paid once, for work that a chat asked for and that it did compute rightly, but too late to be of use.
+
+**A second look** tried two ways round the argument. If a decline counts only once it is stored, the call is until then merely unanswered, and its claim is paid
+all the same. If the ticket is given only for a result that has arrived, an honest result that was on its way at the crash is never paid. The two runs can
+differ in a message that no process ever read, so nothing that a dispatcher does with a decline can tell them apart.

@@ -16,7 +16,7 @@ dispatcher, and after 10 to 20 s without a fate. SIGHUP stops a worker in order.
 `tests/browser/test_join_page.py`. An earlier test required that a receipt without its slice be dropped, and these replace it.
 
 **Cost.** Up to 128 MiB more memory, and disk writes during an outage. The file's entries have more fields: that of 0.2.0 opens, but 0.2.0 does not read the new one.
-A worker that is killed in the same second as its dispatcher still loses the work that neither had stored, none of which was confirmed.
+A worker that is killed in the same second as its dispatcher was [mended later](killed-with-its-dispatcher.md).
 
 ## A file that could not be read was deleted
 

@@ -16,7 +16,7 @@ A device holds at most 4,096 slices, and sends a long list at most at 200 KiB/s.
 `test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on` in `tests/browser/test_join_page.py`.
 
 **What the first fix missed.** The market went on granting a device slices past those 4,096, which it would never fetch. Such a device now has no free room
-(`tests/market/test_placement.py`). The claim that is cut off, below, has a test in `tests/open/test_unsettled_work.py` that is expected to fail.
+(`tests/market/test_placement.py`). The claim that is cut off, below, was [mended later](a-slow-claim-was-never-paid.md).
 
 **Cost.** Large claims take twice as long. A worker needs threadpoolctl. Nothing overtakes a WebSocket message, so on a link that is really slow calls
 still wait behind one claim, and a claim that takes over 90 s is cut off by the dispatcher and tried again after a pause that doubles, up to an hour.

@@ -328,6 +328,30 @@ async def test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on
     assert (len(claims), peer.closed) == (1, False)
 
 
+async def test_a_large_claim_goes_in_parts_which_calls_pass(phone, script, rng):
+    files = make_files(rng, 1, 256, 2048)
+    _, peer = await serving(phone, script, files)
+    peer.say(messages.Welcome(0.5, 30.0, takes_parts=True))
+    work = encode_work(random_work(rng, load(files), rows=8, picks=4))
+    peer.call(0, [0], work)
+    result = await peer.result()
+    on_frame, parts = peer.on_frame, []
+
+    def gather(frame):
+        if frame[0] == frames.PART:
+            parts.append(frame[1:])
+            peer.call(len(parts), [0], work)
+        elif frame[0] == frames.RESULT:
+            peer.say(messages.More())
+        else:
+            on_frame(frame + b"".join(parts) if frame[0] == frames.CLAIM else frame)
+
+    peer.on_frame = gather
+    peer.say(messages.Fates(unchecked=[0]))
+    claim = await peer.hear(frames.Claim)
+    assert len(parts) > 1 and (claim.work, claim.sums, claim.proofs) == (work, *result[1:])
+
+
 async def test_it_shows_its_public_labels_which_the_operator_may_have_blanked(phone, script):
     script.total, script.labels = 5, {"name": "", "owner": "<i>ada"}
     page = await join(phone, script.url, name="rude")

@@ -147,12 +147,18 @@ FORGED_CLAIM = frames.pack_claim(frames.Claim(1, bytes(frames.TICKET_BYTES), b""
         pytest.param(frames.pack_result(7, b"", b""), id="results"),
         pytest.param(frames.pack_result(7, b"", bytes(frames.MAX_FRAME_BYTES - 12)), id="huge results"),
         pytest.param(FORGED_CLAIM, id="claims"),
+        pytest.param(bytes([frames.PART]), id="parts"),
     ],
 )
 def test_a_flood_ends_only_its_own_connection(rig, frame):
     reply, stranger = rig.chat(), Stranger(rig, HELLO, *[frame] * 5000)
     assert "too many" in stranger.refusal.reason
     rig.finish(reply)
+
+
+def test_parts_of_a_claim_do_not_pile_up(rig):
+    stranger = Stranger(rig, HELLO, *frames.in_parts(bytes(2 * frames.MAX_FRAME_BYTES)))
+    assert "the parts of a claim have at most" in stranger.refusal.reason
 
 
 def test_fates_do_not_pile_up_for_a_device_that_never_heartbeats(rig):

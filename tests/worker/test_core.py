@@ -228,13 +228,13 @@ async def test_it_shows_no_credit_twice_that_the_ledger_had_before_its_fate_came
     assert total < shown <= volunteer.worker.credited
 
 
-def claim_on_a_slow_uplink(volunteer, count, size_bytes):
+def claim_on_a_slow_uplink(volunteer, count, size_bytes, bytes_per_s=30_000):
     """Returns a list that gets each claim's time in transit."""
     rig, free_at, in_transit = volunteer.rig, 0.0, []
 
     def crawl(wire, frame):
         nonlocal free_at
-        free_at = max(free_at, rig.now) + len(frame) / 30_000
+        free_at = max(free_at, rig.now) + len(frame) / bytes_per_s
         if frame[0] == frames.CLAIM:
             in_transit.append(free_at - rig.now)
         rig.after(free_at - rig.now, wire.post, frame)
@@ -255,6 +255,45 @@ async def test_large_claims_on_a_slow_uplink_go_one_at_a_time_and_end(volunteer)
     wire, in_transit = volunteer.wires["d0"], claim_on_a_slow_uplink(volunteer, 3, 900_000)
     await volunteer.play(200, until=lambda: volunteer.worker.credited == 3)
     assert volunteer.wires["d0"] is wire and len(in_transit) == 3 and max(in_transit) < 35
+
+
+@pytest.mark.parametrize(("size_bytes", "bytes_per_s"), [(3_600_000, 30_000), (240_000, 2000)])
+async def test_a_claim_that_takes_two_minutes_to_send_is_paid(volunteer, size_bytes, bytes_per_s):
+    wire = volunteer.wires["d0"]
+    claim_on_a_slow_uplink(volunteer, 1, size_bytes, bytes_per_s)
+    await volunteer.play(400, until=lambda: volunteer.worker.credited == 1)
+    assert volunteer.wires["d0"] is wire
+
+
+async def test_a_chat_passes_a_claim_that_is_on_its_way(volunteer):
+    claim_on_a_slow_uplink(volunteer, 1, 4_000_000, 100_000)
+    await volunteer.play(until=lambda: not volunteer.receipts.unclaimed)
+    await volunteer.serve_a_chat(max_tokens=2)
+    assert volunteer.worker.lines["d0"].awaiting.claims
+
+
+async def test_a_dispatcher_that_falls_silent_under_a_large_claim_is_soon_given_up(volunteer):
+    silent = volunteer.wires["d0"]
+    claim_on_a_slow_uplink(volunteer, 1, 4_000_000)
+    await volunteer.play(until=lambda: not volunteer.receipts.unclaimed)
+    silent.post = lambda frame: None
+    await volunteer.play(45, until=lambda: not silent.open)
+
+
+async def test_real_claims_are_put_together_from_their_parts(volunteer, monkeypatch):
+    monkeypatch.setattr(frames, "PART_BYTES", 200)
+    volunteer.rig.station.store.network = away
+    await volunteer.serve_a_chat()
+    volunteer.rig.station.crash()
+    await volunteer.drain()
+    assert any(frame[0] == frames.PART for frame in volunteer.sent)
+
+
+async def test_a_dispatcher_of_0_2_0_gets_each_claim_whole(volunteer):
+    volunteer.worker.lines["d0"].on_frame(b'{"type": "welcome", "heartbeat_s": 1, "lease_s": 6}')
+    claim_on_a_slow_uplink(volunteer, 1, 900_000)
+    await volunteer.play(until=lambda: volunteer.worker.credited == 1)
+    assert not any(frame[0] == frames.PART for frame in volunteer.sent)
 
 
 async def test_a_long_list_of_slices_is_reported_seldom_and_its_last_state_always(volunteer):

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import errno
 import hashlib
 import os
 import random
@@ -290,6 +291,21 @@ async def test_a_disk_that_has_filled_up_gives_up_a_spare_slice(origin, monkeypa
     assign, _ = follow(origin, shelf)
     assign(kept, new)
     await eventually(lambda: shelf.slices.keys() == {kept.hash, new.hash})
+
+
+@pytest.mark.parametrize("code", [errno.EDQUOT, errno.ENOSPC])
+async def test_a_write_that_finds_no_room_means_a_full_disk(origin, monkeypatch, code):
+    shelf, (spare, new), real_open = origin.shelf(), origin.offers[:2], Path.open
+    await origin.fetch(shelf, spare)
+
+    def open_within_quota(path, *arguments, **options):
+        if path.suffix == ".part" and spare.hash in shelf.slices:
+            raise OSError(code, os.strerror(code))
+        return real_open(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_within_quota)
+    follow(origin, shelf)[0](new)
+    await eventually(lambda: shelf.slices.keys() == {new.hash})
 
 
 async def test_it_holds_no_more_slices_than_it_may_list(origin, monkeypatch):

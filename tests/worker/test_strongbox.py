@@ -31,6 +31,46 @@ class Run:
         self.box.review(NOW + after_s)()
 
 
+def lose_power(folder):
+    """What was not synced is gone."""
+    for page in folder.glob("answered-*"):
+        page.unlink()
+
+
+def test_a_receipt_outlasts_a_worker_that_is_killed_together_with_its_dispatcher(tmp_path):
+    run, kept = Run(tmp_path), set()
+    for second in range(2 * int(OVERDUE_S)):
+        kept.add(run.answer(second))
+        assert Run(tmp_path).found == kept and not Run(tmp_path, "another").found
+        run.review(second)
+        assert Run(tmp_path).found == kept
+
+
+def test_the_logbook_keeps_only_the_last_seconds_while_calls_are_settled(tmp_path):
+    run = Run(tmp_path)
+    for second in range(60):
+        run.answer(second)
+        run.receipts.settle(run.awaiting, Fates(used=[second - 2]))
+        run.review(second)
+        assert len(Run(tmp_path).found) <= 5 and not any(tmp_path.glob("receipts*"))
+    run.receipts.settle(run.awaiting, Fates(used=[58, 59]))
+    run.review(59)
+    assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("damage", [lambda data: data[:-3], lambda data: data.replace(b"\2" * 44, bytes(44))])
+def test_a_torn_entry_of_the_logbook_is_never_claimed(tmp_path, damage):
+    run = Run(tmp_path)
+    whole, _ = run.answer(1), run.answer(2)
+    (page,) = tmp_path.iterdir()
+    page.write_bytes(damage(page.read_bytes()))
+    assert Run(tmp_path).found == {whole}
+
+
+def test_a_call_is_answered_though_the_logbook_cannot_be_written(tmp_path):
+    assert Run(tmp_path / "gone").answer(1) == (1, (b"sums", b"proofs"))
+
+
 def test_a_stop_keeps_them_with_their_results_for_their_own_device(tmp_path):
     run = Run(tmp_path)
     kept = {run.answer(1), run.answer(2)}
@@ -43,16 +83,17 @@ def test_a_stop_keeps_them_with_their_results_for_their_own_device(tmp_path):
 
 
 @pytest.mark.parametrize("peril", ["lost", "unchecked", "overdue"])
-def test_they_outlast_a_kill_once_in_peril_and_leave_no_file_once_settled(tmp_path, peril):
+def test_they_outlast_a_loss_of_power_once_in_peril_and_leave_no_file_once_settled(tmp_path, peril):
     run = Run(tmp_path)
     kept = {run.answer(1)}
     run.review()
-    assert not any(tmp_path.iterdir())
+    assert not any(tmp_path.glob("receipts*"))
     if peril == "lost":
         run.receipts.orphan(run.awaiting)
     elif peril == "unchecked":
         run.receipts.settle(run.awaiting, Fates(unchecked=[1]))
     run.review(OVERDUE_S + 1 if peril == "overdue" else 1)
+    lose_power(tmp_path)
     later = Run(tmp_path)
     assert later.found == kept
     claim = later.receipts.begin_claim(later.awaiting, later.receipts.unclaimed.pop())
@@ -84,8 +125,11 @@ def test_a_full_disk_is_told_and_tried_again(tmp_path, monkeypatch):
     with monkeypatch.context() as full:
         full.setattr(os, "fsync", Mock(side_effect=OSError(errno.ENOSPC, "full")))
         run.review()
-        assert not run.box.close(NOW) and not any(tmp_path.iterdir())
+        run.review()
+        assert not run.box.close(NOW) and not any(tmp_path.glob("receipts*"))
+        assert Run(tmp_path).found == kept
     run.review(OVERDUE_S + 1)
+    lose_power(tmp_path)
     assert Run(tmp_path).found == kept
 
 

@@ -38,6 +38,7 @@ class Session:
         self._own_chatter = Allowance(most, per_s + limits.CHATTER_A_HEARTBEAT / lessor.heartbeat_s, now)
         self._shared_chatter, self._renewed_at, self._held_heartbeats = shared_chatter, now, 0.0
         self._handshake = Handshake(venue, connection)
+        self._parts = bytearray()  # The end of the next claim.
 
     def on_frame(self, frame: bytes, now: float) -> None:
         device = self.device
@@ -52,6 +53,8 @@ class Session:
                     self._spend(1 + len(frame) // limits.FRAME_BYTES_A_UNIT, now)
             elif frame and frame[0] == frames.CLAIM:
                 self._on_claim(device, frame, now)
+            elif frame and frame[0] == frames.PART:
+                self._on_part(device, frame, now)
             else:
                 device.on_heard(now)
                 if not self._on_control(device, messages.decode_from_device(self._paid_for(frame, now)), now):
@@ -78,7 +81,7 @@ class Session:
 
     def on_close(self, now: float) -> None:
         if not self.closed:
-            self.closed = True
+            self.closed, self._parts = True, bytearray()
             self._on_change(self)
         if self.device:
             self._lessor.remove(self.device, now)
@@ -88,11 +91,24 @@ class Session:
         device = self.device = lessor.admit(hello, self._connection, self._domain, now)
         self._on_change(self)
         self._credit.describe(device.id, hello.name, hello.owner)
-        device.say(messages.Welcome(lessor.heartbeat_s, lessor.lease_s, self._venue.cluster))
+        device.say(
+            messages.Welcome(lessor.heartbeat_s, lessor.lease_s, self._venue.cluster, takes_parts=True)
+        )
         device.send_ping(now)
+
+    def _on_part(self, device: ConnectedDevice, frame: bytes, now: float) -> None:
+        """Its size is paid for with its claim."""
+        if len(self._parts) + len(frame) > frames.MAX_FRAME_BYTES:
+            raise BadInput(f"the parts of a claim have at most {frames.MAX_FRAME_BYTES} bytes")
+        if len(frame) <= frames.PART_BYTES:
+            self._spend(1, now)
+        self._parts += frame[1:]
+        device.on_heard(now)
+        device.say(messages.More())
 
     def _on_claim(self, device: ConnectedDevice, frame: bytes, now: float) -> None:
         """One that its address can't pay for may be of an honest herd, which is slowed and not refused."""
+        frame, self._parts = frame + self._parts, bytearray()
         claim, size_units = frames.unpack_claim(frame), len(frame) // limits.FRAME_BYTES_A_UNIT
         if not self._shared_chatter.spend(1 + size_units, now):
             self._spend(1, now)

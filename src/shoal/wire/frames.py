@@ -3,6 +3,7 @@
 call:   kind, flags, lease count, call id, ticket, lease ids, work
 result: kind, call id, size of the sums, sums, proofs
 claim:  kind, slice count, claim id, ticket, sizes of the work and the sums, slice hashes, work, sums, proofs
+part:   kind, some of the end of the next claim
 
 `shoal.model.experts.work` defines the work, the sums and the proofs. All numbers are little-endian.
 """
@@ -12,10 +13,11 @@ from typing import NamedTuple, TypeVar
 
 from shoal.errors import BadInput
 
-CALL, RESULT, CLAIM = 1, 2, 3
+CALL, RESULT, CLAIM, PART = 1, 2, 3, 4
 CONTROL = ord("{")
 HEDGE = 1  # A flag: these pieces were asked of another device too.
 MAX_FRAME_BYTES = 4 << 20
+PART_BYTES = 32 << 10
 HASH_BYTES = 32
 
 # The dispatcher's run, the call's first piece and its count of pieces, then an authenticator.
@@ -75,6 +77,14 @@ def pack_claim(claim: Claim) -> bytes:
     slices = len(claim.hashes) // HASH_BYTES
     header = _CLAIM.pack(CLAIM, slices, claim.id, claim.ticket, len(claim.work), len(claim.sums))
     return b"".join((header, claim.hashes, claim.work, claim.sums, claim.proofs))
+
+
+def in_parts(claim: bytes) -> list[bytes]:
+    """The frames that carry a packed claim, in the order of sending: its header goes last."""
+    if len(claim) <= PART_BYTES:
+        return [claim]
+    starts = range(_CLAIM.size, len(claim), PART_BYTES)
+    return [*(bytes([PART]) + claim[at : at + PART_BYTES] for at in starts), claim[: _CLAIM.size]]
 
 
 def unpack_claim(frame: bytes) -> Claim:

@@ -82,6 +82,11 @@ class Welcome(Control):
     heartbeat_s: float
     lease_s: float
     cluster: str = ""  # Tickets are good only in the cluster that issued them.
+    takes_parts: bool = False  # Of claims. 0.2.0 takes none.
+
+
+class More(Control):
+    """The answer to a part of a claim."""
 
 
 class Ping(Control):
@@ -154,7 +159,7 @@ class KeyRequest(msgspec.Struct):
 
 
 FromDevice = Hello | Signature | Holdings | Heartbeat | Pong | Decline | Goodbye
-ToDevice = Challenge | Welcome | Ping | Assignment | Leases | Fates | Renewal | Refusal
+ToDevice = Challenge | Welcome | More | Ping | Assignment | Leases | Fates | Renewal | Refusal
 
 encode = msgspec.json.Encoder().encode
 decode_from_device = msgspec.json.Decoder(FromDevice).decode

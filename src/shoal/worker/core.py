@@ -42,6 +42,7 @@ class Worker:
         receipts: Receipts | None = None,
         fronts: Callable[[], Sequence[str]] = tuple,
         save_up: Callable[[int], Awaitable[None]] | None = None,
+        claims_in_parts: bool = True,
     ) -> None:
         """`fronts` relay for a device that can dial no other port. `save_up` waits until a limit on the
         uplink lets so many bytes of claims through at once."""
@@ -59,7 +60,7 @@ class Worker:
         self._hello = partial(credentials.hello, budget_bytes, name=name, owner=owner)
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._claimer: asyncio.Task[None] | None = None
-        self._save_up = save_up
+        self._save_up, self._claims_in_parts = save_up, claims_in_parts
         self._cut_claims = 0  # Large ones in a row whose connection ended first.
         self._reporter: asyncio.Task[None] | None = None
         self._unreported = False
@@ -153,7 +154,7 @@ class Worker:
         """Dials once, and again for as long as the assignment names this dispatcher."""
         failures = 0
         while True:
-            line = Line(self._host, self.receipts, self._on_assignment)
+            line = Line(self._host, self.receipts, self._on_assignment, in_parts=self._claims_in_parts)
             await self._converse(url, line)
             self._stirred.set()
             failures = 0 if line.welcomed and not line.refusal else failures + 1

@@ -5,6 +5,7 @@ A slice is read into memory and hashed there. Its file may then be damaged, dele
 
 import asyncio
 import contextlib
+import errno
 import hashlib
 import logging
 import os
@@ -107,6 +108,14 @@ class DiskShelf:
         self.slices |= remapped
 
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
+        try:
+            await self._fetch(offer, origin, on_progress)
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):  # The free space may not show a quota.
+                raise DiskFull(f"the disk of {self._folder} is full: {error.strerror}") from error
+            raise
+
+    async def _fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
         path = self._path(offer.hash)
         part = path.with_suffix(".part")
         self._folder.mkdir(parents=True, exist_ok=True)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -18,14 +19,21 @@ log = logging.getLogger(__name__)
 
 FIRST_HEARTBEAT_S = 5.0
 MAX_CALLS_IN_HAND = 1024  # Behind more than these, a result would be of use to nobody.
-SLOWEST_BYTES_PER_S = 10_000  # Heartbeats may wait behind claims for as long as these take at this rate.
+# Heartbeats may wait behind claims for as long as these take at the first rate, or a part at the second.
+SLOW_BYTES_PER_S, SLOWEST_BYTES_PER_S = 10_000, 1000
 WANTS_AT = 6  # Where the work's header says what is wanted.
 
 
 class Line:
     def __init__(
-        self, host: Host, receipts: Receipts, on_assignment: Callable[[messages.Assignment], None]
+        self,
+        host: Host,
+        receipts: Receipts,
+        on_assignment: Callable[[messages.Assignment], None],
+        *,
+        in_parts: bool = False,
     ) -> None:
+        """With `in_parts`, results and heartbeats pass a large claim, however slow the uplink is."""
         self.awaiting = Awaiting()
         self.leases: dict[int, str] = {}
         self.heartbeat_s = FIRST_HEARTBEAT_S
@@ -37,21 +45,23 @@ class Line:
         self._host, self._receipts, self._on_assignment = host, receipts, on_assignment
         self._connection: Connection | None = None
         self._unsent: list[bytes] = []  # What waits for the welcome.
+        self._unsent_claims: deque[bytes] = deque()  # Their frames, while a part awaits its answer.
+        self._in_parts, self._awaits_more = in_parts, False
         self._in_hand = self._claims_in_hand = self._unread_claim_bytes = 0
         self._leased: dict[bytes, tuple[tuple[Slice, ...], bytes]] = {}
 
     @property
     def takes_claims(self) -> bool:
-        busy = self.unanswered_heartbeats or self._claims_in_hand
+        busy = self.unanswered_heartbeats or self._claims_in_hand or self._awaits_more
         is_current = self.welcomed and self.awaiting.cluster == self._receipts.cluster
         return is_current and not busy and not self.closed.is_set()
 
     @property
     def missed_heartbeats(self) -> float:
         """Those that no claim ahead of them excuses."""
-        return (
-            self.unanswered_heartbeats - self._unread_claim_bytes // SLOWEST_BYTES_PER_S // self.heartbeat_s
-        )
+        unread = self._unread_claim_bytes
+        excused_s = max(unread // SLOW_BYTES_PER_S, frames.PART_BYTES // SLOWEST_BYTES_PER_S) if unread else 0
+        return self.unanswered_heartbeats - excused_s // self.heartbeat_s
 
     def open(
         self,
@@ -96,6 +106,7 @@ class Line:
     def on_close(self) -> None:
         self.closed.set()
         self.caught_up.set()
+        self._unsent_claims.clear()
         self._receipts.orphan(self.awaiting)
 
     def forget_slices(self) -> None:
@@ -143,18 +154,26 @@ class Line:
 
         def done(sums: bytes, proofs: bytes) -> None:
             if (sums, proofs) != NO_RESULT:
-                self._unread_claim_bytes += len(receipt.work) + len(sums) + len(proofs)
-                self.send(frames.pack_claim(receipt.claim(claim, sums, proofs)))
+                frame = frames.pack_claim(receipt.claim(claim, sums, proofs))
+                self._unsent_claims += frames.in_parts(frame) if self._in_parts else [frame]
             elif self.awaiting.claims.pop(claim, None):
                 self._receipts.stranded.append(receipt)
             self._claims_in_hand -= 1
-            if not self._claims_in_hand:
-                self.heartbeat()
+            self._send_claims()
 
         if not receipt.result and (slices := receipt.slices_in(self._host.shelf.slices)):
             compute(self._host, slices, receipt.work, done)
         else:
             done(*receipt.result or NO_RESULT)
+
+    def _send_claims(self) -> None:
+        while self._unsent_claims and not self._awaits_more:
+            frame = self._unsent_claims.popleft()
+            self._unread_claim_bytes += len(frame)
+            self._awaits_more = frame[0] == frames.PART
+            self.send(frame)
+        if not (self._claims_in_hand or self._awaits_more):
+            self.heartbeat()
 
     def _look_up(self, lease_ids: bytes) -> tuple[tuple[Slice, ...], bytes] | None:
         try:
@@ -169,9 +188,15 @@ class Line:
         match message:
             case messages.Renewal(fates):
                 self.unanswered_heartbeats = self._unread_claim_bytes = 0
-                self.caught_up.set()
+                if self._awaits_more:
+                    self._unread_claim_bytes = frames.PART_BYTES
+                else:
+                    self.caught_up.set()
                 if fates:
                     self._receipts.settle(self.awaiting, fates)
+            case messages.More() if self._awaits_more:
+                self._awaits_more, self._unread_claim_bytes = False, 0
+                self._send_claims()
             case messages.Fates():
                 self._receipts.settle(self.awaiting, message)
             case messages.Ping(nonce):
@@ -183,7 +208,8 @@ class Line:
                 self._on_assignment(message)
             case messages.Challenge() if not self.welcomed and self._connection:
                 self._connection.send(messages.encode(self._sign(message)))
-            case messages.Welcome(heartbeat_s, _, cluster):
+            case messages.Welcome(heartbeat_s, _, cluster, takes_parts):
+                self._in_parts &= takes_parts
                 self.welcomed, self.heartbeat_s, self.awaiting.cluster = True, heartbeat_s, cluster
                 self._receipts.follow(cluster)
                 unsent, self._unsent = self._unsent, []

@@ -17,7 +17,7 @@ from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import HEADER
 from shoal.wire.connection import Connection, Listener
-from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES
+from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
 from shoal.wire.messages import Directory
 from shoal.worker.backend import Compute
 from shoal.worker.downlink import Downlink
@@ -85,7 +85,7 @@ class WebSocket:
         try:
             while True:
                 frame = await self._unsent.get()
-                await self._uplink.admit(len(frame), is_claim=frame[0] == CLAIM)
+                await self._uplink.admit(len(frame), is_claim=frame[0] in (CLAIM, PART))
                 await self._socket.send_bytes(frame)
         except (OSError, aiohttp.ClientError):
             self.close()

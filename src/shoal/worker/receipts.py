@@ -86,6 +86,7 @@ class Receipts:
         self._free_bytes, self._free_result_bytes, self._work_bytes = max_bytes, max_result_bytes, work_bytes
         self._next_claim = 0
         self.on_refusal: Callable[[], None] = lambda: None
+        self.on_answer: Callable[[Receipt], None] = lambda _: None  # Before its result leaves.
 
     def keep(self, awaiting: Awaiting, call: int, receipt: Receipt) -> bool:
         """Returns False if there is no room for it."""
@@ -97,10 +98,13 @@ class Receipts:
         return True
 
     def keep_result(self, receipt: Receipt, result: Result, *, always: bool = False) -> None:
-        if receipt in self.all and not receipt.result and (always or self._free_result_bytes > 0):
+        if receipt not in self.all or receipt.result:
+            return
+        if always or self._free_result_bytes > 0:
             receipt.result = result
             self._free_result_bytes -= receipt.result_bytes
             self.unsaved[receipt] = None
+        self.on_answer(receipt)
 
     def restore(self, receipts: Iterable[Receipt]) -> None:
         """Those that an earlier run left unsettled."""

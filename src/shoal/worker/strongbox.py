@@ -1,17 +1,18 @@
 """Keeps unsettled receipts on disk, so that they outlast a stop, a kill or a loss of power.
 
-While dispatchers settle calls as usual, nothing is written. Receipts that have lost their dispatcher, or have
-waited long, are added as a new file, which is deleted once all of them are settled. A stop leaves one file.
+While dispatchers settle calls as usual, only the logbook has them. Receipts that have lost their dispatcher,
+or have waited long, are synced as a new file, which is deleted once all are settled. A stop leaves one file.
 """
 
 import contextlib
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from shoal.worker.logbook import PAGES, Logbook, read_page
 from shoal.worker.memory import read_kept, write_kept
 from shoal.worker.receipts import Receipt, Receipts
 
@@ -35,8 +36,7 @@ class Strongbox:
         self._unwritten: list[Receipt] = []
         self._last_file = folder / FILE_NAME
         by_ticket: dict[bytes, Receipt] = {}
-        for path in [*folder.glob(FILE_NAME), *folder.glob(ADDED_FILES)]:
-            kept = read_kept(path, Unsettled)
+        for path, kept in self._read():
             if kept.device != device:
                 if path == self._last_file:  # That identity may come back, or the file become readable.
                     self._last_file = self._new_file()
@@ -50,6 +50,8 @@ class Strongbox:
         receipts.restore(by_ticket.values())
         for draft in folder.glob(f"{ADDED_FILES}.partial"):
             _delete(draft)
+        self._logbook = Logbook(folder, device)
+        receipts.on_answer = self._logbook.note
 
     def review(self, now: float) -> Callable[[], None]:
         """Returns what is to be done on the disk, which any thread may do before the next review."""
@@ -63,11 +65,13 @@ class Strongbox:
         spent = [path for path, held in self._files.items() if not held]
         for path in spent:
             del self._files[path]
+        self._unwritten = [each for each in self._unwritten if each in receipts.all]
+        spent += self._logbook.take_spent(receipts.all if self._unwritten else receipts.unsaved, now)
         if (oldest := next(iter(receipts.unsaved), None)) is not self._oldest[0]:
             self._oldest = oldest, now
         added: list[Receipt] = []
         if receipts.in_peril or abs(now - self._oldest[1]) > OVERDUE_S:
-            added = [each for each in [*self._unwritten, *receipts.unsaved] if each in receipts.all]
+            added = [*self._unwritten, *receipts.unsaved]
             receipts.unsaved.clear()
             receipts.in_peril, self._oldest = False, (None, now)
         return partial(self._add, added, spent, now)
@@ -75,11 +79,20 @@ class Strongbox:
     def close(self, now: float) -> bool:
         """Returns whether all that is unsettled is kept."""
         path, unsettled = self._last_file, list(self._receipts.all)
+        self._logbook.turn_page()
         if unsettled and not self._write(path, unsettled, now):
             return not (self._receipts.unsaved or self._unwritten)
-        for spent in self._files.keys() - ({path} if unsettled else set()):
+        for spent in {*self._files, *self._logbook.pages} - ({path} if unsettled else set()):
             _delete(spent)
         return True
+
+    def _read(self) -> Iterator[tuple[Path, Unsettled]]:
+        for path in [*self._folder.glob(FILE_NAME), *self._folder.glob(ADDED_FILES)]:
+            yield path, read_kept(path, Unsettled)
+        for path in list(self._folder.glob(PAGES)):
+            with contextlib.suppress(OSError, msgspec.DecodeError):
+                noted = list(read_page(path))
+                yield path, Unsettled(noted[0][0] if noted else self._device, "", [each for _, each in noted])
 
     def _add(self, added: list[Receipt], spent: list[Path], now: float) -> None:
         for path in spent:

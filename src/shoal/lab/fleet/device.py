@@ -74,7 +74,10 @@ class EmulatedDevice:
         name = f"{profile.group.name}-{profile.number}"[-MAX_NAME_CHARS:]
         receipts = Receipts(work_bytes=world.charges.work_bytes)
         credentials = Credentials(profile.secret)
-        self.worker = Worker(self, credentials, budget_bytes, name, rng=world.rng, receipts=receipts)
+        # Its sessions read each claim whole, and charge it at full width.
+        self.worker = Worker(
+            self, credentials, budget_bytes, name, rng=world.rng, receipts=receipts, claims_in_parts=False
+        )
 
     async def run(self, delay_s: float) -> None:
         await self.sleep(delay_s)

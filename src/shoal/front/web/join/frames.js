@@ -5,6 +5,9 @@ import { fromHex, viewOf } from "./bytes.js";
 export const CALL = 1;
 const RESULT = 2;
 const CLAIM = 3;
+const CLAIM_HEADER_BYTES = 60;
+export const PART = 4;
+export const PART_BYTES = 32 << 10;
 const TICKET_AT = 8;
 const TICKET_BYTES = 44;
 const TICKET_PIECES_AT = 24;
@@ -30,6 +33,16 @@ export function packResult(id, { work, sums, proofs }) {
 export function packClaim(id, { ticket, hashes, work, sums, proofs }) {
   const header = [words(CLAIM | (hashes.length << 16), id), ticket, words(work.length, sums.length)];
   return concat([...header, ...hashes.map(fromHex), work, sums, proofs]);
+}
+
+/** The frames that carry a packed claim, in the order of sending: its header goes last. */
+export function inParts(claim) {
+  if (claim.length <= PART_BYTES) return [claim];
+  const parts = [];
+  for (let at = CLAIM_HEADER_BYTES; at < claim.length; at += PART_BYTES) {
+    parts.push(concat([[PART], claim.subarray(at, at + PART_BYTES)]));
+  }
+  return [...parts, claim.subarray(0, CLAIM_HEADER_BYTES)];
 }
 
 export const piecesOf = (ticket) => viewOf(ticket).getUint32(TICKET_PIECES_AT, true);

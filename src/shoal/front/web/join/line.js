@@ -1,14 +1,16 @@
 // The conversation with one dispatcher: leases, calls and their fates.
 
 import { fromJson } from "./bytes.js";
-import { CALL, packClaim, packResult, unpackCall } from "./frames.js";
+import { CALL, PART, PART_BYTES, inParts, packClaim, packResult, unpackCall } from "./frames.js";
 
 const DIAL_TIMEOUT_MS = 10_000;
 const FIRST_HEARTBEAT_MS = 5000;
 const GREETING = ["hello", "signature"];
 const MAX_CALLS_IN_HAND = 1024;
 const MAX_UNSENT_BYTES = 16 << 20;
-const SLOWEST_BYTES_PER_MS = 10; // Heartbeats may wait behind claims for as long as these take at this rate.
+// Heartbeats may wait behind claims for as long as these take at the first rate, or a part at the second.
+const SLOW_BYTES_PER_MS = 10;
+const SLOWEST_BYTES_PER_MS = 1;
 
 /** The browser throws for a ws:// URL in an https:// page. That is one more address that can't be reached. */
 function dial(url) {
@@ -37,6 +39,8 @@ export class Line {
   #sign;
   #inHand = 0;
   #unreadClaimBytes = 0;
+  #takesParts = false;
+  #onMore = null; // While a part awaits its answer.
   #quickestMs = Infinity;
   #unsent = []; // What waits for the welcome.
 
@@ -72,7 +76,9 @@ export class Line {
 
   /** Those that no claim ahead of them excuses. */
   get missedHeartbeats() {
-    return this.unansweredHeartbeats - Math.floor(this.#unreadClaimBytes / SLOWEST_BYTES_PER_MS / this.heartbeatMs);
+    const unread = this.#unreadClaimBytes;
+    const excusedMs = unread && Math.max(unread / SLOW_BYTES_PER_MS, PART_BYTES / SLOWEST_BYTES_PER_MS);
+    return this.unansweredHeartbeats - Math.floor(excusedMs / this.heartbeatMs);
   }
 
   say(type, fields = {}) {
@@ -100,17 +106,23 @@ export class Line {
     return tookMs - this.#quickestMs;
   }
 
-  claimNext() {
-    if (!this.open) return;
-    const frame = packClaim(...this.#volunteer.receipts.claimNext(this.awaiting));
-    this.#unreadClaimBytes += frame.length;
-    this.#send(frame);
+  /** One at a time. Results and heartbeats pass between the parts of a large one, however slow the uplink is. */
+  async claimNext() {
+    if (!this.open || !this.#volunteer.receipts.unclaimed.length) return;
+    const claim = packClaim(...this.#volunteer.receipts.claimNext(this.awaiting));
+    for (const frame of this.#takesParts ? inParts(claim) : [claim]) {
+      this.#unreadClaimBytes += frame.length;
+      this.#send(frame);
+      if (frame[0] === PART && this.open) await new Promise((resolve) => (this.#onMore = resolve));
+      this.#onMore = null;
+    }
   }
 
   close() {
     this.#socket.close();
     this.#volunteer.receipts.orphan(this.awaiting);
     for (const resolve of this.#catchingUp.splice(0)) resolve();
+    this.#onMore?.();
     this.#onEnd();
   }
 
@@ -145,9 +157,13 @@ export class Line {
   async #onControl(message) {
     switch (message.type) {
       case "renewal":
-        this.unansweredHeartbeats = this.#unreadClaimBytes = 0;
+        this.unansweredHeartbeats = 0;
+        this.#unreadClaimBytes = this.#onMore ? PART_BYTES : 0;
         this.#catchingUp.shift()?.();
         return this.#volunteer.receipts.settle(this.awaiting, message.fates ?? {});
+      case "more":
+        this.#unreadClaimBytes = 0;
+        return this.#onMore?.();
       case "fates":
         return this.#volunteer.receipts.settle(this.awaiting, message);
       case "ping":
@@ -160,6 +176,7 @@ export class Line {
         return this.say("signature", await this.#sign(message.nonce));
       case "welcome":
         this.welcomed = true;
+        this.#takesParts = message.takes_parts ?? false;
         this.awaiting.cluster = message.cluster ?? "";
         this.#volunteer.receipts.follow(this.awaiting.cluster);
         for (const frame of this.#unsent.splice(0)) this.#send(frame);

@@ -192,13 +192,13 @@ export class Volunteer {
       const line = choice(this.welcomedLines.filter((each) => each.takesClaims));
       if (!line) break;
       const calls = this.welcomedLines.reduce((sum, each) => sum + each.calls, 0);
+      const sentAt = performance.now();
       let [count, bytes] = [0, 0];
       for (const receipt of receipts.unclaimed.slice(0, calls === callsSeen ? CLAIMS_WHEN_IDLE : 1)) {
         if (count && bytes + weightBytes(receipt) > CLAIM_BYTES_AT_ONCE) break;
         [count, bytes] = [count + 1, bytes + weightBytes(receipt)];
-        line.claimNext();
+        await line.claimNext();
       }
-      const sentAt = performance.now();
       await line.heartbeat();
       // Nothing overtakes a message, so after a large one calls get their turn.
       if (bytes > CLAIM_BYTES_AT_ONCE && !this.leaving) {
