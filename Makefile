@@ -15,7 +15,8 @@ run: .venv/run
 	@scripts/run-demo.sh $(PORT)
 
 test: lint tools
-	.venv/bin/pytest -n $(JOBS) --dist loadgroup --durations 10
+	.venv/bin/pytest -n $(JOBS) --dist loadgroup --durations 10 -m "not alone"
+	.venv/bin/pytest -m alone
 
 lint: .venv/test
 	.venv/bin/ruff check .

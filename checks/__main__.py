@@ -19,6 +19,7 @@ from checks.fleet import ROOT, Fleet, debts_folder, plan_droughts
 from checks.greed import Greed
 from checks.local import CHECKS, FAULTS, PRIVATE, Run, model_folders
 from checks.records import Journal, now_ms
+from checks.surge_clients import SurgeClients
 from checks.web import open_session
 
 PUBLISH_TRIES, PUBLISH_TRY_S = 100, 20
@@ -136,6 +137,27 @@ def greed(urls: tuple[str, ...], ca: Path | None, seed: int, seconds: float, out
 
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of each write to a dropped connection.
     with Journal(out / f"greed-{seed}.log.gz") as journal:
+        asyncio.run(record(journal))
+
+
+@main.command(hidden=True)
+@_urls
+@_ca
+@_seed
+@_out
+@click.option("--herd", default=0, help="So many chats at the first URL.")
+@click.option("--api-key", envvar="CHECK_SURGE_KEY", required=True)
+def surge(urls: tuple[str, ...], ca: Path | None, seed: int, out: Path, herd: int, api_key: str) -> None:
+    """Send a herd, or else long prompts until the input ends."""
+
+    async def record(journal: Journal) -> None:
+        async with open_session(ca, reuse=False) as session:
+            users, enough = SurgeClients(session, journal, list(urls), [api_key], seed), asyncio.Event()
+            reading = asyncio.create_task(asyncio.to_thread(sys.stdin.read))
+            reading.add_done_callback(lambda _: enough.set())
+            await (users.run_herd(urls[0], herd) if herd else users.run_long_prompts(enough))
+
+    with Journal(out / f"surge-{seed}.log.gz") as journal:
         asyncio.run(record(journal))
 
 

@@ -12,11 +12,11 @@ import aiohttp
 from checks import exchange
 from checks.prompts import WORDS, Content, Prompts
 from checks.records import Attempt, Drafts, Journal, Outage, Unsought, now_ms
+from checks.stalls import Stalls, from_now
 from checks.web import NETWORK_ERRORS, open_session, total
 
 PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
 SLOW_HEALTH_MS = 150
-TICK_S, STALL_MS = 0.01, 30
 LINGER_S, RECOVERY_S = 5.0, 90.0
 CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
 FIRST_RUSH_S, RUSH_GAP_S = 15.0, 50.0  # Every other one meets a drought, so a quick fleet has a queue too.
@@ -45,7 +45,7 @@ class Clients:
         self._run = secrets.token_hex(4)
         self._ids = (f"{self._run}-{number}" for number in itertools.count())
         self._accepted: dict[str, Content] = {}
-        self._stalled_ms, self._awake_at = 0, now_ms()
+        self._stalls = Stalls()
 
     async def run(
         self, users: int, crowd: int, seconds: float, health: aiohttp.ClientSession, ca: Path | None
@@ -55,7 +55,7 @@ class Clients:
         watchers += [asyncio.create_task(self._count_drafts(health, url)) for url in self._urls]
         if len(self._keys) < 2:
             self._journal.add(Unsought(["accounts"]))
-        watchers.append(asyncio.create_task(self._watch_self()))
+        watchers.append(asyncio.create_task(self._stalls.watch()))
         async with asyncio.TaskGroup() as group:
             # These may outlast the devices, so recovery does not wait for them.
             if crowd:
@@ -73,7 +73,7 @@ class Clients:
 
     async def run_as_volunteers(self, until: int) -> None:
         self._volunteers = True
-        watcher = asyncio.create_task(self._watch_self())
+        watcher = asyncio.create_task(self._stalls.watch())
         for habit in itertools.cycle([self._pry, self._pry, self._converse]):
             if now_ms() >= until:
                 break
@@ -124,11 +124,9 @@ class Clients:
             await asyncio.sleep(self._rng.uniform(0, 0.3))
 
     async def _throng(self, chats: int, until: int) -> None:
-        """One short prompt and few seeds, so that neither the fleet nor the reference has much else to do."""
-        content = {"messages": [{"role": "user", "content": WORDS[0]}], "max_tokens": CROWD_TOKENS}
         while now_ms() + CROWD_GAP_S * 1000 < until:
             await asyncio.sleep(CROWD_GAP_S)
-            seeded = (content | {"seed": number % CROWD_SEEDS} for number in range(chats))
+            seeded = map(crowd_content, range(chats))
             await asyncio.gather(*(self._ask(next(self._ids), each, "crowd") for each in seeded))
 
     async def _rush(self, until: int) -> None:
@@ -235,7 +233,7 @@ class Clients:
         hang_up_s: float | None = None,
         session: aiohttp.ClientSession | None = None,
     ) -> Attempt:
-        stream = purpose in ("probe", "neighbour", "second") or (
+        stream = purpose in ("probe", "neighbour", "second", "herd", "long") or (
             purpose != "prying" and self._rng.random() < 0.8
         )
         url = url or self._rng.choice(self._urls)
@@ -244,21 +242,15 @@ class Clients:
         is_other = purpose in ("prying", "neighbour") and len(self._keys) > 1
         key = self._keys[is_other] if self._keys and purpose != "keyless" else ""
         key = self._revoked_key if purpose == "revoked" else key
-        stalled_before_ms = self._count_stalls()
+        stalled_ms = from_now(self._stalls.count)
         try:
-            await exchange.send(
-                session or self._session,
-                attempt,
-                key,
-                lambda: self._count_stalls() - stalled_before_ms,
-                hang_up_s,
-            )
+            await exchange.send(session or self._session, attempt, key, stalled_ms, hang_up_s)
         except asyncio.CancelledError:
             if not attempt.endings:
                 attempt.outcome, attempt.ended = "hung_up", now_ms()
             raise
         finally:
-            attempt.stalled_ms = self._count_stalls() - stalled_before_ms
+            attempt.stalled_ms = stalled_ms()
             self._journal.add(attempt)
         if attempt.status == 200 and purpose not in ("prying", "neighbour", "second", "hog", "revoked"):
             self._accepted.setdefault(request, content)
@@ -278,17 +270,11 @@ class Clients:
             if metrics := await _get(session, f"{url}/metrics", METRICS_GAP_S):
                 self._journal.add(Drafts(url, total(metrics, "drafts"), total(metrics, "drafts_kept")))
 
-    async def _watch_self(self) -> None:
-        while True:
-            self._count_stalls()
-            await asyncio.sleep(TICK_S)
 
-    def _count_stalls(self) -> int:
-        """A front can't be blamed for the time in which this process was not running."""
-        at = now_ms()
-        self._stalled_ms += max(0, at - self._awake_at - STALL_MS)
-        self._awake_at = at
-        return self._stalled_ms
+def crowd_content(number: int) -> Content:
+    """One short prompt and few seeds, so that neither the fleet nor the reference has much else to do."""
+    messages = [{"role": "user", "content": WORDS[0]}]
+    return {"messages": messages, "max_tokens": CROWD_TOKENS, "seed": number % CROWD_SEEDS}
 
 
 async def _cut_short(load: Coroutine[None, None, None], until: int) -> None:

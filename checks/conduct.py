@@ -10,7 +10,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from checks.links import Link
-from checks.records import Interval, now_ms
+from checks.records import Drought, Interval, now_ms
 from checks.tap import CLAIM, CLAIM_KIND, RESULT, RESULT_KIND, Tap, claimed_interval
 from checks.work import PROOFS, SUMS, read_wants
 from shoal.model.experts.expert import Slice, compute
@@ -28,6 +28,17 @@ LEAST_LIE, GROSS_LIE = b"\x01", b"\xff" * 8
 
 
 @dataclass
+class Withheld:
+    """It goes by the clock, since a device that was frozen reads its calls before its timers strike."""
+
+    slices: set[str]
+    droughts: list[Drought]
+
+    def __contains__(self, name: object) -> bool:
+        return name in self.slices and any(each.began <= now_ms() < each.ended for each in self.droughts)
+
+
+@dataclass
 class Habits:
     """What a device's connections share."""
 
@@ -37,7 +48,7 @@ class Habits:
     loot: Path  # Where an honest device leaves a claim for the replayer to steal.
     debts: Path  # Where the creditor names the hosts whose dispatchers owe it a fate.
     other_version: dict[str, Path]  # By a slice's hash, its counterpart in another version.
-    withheld: set[str] = field(default_factory=set)
+    withheld: Withheld
     lied_about: set[Interval] = field(default_factory=set)
     results: int = 0
     replays: int = 0

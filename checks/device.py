@@ -11,7 +11,7 @@ from typing import Any, cast
 import msgspec
 
 from checks import links, records
-from checks.conduct import ROLES, Habits
+from checks.conduct import ROLES, Habits, Withheld
 from checks.records import Drought, now_ms
 from checks.tap import Tap, note
 from checks.web import open_session
@@ -85,16 +85,12 @@ async def sleep_until(at: int) -> None:
     await asyncio.sleep((at - now_ms()) / 1000)
 
 
-async def observe_droughts(plan: Plan, habits: Habits, machine: TappedMachine) -> None:
-    first_slices = {slices_of(model)[0]["hash"] for model in plan.models}
-    for drought in plan.droughts:
-        for at, withheld in ((drought.began, first_slices), (drought.ended, set())):
-            if now_ms() < drought.ended or not withheld:
-                await sleep_until(at)
-                habits.withheld.clear()
-                habits.withheld.update(withheld)
-                for tap in machine.taps:
-                    tap.report_holdings()
+async def report_droughts(plan: Plan, machine: TappedMachine) -> None:
+    for at in (at for each in plan.droughts for at in (each.began, each.ended)):
+        while now_ms() < at:
+            await sleep_until(at)
+        for tap in machine.taps:
+            tap.report_holdings()
 
 
 async def live(plan: Plan) -> None:
@@ -103,7 +99,10 @@ async def live(plan: Plan) -> None:
     note(records.Started(now_ms(), 0, identity.id, plan.role))
     link, budget_bytes = equip(plan)
     loot, debts = folder.parent / "loot", Path(plan.debts)
-    habits = Habits(random.Random(plan.seed), plan.until, link, loot, debts, counterparts(plan.models))
+    withheld = Withheld({slices_of(model)[0]["hash"] for model in plan.models}, plan.droughts)
+    habits = Habits(
+        random.Random(plan.seed), plan.until, link, loot, debts, counterparts(plan.models), withheld
+    )
     async with open_session(Path(plan.ca) if plan.ca else None, reuse=True) as session:
         shelf = DiskShelf(folder / "slices", budget_bytes, session, None)
         machine = TappedMachine(plan.role, habits, plan.urls, session, shelf, compute, Uplink(None))
@@ -111,7 +110,7 @@ async def live(plan: Plan) -> None:
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(worker.run()),
-                group.create_task(observe_droughts(plan, habits, machine)),
+                group.create_task(report_droughts(plan, machine)),
             ]
             await sleep_until(plan.until)
             with contextlib.suppress(TimeoutError):

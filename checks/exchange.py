@@ -1,23 +1,24 @@
 """Sends one request for a reply over plain HTTP, and notes what comes back."""
 
 import asyncio
-from collections.abc import Callable
 from typing import Any
 
 import aiohttp
 
 from checks.records import Attempt, now_ms
-from checks.web import NETWORK_ERRORS, read_object
+from checks.stalls import Stalled, from_now, patience
+from checks.web import CONNECT_S, NETWORK_ERRORS, read_object
 
 SILENCE_S = 6.0  # Streams promise a comment every 2 to 3 s, and binding an id may take 5 s.
 OVERDUE_S = 2.0
+NO_TIMEOUT = aiohttp.ClientTimeout()
 
 
 async def send(
     session: aiohttp.ClientSession,
     attempt: Attempt,
     key: str,
-    stalled_ms: Callable[[], int],
+    stalled_ms: Stalled,
     hang_up_s: float | None = None,
 ) -> None:
     """`stalled_ms` says for how long this process has not run since. That is no part of a front's time."""
@@ -25,22 +26,19 @@ async def send(
     if key:
         headers["Authorization"] = f"Bearer {key}"
     body = attempt.content | {"model": "any", "stream": attempt.stream}
-    patience = asyncio.timeout(hang_up_s)
-
-    async def give_up() -> None:
-        allowed_ms = (attempt.deadline_s + OVERDUE_S) * 1000
-        while (left_ms := attempt.sent + allowed_ms + stalled_ms() - now_ms()) > 0:
-            await asyncio.sleep(left_ms / 1000)
-        if not patience.expired():
-            patience.reschedule(0)
-
-    watcher = asyncio.create_task(give_up())
+    url, overdue_s = f"{attempt.url}/v1/chat/completions", attempt.deadline_s + OVERDUE_S
+    # One address's handshakes wait their turn, so a herd's may take until the deadline.
+    connect_s = overdue_s if attempt.purpose == "herd" else CONNECT_S
     try:
         async with (
-            patience,
-            session.post(f"{attempt.url}/v1/chat/completions", json=body, headers=headers) as response,
+            asyncio.timeout(hang_up_s),
+            patience(overdue_s, stalled_ms),
+            patience(connect_s, stalled_ms, aiohttp.ConnectionTimeoutError) as lift,
+            session.post(
+                url, json=body, headers=headers, timeout=NO_TIMEOUT, trace_request_ctx={"on_connected": lift}
+            ) as response,
         ):
-            await _receive(response, attempt)
+            await _receive(response, attempt, stalled_ms)
     except NETWORK_ERRORS as error:
         attempt.detail = repr(error)[:120]
         if not attempt.endings:
@@ -48,12 +46,10 @@ async def send(
                 attempt.outcome = "hung_up" if hang_up_s else "overdue"
             elif not isinstance(error, aiohttp.ClientConnectorError | aiohttp.ConnectionTimeoutError):
                 attempt.outcome = "broken"
-    finally:
-        watcher.cancel()
     attempt.ended = attempt.ended or now_ms()
 
 
-async def _receive(response: aiohttp.ClientResponse, attempt: Attempt) -> None:
+async def _receive(response: aiohttp.ClientResponse, attempt: Attempt, stalled_ms: Stalled) -> None:
     attempt.status, attempt.outcome = response.status, "broken"
     attempt.retry_after = "Retry-After" in response.headers
     if seed := response.headers.get("X-Seed"):
@@ -64,7 +60,8 @@ async def _receive(response: aiohttp.ClientResponse, attempt: Attempt) -> None:
         return
     while True:
         try:
-            line = await asyncio.wait_for(response.content.readline(), SILENCE_S)
+            async with patience(SILENCE_S, from_now(stalled_ms)):
+                line = await response.content.readline()
         except TimeoutError:
             if not attempt.endings:
                 attempt.outcome = "silent"

@@ -14,7 +14,7 @@ import psutil
 
 from checks import network
 from checks.conduct import owes
-from checks.coordinator import BOOT_MS, Coordinator
+from checks.coordinator import BOOT_MS, ROLES, Coordinator
 from checks.network import Host
 from checks.records import Fault, Journal, Limp, now_ms
 from checks.web import total
@@ -53,7 +53,8 @@ class Saboteur:
         for each in self._coordinators:
             began = now_ms()
             each.copy_disk()
-            self._journal.add(Fault(f"snapshot: {each.name}", [each.url], began, now_ms() + 100, True))
+            hit = {each.url: list(ROLES)}
+            self._journal.add(Fault(f"snapshot: {each.name}", [each.url], began, now_ms() + 100, True, hit))
 
     def crash_a_debtor(self, debts: Path) -> None:
         """The deck's kills may all hit dispatchers that are idle and owe nothing. This one can't."""
@@ -64,7 +65,7 @@ class Saboteur:
                     began, what = now_ms(), f"crash a dispatcher that owes a fate: {each.name}"
                     each.crash("dispatcher")
                     print(f"{time.strftime('%X')} {what}", flush=True)
-                    self._journal.add(Fault(what, [], began, now_ms() + 1000))
+                    self._journal.add(Fault(what, [], began, now_ms() + 1000, hit={each.url: ["dispatcher"]}))
                     return
             time.sleep(0.1)
         raise RuntimeError("no dispatcher gave the creditor any work")
@@ -75,7 +76,7 @@ class Saboteur:
             began, what = now_ms(), f"crash the engines in turn: {each.name}"
             print(f"{time.strftime('%X')} {what}", flush=True)
             each.crash("engine")
-            self._journal.add(Fault(what, [], began, now_ms() + 1000, True))
+            self._journal.add(Fault(what, [], began, now_ms() + 1000, True, {each.url: ["engine"]}))
             time.sleep(IN_TURN_S)
 
     def limp_in_turn(self) -> None:
@@ -108,7 +109,9 @@ class Saboteur:
             victim.front_due += now_ms() - began
             ended = max(ended, victim.front_due)
         fronts, takes_engine = [each.url for each in away], what != "crash a dispatcher"
-        self._journal.add(Fault(f"{what}: {victim.name}", fronts, began, ended, takes_engine))
+        parts = ["links"] if "cut" in what else what.split()[-1:] if "crash" in what else list(ROLES)
+        hit = {each.url: parts for each in away or [victim]}
+        self._journal.add(Fault(f"{what}: {victim.name}", fronts, began, ended, takes_engine, hit))
         time.sleep(self._rng.uniform(2, 7))
 
     def _kill(self, victim: Coordinator, seconds: float, disk: str) -> list[Coordinator]:

@@ -20,6 +20,8 @@ CHECKS = {
     "ends: once": "nothing follows a reply's end",
     "ends: explicit errors": "an error is a documented one, and 429 and 503 carry Retry-After",
     "ends: too long": "a prompt that can never fit is refused, and not accepted",
+    "ends: herd": "each request of a herd gets its reply or a documented error in time",
+    "ends: restarts": "in a rolling restart, a long prompt gets its reply at the first front that takes it",
     "retry: named": "a completed reply gives its id and its seed in its headers, and again at its end",
     "retry: during": "an attempt that overlaps one on another front has its version and seed",
     "retry: after": "a later attempt has the same version and seed, and so the same answer",
@@ -73,6 +75,7 @@ CHECKS = {
 SPLIT_CHECKS = [name for name in CHECKS if name.startswith("split")]
 CALM_CHECKS = ["exact: choices", "bystanders: served"]  # Only a calm is sure to reach these.
 LIMP_CHECKS = ["exact: moved"]
+SURGE_CHECKS = ["ends: herd", "ends: restarts"]
 HARM_CHECKS = ["mends: files", "mends: hangs", "mends: cells"]
 # The docs say seconds. The rest is for a peer that an earlier fault has left starting.
 MENDING_MS = {"mends: files": 40_000, "mends: hangs": 20_000, "mends: cells": 60_000}

@@ -19,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from checks import exchange
 from checks.prompts import Content, Prompts, held_to
 from checks.records import Attempt, Costly, Journal, Spell, now_ms
+from checks.stalls import Stalls, from_now, patience
 from checks.web import NETWORK_ERRORS, post_whole
 
 FIRST_SPELL_S, SPELL_S, REST_S = 10.0, 12.0, 6.0
@@ -51,10 +52,11 @@ class Greed:
         self._session, self._journal, self._key = session, journal, key
         self._tls = ssl.create_default_context(cafile=ca)
         self._rng = random.Random(f"{seed} greed")
-        self._prompts = Prompts(self._rng)
+        self._prompts, self._stalls = Prompts(self._rng), Stalls()
 
     async def run(self, urls: list[str], seconds: float) -> None:
         until = now_ms() + seconds * 1000
+        watcher = asyncio.create_task(self._stalls.watch())
         await asyncio.sleep(FIRST_SPELL_S)
         async with asyncio.TaskGroup() as group:
             for url in itertools.cycle(urls):
@@ -63,6 +65,7 @@ class Greed:
                 spell = Spell(url, now_ms(), now_ms() + int(SPELL_S * 1000), {})
                 group.create_task(self._cast(spell))
                 await asyncio.sleep(min(SPELL_S + REST_S, (until - now_ms()) / 1000))
+        watcher.cancel()
 
     async def _cast(self, spell: Spell) -> None:
         """Sizes are drawn, so that no grammar has been compiled before."""
@@ -81,19 +84,29 @@ class Greed:
         self._journal.add(spell)
 
     async def _ask(
-        self, spell: Spell, kind: str, body: Content, route: str = "chat/completions", request: str = ""
+        self,
+        spell: Spell,
+        kind: str,
+        body: Content,
+        is_fair: bool = False,
+        route: str = "chat/completions",
+        request: str = "",
     ) -> Any:
         """Returns the whole reply, if one came."""
-        asked, reply = Costly(kind, spell.url, now_ms()), None
-        url, headers = f"{spell.url}/v1/{route}", self._headers(request or secrets.token_hex(8))
+        asked, reply = Costly(kind, spell.url, now_ms(), is_fair=is_fair), None
+        request, stalled_ms = request or secrets.token_hex(8), from_now(self._stalls.count)
         try:
-            async with asyncio.timeout(DEADLINE_S + OVERDUE_S):
-                asked.status, reply, asked.broke_off = await post_whole(url, body, headers, self._tls)
-            asked.error = reply.get("error", {})
+            async with patience(DEADLINE_S + OVERDUE_S, stalled_ms):
+                whole = await post_whole(f"{spell.url}/v1/{route}", body, self._headers(request), self._tls)
+            asked.status, reply, asked.broke_off, headers = whole
+            asked.error, asked.retry_after = reply.get("error", {}), "Retry-After" in headers
+            if receipt := reply.get("shoal"):
+                ids = {request, receipt["request_id"], headers.get("X-Request-Id")}
+                asked.is_named = len(ids) == 1 and headers.get("X-Seed") == str(receipt["seed"])
             spell.count(kind)
         except (OSError, httpx2.HTTPError, ValueError, KeyError) as error:
             asked.error = {"message": repr(error)[:120]}
-        asked.ended = now_ms()
+        asked.ended, asked.stalled_ms = now_ms(), stalled_ms()
         self._journal.add(asked)
         return None if asked.error else reply
 
@@ -105,7 +118,7 @@ class Greed:
         """One of many choices goes on record as a reply of its own, since it must equal one."""
         content, sent = self._prompts.short() | {"logprobs": True, "top_logprobs": ALTERNATIVES}, now_ms()
         await self._ask(spell, "choices", content | {"n": CHOICES, "max_tokens": 4000})
-        if reply := await self._ask(spell, "choices", content | {"n": CHOICES}):
+        if reply := await self._ask(spell, "choices", content | {"n": CHOICES}, is_fair=True):
             index, receipt = self._rng.randrange(1, CHOICES), reply["shoal"]
             choice = reply["choices"][index]
             attempt = Attempt(receipt["request_id"], spell.url, content, False, DEADLINE_S, sent, "choice")
@@ -124,7 +137,7 @@ class Greed:
         async def retry(spell: Spell) -> None:
             await self._hold(spell, "unread retries", "/v1/completions", self._headers(request), data)
 
-        asked = asyncio.create_task(self._ask(spell, "choices", body, "completions", request))
+        asked = asyncio.create_task(self._ask(spell, "choices", body, True, "completions", request))
         await asyncio.wait([asked], timeout=SPELL_S / 2)
         await asyncio.gather(asked, _crowd(spell, UNREAD_RETRIES, retry))
 

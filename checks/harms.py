@@ -88,7 +88,7 @@ class Harms:
         rng = random.Random(self._rng.random())  # How many files there are depends on timing.
         version, whole = self._serving_files(victim)
         began = now_ms()
-        what = _announce(f"damage {len(whole)} files, and crash {crashed}: {victim.name}")
+        what = announce(f"damage {len(whole)} files, and crash {crashed}: {victim.name}")
         for path in whole:
             with contextlib.suppress(FileNotFoundError):
                 damage(path, rng)
@@ -101,7 +101,8 @@ class Harms:
 
         self._await_mending("mends: files", what, began, mended)
         fronts = [victim.url] * ("front" in crashed)
-        self._journal.add(Fault(what, fronts, began, began + BOOT_MS, "engine" in crashed))
+        hit = {victim.url: ["files", *crashed]}
+        self._journal.add(Fault(what, fronts, began, began + BOOT_MS, "engine" in crashed, hit))
 
     def _serving_files(self, victim: Coordinator) -> tuple[str, dict[Path, bytes | None]]:
         """The trunk, the tokenizer, the manifest, the slices and their check keys, once it has them all."""
@@ -125,7 +126,7 @@ class Harms:
             self._roles = self._roles or self._rng.sample(list(ROLES), len(ROLES))
             role, victim = self._roles.pop(), self._rng.choice(self._coordinators)
             process = _suspend(victim, role)
-            hung.append((victim, role, process, now_ms(), _announce(f"hang the {role}: {victim.name}")))
+            hung.append((victim, role, process, now_ms(), announce(f"hang the {role}: {victim.name}")))
         for victim, role, process, began, what in hung:
 
             def replaced(victim: Coordinator = victim, role: str = role, old: Any = process) -> bool:
@@ -135,28 +136,25 @@ class Harms:
             self._await_mending("mends: hangs", what, began, replaced)
             if role == "front":
                 victim.front_due = now_ms() + BOOT_MS
-            fronts = [victim.url] * (role == "front")
-            self._journal.add(Fault(what, fronts, began, now_ms() + BOOT_MS, role == "engine"))
+            fronts, hit = [victim.url] * (role == "front"), {victim.url: [role]}
+            self._journal.add(Fault(what, fronts, began, now_ms() + BOOT_MS, role == "engine", hit))
 
     def _change_cells(self) -> None:
         """Raises and lowers it by turns. It takes effect by a rolling restart, or when stewards crash."""
         self._cells_per_layer = self._rng.choice([2, 3]) if self._cells_per_layer == 1 else 1
         rolling = self._rng.random() < 0.5 and self._left_s > ROLLING_S
         how = "restart each in turn" if rolling else "crash the stewards"
-        what = _announce(f"set cells_per_layer to {self._cells_per_layer}, and {how}")
+        what = announce(f"set cells_per_layer to {self._cells_per_layer}, and {how}")
         for each in self._coordinators:
             each.set("cells_per_layer", self._cells_per_layer)
         for each in self._coordinators:
             if rolling:
                 self._await_store()
-            began = now_ms()
-            if rolling:
-                each.stop()
-                self._journal.add(Fault(f"its engine has stopped: {each.name}", [], now_ms(), now_ms(), True))
-                each.start()
+                restart(each, what, self._journal, "cells")
             else:
+                began, hit = now_ms(), {each.url: ["steward", "cells"]}
                 each.crash("steward")
-            self._journal.add(Fault(f"{what}: {each.name}", [each.url] * rolling, began, now_ms() + BOOT_MS))
+                self._journal.add(Fault(f"{what}: {each.name}", [], began, now_ms() + BOOT_MS, hit=hit))
 
         def followed() -> bool:
             counts = {len(each.status().get("cells", ())) for each in self._coordinators}
@@ -166,6 +164,14 @@ class Harms:
 
     def _await_mending(self, check: str, what: str, began: int, mended: Callable[[], bool]) -> None:
         self._journal.add(Mending(check, what, began, when(mended, began + MENDING_MS[check])))
+
+
+def restart(victim: Coordinator, what: str, journal: Journal, *changed: str) -> None:
+    began, hit = now_ms(), {victim.url: [*ROLES, "drain", *changed]}
+    victim.stop()
+    journal.add(Fault(f"its engine has stopped: {victim.name}", [], now_ms(), now_ms(), True))
+    victim.start()
+    journal.add(Fault(f"{what}: {victim.name}", [victim.url], began, now_ms() + BOOT_MS, hit=hit))
 
 
 def _suspend(victim: Coordinator, role: str) -> psutil.Process:
@@ -179,6 +185,6 @@ def _suspend(victim: Coordinator, role: str) -> psutil.Process:
     raise RuntimeError(f"{victim.name} has no {role}")
 
 
-def _announce(what: str) -> str:
+def announce(what: str) -> str:
     print(f"{time.strftime('%X')} {what}", flush=True)
     return what

@@ -16,7 +16,7 @@ REVOKING_MS = 5000
 SAVING_MS = 30_000  # An answer that is unsaved for longer is not excused, although its front tries on.
 PAGE_TOKENS, PASS_TOKENS = 64, 32
 CHANCE_TOKENS = 12  # Prompts that are not alike share fewer: the chat template's, and a digit or two.
-BRIEF_PURPOSES = ("crowd", "bait", "prying", "choice")  # Their prompts may not need every slice.
+BRIEF_PURPOSES = ("crowd", "herd", "bait", "prying", "choice")  # Their prompts may not need every slice.
 ERRORS = {
     400: {"context_length_exceeded"},
     401: {"invalid_api_key"},
@@ -59,6 +59,8 @@ def judge_replies(
     for attempts in by_id.values():
         _judge_retries(attempts, out)
         _judge_refusals(attempts, record, out)
+        if attempts[0].purpose == "long":  # Its user tries no more once a front has taken it.
+            out.expect("ends: restarts", attempts[-1].outcome == "done", attempts[-1])
     served = {each.versions[0] for each in record.attempts if each.outcome == "done"}
     for version in versions:
         out.expect("exact: after publishing", version in served, version)
@@ -154,7 +156,9 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
         out.expect("keys: revoked", attempt.status == 401, attempt)
     if attempt.purpose == "endless":
         out.expect("ends: too long", attempt.status == 400, attempt.url, attempt.status, attempt.error)
-    if not front_was_away(attempt, record):
+    if attempt.purpose == "herd":
+        out.expect("ends: herd", ended_in_time(attempt), attempt)
+    elif not front_was_away(attempt, record):
         out.expect("ends: in time", ended_in_time(attempt), attempt)
     if attempt.error.get("code") == "deadline":
         waited = attempt.ended - attempt.sent >= soonest_ms(attempt.deadline_s)

@@ -7,16 +7,18 @@ import sys
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from pathlib import Path
 
 from checks import network
 from checks.coordinator import SHOAL, Coordinator
 from checks.faults import Saboteur
-from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SURGE_CHECKS
 from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT, debts_folder
 from checks.harms import Harms
 from checks.network import Host
 from checks.records import Death, Journal, Revocation, Unsought, now_ms
+from checks.surges import Surges
 
 CHECKS = [sys.executable, "-m", "checks"]
 # When the first process of these namespaces ends, the kernel ends all the others.
@@ -25,6 +27,7 @@ TOY = ["--layers", "3", "--experts", "32", "--experts-per-slice", "8"]
 START_S, STORE_S = 120, 90
 DEVICES_OUTLAST_S = 15
 SHORTEST_FAULT_S = 2
+UNLIMITED = ["--chats", "0", "--requests-per-minute", "0"]
 LEAST_CALM_S = 40  # For a fault to wear off, and a spell of greed to follow.
 # Dealt by turns.
 FAULTS = {
@@ -33,6 +36,7 @@ FAULTS = {
     "limps": ("node", "limp"),
     "nodes": ("node",),
     "harms": ("harm",),
+    "surges": ("herd", "restarts"),
 }
 
 
@@ -48,6 +52,7 @@ class Run:
         self._coordinators = [Coordinator(Host(index), self._site / f"c{index}") for index in range(3)]
         self._urls = [each.url for each in self._coordinators]
         self._load, self._greed = Host(9), Host(8)
+        self._surge_seeds = itertools.count(1000 * seed)
 
     def play(self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int) -> None:
         self._found_cluster()
@@ -89,13 +94,10 @@ class Run:
             if time.monotonic() > until:
                 raise RuntimeError(f"the cluster did not start: see the logs in {self._site}")
         _run([*SHOAL, "model", "publish", str(self._models[0])])
-        unlimited = ["--chats", "0", "--requests-per-minute", "0"]
-        _run([*SHOAL, "keys", "volunteers", "--credit=1", *unlimited, "--tokens-per-minute=0"])
+        _run([*SHOAL, "keys", "volunteers", "--credit=1", *UNLIMITED, "--tokens-per-minute=0"])
         names = "check", "stranger", "former", "greedy"
         with ThreadPoolExecutor() as pool:
-            keys = list(
-                pool.map(lambda name: _run([*SHOAL, "keys", "create", name, *unlimited]).strip(), names)
-            )
+            keys = list(pool.map(_create_key, names))
         os.environ["CHECK_API_KEYS"], os.environ["CHECK_GREEDY_KEY"] = " ".join(keys[:3]), keys[3]
 
     def _sabotage(self, journal: Journal, turns: Sequence[str], until: float) -> None:
@@ -103,10 +105,13 @@ class Run:
         self._await_store()
         saboteur = Saboteur(self._coordinators, self._load, journal, self._seed)
         harms = Harms(self._coordinators, self._models, journal, self._seed, self._await_store)
+        surges = Surges(self._coordinators, journal, self._seed, self._record_surge, self._await_store)
         if "harm" not in turns:
             journal.add(Unsought(HARM_CHECKS))
         if "limp" not in turns:
             journal.add(Unsought(LIMP_CHECKS))
+        if "herd" not in turns:
+            journal.add(Unsought(SURGE_CHECKS))
         saboteur.snapshot_disks()
         self._revoke_a_key(journal)
         saboteur.crash_a_debtor(debts_folder(self._out / "record", self._seed))
@@ -120,6 +125,10 @@ class Run:
                     harms.strike(left_s)
                 case "engines":
                     saboteur.crash_engines_in_turn()
+                case "herd":
+                    surges.send_herd(left_s)
+                case "restarts":
+                    surges.restart_in_turn(left_s)
                 case "limp":
                     saboteur.limp_in_turn()
                 case _:
@@ -138,8 +147,27 @@ class Run:
             config = f"--config={each.config}"
             _run([*each.host.enter, *SHOAL, "store", "status", config, f"--wait={STORE_S}"])
 
+    def _record_surge(self, host: Host, options: list[str]) -> subprocess.Popen[bytes]:
+        command = [
+            *CHECKS,
+            "surge",
+            *options,
+            f"--seed={next(self._surge_seeds)}",
+            f"--out={self._out / 'record'}",
+        ]
+        environment = os.environ | {"CHECK_SURGE_KEY": self._surge_key}
+        return subprocess.Popen([*host.enter, *command], cwd=ROOT, stdin=subprocess.PIPE, env=environment)
+
+    @cached_property
+    def _surge_key(self) -> str:
+        return _create_key("surge")
+
     def _on_load_host(self, command: list[str]) -> subprocess.Popen[bytes]:
         return subprocess.Popen([*self._load.enter, *command], cwd=ROOT)
+
+
+def _create_key(name: str) -> str:
+    return _run([*SHOAL, "keys", "create", name, *UNLIMITED]).strip()
 
 
 def _run(command: list[str]) -> str:

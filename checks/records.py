@@ -8,8 +8,10 @@ from typing import Any, Literal
 
 import msgspec
 
-from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SURGE_CHECKS
 from checks.work import BOTH
+
+SHOWN_CHARS = 120
 
 Outcome = Literal["done", "error", "hung_up", "unreachable", "broken", "silent", "overdue"]
 Interval = tuple[str, int, int]  # A dispatcher's run, the first piece and the count of pieces.
@@ -52,6 +54,12 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     volunteer: bool = False  # Its key is a device's.
     named: list[tuple[str, int]] = []  # The id and the seed, each time that they were given.
 
+    def __str__(self) -> str:
+        """With what is long at the end, where it may be cut."""
+        fields = msgspec.to_builtins(self)
+        long = {name: str(fields.pop(name, ""))[:SHOWN_CHARS] for name in ("text", "logprobs", "content")}
+        return str(fields | long)
+
 
 class Outage(msgspec.Struct, tag=True):
     """A front failed its health probe, or was slow to answer it."""
@@ -70,6 +78,9 @@ class Fault(msgspec.Struct, tag=True):
     began: int
     ended: int
     takes_engine: bool = False  # Some front lost an engine as it began.
+    hit: dict[
+        str, list[str]
+    ] = {}  # By URL: the roles that it stopped, or "links", "files", "cells", "drain", "herd".
 
 
 class Limp(msgspec.Struct, tag=True):
@@ -90,6 +101,10 @@ class Costly(msgspec.Struct, tag=True):
     status: int = 0
     error: dict[str, Any] = {}
     broke_off: bool = False  # After status 200. The status and the error are those of its last line.
+    stalled_ms: int = 0
+    retry_after: bool = False
+    is_fair: bool = False  # It is within every limit, so it may not get 400.
+    is_named: bool = False  # Its headers and its reply give its id, and one seed.
 
 
 class Spell(msgspec.Struct, tag=True):
@@ -306,7 +321,8 @@ def load(folder: Path) -> Record:
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
     if not record.faults:  # They came from outside, so nobody watched what they harmed.
-        record.unsought += [*HARM_CHECKS, *CALM_CHECKS, *LIMP_CHECKS, "roles survive", "keys: revoked"]
+        record.unsought += [*HARM_CHECKS, *CALM_CHECKS, *LIMP_CHECKS, *SURGE_CHECKS]
+        record.unsought += ["roles survive", "keys: revoked"]
     lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]
     record.lives = [life for life in lives if isinstance(life[0], Started)]
     record.attempts.sort(key=lambda attempt: attempt.sent)

@@ -8,6 +8,7 @@ import json
 import os
 import struct
 import sys
+from collections.abc import Container
 from typing import Any
 
 from checks import records, work
@@ -35,7 +36,7 @@ def claimed_interval(frame: bytes) -> Interval:
 class Tap:
     """Both the worker's connection and the socket's listener. Subclasses misbehave in `forward`."""
 
-    def __init__(self, number: int, line: Line, withheld: set[str], link: Link) -> None:
+    def __init__(self, number: int, line: Line, withheld: Container[str], link: Link) -> None:
         self.number, self.line = number, line
         self.lease_s = 0.0
         self.intervals: dict[int, Interval] = {}  # Of the calls that have no fate yet.

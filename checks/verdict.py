@@ -18,7 +18,7 @@ from checks.judge_splits import judge_splits
 from checks.records import Record, Told
 
 REFERENCE_PROCESSES = 4
-EXAMPLES, EXAMPLE_CHARS = 3, 1500
+EXAMPLES, EXAMPLE_CHARS = 3, 900
 
 Truth = tuple[set[str], Reference]  # The published versions, and their answers.
 
@@ -65,6 +65,7 @@ def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
 
 
 def describe(record: Record, findings: Findings) -> str:
+    """What is wrong comes first and last, since a long output may be cut."""
     outcomes = Counter(each.error.get("code", each.outcome) for each in record.attempts)
     fates: Counter[str] = Counter()
     for event in (event for life in record.lives for event in life if isinstance(event, Told)):
@@ -72,10 +73,12 @@ def describe(record: Record, findings: Findings) -> str:
     lines = [f"attempts: {dict(outcomes.most_common())}", f"fates: {dict(fates.most_common())}"]
     costly = Counter(f"{each.kind} {each.status}" for each in record.costly)
     lines.append(f"costly requests: {dict(sorted(costly.items()))}")
+    troubles = []
     for name, meaning in CHECKS.items():
         violations = findings.violations[name]
         word = "IDLE" if name in findings.idle else "ok" if findings.cases[name] else "unsought"
         word = f"BROKEN {len(violations)}" if violations else word
         lines.append(f"{word:<10} {findings.cases[name]:>7}  {name}: {meaning}")
-        lines += [f"    {each[:EXAMPLE_CHARS]}" for each in violations[:EXAMPLES]]
-    return "\n".join([*lines, "PASSED" if findings.passed else "FAILED"])
+        if violations or name in findings.idle:
+            troubles += [lines[-1], *(f"    {each[:EXAMPLE_CHARS]}" for each in violations[:EXAMPLES])]
+    return "\n".join([*troubles, *lines, *troubles, "PASSED" if findings.passed else "FAILED"])

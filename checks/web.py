@@ -3,8 +3,10 @@
 import json
 import re
 import ssl
+from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from types import SimpleNamespace
+from typing import Any, NamedTuple
 
 import aiohttp
 import httpx2
@@ -13,19 +15,31 @@ NETWORK_ERRORS = (aiohttp.ClientError, OSError)
 CONNECT_S = 3.0
 
 
+class Whole(NamedTuple):
+    """If the body broke off, the status and the JSON are those of its last line."""
+
+    status: int
+    body: Any
+    broke_off: bool
+    headers: Mapping[str, str]
+
+
 def open_session(ca: Path | None, *, reuse: bool) -> aiohttp.ClientSession:
     context = ssl.create_default_context(cafile=ca)
     connector = aiohttp.TCPConnector(ssl=context, limit=0, force_close=not reuse)
-    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_S))
+    trace, timeout = aiohttp.TraceConfig(), aiohttp.ClientTimeout(sock_connect=CONNECT_S)
+    trace.on_connection_create_end.append(_tell_connected)
+    trace.on_connection_reuseconn.append(_tell_connected)
+    return aiohttp.ClientSession(connector=connector, timeout=timeout, trace_configs=[trace])
 
 
-async def post_whole(
-    url: str, body: object, headers: dict[str, str], tls: ssl.SSLContext
-) -> tuple[int, Any, bool]:
-    """The status, the JSON, and whether the body broke off. If it did, they are those of its last line.
+async def _tell_connected(_: aiohttp.ClientSession, context: SimpleNamespace, __: object) -> None:
+    if context.trace_request_ctx:
+        context.trace_request_ctx["on_connected"]()
 
-    This is not aiohttp, which drops the unread part of a body that breaks off.
-    """
+
+async def post_whole(url: str, body: object, headers: dict[str, str], tls: ssl.SSLContext) -> Whole:
+    """This is not aiohttp, which drops the unread part of a body that breaks off."""
     data = bytearray()
     async with (
         httpx2.AsyncClient(verify=tls, timeout=None, trust_env=False) as client,
@@ -37,9 +51,9 @@ async def post_whole(
         except httpx2.RemoteProtocolError:
             match failure := json.loads(data.rpartition(b"error: ")[2]):
                 case {"error": {"status": int(status)}}:
-                    return status, failure, True
+                    return Whole(status, failure, True, response.headers)
             raise ValueError(f"it broke off without an error: {failure!r}") from None
-    return response.status_code, read_object(data), False
+    return Whole(response.status_code, read_object(data), False, response.headers)
 
 
 def read_object(data: bytes | bytearray) -> dict[str, Any]:

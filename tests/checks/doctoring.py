@@ -22,6 +22,8 @@ from checks.judge_splits import halves
 from checks.records import Answered, Claimed, Leased, Told
 from checks.work import PROOFS, SUMS
 
+WRONG = "No reply begins like this."
+
 
 def doctored(record, doctor, pick):
     lists = {"attempts": list(record.attempts), "readings": list(record.readings)}
@@ -95,7 +97,7 @@ def miss_deadline(purpose, after_ms):
 
 def spoil_moved(record, pick):
     limp = pick([each for each in record.limps if each.moves > 0])
-    change_attempt(lambda each: done(each) and limp.began < each.first_token < limp.ended, text="?")(
+    change_attempt(lambda each: done(each) and limp.began < each.first_token < limp.ended, text=WRONG)(
         record, pick
     )
 
@@ -305,12 +307,6 @@ def mend_late(check, after_ms):
     return doctor
 
 
-def prying(attempt):
-    return (
-        attempt.stranger and not attempt.volunteer and done(attempt) and attempt.prompt_tokens <= PASS_TOKENS
-    )
-
-
 def after_faults(**changes):
     def doctor(record, pick):
         attempt = in_calm(record, pick)
@@ -363,14 +359,14 @@ def starve_bystander(after_ms, **changes):
 
 
 DOCTORS = [
-    ("exact", change_attempt(done, text="?")),
+    ("exact", change_attempt(done, text=WRONG)),
     ("exact", change_attempt(lambda each: done(each) and each.logprobs, logprobs=[0.0])),
     ("exact: queued", spoil_queued),
-    ("exact: shared prefix", change_attempt(lambda each: each.cached_tokens >= PAGE_TOKENS, text="?")),
-    ("exact: drafted", change_attempt(lambda each: done(each) and "logit_bias" in each.content, text="?")),
+    ("exact: shared prefix", change_attempt(lambda each: each.cached_tokens >= PAGE_TOKENS, text=WRONG)),
+    ("exact: drafted", change_attempt(lambda each: done(each) and "logit_bias" in each.content, text=WRONG)),
     ("ends: too long", change_attempt(lambda each: each.purpose == "endless", status=200)),
     ("ends: explicit errors", change_attempt(lambda each: each.purpose == "endless", purpose="chat")),
-    ("accounts", change_attempt(prying, cached_tokens=CHANCE_TOKENS)),
+    ("accounts", after_faults(stranger=True, prompt_tokens=PASS_TOKENS, cached_tokens=CHANCE_TOKENS)),
     ("accounts", after_faults(stranger=True, prompt_tokens=150, cached_tokens=PAGE_TOKENS)),
     ("accounts", after_faults(stranger=True, prompt_tokens=150, cached_tokens=150)),
     ("accounts: volunteers", after_faults(stranger=True, volunteer=True, cached_tokens=CHANCE_TOKENS)),
@@ -379,7 +375,7 @@ DOCTORS = [
     ("ends: not early", miss_deadline("chat", soonest_ms(2) - 1)),
     ("ends: kept alive", miss_deadline("second", soonest_ms(2) - 1)),
     ("ends: kept alive", miss_deadline("second", 2001 + DEADLINE_SLACK_MS)),
-    ("exact: tools", change_attempt(lambda each: done(each) and "tools" in each.content, text="?")),
+    ("exact: tools", change_attempt(lambda each: done(each) and "tools" in each.content, text=WRONG)),
     ("exact: choices", change_attempt(lambda each: each.purpose == "choice", digest="0" * 64)),
     ("ends: explicit errors", after_faults(outcome="error", error={"status": 422, "code": "engines_lost"})),
     ("keys: revoked", honour_revoked_key),
@@ -391,7 +387,7 @@ DOCTORS = [
     ("bystanders: in time", stall_front),
     ("bystanders: served", starve_bystander(SERVED_MS + 1)),
     ("bystanders: served", starve_bystander(1, outcome="error", error={"status": 429, "code": "overloaded"})),
-    ("accounts", change_attempt(prying, status=409, outcome="error")),
+    ("accounts", after_faults(stranger=True, status=409, outcome="error")),
     ("credit: declined", retell(lambda sent: sent.trick == "declined", "claims_credited")),
     ("credit: probes", call_all_probes),
     ("mends: slices", mend_late("mends: slices", None)),
@@ -401,13 +397,16 @@ DOCTORS = [
         for after_ms in (None, MENDING_MS[check] + 1)
     ),
     ("exact", change_attempt(done, digest="0" * 64)),
-    ("exact: partial", change_attempt(lambda each: each.text and not done(each), text="?")),
+    ("exact: partial", change_attempt(lambda each: each.text and not done(each), text=WRONG)),
     ("exact: partial", change_attempt(lambda each: each.text and not done(each), logprobs=[1.0])),
     ("retry: named", change_attempt(lambda each: done(each) and each.purpose != "choice", named=[])),
     ("exact: one version", change_attempt(done, versions=["one", "another"])),
     ("exact: after publishing", drop_version),
     ("ends: in time", end_late),
     ("ends: in time", break_stream),
+    ("ends: herd", change_attempt(lambda each: each.purpose == "herd", outcome="broken")),
+    ("ends: herd", change_attempt(lambda each: each.purpose == "herd", ended=2**62)),
+    ("ends: restarts", change_attempt(lambda each: each.purpose == "long" and done(each), outcome="broken")),
     ("ends: once", change_attempt(done, endings=2)),
     ("ends: explicit errors", change_attempt(lambda each: each.error, status=500, error={"status": 500})),
     ("retry: during", repeat_attempt(-1, seed=0)),

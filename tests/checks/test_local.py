@@ -4,7 +4,7 @@ from operator import itemgetter
 import pytest
 
 from checks import records, verdict
-from checks.findings import CALM_CHECKS, CHECKS, HARM_CHECKS, LIMP_CHECKS, SPLIT_CHECKS
+from checks.findings import CALM_CHECKS, CHECKS, HARM_CHECKS, LIMP_CHECKS, SPLIT_CHECKS, SURGE_CHECKS
 from checks.fleet import ROOT
 from checks.local import CHECKS as COMMAND
 from checks.local import model_folders
@@ -13,6 +13,7 @@ from tests.checks.sweep import unnoticed
 
 
 @pytest.mark.cluster
+@pytest.mark.alone
 @pytest.mark.parametrize(
     ("fleet", "unsought"),
     [
@@ -26,10 +27,11 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
     options = ["--seed=1", "--seconds=65", "--lease-s=5", *fleet, f"--out={out}", "--no-judge"]
     subprocess.run([*COMMAND, "local", *options], cwd=ROOT, check=True)
     record = records.load(out / "record")
-    assert set(record.unsought) == {*unsought, *LIMP_CHECKS}
+    assert set(record.unsought) == {*unsought, *LIMP_CHECKS, *SURGE_CHECKS}
     truth = verdict.ask_reference(record, model_folders(out))
     findings = verdict.judge(record, truth)
-    assert findings.passed, f"The record is in {out}.\n{verdict.describe(record, findings)}"
+    if not findings.passed:
+        pytest.fail(f"{verdict.describe(record, findings)}: the record is in {out}", pytrace=False)
 
     assert not unnoticed(record, truth, [itemgetter(0)]), f"The record is in {out}."
     assert verdict.judge(doctored(record, hang_up_instead, None), truth).idle == {"credit: dispatcher died"}

@@ -22,7 +22,7 @@ async def post_to_server_of(*chunks):
 
     async with await asyncio.start_server(answer, "127.0.0.1", 0) as server:
         url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        return await post_whole(url, {}, {}, ssl.create_default_context())
+        return (await post_whole(url, {}, {}, ssl.create_default_context()))[:3]
 
 
 def test_a_whole_answer_is_read():
