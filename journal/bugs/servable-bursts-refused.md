@@ -20,5 +20,7 @@ and `test_one_keys_herd_leaves_room_for_a_burst_of_another`.
 
 **Cost.** A hopeless request may hear so later, and one that is let in late may get 504 where it got 429.
 
-**Open.** A request in line hears nothing, so `shoal.client` leaves after 6 s and joins the line's end again. Of 5,000 such clients at one front, all were served,
-but in 55 s and with 8,746 attempts given up, where plain clients got 220 replies a second. `tests/open/test_silent_line.py` shows it.
+**A silent line.** A request in line heard nothing, so `shoal.client` left after 6 s and joined the line's end again. Of 5,000 such clients at one front, all were served,
+but in 55 s and with 8,746 attempts given up, where plain clients got 220 replies a second.
+The client now asks for a stream that opens in line, with keep-alives. Other clients still get a refusal's own status, and older fronts ignore the header.
+Interim responses would not pass every proxy, and a probe on another connection says nothing of this one. The test is `tests/front/test_silent_line.py`. It costs a task for each such request.

@@ -27,6 +27,8 @@ SMALL_BODY_BYTES = 16 << 10
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 8.0
 MAX_EVENT_BYTES = 1 << 20
+# Asks for a stream that opens in the front's line. Its headers then come as comments.
+EARLY_HEADER = "X-Stream-Early"
 FINAL_STATUSES = frozenset({400, 401, 403, 404, 405, 409, 410, 413, 422, 504})
 
 T = TypeVar("T")
@@ -230,7 +232,7 @@ class Client:
         upload_s: float = 0.0,
     ) -> None:
         url = attempt.url + ("/v1/chat/completions" if "messages" in body else "/v1/completions")
-        headers = {**self._headers, "Idempotency-Key": request_id}
+        headers = {**self._headers, "Idempotency-Key": request_id, EARLY_HEADER: "1"}
         if deadline_s is not None:
             headers["X-Deadline-Seconds"] = f"{deadline_s:.3f}"
         data = msgspec.json.encode({**body, "stream": True})
@@ -244,9 +246,8 @@ class Client:
             async with response:
                 if response.status != 200:
                     raise await refusal(response)
-                attempt.accepted_s = time.monotonic()
-                with contextlib.suppress(KeyError, ValueError):
-                    attempt.seed = int(response.headers["X-Seed"])
+                if EARLY_HEADER not in response.headers:
+                    _accept(attempt, response.headers.get("X-Seed", ""))
                 await _read_events(response, attempt, on_text)
         except RequestFailed as error:
             attempt.error = error
@@ -294,26 +295,38 @@ class _Transcript:
             self._on_text(piece)
 
 
+def _accept(attempt: Attempt, seed: str | bytes) -> None:
+    attempt.accepted_s = time.monotonic()
+    with contextlib.suppress(ValueError):
+        attempt.seed = int(seed)
+
+
 async def _read_events(
     response: aiohttp.ClientResponse, attempt: Attempt, on_text: Callable[[str], None]
 ) -> None:
-    partial = b""
+    partial, retry_after_s = b"", 0.0
     while data := await response.content.readany():
         *lines, partial = (partial + data).split(b"\n")
         if len(partial) > MAX_EVENT_BYTES:
             raise RequestFailed(f"{attempt.url} sent an event of over {MAX_EVENT_BYTES} bytes")
         for line in lines:
             if line.startswith(b"data: {"):
-                _take_event(_decode_event(line[6:]), attempt, on_text)
+                _take_event(_decode_event(line[6:]), attempt, on_text, retry_after_s)
             elif line.startswith(b": waiting"):
                 attempt.note = line[2:].decode(errors="replace")
+            elif line.startswith(b": X-Seed: "):
+                _accept(attempt, line.split()[-1])
+            elif line.startswith(b": Retry-After: ") and (value := line.split()[-1]).isdigit():
+                retry_after_s = float(value)
     if attempt.finish_reason is None:
         raise RequestFailed(f"{attempt.url} ended the stream before the reply was finished")
 
 
-def _take_event(event: _Event, attempt: Attempt, on_text: Callable[[str], None]) -> None:
+def _take_event(
+    event: _Event, attempt: Attempt, on_text: Callable[[str], None], retry_after_s: float
+) -> None:
     if event.error:
-        raise RequestFailed(event.error.message, event.error.status)
+        raise RequestFailed(event.error.message, event.error.status, retry_after_s)
     attempt.version = event.system_fingerprint
     attempt.events += 1
     for choice in event.choices:

@@ -9,6 +9,7 @@ from functools import partial
 
 from aiohttp import web
 
+from shoal.client import EARLY_HEADER
 from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts import Accounts
@@ -151,12 +152,14 @@ class Completions:
         self._quotas.enter(account, key, time.monotonic())
         try:
             body = await read_body(exchange.request)
-            exchange.is_in_line = True
-            await self._intake.enter(party_of(account.name) or account.name, len(body), exchange.left_s)
+            party = party_of(account.name) or account.name
+            await exchange.wait_in_line(self._intake.enter(party, len(body), exchange.left_s))
             book_end()
             exchange.is_in_line = False
             may_be_retry = exchange.given_id is not None
             parsed, refusal = _read(body, kind, may_be_retry)
+            if EARLY_HEADER in exchange.request.headers and not parsed.stream:
+                raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
             asked = Asked(account, key, may_be_retry, parsed, body, exchange.deadline_s, refusal)
             if may_be_retry or parsed.stream:
                 return await self._reply(exchange, asked)

@@ -161,6 +161,11 @@ class EventStream(OpenResponse):
                 name = f"event: {event['type']}\n" if "type" in event else ""
                 self.write(b"%bdata: %b\n\n" % (name.encode(), _encode(event)))
 
+    def send_headers(self, headers: dict[str, str]) -> None:
+        """As comments, in a stream that opened before they were known."""
+        for name, value in headers.items():
+            self.keep_alive(f"{name}: {value}")
+
     def keep_alive(self, note: str) -> None:
         self.write(f": {note}\n\n".encode())
 

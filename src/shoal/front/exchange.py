@@ -6,12 +6,12 @@ import math
 import re
 import time
 import uuid
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from functools import partial
 
 from aiohttp import web
 
-from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S
+from shoal.client import DEFAULT_DEADLINE_S, EARLY_HEADER, MAX_DEADLINE_S
 from shoal.cluster.strangers import Visit
 from shoal.front import errors
 from shoal.front.admission import Admitted
@@ -36,6 +36,7 @@ LONG_EARLY_SHARE, MAX_LONG_EARLY_S = 0.01, 5.0
 MAX_QUEUED_S = 600.0  # A request that could not start within this is refused.
 ENGINE_ANSWER_S = 2.0  # How long the headers wait to hear whether an engine takes the chat.
 SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.
+LINE_SILENT_S = 1.0  # A client that asks for it has its stream opened after so long in line.
 LARGE_BYTES = 256 << 10  # A whole reply that weighs more is sent as it is made.
 PIECES_A_TOKEN = 32  # How fast a stream catches up while its reply goes on.
 EVENT_TICKS = 30  # Some readers of responses give up after minutes of comments alone.
@@ -137,6 +138,7 @@ class Exchange:
         self.is_authenticated = self.is_in_line = False
         self.has_begun = False  # An engine may have taken it.
         self.outcome: str | None = None
+        self._early: EventStream | None = None  # The outlet, if it was opened in line.
         self._checkpoints = checkpoints
         self._format: Format | None = None
         self._is_large = False
@@ -165,7 +167,7 @@ class Exchange:
             return
         if self.outlet:
             self.outlet.tick(self._note)
-        if isinstance(self.outlet, EventStream) and isinstance(self._format, Response):
+        if isinstance(self.outlet, EventStream) and isinstance(self._format, Response) and self.has_begun:
             self.outlet.ticks_since_event += 1
             if self.outlet.ticks_since_event >= EVENT_TICKS and not self.outlet.is_full:
                 self.outlet.send([self._format.sign_of_life()])
@@ -205,10 +207,29 @@ class Exchange:
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
         self.outcome = self.outcome or error.code
-        if self.outlet is None or self._format is None:
+        if self.outlet is None:
             raise error from None
-        self.outlet.fail(self._format.failure(error.body()))
+        if self._early:
+            self._early.send_headers(error.headers())
+        self.outlet.fail(self._format.failure(error.body()) if self._format else error.body())
         return self.outlet.response
+
+    async def wait_in_line(self, turn: Coroutine[None, None, None]) -> None:
+        """A client that leaves a silent front would lose its place, so it may ask to hear from it."""
+        self.is_in_line = True
+        opening = None
+        if EARLY_HEADER in self.request.headers:
+            opening = asyncio.create_task(self._open_early())
+        try:
+            await turn
+        finally:
+            if opening:
+                opening.cancel()
+
+    async def _open_early(self) -> None:
+        await asyncio.sleep(LINE_SILENT_S)
+        with contextlib.suppress(ConnectionError):  # Opening waits for nothing, so it is never half done.
+            self.outlet = self._early = await EventStream.open(self.request, {EARLY_HEADER: "1"})
 
     async def reply(self, admitted: Admitted, lanes: Lanes, keep: Keep) -> web.StreamResponse:
         request, binding, self._keep = admitted.request, admitted.binding, keep
@@ -254,7 +275,9 @@ class Exchange:
     async def _stream(
         self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: Lanes
     ) -> web.StreamResponse:
-        events = self.outlet = await EventStream.open(self.request, headers)
+        events = self.outlet = self._early or await EventStream.open(self.request, headers)
+        if self._early:
+            events.send_headers(headers)
         streamer = _Streamer(events, form)
         events.send(form.opening())
         for index, answer in enumerate(admitted.answers):
@@ -322,6 +345,8 @@ class Exchange:
         return ApiError(504, "deadline", message)
 
     def _note(self) -> str:
+        if self.is_in_line:
+            return "waiting in line"
         if self.waiting_for:
             return f"waiting for a device to hold {self.waiting_for}"
         waits_s = [chat.expected_wait_s for chat in self.running if chat.expected_wait_s is not None]
