@@ -123,6 +123,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A version could retire while its restarted engine loaded it](bugs/version-retires-while-engine-loads.md)
 - [A version retired under a retry](bugs/version-retired-under-a-retry.md)
 - [A front that had just started took the old release for gone](bugs/unheard-release-taken-for-gone.md)
+- [An answer that ended while the store was away was on one disk (partly open)](bugs/unsaved-answer-on-one-disk.md)
 - [An old id lost its answer to a stricter parser](bugs/old-ids-read-otherwise.md)
 - [A very large reply delayed the endings of others](bugs/large-reply-delays-endings.md)
 - [A worker deleted its owner's files](bugs/worker-deleted-foreign-files.md)

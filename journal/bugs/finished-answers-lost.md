@@ -25,4 +25,4 @@ A reply that is computed within 0.25 s of its deadline may get 504 in that wait;
 runs does not age an answer, and those from earlier releases stay for a day after the upgrade. Records gain fields that
 older releases ignore. They compute an answer in parts again.
 
-**What is left.** An answer that ends while the store is away is on one disk until the store is back.
+**What is left.** See [answers on one disk](unsaved-answer-on-one-disk.md).

@@ -16,4 +16,8 @@ and `test_an_id_is_not_bound_to_a_version_that_went_while_it_was_prepared`.
 
 **Cost.** A read and a write for such a refusal, and for an id's first retry without a checkpoint. A binding gains a field. Older releases answer a void id with 410.
 
+**What is left.** An id that was refused at the door by an earlier release, or beside one, stays bound. It gets 410 once its version has retired, or the upgrade has changed its kind of reply.
+No fix is possible. Such a release leaves the same records of a refused id as of one whose front was killed after its first tokens and before its first checkpoint: a binding, and nothing else.
+To run the one would give the other a second answer. The second test in `tests/open/test_lone_answers.py` shows it.
+
 A version could also [retire under a retry](version-retired-under-a-retry.md).

@@ -5,13 +5,13 @@ import time
 
 import pytest
 
-from shoal.front import answers
+from shoal.front import answers, bulletins
 from shoal.front.answers import ANSWER_KEPT_S, Answers
 from shoal.front.records import Binding
 from shoal.front.sealing import Seal
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import MAX_VALUE_BYTES
-from tests.front.scripted import PATIENCE_S, Rig, chat, events
+from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
 
 BINDING, SEAL = Binding(b"content", "version", "toy", 1, 0.0, "engine", None), Seal(bytes(64))
 HELLO = [ChoiceAnswer(["hello"], "stop", b"digest", 1, 0)]
@@ -66,6 +66,44 @@ async def test_a_chat_ends_while_the_store_is_away_and_the_next_process_saves_it
     rig.serve(rig.models[1])
     assert await rig.ask(chat(), "id", front=1) == (200, first)
     assert not list(unsaved_dir.iterdir())
+
+
+async def answer_as_its_front_is_lost(rig: Rig, monkeypatch):
+    """The first front never reaches the store again, and the second only once the reply has ended."""
+    monkeypatch.setattr(answers, "WAIT_S", 0.0)
+    monkeypatch.setattr(answers, "WAIT_S_PER_BYTE", 0.0)
+    monkeypatch.setattr(answers, "HEIR_WAIT_S", PATIENCE_S)
+    monkeypatch.setattr(bulletins, "WINDOW_KEPT_S", 600.0)
+    is_back, write = asyncio.Event(), Answers._write
+
+    async def write_later(self, unsaved):
+        await (asyncio.Event() if self is rig.fronts[0]._answers else is_back).wait()
+        await write(self, unsaved)
+
+    monkeypatch.setattr(Answers, "_write", write_later)
+    windows = rig.fronts[0]._bulletins._windows
+    windows.clear()
+    await until(lambda: windows)
+    first = await rig.ask(chat(), "id")
+    on_second_disk = list((rig.roles[1].settings.dir / "unsaved").glob("*.answer"))
+    is_back.set()
+    await rig.fronts[1]._answers.finish_saving(PATIENCE_S)
+    rig.serve(rig.models[1])
+    return first, on_second_disk
+
+
+async def test_an_answer_outlives_a_front_that_dies_before_the_store_is_back(rig: Rig, monkeypatch):
+    first, on_second_disk = await answer_as_its_front_is_lost(rig, monkeypatch)
+    assert await rig.ask(chat(), "id", front=1) == first
+    assert first[0] == 200 and len(on_second_disk) == 1 and not on_second_disk[0].exists()
+
+
+async def test_a_reply_ends_though_the_other_front_never_confirms(rig: Rig, monkeypatch):
+    monkeypatch.setattr(answers, "WAIT_S", 0.0)
+    monkeypatch.setattr(Answers, "_write", lambda self, unsaved: asyncio.Event().wait())
+    rig.fronts[1]._bulletins.on_bequest = lambda unsaved, confirm: None
+    await until(lambda: rig.fronts[0]._bulletins.others_windows)
+    assert (await rig.ask(chat(), "id"))[0] == 200
 
 
 async def test_an_answer_is_kept_through_a_long_outage_of_the_store(rig: Rig, kept, monkeypatch):

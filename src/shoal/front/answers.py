@@ -1,12 +1,14 @@
 """Finished answers, which the store keeps for a day, under their request's seal.
 
-A reply ends only once its answer is safe: in the store, or on this disk while the store is away.
+A reply ends only once its answer is safe: in the store, or while that is away, on this disk and
+on another front's.
 """
 
 import asyncio
 import logging
 import time
 import uuid
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -26,6 +28,7 @@ log = logging.getLogger(__name__)
 ANSWER_KEPT_S = 86_400
 MAX_UNSAVED, MAX_UNSAVED_BYTES = 10_000, 1 << 30  # Past these, no request is accepted.
 WAIT_S, WAIT_S_PER_BYTE = 1.0, 0.25 / (1 << 20)  # Of a reply's end, for the store.
+HEIR_WAIT_S = 1.0  # And then for another front.
 WHOLE_BYTES, PART_BYTES = MAX_VALUE_BYTES - 1024, 1 << 20
 # How long the cluster has been sweeping. Unlike a wall clock, it never jumps.
 CLOCK_KEY = "clock/answers"
@@ -78,6 +81,10 @@ def _size_bytes(unsaved: _Unsaved) -> int:
     return sum(len(kept.sealed or b"") for _, kept in unsaved)
 
 
+async def _to_nobody(unsaved: bytes, patience_s: float) -> None:
+    pass
+
+
 def _open_large(plain: bytes) -> list[ChoiceAnswer]:
     large = msgspec.msgpack.decode(plain, type=_Large)
     for at in large.repeats:
@@ -86,8 +93,14 @@ def _open_large(plain: bytes) -> list[ChoiceAnswer]:
 
 
 class Answers:
-    def __init__(self, store: Store, unsaved_dir: Path) -> None:
-        self._store, self._unsaved_dir = store, unsaved_dir
+    def __init__(
+        self,
+        store: Store,
+        unsaved_dir: Path,
+        bequeath: Callable[[bytes, float], Awaitable[None]] = _to_nobody,
+    ) -> None:
+        self._store, self._unsaved_dir, self._bequeath = store, unsaved_dir, bequeath
+        self._confirming: set[asyncio.Task[None]] = set()
         self._saving: dict[asyncio.Task[None], int] = {}  # Each with its size in bytes.
         self._safe: dict[str, asyncio.Event] = {}  # Of those, by key.
         self._clock: Cache[float] = Cache(CLOCK_READ_KEPT_S)
@@ -115,12 +128,36 @@ class Answers:
         store_key = _answer_key(key, binding)
         if store_key not in self._safe:
             unsaved = _close(store_key, seal, answers)
-            self._begin(unsaved, min(WAIT_S + WAIT_S_PER_BYTE * _size_bytes(unsaved), most_s))
+            patience_s = min(WAIT_S + WAIT_S_PER_BYTE * _size_bytes(unsaved), most_s)
+            # One in parts would hold up the tokens on every front's link.
+            heir_s = min(HEIR_WAIT_S, most_s - patience_s) if len(unsaved) == 1 else None
+            self._begin(unsaved, patience_s, heir_s=heir_s)
         await self._safe[store_key].wait()
 
+    def inherit(self, data: bytes, confirm: Callable[[], None]) -> None:
+        """Saves another front's answer too, in case that one dies before the store is back."""
+        unsaved = msgspec.msgpack.decode(data, type=_Unsaved)
+        store_key, _ = unsaved[-1]
+        if store_key not in self._safe:
+            if self._is_full:
+                return
+            self._begin(unsaved, 0.0)
+        safe = self._safe[store_key]
+
+        async def confirm_once_safe() -> None:
+            await safe.wait()
+            confirm()
+
+        self._confirming.add(task := asyncio.create_task(confirm_once_safe()))
+        task.add_done_callback(self._confirming.discard)
+
     def check_room(self) -> None:
-        if len(self._saving) >= MAX_UNSAVED or self._unsaved_bytes >= MAX_UNSAVED_BYTES:
+        if self._is_full:
             raise errors.store_away()
+
+    @property
+    def _is_full(self) -> bool:
+        return len(self._saving) >= MAX_UNSAVED or self._unsaved_bytes >= MAX_UNSAVED_BYTES
 
     def resume(self) -> None:
         """Goes on saving what this front's last process left on the disk."""
@@ -157,10 +194,13 @@ class Answers:
         record = await self._store.get(CLOCK_KEY)
         return float(record.value or 0) if record else 0.0
 
-    def _begin(self, unsaved: _Unsaved, patience_s: float, path: Path | None = None) -> None:
+    def _begin(
+        self, unsaved: _Unsaved, patience_s: float, path: Path | None = None, heir_s: float | None = None
+    ) -> None:
+        """With `heir_s`, another front gets it too if the store does not, and has so long to say so."""
         store_key, _ = unsaved[-1]
         safe = self._safe[store_key] = asyncio.Event()
-        task = asyncio.create_task(self._save(unsaved, safe, patience_s, path))
+        task = asyncio.create_task(self._save(unsaved, safe, patience_s, path, heir_s))
         self._saving[task] = _size_bytes(unsaved)
         self._unsaved_bytes += self._saving[task]
 
@@ -172,21 +212,27 @@ class Answers:
         task.add_done_callback(end)
 
     async def _save(
-        self, unsaved: _Unsaved, safe: asyncio.Event, patience_s: float, path: Path | None
+        self,
+        unsaved: _Unsaved,
+        safe: asyncio.Event,
+        patience_s: float,
+        path: Path | None,
+        heir_s: float | None,
     ) -> None:
         writing = asyncio.create_task(self._write(unsaved))
         await asyncio.wait([writing], timeout=patience_s)
         if path is None and (not writing.done() or writing.exception()):
-            path = await self._set_aside(unsaved)
+            data, bequeath = _encode(unsaved), _to_nobody if heir_s is None else self._bequeath
+            path, _ = await asyncio.gather(self._set_aside(data), bequeath(data, heir_s or 0.0))
         safe.set()
         await writing
         if path:
             path.unlink(missing_ok=True)
 
-    async def _set_aside(self, unsaved: _Unsaved) -> Path | None:
+    async def _set_aside(self, data: bytes) -> Path | None:
         path = self._unsaved_dir / f"{uuid.uuid4().hex}.answer"
         try:
-            await asyncio.to_thread(write_private, path, _encode(unsaved))
+            await asyncio.to_thread(write_private, path, data)
         except OSError as error:
             log.warning("the store is away, and a finished answer is only in memory: %s", error)
             return None

@@ -1,10 +1,13 @@
-"""What fronts tell each other: where prompts went, what clients have seen, and which have hung up.
+"""What fronts tell each other: where prompts went, what clients saw, which hung up, and unsaved answers.
 
-Any engine passes it on. Losing any of it costs only time.
+Any engine passes it on. Losing any of it costs only time, or an answer's second copy.
 """
 
 import asyncio
+import contextlib
 import time
+import uuid
+from collections.abc import Callable
 
 import msgspec
 
@@ -20,6 +23,12 @@ GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine thr
 WINDOW_KEPT_S = 3.0
 
 
+class _Bequest(msgspec.Struct):
+    id: bytes
+    heir: str
+    unsaved: bytes
+
+
 class _News(msgspec.Struct):
     front: str
     placed: list[Placed] = []
@@ -27,6 +36,8 @@ class _News(msgspec.Struct):
     orphaned: Orphan | None = None
     adopted: Orphan | None = None
     revision: int | None = None
+    bequest: _Bequest | None = None
+    inherited: bytes = b""  # The id of a bequest that is safe with its heir.
 
 
 class Bulletins:
@@ -36,6 +47,9 @@ class Bulletins:
         self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
+        self._bequests: dict[bytes, asyncio.Event] = {}
+        # It gets an answer, and what to call once that is safe.
+        self.on_bequest: Callable[[bytes, Callable[[], None]], None] = lambda unsaved, confirm: None
         engines.on_bulletin = self._hear
 
     @property
@@ -63,6 +77,23 @@ class Bulletins:
             self._tell(_News(self._front, adopted=orphan))
         return orphan
 
+    async def bequeath(self, unsaved: bytes, patience_s: float) -> None:
+        """Gives an answer to the front that was heard last, and waits until that one has it safe."""
+        heard = {
+            name: end_s for name, (end_s, _) in self._windows.items() if self.revisions[name] == REVISION
+        }
+        if not heard or max(heard.values()) < time.monotonic():
+            return
+        bequest = _Bequest(uuid.uuid4().bytes, max(heard, key=heard.__getitem__), unsaved)
+        inherited = self._bequests[bequest.id] = asyncio.Event()
+        try:
+            self._tell(_News(self._front, bequest=bequest))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(patience_s):
+                    await inherited.wait()
+        finally:
+            del self._bequests[bequest.id]
+
     def tick(self, window: RecentTraffic, now_s: float) -> None:
         self._homes.expire(now_s)
         self._orphans.expire(now_s)
@@ -88,5 +119,10 @@ class Bulletins:
             self._orphans.add(news.orphaned, now_s)
         if news.adopted:
             self._orphans.remove(news.adopted)
+        if (bequest := news.bequest) and bequest.heir == self._front:
+            confirmation = _News(self._front, inherited=bequest.id)
+            self.on_bequest(bequest.unsaved, lambda: self._tell(confirmation))
+        if inherited := self._bequests.get(news.inherited):
+            inherited.set()
         if news.window:
             self._windows[news.front] = now_s + WINDOW_KEPT_S, news.window
