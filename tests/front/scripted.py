@@ -214,6 +214,8 @@ class Rig:
             self.roles.append(self._role(name, settings))
             self.urls.append(self.roles[-1].settings.url)
             self.fronts.append(Front(self.roles[-1]))
+            # An heir's write would come at a time that no test can know, and could undo its delete.
+            self.fronts[-1]._bulletins.on_bequest = lambda unsaved, confirm: confirm()
             self.tasks.append(asyncio.create_task(self.fronts[-1].run()))
         await until(lambda: len(self._followers) == 2)
         self.serve(self.models[0])
