@@ -76,6 +76,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A clock that was a year ahead stranded a member](bugs/a-clock-ahead-stranded-a-member.md)
 - [A continued message lost its thinking](bugs/continued-thoughts.md)
 - [A coordinator that could not serve said that it could](bugs/health-that-was-not-true.md)
+- [A copy of a coordinator's folder led the live dispatchers](bugs/a-copied-folder-led-the-live-dispatchers.md)
 - [A corrupt member voted again](bugs/a-corrupt-member-voted-again.md)
 - [A cut-off coordinator's dispatcher kept workers idle](bugs/a-cut-off-dispatcher-kept-workers-idle.md)
 - [A declined call can be paid once (open)](bugs/declined-call-paid.md)
@@ -86,6 +87,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A dispatcher without a map refused its own cluster's relay](bugs/a-dispatcher-without-a-map-refused-its-relay.md)
 - [A doubt never ended once a device's link had changed](bugs/a-doubt-never-ended.md)
 - [A draining front kept its clients](bugs/drain-keeps-pooled-clients.md)
+- [A drill and a real restore can't always be told apart](bugs/what-a-restore-still-gets-wrong.md)
 - [A fleet with room left a slice uncovered, and rollouts never ended](bugs/a-fleet-with-room-left-a-slice-uncovered.md)
 - [A folder from a restore drill stopped the whole cluster](bugs/a-drills-folder-stopped-the-cluster.md)
 - [A full disk or a paused terminal ended a worker, or stuck it](bugs/workers-that-ended-or-stuck.md)
@@ -110,6 +112,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A restarted standby issued no leases for 3 s (not shown)](bugs/standby-without-leases.md)
 - [A restore drill fenced the live market](bugs/a-restore-drill-fenced-the-live-market.md)
 - [A restore from before the last publish served nothing, unseen](bugs/a-restore-served-nothing-unseen.md)
+- [A restore undid a later publish, `rebind` or `volunteers --off`](bugs/a-restore-undid-later-orders.md)
 - [A retry was charged for its whole chat again](bugs/retry-charged-again.md)
 - [A rolling upgrade gave wrong replies, false errors and hangs](bugs/upgrades-mix-releases.md)
 - [A schema changed the model's numbers](bugs/schemas-changed-numbers.md)
@@ -118,6 +121,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A silent member behind NAT pauses writes for 45 s (open)](bugs/silent-member-behind-nat.md)
 - [A stale log led the store](bugs/a-stale-log-led.md)
 - [A stolen identity from 0.1 outlasted `shoal store rebind`](bugs/stolen-identity-outlasts-rebind.md)
+- [A store that lost just its last writes was taken in silence](bugs/the-last-writes-were-lost-unseen.md)
 - [A store that went back in time was taken in silence](bugs/a-store-went-back-in-silence.md)
 - [A template that did not match ended the drafter](bugs/template-ends-drafter.md)
 - [A version could retire while its restarted engine loaded it](bugs/version-retires-while-engine-loads.md)
@@ -197,7 +201,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The worker's commands said what was untrue](bugs/worker-commands-that-misreported.md)
 - [Three hosts had a store of two members](bugs/three-hosts-had-two-members.md)
 - [Valid schemas got "too intricate" in mid-reply](bugs/valid-schemas-called-too-intricate.md)
-- [What a restore still gets wrong](bugs/what-a-restore-still-gets-wrong.md)
 - [What the operator had ended came back](bugs/what-was-ended-came-back.md)
 - [With full memory, long prompts starved running replies and short prompts](bugs/full-memory-starved-short-prompts.md)
 - [Short prompts passed long ones anew at every layer](bugs/long-prompts-passed-at-every-layer.md)

@@ -13,4 +13,4 @@ beat.
 
 **Tests.** `test_a_restored_store_has_no_address_of_the_cluster_that_it_came_from`.
 
-**Cost.** Cells may be placed anew after a restore. A copy of a coordinator's whole folder still has the addresses.
+**Cost.** Cells may be placed anew after a restore. A copy of a whole folder [still has the addresses](a-copied-folder-led-the-live-dispatchers.md).

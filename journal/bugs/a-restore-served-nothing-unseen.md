@@ -7,7 +7,7 @@ had not said to publish again.
 
 **Cause.** Published versions go back with the store, and no gauge followed `/readyz`.
 
-**Fix.** In part. The restore says so, and `shoal_ready` is 0. The cluster still serves only once the model is published again.
+**Fix.** The restore [keeps the later version](a-restore-undid-later-orders.md) if its folder knows of it. Otherwise it has said to publish again, and `shoal_ready` is 0.
 
 **Tests.** `test_another_version_takes_over_from_one_whose_files_are_lost` reads the gauge.
 

@@ -7,7 +7,7 @@ import pytest
 from shoal.cluster.rollout import Rollout
 from shoal.cluster.settings import Address, Settings
 from shoal.cluster.state import CoordinatorRecord
-from shoal.cluster.steward.planner import FIRST_STATE, Planner
+from shoal.cluster.steward.planner import FIRST_STATE, Planner, as_dialled
 from shoal.wire.cluster_map import Coordinator, Process
 
 NAMES = ("a", "b", "c")
@@ -194,3 +194,15 @@ def test_one_long_round_does_not_skip_the_closing():
     rollout = Rollout()
     versions, _ = rollout.step(["v1", "v2"], "v2", "v2", copied=bool, carries=bool, busy=[], elapsed_s=60)
     assert (versions, rollout.closing) == (["v1", "v2"], ("v1",))
+
+
+def test_a_copy_of_a_coordinators_folder_leads_none_of_the_live_dispatchers():
+    """The market dials those of its leader's map. No heartbeat in the copy ever moves."""
+    live, spare = settled(), Settings(name="spare", dir=Path(), secret_file=Path())
+    planner = Planner(spare, live.epoch + 1, live.state, lambda _: 6, bool)
+    assert not planner.step(live.state, live.beats, live.wanted, ROUND_S).map.dispatchers
+
+
+def test_a_lone_coordinators_market_dials_its_own_machine_whatever_its_map_says():
+    clone = Settings(name="a", dir=Path(), secret_file=Path(), listen="0.0.0.0", peer_host="a", tls=False)
+    assert as_dialled(settled().state.map, clone).dispatchers == [Process("a/d", "a", "127.0.0.1", 1)]

@@ -1,14 +1,21 @@
 """An operator's way through `shoal store`, on a replica set."""
 
 import asyncio
+import contextlib
+import os
+import signal
 import subprocess
 import sys
+import time
+from pathlib import Path
 
 import pytest
 
 from shoal.cluster.ports import reserve_ports
 from shoal.durable import write_private
+from shoal.store import backup
 from shoal.store.sqlite import SqliteStore
+from tests.store.members import PATIENCE_S
 from tests.store.test_backup import put, shoal_store
 
 pytestmark = pytest.mark.cluster
@@ -53,3 +60,48 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
         for process in first, second:
             process.terminate()
             process.wait()
+
+
+@pytest.mark.parametrize(
+    ("dying", "own_steps"),
+    [("a", {"replSetInitiate", "replSetReconfig", "put request/1", "delete", "rename"}), ("b", set())],
+)
+def test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_loses_nothing(
+    tmp_path, dying, own_steps
+):
+    write_settings(tmp_path, "ab")
+    asyncio.run(put(SqliteStore(tmp_path / "a" / "store.sqlite"), "request/1"))
+    (steps := tmp_path / "steps").touch()
+    config = ("--config", tmp_path / "a.toml")
+
+    def has_opened():
+        return "opened True" in steps.read_text()
+
+    def serve(name):
+        program = ["tests.store.dying_serve", steps] if name == dying and not has_opened() else ["shoal"]
+        arguments = ["store", "serve", "--bootstrap", "--config", tmp_path / f"{name}.toml"]
+        root = Path(__file__).parents[2]
+        return subprocess.Popen([sys.executable, "-m", *program, *arguments], cwd=root, process_group=0)
+
+    running = {name: serve(name) for name in "ab"}
+    try:
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                assert running[dying].wait(0.2) == -signal.SIGKILL
+                running[dying], deadline = serve(dying), time.monotonic() + PATIENCE_S
+                if has_opened():
+                    break
+            assert time.monotonic() < deadline, f"it is stuck after {steps.read_text()}"
+        assert "is serving" in shoal_store("status", *config, "--wait", PATIENCE_S).output
+        assert "Wrote 1 records" in shoal_store("backup", tmp_path / "backup", *config).output
+    finally:
+        for process in running.values():
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+    assert backup.read(tmp_path / "backup", "request/1") == b"request/1"
+    assert not (tmp_path / "a" / "store.sqlite").exists()
+    assert own_steps | {"allow", "opened False", "start", "note", "end"} <= set(
+        steps.read_text().splitlines()
+    )

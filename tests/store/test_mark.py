@@ -18,6 +18,7 @@ from shoal.store.base import StoreAway, upsert
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.moving_in import move_in
 from shoal.store.sqlite import SqliteStore
+from shoal.store.tally import Tally
 from tests.store.fakes import MemoryStore
 
 ACCOUNT = b'{"key_hash": "good"}'
@@ -29,7 +30,7 @@ def every_call_is_checked(monkeypatch):
 
 
 class Coordinator:
-    def __init__(self, folder, name, store, bootstrap=False, epoch=0, secret="a"):
+    def __init__(self, folder, name, store, bootstrap=False, epoch=0, secret="a", process=None):
         values = {
             "name": name,
             "dir": name,
@@ -47,6 +48,7 @@ class Coordinator:
             shared=True,
             is_new=lambda: not self.witness.path.exists(),
             secret=lambda: secret_mark(settings),
+            tally=process and Tally(store, settings.dir, name, process),
         )
         self.store = Guarded(store, expected, may_name=True)
         self._testimony = testimony.Testimony(self.store, settings, epoch)

@@ -17,7 +17,7 @@ from shoal.ledger import records as ledger
 from shoal.model import format as model_format
 from shoal.model.experts import work
 from shoal.model.text import transcript
-from shoal.store import election, mark
+from shoal.store import election, mark, tally
 from shoal.version import __version__
 from shoal.wire import frames, messages
 from shoal.worker import identity, memory
@@ -29,7 +29,7 @@ FORMATS = {
     "accounts": [accounts, shares],
     "ledger": [ledger],
     "cluster": [state.State, state.CoordinatorRecord, election, bans, secrets],
-    "store": [mark],
+    "store": [mark, tally],
     "device": [identity, memory],
     "model": [model_format.Manifest],
 }

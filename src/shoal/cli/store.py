@@ -15,7 +15,7 @@ import click
 
 from shoal.cluster import rebinding
 from shoal.cluster.settings import Settings, load_settings
-from shoal.cluster.state import without_hosts
+from shoal.cluster.state import STATE_KEY, published_since, read_saved, without_hosts
 from shoal.cluster.stores import (
     lacks_embedded,
     make_embedded,
@@ -39,7 +39,7 @@ FORCE_PATIENCE_S = 120
 VOIDS = """This can void two promises, for whatever was written {since}:
   Ends, once:     a request id may be forgotten, and its retry get a different answer.
   Credited once:  acknowledged credit may be lost.
-Published versions and volunteers' terms go back too: you may need `shoal model publish` again.
+Volunteers' terms go back too, unless they were ended. You may need `shoal model publish` again.
 Every API key is suspended: it may have been revoked. Later bans hold if a coordinator still has them."""
 
 config_option = click.option(
@@ -162,7 +162,14 @@ def restore(file: Path, config: Settings, yes: bool) -> None:
         with own_folder(config.dir):
             make_embedded(config)
     seen = mark.Witness(config.dir).read()
-    count = _with_store(config, lambda store: backup.restore(store, file, seen, without_hosts), guarded=False)
+
+    def later() -> dict[str, bytes]:
+        saved = read_saved(config.dir) if seen and backup.is_of(file, seen) else None
+        return published_since(backup.read(file, STATE_KEY), saved)
+
+    count = _with_store(
+        config, lambda store: backup.restore(store, file, seen, without_hosts, later), guarded=False
+    )
     click.echo(f"Restored {count} records.")
     _tell_of_suspended_keys(config)
 

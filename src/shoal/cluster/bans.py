@@ -3,10 +3,11 @@
 import re
 from functools import cached_property
 from ipaddress import ip_network
+from operator import or_
 from typing import Annotated, Self
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from shoal.addresses import Address
 from shoal.errors import BadInput
@@ -23,11 +24,10 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
     devices: frozenset[str] = frozenset()
     networks: frozenset[str] = frozenset()
     blanked: frozenset[str] = frozenset()  # Devices, whatever they call themselves, and names.
+    rebound: frozenset[str] = frozenset()  # No bans: the deeds that took the place of banned ones.
 
     def __or__(self, other: Self) -> Self:
-        return type(self)(
-            self.devices | other.devices, self.networks | other.networks, self.blanked | other.blanked
-        )
+        return type(self)(*map(or_, astuple(self), astuple(other)))
 
     def has_address(self, address: Address) -> bool:
         return any(int(address) >> shift in starts for shift, starts in self._starts[address.version].items())

@@ -20,8 +20,20 @@ async def rebind(store: Store, device: str, public_key: str) -> None:
 
     def change(value: bytes) -> bytes:
         listed = bans.read_bans(value)
-        devices = (listed.devices | {deed_name(device, holder)}) - {deed_name(device, public_key)}
-        return msgspec.json.encode(replace(listed, devices=devices))
+        old, new = {deed_name(device, holder)}, {deed_name(device, public_key)}
+        return msgspec.json.encode(
+            replace(listed, devices=(listed.devices | old) - new, rebound=(listed.rebound - old) | new)
+        )
 
     await upsert(store, bans.KEY, change)
     await deeds.rebind(store, device, public_key)
+
+
+async def repeat(store: Store) -> None:
+    """For a store that has gone back in time, and has been given the later bans."""
+    record = await store.get(bans.KEY)
+    listed = bans.read_bans(record.value if record else b"")
+    for deed in listed.rebound - listed.devices:
+        device, _, public_key = deed.partition("/")
+        if deed_name(device, await deeds.bind(store, device, public_key)) in listed.devices:
+            await deeds.rebind(store, device, public_key)

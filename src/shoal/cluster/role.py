@@ -93,7 +93,7 @@ class Role:
         return self.secrets.derive(purpose)
 
     def open_store(self) -> Store:
-        return open_guarded(self.settings, may_name=True)
+        return open_guarded(self.settings, may_name=True, process=self.name)
 
     @cached_property
     def _store(self) -> Store:

@@ -1,5 +1,7 @@
 """What coordinators tell each other through the store, and what they ask of a steward."""
 
+import contextlib
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -11,7 +13,9 @@ from shoal.wire.peers import Message
 
 STATE_KEY = "cluster/state"
 WANTED_KEY = "cluster/wanted"
+TERMS_KEY = "volunteer-terms"  # Empty once the operator has ended them.
 MEMBERS_PREFIX = "cluster/member/"
+SAVED_NAME = "state"
 MISSING_DISK_METRIC = "missing_disk_bytes"  # The origin's. A full disk could not take a file that says so.
 
 
@@ -52,6 +56,22 @@ def without_hosts(key: str, value: bytes) -> bytes | None:
         bare = msgspec.structs.replace(state.map, leader="", coordinators=[], engines=[], dispatchers=[])
         return msgspec.msgpack.encode(State(bare, state.members, {}, state.wanted))
     return None if key.startswith(MEMBERS_PREFIX) else value
+
+
+def read_saved(folder: Path) -> State | None:
+    """The last state that this coordinator's steward knew."""
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        return msgspec.msgpack.decode((folder / SAVED_NAME).read_bytes(), type=State)
+    return None
+
+
+def published_since(stored: bytes | None, saved: State | None) -> dict[str, bytes]:
+    """The records that bring the versions of a backup, whose state is `stored`, up to a later state's."""
+    if saved is None or saved.wanted is None:
+        return {}
+    if stored and msgspec.msgpack.decode(stored, type=State).map.serial >= saved.map.serial:
+        return {}
+    return {STATE_KEY: msgspec.msgpack.encode(saved), WANTED_KEY: saved.wanted.encode()}
 
 
 class Follow(Message):

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from shoal.cluster.secrets import derive
 from shoal.cluster.settings import GATE, MONGOD, Settings
+from shoal.cluster.state import SAVED_NAME
 from shoal.durable import sync
 from shoal.errors import BadInput
 from shoal.store import forcing, founding, sqlite_file
@@ -16,6 +17,7 @@ from shoal.store.mark import Witness
 from shoal.store.mongod import MIN_FREE_BYTES
 from shoal.store.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
+from shoal.store.tally import Tally
 
 log = logging.getLogger(__name__)
 
@@ -33,7 +35,8 @@ def open_store(settings: Settings) -> Store:
     return MongoStore(settings.store_uri) if settings.store_uri else connect(member_settings(settings))
 
 
-def open_guarded(settings: Settings, *, may_name: bool) -> Store:
+def open_guarded(settings: Settings, *, may_name: bool, process: str = "command") -> Store:
+    store = open_store(settings)
     expected = Expectation(
         settings.name,
         Witness(settings.dir),
@@ -41,8 +44,9 @@ def open_guarded(settings: Settings, *, may_name: bool) -> Store:
         is_new=lambda: _is_new(settings),
         secret=lambda: secret_mark(settings),
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
+        tally=Tally(store, settings.dir, settings.name, process) if settings.store_uri else None,
     )
-    return Guarded(open_store(settings), expected, may_name=may_name)
+    return Guarded(store, expected, may_name=may_name)
 
 
 def secret_mark(settings: Settings) -> str:
@@ -106,7 +110,7 @@ def take_bootstrap(settings: Settings, flag: bool) -> None:
 
 def _is_new(settings: Settings) -> bool:
     """Before release 0.2.1, only the steward's saved state and the model showed that there was a store."""
-    traces = Witness(settings.dir).path, settings.dir / "state", *settings.library_dir.glob("files/*")
+    traces = Witness(settings.dir).path, settings.dir / SAVED_NAME, *settings.library_dir.glob("files/*")
     return not any(map(os.path.exists, traces))
 
 

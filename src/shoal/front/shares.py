@@ -10,7 +10,9 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-KEY = "volunteer-terms"
+from shoal.cluster.state import TERMS_KEY
+
+KEY = TERMS_KEY
 ACCOUNT_PREFIX = "device-"
 PARTY = "(volunteers)"  # No account can have this name.
 MAX_LIMIT, MAX_TOKEN_LIMIT = 10**6, 10**9

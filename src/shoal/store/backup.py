@@ -61,13 +61,31 @@ def _unchanged(key: str, value: bytes) -> bytes:
     return value
 
 
-async def restore(store: Store, path: Path, seen: Mark | None = None, change: Change = _unchanged) -> int:
-    """`seen` is the last mark of the store that this one succeeds."""
-    await _claim_empty(store, path)
+def read(path: Path, key: str) -> bytes | None:
     with _reading(path) as db:
-        marks = db.execute("SELECT value FROM records WHERE key = ?", [mark.KEY]).fetchall()
-    new = mark.successor(mark.new_id(), *(mark.decode(value) for (value,) in marks), seen)
-    if seen and seen.founded and not marks:  # The backup is older than that store, and its secret may be too.
+        return next(
+            (value for (value,) in db.execute("SELECT value FROM records WHERE key = ?", [key])), None
+        )
+
+
+def is_of(path: Path, seen: Mark) -> bool:
+    """Whether it is a backup of that very store. One without a mark is of a store that was upgraded since."""
+    own = read(path, mark.KEY)
+    return mark.decode(own).id == seen.id if own else not (seen.founded or seen.begun)
+
+
+async def restore(
+    store: Store,
+    path: Path,
+    seen: Mark | None = None,
+    change: Change = _unchanged,
+    later: Callable[[], dict[str, bytes]] = dict,
+) -> int:
+    """`seen` is the last mark of the store that this one succeeds. `later` records replace the backup's."""
+    await _claim_empty(store, path)
+    own = read(path, mark.KEY)
+    new = mark.successor(mark.new_id(), mark.decode(own) if own else None, seen)
+    if seen and seen.founded and not own:  # The backup is older than that store, and its secret may be too.
         new = msgspec.structs.replace(new, secret="")
     name = mark.decode((await store.put_if_absent(mark.KEY, mark.encode(new))).value).id
 
@@ -76,6 +94,9 @@ async def restore(store: Store, path: Path, seen: Mark | None = None, change: Ch
             return election.leapt(value)
         return keys.suspended(value, name) if key.startswith(keys.PREFIX) else change(key, value)
 
+    for key, value in later().items():
+        if (changed := after_setback(key, value)) is not None:
+            await store.put_if_absent(key, changed)
     return await _fill(store, path, after_setback)
 
 

@@ -9,9 +9,10 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from shoal.store import mark
+from shoal.store import election, mark
 from shoal.store.base import Record, Store, StoreAway
 from shoal.store.mark import RESTORING, Mark, Witness
+from shoal.store.tally import Tally
 
 TRUSTED_S = 1.0  # Less than it takes to put another store in the place of a running one.
 FORCE = "`shoal store force-start` goes on without what it lacks"
@@ -35,6 +36,7 @@ class Expectation:
     is_new: Callable[[], bool]  # This coordinator has never had a store.
     secret: Callable[[], str] = lambda: ""  # As a mark has it.
     is_forced: Callable[[], bool] = lambda: False  # Its member has yet to tell the store of a forced start.
+    tally: Tally | None = None
 
 
 class Guarded:
@@ -44,27 +46,34 @@ class Guarded:
         self._store, self._expected, self._may_name = store, expected, may_name
         self._trusted_until: float | None = None  # None until it is accepted, and after a refusal.
         self._checking: asyncio.Task[None] | None = None
+        self._identity = ""  # Of the store that it last accepted.
 
     async def get(self, key: str) -> Record | None:
         return await self._call(lambda: self._store.get(key))
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
-        return await self._call(lambda: self._store.put_if_absent(key, value))
+        return await self._write(lambda: self._store.put_if_absent(key, value))
 
     async def cas(self, key: str, revision: int, value: bytes) -> bool:
-        return await self._call(lambda: self._store.cas(key, revision, value))
+        return await self._write(lambda: self._store.cas(key, revision, value))
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
         return await self._call(lambda: self._store.scan(prefix, after, limit))
 
     async def delete(self, key: str) -> None:
-        await self._call(lambda: self._store.delete(key))
+        await self._write(lambda: self._store.delete(key))
 
     async def close(self) -> None:
         if self._checking:
             self._checking.cancel()
             await asyncio.wait([self._checking])
         await self._store.close()
+
+    async def _write(self, call: Callable[[], Awaitable[T]]) -> T:
+        answer, tally = await self._call(call), self._expected.tally
+        while tally and self._identity and not await tally.count(self._identity):
+            await asyncio.shield(self._shared_check())
+        return answer
 
     async def _call(self, call: Callable[[], Awaitable[T]]) -> T:
         """Later checks run beside the call, and hold back only its answer."""
@@ -111,8 +120,10 @@ class Guarded:
                     f"the store is behind {expected.witness.path}. If that folder comes from a clone or "
                     f"a trial, stop this coordinator and empty it. Otherwise put the latest back, or {FORCE}"
                 )
-            await mark.doubt(store, seen)
-        if found.doubted or (seen and found.is_behind(seen)):
+            await mark.doubt(store, lambda now: now.is_behind(seen))
+        if lacks_writes := bool(expected.tally and await expected.tally.is_ahead(found.id)):
+            await mark.doubt(store, lambda now: now.id == found.id)
+        if found.doubted or lacks_writes or (seen and found.is_behind(seen)):
             raise NotTheLatest(f"the store has gone back in time. Put the latest one back, or {FORCE}")
         if seen and not found.follows(seen, expected.shared, may_found):
             raise self._another()
@@ -123,6 +134,7 @@ class Guarded:
             )
         if found.owed:
             await mark.settle(store)
+        self._identity = found.id
 
     async def _name(self, seen: Mark | None, may_found: bool) -> Mark | None:
         """A store without a mark is empty, or from before release 0.2.1."""
@@ -135,13 +147,19 @@ class Guarded:
                 "the store is empty. Check the settings, restore a backup, "
                 "or make a new store with `shoal coordinator --bootstrap`"
             )
-        if seen and not is_empty:
+        if (
+            seen
+            and not is_empty
+            and not await election.has_leapt_since(store, self._expected.witness.saved_s)
+        ):
             raise self._another()
         if not self._may_name:
             return None
         first = Mark(mark.new_id(), founded=is_empty, secret=self._expected.secret())
         if is_empty and may_found:
             first = replace(mark.successor(first.id, seen), founded=True, secret=first.secret)
+        elif seen and not is_empty:  # An earlier release has restored it, after a downgrade.
+            first = replace(first, past=seen.past | {seen.id}, secret=seen.secret)
         return mark.decode((await store.put_if_absent(mark.KEY, mark.encode(first))).value)
 
     def _another(self) -> NotTheLatest:

@@ -39,8 +39,11 @@ class Mark(msgspec.Struct, frozen=True):
         return any(self.beats.get(name, 0) < count for name, count in seen.beats.items())
 
     def may_accuse(self, found: "Mark", name: str) -> bool:
-        """Not if the folder of the coordinator `name` has it from a clone, or from a restored copy."""
-        return name in self.beats and (self.id == found.id or name in found.beats)
+        """Not if the folder of the coordinator `name` has it from a clone, or from a restored copy.
+
+        A store was restored in earnest if one of the old one's coordinators has served it.
+        """
+        return name in self.beats and (self.id == found.id or not self.beats.keys().isdisjoint(found.beats))
 
     def follows(self, seen: "Mark", shared: bool, may_found: bool) -> bool:
         """A shared store may have been begun by a coordinator that knew nothing of the last one."""
@@ -91,12 +94,12 @@ async def beat(store: Store, name: str, of: Mark, secret: str) -> Mark | None:
     return None
 
 
-async def doubt(store: Store, seen: Mark) -> None:
+async def doubt(store: Store, is_behind: Callable[[Mark], bool]) -> None:
     """Tells the coordinators that have no witness of their own."""
 
     def doubted(value: bytes) -> bytes:
         mark = decode(value)
-        return encode(replace(mark, doubted=True)) if mark.is_behind(seen) else value
+        return encode(replace(mark, doubted=True)) if is_behind(mark) else value
 
     await update(store, KEY, doubted)
 
@@ -150,6 +153,10 @@ class Witness:
     async def save(self, mark: Mark) -> None:
         await asyncio.to_thread(write_whole, self.path, summed.with_sum(encode(mark)))
         self.allow_founding(False)
+
+    @property
+    def saved_s(self) -> int:
+        return int(self.path.stat().st_mtime)
 
     @property
     def may_found(self) -> bool:

@@ -10,7 +10,7 @@ import msgspec
 
 from shoal.cluster.role import Role
 from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, WANTED_KEY, CoordinatorRecord, State, round_s
-from shoal.cluster.steward.planner import FIRST_STATE, Planner
+from shoal.cluster.steward.planner import FIRST_STATE, Planner, as_dialled
 from shoal.ledger.folding import fold_forever
 from shoal.market.service import MarketService
 from shoal.model.format import Manifest
@@ -139,7 +139,7 @@ class Leader:
             if manifest is None:  # A map without it would end the version's grants.
                 return
             manifests[version] = manifest
-        self._market.follow(cluster_map, manifests)
+        self._market.follow(as_dialled(cluster_map, self._role.settings), manifests)
         self._followed, self._kept_status = cluster_map, None
 
     def _log_wait(self) -> None:

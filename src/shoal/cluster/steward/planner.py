@@ -9,12 +9,21 @@ from shoal.cluster.rollout import Rollout
 from shoal.cluster.settings import Settings
 from shoal.cluster.state import CoordinatorRecord, State
 from shoal.cluster.steward.membership import Membership
+from shoal.cluster.stores import is_embedded
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
 
 # How long devices get to dial a cell's new dispatcher, and prove their slices there, before the next step.
 SETTLE_S = 10.0
 
 FIRST_STATE = State(ClusterMap(0, 0, "", [], [], [], [], [], None), [], {}, None)
+
+
+def as_dialled(cluster_map: ClusterMap, settings: Settings) -> ClusterMap:
+    """For a market. A lone coordinator may be a copy, whose map and `peer_host` name the original's host."""
+    if not is_embedded(settings):
+        return cluster_map
+    own = [each for each in cluster_map.dispatchers if each.coordinator == settings.name]
+    return replace(cluster_map, dispatchers=[replace(each, host=settings.local_host) for each in own])
 
 
 class Planner:
@@ -42,6 +51,8 @@ class Planner:
     ) -> State:
         """Returns `state` itself when nothing changes."""
         before, roster = state.map, self.roster
+        if is_embedded(self._settings):  # Nobody else can beat in it, so other records came with a copy.
+            beats = {name: beat for name, beat in beats.items() if name == self._settings.name}
         roster.observe(beats, before.serving, elapsed_s)
         # When none is fit, as while all check their disks after a power cut, the layout waits for them.
         names = roster.mapped or [name for name in state.members if name in roster.members]

@@ -13,10 +13,11 @@ import msgspec
 from shoal.cluster import bans
 from shoal.cluster.role import Role
 from shoal.cluster.settings import load_settings
-from shoal.cluster.state import STATE_KEY, State, round_s
+from shoal.cluster.state import SAVED_NAME, STATE_KEY, State, read_saved, round_s
 from shoal.cluster.steward.heartbeat import CoordinatorHeartbeat
 from shoal.cluster.steward.hub import Hub
 from shoal.cluster.steward.leader import Leader
+from shoal.cluster.steward.planner import as_dialled
 from shoal.cluster.steward.testimony import Testimony
 from shoal.durable import write_whole
 from shoal.errors import BadInput
@@ -43,10 +44,7 @@ class Steward:
         self._heartbeat = CoordinatorHeartbeat(role, self._store, self._hub)
         self._leader: Leader | None = None
         self._store_answers = False
-        self._saved = role.settings.dir / "state"
-        self._state: State | None = None
-        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
-            self._state = msgspec.msgpack.decode(self._saved.read_bytes(), type=State)
+        self._saved, self._state = role.settings.dir / SAVED_NAME, read_saved(role.settings.dir)
         self._saved_bans, self._bans = role.settings.dir / "bans", b""
         self._bans_are_saved = True
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
@@ -161,7 +159,7 @@ class Steward:
         role = self._role
         dispatchers = [
             process
-            for process in cluster_map.dispatchers
+            for process in as_dialled(cluster_map, role.settings).dispatchers
             if role.settings.name in (process.coordinator, cluster_map.leader)
         ]
         manifests = {

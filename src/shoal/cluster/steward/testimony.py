@@ -6,11 +6,13 @@ import logging
 
 import msgspec
 
-from shoal.cluster import bans
+from shoal.cluster import bans, rebinding
 from shoal.cluster.settings import Settings
+from shoal.cluster.state import TERMS_KEY
 from shoal.cluster.stores import is_embedded, secret_mark
+from shoal.durable import write_whole
 from shoal.store import election, mark
-from shoal.store.base import Store, StoreAway, upsert
+from shoal.store.base import Store, StoreAway, update, upsert
 from shoal.store.mark import Mark, Witness
 
 log = logging.getLogger(__name__)
@@ -24,16 +26,19 @@ class Testimony:
         self._store, self._settings, self._epoch = store, settings, epoch
         self._witness = Witness(settings.dir)
         self._seen = self._witness.read()
+        self._terms_note = settings.dir / "terms-ended"
         self._turn = asyncio.Lock()
         self._failure = ""
 
     async def vouches(self, saved_bans: bytes) -> bool:
         """For what was just read. If the store is new to it, it greets that, and all must be read again."""
-        seen, found = self._seen, await mark.read(self._store)
+        seen = self._seen
+        found, terms = await asyncio.gather(mark.read(self._store), self._store.get(TERMS_KEY))
         shared = not is_embedded(self._settings)
         if found is None or (seen and not found.follows(seen, shared, self._witness.may_found)):
             raise StoreAway("another store has taken its place")
         if seen and found.id == seen.id:
+            self._note_terms(ended=terms is not None and not terms.value)
             return True
         await self._greet(found, saved_bans)
         return False
@@ -45,9 +50,18 @@ class Testimony:
                 await upsert(
                     self._store, bans.KEY, lambda now: msgspec.json.encode(bans.read_bans(now) | kept)
                 )
+                await rebinding.repeat(self._store)
+            if found.begun and not found.founded and self._terms_note.exists():
+                log.warning("the volunteers' terms were ended in the last store, so they are in this one")
+                await update(self._store, TERMS_KEY, lambda _: b"")
             if found.begun and self._epoch:
                 await election.outrank(self._store, self._epoch)
             await self._save(found)
+
+    def _note_terms(self, ended: bool) -> None:
+        with contextlib.suppress(OSError):  # The next visit tries again.
+            if ended != self._terms_note.exists():
+                write_whole(self._terms_note, b"") if ended else self._terms_note.unlink()
 
     async def run(self) -> None:
         try:

@@ -1,0 +1,82 @@
+"""A witness of every write, for a store that has no gate, and so may lose its last moment unseen.
+
+After its writes, and before it confirms them, a process raises its count in the store and saves that in its
+coordinator's folder. A store that lacks a write lacks all later ones, so its count is lower.
+"""
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+
+from shoal.durable import write_whole
+from shoal.store import summed
+from shoal.store.base import Record, Store, scan_all
+from shoal.store.turns import Turns
+
+log = logging.getLogger(__name__)
+
+PREFIX = "tally/"
+SUFFIX = ".tally"
+
+
+class Count(msgspec.Struct, frozen=True):
+    store: str  # Its identity.
+    key: str
+    count: int
+
+
+class Tally:
+    def __init__(self, store: Store, folder: Path, coordinator: str, process: str) -> None:
+        self._store, self._path = store, folder / (process.rpartition("/")[2] + SUFFIX)
+        self._prefix = f"{PREFIX}{coordinator}/"
+        self._key = self._prefix + self._path.stem
+        self._record: Record | None = None
+        self._last: Count | None = None
+        self._turns: Turns[str, bool] = Turns(self._count, lanes=1)
+        self._is_saved = True
+
+    async def count(self, identity: str) -> bool:
+        """Covers the writes that have ended. False if the store has lost an earlier count."""
+        return await self._turns.ask(identity, share=0)
+
+    async def is_ahead(self, identity: str) -> bool:
+        """Whether any process of this coordinator has counted a write that the store lacks."""
+        seen = [
+            each
+            for each in (self._last, *map(_read, self._path.parent.glob(f"*{SUFFIX}")))
+            if each and each.store == identity and each.key.startswith(self._prefix)
+        ]
+        stored = {key: int(record.value) async for key, record in scan_all(self._store, self._prefix)}
+        return any(stored.get(each.key, 0) < each.count for each in seen)
+
+    async def _count(self, identities: list[str]) -> list[bool]:
+        identity, last = identities[-1], self._last
+        while True:
+            record, self._record = self._record or await self._store.put_if_absent(self._key, b"0"), None
+            count = int(record.value) + 1
+            if last and last.store == identity and count <= last.count:
+                return [False] * len(identities)
+            if await self._store.cas(self._key, record.revision, value := b"%d" % count):
+                break
+        self._record, self._last = Record(value, record.revision + 1), Count(identity, self._key, count)
+        await self._save(self._last)
+        return [True] * len(identities)
+
+    async def _save(self, count: Count) -> None:
+        try:
+            await asyncio.to_thread(write_whole, self._path, summed.with_sum(msgspec.json.encode(count)))
+            self._is_saved = True
+        except OSError as error:
+            if self._is_saved:
+                log.error("cannot save %s: %s", self._path, error)
+            self._is_saved = False
+
+
+def _read(path: Path) -> Count | None:
+    with contextlib.suppress(OSError):
+        if value := summed.checked(path.read_bytes()):
+            return msgspec.json.decode(value, type=Count)
+    return None

@@ -1,0 +1,53 @@
+"""`python -m tests.store.dying_serve STEPS ARGUMENTS...` is `shoal ARGUMENTS...`, but it is killed together
+with its mongod after each step that the file STEPS does not list yet. It lists the step first."""
+
+import functools
+import inspect
+import os
+import signal
+import sys
+from pathlib import Path
+
+from pymongo.asynchronous.database import AsyncDatabase
+
+from shoal.cli.main import main
+from shoal.store import founding, seat
+from shoal.store.mongo import MongoStore
+from shoal.store.mongod import Mongod
+
+CHANGES = ("replSetInitiate", "replSetReconfig", "createUser")
+
+
+def die_after(owner, name, step_of=None):
+    call = getattr(owner, name)
+
+    def die(arguments):
+        step, steps = step_of(*arguments) if step_of else name, Path(sys.argv[1])
+        if step and step not in steps.read_text().splitlines():
+            with steps.open("a") as file:
+                print(step, file=file)
+            os.killpg(0, signal.SIGKILL)
+
+    def plain(*arguments, **options):
+        result = call(*arguments, **options)
+        die(arguments)
+        return result
+
+    async def awaited(*arguments, **options):
+        result = await call(*arguments, **options)
+        die(arguments)
+        return result
+
+    setattr(owner, name, functools.wraps(call)(awaited if inspect.iscoroutinefunction(call) else plain))
+
+
+if __name__ == "__main__":
+    for owner, name in (founding, "allow"), (founding, "end"), (seat, "note"), (seat, "note_known"):
+        die_after(owner, name)
+    die_after(founding, "note_opened", lambda settings, opened: f"opened {opened}")
+    die_after(Mongod, "start")
+    die_after(AsyncDatabase, "command", lambda database, command, *_: command in CHANGES and command)
+    die_after(MongoStore, "put_if_absent", lambda store, key, value: f"put {key}")
+    die_after(MongoStore, "delete")
+    die_after(Path, "rename")
+    main(sys.argv[2:])

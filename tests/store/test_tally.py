@@ -1,0 +1,69 @@
+"""Under `store_uri`, a store that has lost any confirmed write is refused."""
+
+import asyncio
+
+import pytest
+
+from shoal.cluster import stores
+from shoal.cluster.settings import parse_settings
+from shoal.store import guard, mark
+from shoal.store.base import StoreAway
+from tests.store.fakes import Delay, MemoryStore, direct
+from tests.store.test_mark import Coordinator, used_store
+
+
+@pytest.fixture(autouse=True)
+def every_call_is_checked(monkeypatch):
+    monkeypatch.setattr(guard, "TRUSTED_S", 0)
+
+
+async def lose_the_last_write(store, front):
+    await front.put_if_absent("request/0", b"kept")
+    snapshot = dict(store.records)
+    await front.put_if_absent("request/1", b"first answer")
+    store.records.clear()
+    store.records.update(snapshot)
+
+
+@pytest.mark.parametrize("trusted_s", [0, 3600])
+async def test_a_shared_store_that_has_lost_a_write_since_the_last_beat_is_refused(
+    tmp_path, monkeypatch, trusted_s
+):
+    store, _ = await used_store(tmp_path)
+    monkeypatch.setattr(guard, "TRUSTED_S", trusted_s)
+    monkeypatch.setattr(stores, "open_store", lambda settings: store)
+    values = {"name": "a", "dir": "a", "secret_file": "secret-a", "store_uri": "mongodb://shared"}
+    front = stores.open_guarded(parse_settings(values, tmp_path), may_name=True, process="a/front-0")
+    await lose_the_last_write(store, front)
+    with pytest.raises(StoreAway, match="gone back in time"):
+        await front.put_if_absent("request/1", b"second answer")
+
+
+async def test_another_process_finds_the_loss_and_tells_all_until_the_start_is_forced(tmp_path):
+    store, _ = await used_store(tmp_path)
+    front = Coordinator(tmp_path, "a", store, process="front").store
+    await lose_the_last_write(store, front)
+    everyone = [Coordinator(tmp_path, name, store, process="steward") for name in "ab"]
+    for each in everyone:
+        with pytest.raises(StoreAway, match="gone back in time"):
+            await each.serve()
+    await mark.set_back(store, "forced")
+    for each in everyone:
+        await each.serve()
+    assert (await front.put_if_absent("request/2", b"new")).value == b"new"
+
+
+async def test_a_count_that_lands_late_or_a_damaged_copy_accuses_no_store(tmp_path):
+    store, _ = await used_store(tmp_path)
+    delay, client = Delay(), store.client()
+    front = Coordinator(tmp_path, "a", client, process="front").store
+    await front.put_if_absent("request/0", b"")
+    client.network = lambda call, key, effect: (delay if "tally" in key else direct)(call, key, effect)
+    with pytest.raises(StoreAway, match="timed out"):
+        await front.put_if_absent("request/1", b"")
+    client.network = direct
+    delay.land()
+    await asyncio.gather(*(front.put_if_absent(f"request/{index}", b"") for index in range(20)))
+    file = tmp_path / "a" / "front.tally"
+    file.write_bytes(file.read_bytes().replace(b'"count":', b'"count":9'))
+    await Coordinator(tmp_path, "a", MemoryStore(store.records), process="front").serve()
