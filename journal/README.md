@@ -76,7 +76,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A clock that was a year ahead stranded a member](bugs/a-clock-ahead-stranded-a-member.md)
 - [A continued message lost its thinking](bugs/continued-thoughts.md)
 - [A coordinator that could not serve said that it could](bugs/health-that-was-not-true.md)
+- [A coordinator that missed a restore made all delete the serving model](bugs/a-stale-map-deleted-the-model.md)
 - [A copy of a coordinator's folder led the live dispatchers](bugs/a-copied-folder-led-the-live-dispatchers.md)
+- [A copy of the store could not be restored from a read-only disk](bugs/a-copy-on-a-read-only-disk.md)
 - [A corrupt member voted again](bugs/a-corrupt-member-voted-again.md)
 - [A cut-off coordinator's dispatcher kept workers idle](bugs/a-cut-off-dispatcher-kept-workers-idle.md)
 - [A declined call can be paid once (open)](bugs/declined-call-paid.md)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import time
 
 import msgspec
@@ -10,6 +11,7 @@ import pytest
 from shoal.cluster import bans, rebinding
 from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, without_hosts
 from shoal.cluster.steward.planner import FIRST_STATE
+from shoal.cluster.steward.service import Steward
 from shoal.front import shares
 from shoal.ledger import deeds
 from shoal.store import election, guard, keys, mark
@@ -112,3 +114,36 @@ def test_a_restore_keeps_a_later_publish_that_the_folder_has_seen_in_that_store(
         asyncio.run(put(SqliteStore(folder / "store.sqlite"), key)) for key in (WANTED_KEY, STATE_KEY)
     )
     assert wanted.decode() == msgspec.msgpack.decode(state, type=State).map.serving == version
+
+
+@pytest.mark.parametrize("crashed", [False, True])
+async def test_a_copy_of_a_stores_file_is_restored_without_a_write_to_its_folder(tmp_path, crashed):
+    live = SqliteStore(tmp_path / "store.sqlite")
+    await live.put_if_absent("request/1", b"first answer")
+    if not crashed:
+        await live.close()
+    (shelf := tmp_path / "shelf").mkdir()
+    for name in ("store.sqlite", "store.sqlite-wal")[: 1 + crashed]:
+        shutil.copy(tmp_path / name, shelf)
+    if crashed:
+        await live.close()
+    before = {path: path.read_bytes() for path in shelf.iterdir()}
+    await restore(restored := MemoryStore(), shelf / "store.sqlite")
+    assert restored.records["request/1"].value == b"first answer"
+    assert {path: path.read_bytes() for path in shelf.iterdir()} == before
+
+
+@pytest.mark.parametrize("epoch", [1, 2 * 10**9])
+async def test_a_peer_that_missed_a_restore_or_a_bootstrap_brings_no_earlier_map_back(tmp_path, epoch):
+    def state(version, epoch, serial):
+        state = msgspec.msgpack.decode(state_with(version, serial), type=State)
+        return msgspec.structs.replace(state, map=msgspec.structs.replace(state.map, epoch=epoch))
+
+    steward = Steward.__new__(Steward)
+    steward._saved, steward._state, steward._store_answers = tmp_path / "state", None, False
+    steward._testimony = (await used_store(tmp_path))[1]._testimony
+    steward._adopt_stored(state("serving", epoch, 11))
+    steward._hear_rumour(state("retired", 5, 21))
+    assert steward._state.wanted == "serving"
+    steward._hear_rumour(msgspec.structs.replace(state("next", epoch, 12), begun=steward._state.begun))
+    assert steward._state.wanted == "next"

@@ -47,6 +47,12 @@ class State(Message):
     addresses: dict[str, Address]  # Also of newcomers, which join once they have the model.
     wanted: str | None  # The version that was published last.
     unfit: tuple[str, ...] = ()  # Processes in the map that cannot work. The serial ignores these.
+    begun: int = 0  # As the mark of its store has it. A steward adds this as it reads the state.
+
+    @property
+    def rank(self) -> tuple[int, int, int]:
+        """The serial goes back in a restore, and the epoch may in a new store."""
+        return self.begun, self.map.epoch, self.map.serial
 
 
 def without_hosts(key: str, value: bytes) -> bytes | None:

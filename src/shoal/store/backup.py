@@ -131,10 +131,21 @@ def _connect(path: Path, options: str) -> sqlite3.Connection:
     return sqlite3.connect(f"{path.absolute().as_uri()}?{options}", uri=True)
 
 
+def _connect_to_read(path: Path) -> sqlite3.Connection:
+    """Its folder may be read-only, and SQLite would make the missing files of a WAL there."""
+    if not Path(f"{path.resolve()}-wal").exists():
+        return _connect(path, "immutable=1")
+    if Path(f"{path.resolve()}-shm").exists():
+        return _connect(path, "mode=ro")
+    db = _connect(path, "mode=ro&vfs=unix-none")
+    db.execute("PRAGMA locking_mode = EXCLUSIVE")  # This keeps the WAL's index in memory.
+    return db
+
+
 @contextlib.contextmanager
 def _reading(path: Path) -> Iterator[sqlite3.Connection]:
     try:
-        with contextlib.closing(_connect(path, "mode=ro")) as db:
+        with contextlib.closing(_connect_to_read(path)) as db:
             yield db
     except (sqlite3.Error, UnicodeDecodeError) as error:
         raise BadInput(f"{path} is not a readable backup: {error}") from None

@@ -81,16 +81,19 @@ class Steward:
                     log.info("the store answers")
                 self._store_answers = True
                 if record and self._state is known:  # Otherwise something newer came during the read.
-                    self._adopt(msgspec.msgpack.decode(record.value, type=State))
+                    self._adopt_stored(msgspec.msgpack.decode(record.value, type=State))
                 self._adopt_bans(banned.value if banned else b"")
                 self._announce()
                 self._hub.confirm(asked_at)
             await asyncio.sleep(round_s(self._state))
 
     def _hear_rumour(self, state: State) -> None:
-        """A peer's word counts only without the store's, whose serial goes back after a restore."""
-        if not self._store_answers and (self._state is None or state.map.serial > self._state.map.serial):
+        """A peer's word counts only without the store's."""
+        if not self._store_answers and (self._state is None or state.rank > self._state.rank):
             self._adopt(state)
+
+    def _adopt_stored(self, state: State) -> None:
+        self._adopt(msgspec.structs.replace(state, begun=self._testimony.begun))
 
     def _adopt(self, state: State) -> None:
         if state == self._state:
@@ -130,7 +133,7 @@ class Steward:
         """A term outlasts an outage of the store, with the market idle, unless another takes over."""
         election, role = self._election, self._role
         market = MarketService(epoch, role.security, lambda: election.epoch == epoch, self._market_factory)
-        self._leader = Leader(role, self._store, epoch, market, self._adopt)
+        self._leader = Leader(role, self._store, epoch, market, self._adopt_stored)
         async with asyncio.TaskGroup() as tasks:
             term = tasks.create_task(self._leader.run())
             while election.epoch == epoch or (

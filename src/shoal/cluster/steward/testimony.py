@@ -30,6 +30,10 @@ class Testimony:
         self._turn = asyncio.Lock()
         self._failure = ""
 
+    @property
+    def begun(self) -> int:
+        return self._seen.begun if self._seen else 0
+
     async def vouches(self, saved_bans: bytes) -> bool:
         """For what was just read. If the store is new to it, it greets that, and all must be read again."""
         seen = self._seen
