@@ -106,6 +106,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A publish or a backup took the store's room](bugs/the-stores-room-was-taken.md)
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)
 - [A renewal after half a new authority locked users out](bugs/half-a-new-authority.md)
+- [A running coordinator gave up its good certificate for one that nobody trusts](bugs/foreign-certificate.md)
 - [A replaced member let a stale log lead](bugs/a-replaced-member-let-a-stale-log-lead.md)
 - [A replaced member that returned empty let a stale log lead](bugs/a-replaced-member-returned-empty.md)
 - [A reply that was cut looked whole](bugs/cut-replies-look-whole.md)

@@ -17,3 +17,12 @@ The first try packed by best fit alone and guarded the new version's last holder
 **What is left.** Nothing is packed for a version that only finishes its chats. A later test (model-run) had two cells a layer and twelve
 workers, of which nine can hold one cell of both versions. After a rollout it replaced two workers, and a reply of the old version
 still waited for its slice 45 s later. With one cell a layer, the reply went on while all twelve were replaced in turn.
+
+## Both were mended later
+
+A version that only finishes its chats is now the last of the aims: it gets room from second cells and spare holders, and never takes a last holder from another version.
+
+When both orders of packing fail, `market/brim.py` tries every way with a table over the counts of the rarer sizes. For 960 slices of two sizes on 381 devices without a spare byte,
+that took 8 ms (one run). Packing is NP-hard, so the table is bounded: 1,420 slices of four sizes are past the bound, and there only the two orders are tried.
+
+**Tests.** The last four in `tests/market/test_cover.py`. **Cost.** That time, once for each state of a fleet that lacks a holder and is nearly full.

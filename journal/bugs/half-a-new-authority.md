@@ -12,5 +12,4 @@ folder has another `ca.pem`.
 
 **Tests.** `test_no_routine_renewal_follows_half_a_new_authority`.
 
-**Cost.** None. A running coordinator still takes any certificate that matches its own key, so a finished `--new-authority`
-must be deployed as the docs say.
+**Cost.** None. That a running coordinator took such a certificate was [mended later](foreign-certificate.md).

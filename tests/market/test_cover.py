@@ -1,10 +1,12 @@
 """If the fleet has room for the serving version, it is covered, and a rollout or rollback that fits ends."""
 
 import random
+from collections import Counter
 from functools import cache
 
 import pytest
 
+from shoal.market.brim import fill_to_the_brim
 from tests.market.bazaar import SIZE, Bazaar, layers
 
 
@@ -13,8 +15,12 @@ def sizes_of(*models):
 
 
 def fits(bazaar, *models):
+    return sizes_fit(sizes_of(*models), [device.budget_bytes for device in bazaar.devices.values()])
+
+
+def sizes_fit(sizes, all_rooms):
     """By trying every way."""
-    sizes = sorted(sizes_of(*models), reverse=True)
+    sizes = sorted(sizes, reverse=True)
 
     @cache
     def place(count, rooms):
@@ -23,7 +29,7 @@ def fits(bazaar, *models):
         left = ([*rooms[:at], room - sizes[count], *rooms[at + 1 :]] for at, room in enumerate(rooms))
         return any(place(count + 1, tuple(sorted(each))) for each in left if min(each) >= 0)
 
-    return place(0, tuple(device.budget_bytes for device in bazaar.devices.values()))
+    return place(0, tuple(all_rooms))
 
 
 def run_until_it_carries(bazaar, version, kept=None):
@@ -148,3 +154,53 @@ def test_whatever_fits_a_drawn_fleet_comes_to_serve(seed):
     bazaar.downloads = 0
     bazaar.run(10)
     assert bazaar.market.settled and not bazaar.downloads
+
+
+def test_a_version_that_still_has_chats_gets_room_from_a_second_cell():
+    """Six devices remain, and one whole cell of each version needs four."""
+    old, new = layers(1, 2), layers(1, 2, "b")
+    bazaar = Bazaar(old, cells_per_layer=2)
+    bazaar.join("phone", 8, slices=1)
+    bazaar.run(5)
+    bazaar.offer("a", a=old, b=new)
+    bazaar.run(20)
+    bazaar.offer("b", a=old, b=new)
+    for place, cell in enumerate(bazaar.market.holdings.catalogue.by_cell):
+        bazaar.leave(sole_holder(bazaar, "a", cell, place))
+    bazaar.run(60)
+    assert bazaar.market.uncovered("a") == []
+
+
+def test_a_fleet_is_filled_to_the_brim_with_slices_of_two_sizes():
+    """It fits only if one device takes both of the full slices, and the other both of the short ones."""
+    short = SIZE * 3 // 5
+    bazaar = Bazaar(layers(2, 2, last=short))
+    small, _ = bazaar.join("device", 2, slices=2)
+    small.budget_bytes = 2 * short
+    bazaar.run(60)
+    assert min(bazaar.holders()) == 1
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_drawn_fleet_without_a_spare_byte_is_covered(seed):
+    rng = random.Random(seed)
+    model = layers(rng.randint(2, 12), rng.randint(2, 4), last=rng.choice([3, 4, 6, 7]) * SIZE // 10)
+    bazaar, sizes = Bazaar(model), sizes_of(model)
+    rng.shuffle(sizes)
+    while sizes:
+        (device,) = bazaar.join(f"device{len(bazaar.devices)}-", 1, 1)
+        device.budget_bytes = sum(sizes.pop() for _ in range(min(rng.randint(1, 4), len(sizes))))
+    assert run_until_it_carries(bazaar, "a")
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_slices_of_up_to_four_sizes_are_packed_just_if_they_fit(seed):
+    rng = random.Random(seed)
+    sizes = [*rng.choices([3, 5, 7, 11], k=8), 3, 5]
+    cuts = sorted(rng.choices(range(sum(sizes)), k=3))
+    rooms = [high - low + rng.randrange(2) for low, high in zip([0, *cuts], [*cuts, sum(sizes)], strict=True)]
+    shares = fill_to_the_brim(tuple(Counter(sizes).most_common()), tuple(rooms))
+    assert bool(shares) == sizes_fit(sizes, rooms)
+    if shares:
+        assert sum(map(Counter, shares), Counter()) == Counter(sizes)
+        assert all(sum(Counter(share).elements()) <= room for share, room in zip(shares, rooms, strict=True))

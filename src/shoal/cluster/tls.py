@@ -16,7 +16,6 @@ def peer_security(settings: Settings) -> Security:
     token = derive(settings.secret_file, "peers")
     if not settings.uses_tls:
         return Security(token)
-    server = _server_context(settings.cert_file, settings.cert_file)
     client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     # The cluster's CA signs only coordinators, and they trust each other under any address.
     client.check_hostname = False
@@ -26,6 +25,7 @@ def peer_security(settings: Settings) -> Security:
         renewal.in_use[settings.ca_file] = settings.ca_file.read_bytes()
     except OSError as error:
         raise BadInput(f"cannot use the CA certificate {settings.ca_file}: {error}") from None
+    server = _server_context(settings.cert_file, settings.cert_file, settings.ca_file, settings.peer_host)
     return Security(token, server, client)
 
 
@@ -33,7 +33,10 @@ def public_tls(settings: Settings) -> ssl.SSLContext | None:
     if not settings.uses_tls:
         return None
     return _server_context(
-        settings.public_cert_file or settings.cert_file, settings.public_key_file or settings.cert_file
+        settings.public_cert_file or settings.cert_file,
+        settings.public_key_file or settings.cert_file,
+        None if settings.public_cert_file else settings.ca_file,
+        settings.public_host,
     )
 
 
@@ -54,12 +57,14 @@ def _expires_at(text: bytes) -> float | None:
         return None
 
 
-def _server_context(cert_file: Path | None, key_file: Path | None) -> ssl.SSLContext:
+def _server_context(
+    cert_file: Path | None, key_file: Path | None, authority: Path | None, host: str
+) -> ssl.SSLContext:
     assert cert_file and key_file
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     read_private(key_file)
     try:
-        renewal.load_certificate(context, cert_file, key_file)
+        renewal.load_certificate(context, cert_file, key_file, authority, host)
     except OSError as error:
         raise BadInput(f"cannot use the certificate {cert_file} with the key {key_file}: {error}") from None
     return context

@@ -2,8 +2,8 @@
 
 Prices never move a last holder. But chats need only one whole cell of each layer, of one version, so the last
 holder of anything else is worth less than a gap there. The aims are, in order: the serving version; the
-wanted one, if only that fits; and both. Nothing is given up for an aim that does not fit, and a rollout never
-takes the last holder from a version that has chats.
+wanted one, if only that fits; both; and those that only finish their chats. Nothing is given up for an aim
+that does not fit, and a rollout never takes the last holder from a version that has chats.
 """
 
 import math
@@ -96,17 +96,27 @@ class Cover:
 
 
 def _aims(catalogue: Catalogue) -> list[Aim]:
-    """The best first. None while the serving version and the wanted one each have holders, or will."""
+    """The best first. None while each version has holders, or will."""
     versions = list(catalogue.offering.versions)
     wanted = versions[-1]
     serving = catalogue.offering.serving if catalogue.offering.serving in versions else wanted
     needed, next_needed = _in_best_cells(catalogue, [serving]), _in_best_cells(catalogue, [wanted])
+    outgoing = [each for each in versions if each not in (serving, wanted)]
+    lacking = [
+        each for each in outgoing if not all(slot.present for slot in _in_best_cells(catalogue, [each]))
+    ]
     if all(slot.present for slot in needed + next_needed):
-        return []
+        whole = [each for each in outgoing if each not in lacking]
+        return [
+            Aim(_in_best_cells(catalogue, [serving, wanted, *whole, each]), False) for each in lacking[::-1]
+        ]
     # One that lacks a slice anyway serves no chat that it could lose.
-    draining = [each for each in versions if each not in (serving, wanted) and not catalogue.uncovered(each)]
+    draining = [each for each in outgoing if not catalogue.uncovered(each)]
     if all(slot.present for slot in needed):
-        return [Aim(_in_best_cells(catalogue, [serving, *draining, wanted]), in_outage=False)]
+        return [
+            Aim(_in_best_cells(catalogue, [serving, *draining, each]), False)
+            for each in [wanted, *lacking[::-1]]
+        ]
     sparing = [Aim(_in_best_cells(catalogue, [serving, *draining]), True, may_repack=False)] * bool(draining)
     return [*sparing, Aim(needed, True), *[Aim(next_needed, True)] * (wanted != serving)]
 

@@ -119,5 +119,7 @@ def _tls(settings: MemberSettings, purpose: ssl.Purpose) -> ssl.SSLContext | Non
     if settings.tls is None:
         return None
     context = ssl.create_default_context(purpose, cafile=settings.tls.authority)
-    load_certificate(context, settings.tls.certificate_and_key, settings.tls.certificate_and_key)
+    load_certificate(
+        context, settings.tls.certificate_and_key, settings.tls.certificate_and_key, settings.tls.authority
+    )
     return context

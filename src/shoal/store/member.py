@@ -109,6 +109,9 @@ class Member:
         self._warn_at = time.monotonic() + USUAL_WAIT_S
         self._probe: Timestamp | None = None
         self._looks = renewal.looks(settings.tls.certificate_and_key) if settings.tls else ()
+        self._examiner = settings.tls and renewal.Examiner(
+            (settings.tls.certificate_and_key,) * 2, settings.tls.authority
+        )
         self._gates = Gates(settings)
         self._connect()
 
@@ -373,11 +376,9 @@ class Member:
         return self._report
 
     async def _renew_certificate(self) -> None:
-        if (
-            self._settings.tls
-            and (looks := renewal.looks(self._settings.tls.certificate_and_key)) != self._looks
-        ):
-            with contextlib.suppress(OperationFailure):  # It keeps the old one, and the roles log why.
+        if self._examiner and (looks := renewal.looks(self._examiner.pair[0])) != self._looks:
+            with contextlib.suppress(OSError, OperationFailure):  # It keeps the old one. The roles log why.
+                self._examiner.examine()
                 await self._own.reload_certificate()
             self._looks = looks
 

@@ -48,7 +48,10 @@ def follow_certificate(client: pymongo.AsyncMongoClient[Document], options: dict
     """The driver reads its own certificate once, and has no public way to replace it."""
     if path := options.get("tlsCertificateKeyFile"):
         load_certificate(
-            cast(ssl.SSLContext, client.options.pool_options._ssl_context), Path(path), Path(path)
+            cast(ssl.SSLContext, client.options.pool_options._ssl_context),
+            Path(path),
+            Path(path),
+            options.get("tlsCAFile"),
         )
 
 
