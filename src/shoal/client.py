@@ -22,6 +22,7 @@ DEFAULT_URL = "http://127.0.0.1:8600"
 DEFAULT_DEADLINE_S = 1800.0  # Since a reply last made progress.
 MAX_DEADLINE_S = 86_400.0
 PATIENCE_S = 6.0  # Three missed keep-alives, and longer than a front waits for its store.
+LAST_TRY_S = 5.0  # A front's error comes up to so long before the deadline.
 UPLOAD_S = 30.0  # What a front gives a body.
 SMALL_BODY_BYTES = 16 << 10
 FIRST_BACKOFF_S = 0.25
@@ -30,6 +31,8 @@ MAX_EVENT_BYTES = 1 << 20
 # Asks for a stream that opens in the front's line. Its headers then come as comments.
 EARLY_HEADER = "X-Stream-Early"
 FINAL_STATUSES = frozenset({400, 401, 403, 404, 405, 409, 410, 413, 422, 504})
+
+_UNFINISHED = "no coordinator finished the reply"
 
 T = TypeVar("T")
 
@@ -151,11 +154,12 @@ class Client:
         *,
         patience_s: float = PATIENCE_S,
         rng: random.Random | None = None,
+        proxy_for: Callable[[str], str | None] = _ignore,
     ) -> None:
         self.urls = [url.rstrip("/") for url in urls]
         self._session = session
         self._headers = {"Content-Type": "application/json", **bearer(api_key)}
-        self._patience_s = patience_s
+        self._patience_s, self._proxy_for = patience_s, proxy_for
         self._rng = rng or random.Random()
 
     async def complete(
@@ -179,7 +183,7 @@ class Client:
         clock, most_events = asyncio.get_running_loop().time, 0
         allowed_s = DEFAULT_DEADLINE_S if deadline_s is None else deadline_s
         deadline, latest = clock() + allowed_s, clock() + MAX_DEADLINE_S
-        failures, unanswered, cause = 0, 0, "no coordinator finished the reply"
+        failures, unanswered, cause = 0, 0, _UNFINISHED
         try:
             async with asyncio.timeout_at(deadline) as timeout:
                 while True:
@@ -196,6 +200,10 @@ class Client:
                     if attempt.error is None:
                         transcript.finish()
                         return attempt
+                    if attempt.error.status == 504 and failures and left_s is not None:
+                        # Its message names only what was left of the deadline, which may have been nothing.
+                        cause = cause if left_s <= LAST_TRY_S and not attempt.pieces else _UNFINISHED
+                        raise TimeoutError
                     if attempt.error.status in FINAL_STATUSES:
                         raise attempt.error
                     if deadline_s is None and attempt.events > most_events:
@@ -240,7 +248,9 @@ class Client:
         timeout = aiohttp.ClientTimeout(sock_read=status_s)
         try:
             async with asyncio.timeout(status_s):
-                response = await self._session.post(url, data=data, headers=headers, timeout=timeout)
+                response = await self._session.post(
+                    url, data=data, headers=headers, timeout=timeout, proxy=self._proxy_for(url)
+                )
             if response.connection and response.connection.protocol:
                 response.connection.protocol.read_timeout = self._patience_s
             async with response:

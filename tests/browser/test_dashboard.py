@@ -208,3 +208,20 @@ async def test_the_box_grows_and_a_thumb_can_hit_every_button(front):
 
 async def test_it_counts_devices_by_release_and_those_turned_away(front):
     await shows(front.page, "#releases", re.compile("0.2.02.*0.11.*Turned away: too old1,200"))
+
+
+@pytest.mark.parametrize(("characters", "gives_up"), [(10, True), (60_000, False)])
+async def test_a_long_message_gets_time_to_arrive(front, characters, gives_up):
+    await front.page.clock.install()
+    await front.page.evaluate(
+        """() => {
+          const real = fetch;
+          window.fetch = (url, options) =>
+            options?.method === "POST" ? new Promise(() => (window.sent = options)) : real(url, options);
+        }"""
+    )
+    await say(front, "a" * characters)
+    await front.page.wait_for_function("() => window.sent")
+    await front.page.clock.fast_forward(9000)
+    assert await front.page.evaluate("() => sent.signal.aborted") == gives_up
+    assert await front.page.evaluate("() => sent.headers['X-Stream-Early']")

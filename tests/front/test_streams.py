@@ -12,11 +12,12 @@ from aiohttp.test_utils import TestServer
 
 from shoal.client import Client, RequestFailed, SecondAnswer
 from shoal.cluster.local import SHOAL
-from shoal.front import admission, completions, server
+from shoal.front import admission, completions, errors, server
 from shoal.front import events as event_stream
 from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.front.exchange import Exchange
 from shoal.wire.chat_messages import Failed, Load
+from shoal.wire.cluster_map import Process
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, text_of, until
 
 
@@ -485,3 +486,39 @@ async def test_our_client_does_not_pass_a_reply_without_its_calls_as_whole(rig: 
     async with stand_in(call) as front:
         with pytest.raises(RequestFailed, match="tools"):
             await Client(rig.session, [front]).complete(chat())
+
+
+async def test_a_draining_front_still_opens_a_relay(rig: Rig):
+    """Its open replies may need a holder that reaches no other port."""
+
+    async def greet(request):
+        await (device := web.WebSocketResponse()).prepare(request)
+        await device.send_bytes(b"hello")
+        await device.receive()
+        return device
+
+    app = web.Application()
+    app.router.add_get("/", greet)
+    async with TestServer(app) as dispatcher:
+        address = f"127.0.0.1:{dispatcher.port}"
+        rig.roles[0].map.dispatchers.append(Process("c0/d", "c0", "127.0.0.1", 0, f"ws://{address}"))
+        rig.fronts[0]._completions.draining = True
+        async with rig.session.ws_connect(f"{rig.urls[0]}/relay/{address}") as relayed:
+            assert await relayed.receive_bytes() == b"hello"
+
+
+@pytest.mark.parametrize(("deadline_s", "cause"), [(600, "no coordinator finished"), (60, "the slice 'x'")])
+async def test_our_client_names_its_callers_deadline_and_what_used_it_up(
+    rig: Rig, monkeypatch, deadline_s, cause
+):
+    monkeypatch.setattr("shoal.client.LAST_TRY_S", 60)
+    refusals = iter([errors.uncovered("x"), errors.ApiError(504, "deadline", "Not within 0.01 s.")])
+
+    async def refuse(request):
+        refusal = next(refusals)
+        return web.json_response(refusal.body(), status=refusal.status)
+
+    async with stand_in(refuse) as front:
+        with pytest.raises(RequestFailed, match=f"deadline of {deadline_s} s has passed: .*{cause}") as end:
+            await Client(rig.session, [front]).complete(chat(), deadline_s=deadline_s)
+    assert end.value.status == 504

@@ -11,6 +11,7 @@ import click
 from shoal.cli.remote import ca_option, call, open_session, pasted_key, url_option
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
 from shoal.terminal import printable
+from shoal.worker.network import proxy_for
 
 NOTE_POLL_S = 0.2
 NOTE_KEPT_S = 15.0
@@ -76,7 +77,7 @@ def command(
         explaining = [asyncio.create_task(each) for each in (_explain_silence(attempts), tell_long_waits())]
         try:
             async with open_session(ca) as session:
-                client = Client(session, urls, key)
+                client = Client(session, urls, key, proxy_for=proxy_for)
                 return await client.complete(body, _show, deadline_s=deadline, on_attempt=note)
         finally:
             for task in explaining:

@@ -14,6 +14,7 @@ from shoal.client import DEFAULT_URL, refusal
 from shoal.terminal import printable
 from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
+from shoal.worker.network import proxy_for
 
 CALL_TIMEOUT_S = 30.0
 
@@ -79,7 +80,7 @@ def call(
     async def fetch() -> dict[str, Any]:
         async with (
             open_session(ca) as session,
-            session.request(method, url, json=body, headers=bearer(key)) as response,
+            session.request(method, url, json=body, headers=bearer(key), proxy=proxy_for(url)) as response,
         ):
             if response.status != 200:
                 raise click.ClickException(str(await refusal(response)))
@@ -94,7 +95,7 @@ def call(
         raise click.ClickException(f"cannot trust {url}; it may need --ca: {error}") from None
     except (aiohttp.ClientSSLError, aiohttp.ServerDisconnectedError) as error:
         raise click.ClickException(f"cannot talk to {url}; check http:// or https://: {error}") from None
-    except (aiohttp.ClientError, TimeoutError) as error:
+    except (aiohttp.ClientError, OSError) as error:
         cause = str(error) or "it did not answer in time"
         raise click.ClickException(f"no coordinator answers at {url}: {cause}") from None
 

@@ -130,8 +130,8 @@ class Front:
         )
 
     async def _close_if_draining(self, request: web.Request, response: web.StreamResponse) -> None:
-        """A client's pool would otherwise bring each retry back here."""
-        if self._completions.draining:
+        """A client's pool would otherwise bring each retry back here. Open replies still need relays."""
+        if self._completions.draining and not isinstance(response, web.WebSocketResponse):
             response.force_close()
             response.headers["Connection"] = "close"
 

@@ -20,7 +20,7 @@ def proxy_for(url: str) -> str | None:
     if _is_loopback(url) and not _is_loopback(proxy):
         return None
     if (kind := urlsplit(proxy).scheme) not in ("http", "https"):
-        raise ConnectionError(f"a {kind} proxy is set, and a worker can use only an HTTP proxy")
+        raise ConnectionError(f"a {kind} proxy is set, and Shoal can use only an HTTP proxy")
     return proxy
 
 

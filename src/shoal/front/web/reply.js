@@ -6,6 +6,8 @@ const FIRST_RETRY_MS = 1000;
 const LONGEST_RETRY_MS = 8000;
 const LONGEST_WAIT_S = 60; // A longer Retry-After is a refusal.
 const PATIENCE_MS = 8000;
+const UPLOAD_MS = 30000; // What a front gives a body. A slow upload looks like silence.
+const SMALL_BODY_BYTES = 4096;
 const PASSING_STATUSES = [408, 429, 502, 503];
 
 /** What the cluster said. Any other error is the network's. */
@@ -40,24 +42,32 @@ async function refusalOf(response) {
 async function attempt({ id, key, messages }, stopped, listener) {
   const silence = new AbortController();
   let timer;
-  const heard = () => {
+  const heard = (patienceMs = PATIENCE_MS) => {
     clearTimeout(timer);
-    timer = setTimeout(() => silence.abort(), PATIENCE_MS);
+    timer = setTimeout(() => silence.abort(), patienceMs);
   };
-  heard();
+  const body = new Blob([JSON.stringify({ messages, stream: true })]);
+  heard(PATIENCE_MS + (body.size > SMALL_BODY_BYTES ? UPLOAD_MS : 0));
   const response = await fetch(`${OWN_URL}/v1/chat/completions`, {
     method: "POST",
-    headers: { "Content-Type": "application/json", "Idempotency-Key": id, Authorization: `Bearer ${key}` },
-    body: JSON.stringify({ messages, stream: true }),
+    headers: {
+      "Content-Type": "application/json",
+      "Idempotency-Key": id,
+      "X-Stream-Early": "1",
+      Authorization: `Bearer ${key}`,
+    },
+    body,
     signal: AbortSignal.any([stopped, silence.signal]),
   });
   if (!response.ok) throw await refusalOf(response);
   const reply = { thinking: "", text: "", finishReason: null };
+  let waitS = 0;
   for await (const line of readLines(response, heard)) {
     if (line.startsWith(": waiting")) listener.onWait(`Still ${line.slice(2)}.`);
+    if (line.startsWith(": Retry-After: ")) waitS = Number(line.split(" ").pop());
     if (!line.startsWith("data: {")) continue;
     const event = JSON.parse(line.slice(6));
-    if (event.error) throw new Refusal(event.error);
+    if (event.error) throw new Refusal(event.error, waitS);
     const { delta, finish_reason: finishReason } = event.choices[0] ?? {};
     reply.thinking += delta?.reasoning_content ?? "";
     reply.text += delta?.content ?? "";
