@@ -107,6 +107,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)
 - [A renewal after half a new authority locked users out](bugs/half-a-new-authority.md)
 - [A running coordinator gave up its good certificate for one that nobody trusts](bugs/foreign-certificate.md)
+- [A coordinator whose `name` was edited broke every rotation of certificates](bugs/a-renamed-coordinator-broke-a-rotation.md)
+- [A silent origin or proxy held up each download, or all for good](bugs/a-silent-origin-held-up-downloads.md)
+- [`--install-service` reported success for a service that could never lend](bugs/a-service-that-could-never-lend.md)
 - [A replaced member let a stale log lead](bugs/a-replaced-member-let-a-stale-log-lead.md)
 - [A replaced member that returned empty let a stale log lead](bugs/a-replaced-member-returned-empty.md)
 - [A reply that was cut looked whole](bugs/cut-replies-look-whole.md)

@@ -352,6 +352,13 @@ async def test_a_large_claim_goes_in_parts_which_calls_pass(phone, script, rng):
     assert len(parts) > 1 and (claim.work, claim.sums, claim.proofs) == (work, *result[1:])
 
 
+async def test_a_silent_origin_is_waited_for_once_and_not_for_each_slice(phone, script, rng):
+    script.fronts, asked = [script.url], []
+    await phone.route("**/files/*", lambda route: asked.append(route))
+    await serving(phone, script, make_files(rng, 4))
+    assert len(asked) == 1
+
+
 async def test_it_shows_its_public_labels_which_the_operator_may_have_blanked(phone, script):
     script.total, script.labels = 5, {"name": "", "owner": "<i>ada"}
     page = await join(phone, script.url, name="rude")

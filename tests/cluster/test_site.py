@@ -60,6 +60,17 @@ def test_no_routine_renewal_follows_half_a_new_authority(tmp_path, done):
         renew_certificates(tmp_path, new_authority)
 
 
+def test_a_coordinator_whose_name_is_not_its_folders_is_rotated_there(tmp_path):
+    add_coordinators(tmp_path, ["a.example", "b.example"], {})
+    (tmp_path / "c1").rename(tmp_path / "bravo")
+    before = contents(tmp_path / "bravo")
+    renew_certificates(tmp_path, new_authority=True)
+    rotate(tmp_path, Secrets.rotated)
+    assert contents(tmp_path / "bravo") != before and not (tmp_path / "c1").exists()
+    for name in "ca.pem", "secret":
+        assert (tmp_path / "bravo" / name).read_text() == (tmp_path / name).read_text()
+
+
 def test_a_publish_leaves_a_member_the_room_that_it_needs_to_start(tmp_path, monkeypatch):
     settings = add_coordinators(tmp_path, ["a.example", "b.example"], {"dir": "data"})[0]
     library = Library(settings.library_dir)

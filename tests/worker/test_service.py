@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 from xml.etree import ElementTree
 
 import pytest
@@ -44,9 +45,9 @@ def test_it_installs_the_command_as_it_was_meant_and_removes_it(home):
     unit = home / "systemd" / "user" / "shoal-worker.service"
     line = next(line for line in unit.read_text().splitlines() if line.startswith("ExecStart=:"))
     words = shlex.split(line.removeprefix("ExecStart=:").replace("%%", "%"))
-    assert words[:4] == [sys.executable, "-m", "shoal", "worker"]
+    assert words[:5] == [sys.executable, "-P", "-m", "shoal", "worker"]
     meant = worker.command.make_context("worker", [*given, "--on-battery"]).params | {"folder": home / "w"}
-    assert worker.command.make_context("worker", words[4:]).params == meant
+    assert worker.command.make_context("worker", words[5:]).params == meant
     assert (home / "told").read_text().endswith("enable --now shoal-worker\n")
 
     assert shoal("worker", "--remove-service").exit_code == 0
@@ -69,6 +70,20 @@ def test_a_service_that_cannot_lend_or_be_stopped_is_no_success(home):
     (home / "broken").touch()
     removed = shoal("worker", "--remove-service")
     assert (removed.exit_code, "may still run" in removed.output) == (2, True)
+
+
+def test_a_service_trusts_the_authorities_that_its_installer_did(home, monkeypatch):
+    monkeypatch.setenv("SSL_CERT_FILE", "ours.pem")
+    login_service.install([sys.executable], home)
+    assert f'"SSL_CERT_FILE={home}/ours.pem"' in next(home.rglob("*.service")).read_text()
+
+
+def test_a_service_whose_identity_has_not_moved_is_no_success(home, monkeypatch):
+    (home / "identity.json").write_text(json.dumps({"secret": "5" * 64}))
+    monkeypatch.setattr(worker, "get_json", AsyncMock())
+    monkeypatch.setattr("shoal.worker.deed._ask", AsyncMock(return_value=None))
+    installed = shoal("worker", "http://127.0.0.1:1", "--budget", "1MB", "--dir", home, "--install-service")
+    assert (installed.exit_code, "shoal identity move" in installed.output) == (1, True)
 
 
 def test_a_failure_of_launchd_is_seen(home, monkeypatch):

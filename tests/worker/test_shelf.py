@@ -255,6 +255,22 @@ async def test_it_downloads_through_the_owners_proxy(origin, monkeypatch):
     assert shelf.slices
 
 
+async def test_a_silent_origin_is_waited_for_once_and_not_for_each_slice(origin, monkeypatch):
+    """Here it is a proxy that never answers the request for a tunnel."""
+    dials, shelf, offers = [], origin.shelf(), origin.offers[:4]
+    async with await asyncio.start_server(lambda _, writer: dials.append(writer), "127.0.0.1", 0) as proxy:
+        monkeypatch.setenv("https_proxy", f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
+        monkeypatch.setenv("no_proxy", "")
+        origin.fronts = [origin.url]
+        follow(origin, shelf)[1].follow(Assignment((), offers, [], ["https://127.0.0.1:1"]))
+        try:
+            await eventually(lambda: len(shelf.slices) == len(offers))
+        finally:
+            for writer in dials:
+                writer.close()
+    assert len(dials) == 1
+
+
 async def test_a_recheck_loads_no_slice_a_second_time_and_finds_damage_in_memory(origin):
     shelf, (whole, damaged) = origin.shelf(), origin.offers[:2]
     for offer in (whole, damaged):

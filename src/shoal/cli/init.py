@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from shoal.cluster.settings import STORE_MEMBERS, parse_assignments
-from shoal.cluster.site.deployment import add_coordinators, coordinators_in
+from shoal.cluster.site.deployment import add_coordinators, homes_in
 
 
 @click.command()
@@ -20,11 +20,12 @@ def command(folder: Path, hosts: tuple[str, ...], assignments: tuple[str, ...]) 
     Write PRIVATE,PUBLIC for a host that other coordinators dial under another name than users do.
     Run it again on the same DIR to add coordinators.
     """
-    before = coordinators_in(folder)
+    homes = homes_in(folder)
+    before = list(homes.values())
     coordinators = add_coordinators(folder, hosts, parse_assignments(assignments))
     if before and not before[0].store_members and coordinators[0].store_members:
         first = before[0]
-        click.echo(f"Stop {first.name}, give it `mongod` and the new {folder / first.name / 'shoal.toml'},")
+        click.echo(f"Stop {first.name}, give it `mongod` and the new {min(homes) / 'shoal.toml'},")
         click.echo("  and start it again. It moves its store into the new one by itself.")
     has_members = bool(before and before[0].store_members)
     if has_members and before[0].store_members != coordinators[0].store_members:

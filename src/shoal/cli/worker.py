@@ -22,8 +22,9 @@ from shoal.worker import login_service
 from shoal.worker.backend import Compute, choose_backend
 from shoal.worker.budget import fit_budget
 from shoal.worker.console import CurrentStderr, harmless_output
+from shoal.worker.deed import fetch_deed
 from shoal.worker.identity import Identity, load_identity
-from shoal.worker.lending import Lending, Terms
+from shoal.worker.lending import Lending, Terms, advice_to_move
 from shoal.worker.machine import get_json
 
 BYTES_PER_MBIT = 125_000
@@ -45,7 +46,7 @@ def _remove_service(ctx: click.Context, param: click.Parameter, wanted: bool) ->
 
 def _own_command(ctx: click.Context) -> list[str]:
     """As it was parsed, since a service has another working folder and environment."""
-    words = [sys.executable, "-m", "shoal", "worker", *ctx.params["urls"]]
+    words = [sys.executable, "-P", "-m", "shoal", "worker", *ctx.params["urls"]]
     for option in ctx.command.params:
         value = ctx.params.get(option.name or "")
         if option.name not in ("urls", "install_service") and value is not None and value is not False:
@@ -116,7 +117,7 @@ def command(
         client_context(ca)  # A bad file is refused before an earlier service is replaced.
         watch = login_service.install(_own_command(click.get_current_context()), folder.absolute())
         click.echo(f"The service of device {identity.id} starts now, and at each login. To watch it: {watch}")
-        if obstacle := _obstacle(terms):
+        if obstacle := _obstacle(terms, identity):
             raise click.ClickException(f"It lends nothing yet, and keeps trying: {obstacle}")
         return
     if (lock := folder / "lock").is_file() and lock.stat().st_size:
@@ -135,11 +136,15 @@ def command(
             click.echo(f"{receipts.count:,} calls are not settled. {fate}.", err=True)
 
 
-def _obstacle(terms: Terms) -> str:
+def _obstacle(terms: Terms, identity: Identity) -> str:
     async def ask(url: str) -> str:
         async with open_session(terms.ca) as session:
             try:
                 await get_json(session, f"{url}/v1/directory", Directory)
+                if identity.secret and not await fetch_deed(session, url, identity):
+                    return advice_to_move(terms)
+            except BadInput as error:
+                return str(error)
             except OSError as error:
                 return f"no coordinator answers: {str(error) or url}"
         return ""

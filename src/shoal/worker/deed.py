@@ -11,7 +11,7 @@ from shoal.wire.messages import Deed
 from shoal.worker.identity import Identity
 from shoal.worker.network import proxy_for
 
-TIMEOUT = aiohttp.ClientTimeout(sock_connect=10, sock_read=30)
+TIMEOUT = aiohttp.ClientTimeout(connect=10, sock_read=30)
 
 
 async def fetch_deed(session: aiohttp.ClientSession, coordinator: str, identity: Identity) -> Deed | None:

@@ -23,13 +23,14 @@ from shoal.model.experts.expert import Slice
 from shoal.model.format import hash_file
 from shoal.wire.messages import MAX_SLICES, Offer
 from shoal.worker.downlink import Downlink
-from shoal.worker.host import Broken, DiskFull
+from shoal.worker.host import Broken, DiskFull, Silent
 from shoal.worker.network import proxy_for
 
 log = logging.getLogger(__name__)
 
 CHUNK_BYTES = 256 << 10
-STALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10, sock_read=30)
+# `connect` covers a proxy's answer too. It leaves time for another source before the market sees a stall.
+STALL_TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=30)
 # What is left free of a disk: this much, or this share of a small one.
 DISK_RESERVE_BYTES, DISK_RESERVE_SHARE = 10**9, 0.1
 MIN_MAPPED_BYTES = 64 << 20  # Each mapping holds a file open.
@@ -131,9 +132,8 @@ class DiskShelf:
             try:
                 await self._receive(f"{origin}/{offer.hash}", part, offer.size_bytes, on_progress)
             except aiohttp.ClientError as error:
-                raise (Broken if part.stat().st_size > loaded_bytes else ConnectionError)(
-                    str(error)
-                ) from error
+                failure = Silent if isinstance(error, TimeoutError) else ConnectionError
+                raise (Broken if part.stat().st_size > loaded_bytes else failure)(str(error)) from error
         part.replace(path)
         self._undeleted.discard(part)
         self._sizes[offer.hash] = offer.size_bytes

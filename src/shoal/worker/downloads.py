@@ -9,7 +9,7 @@ from functools import partial
 
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_SLICES, Assignment, Holdings, Offer
-from shoal.worker.host import NO_RESULT, Broken, DiskFull, Host, compute
+from shoal.worker.host import NO_RESULT, Broken, DiskFull, Host, Silent, compute
 from shoal.worker.receipts import MAX_RESULT_BYTES, Receipt, Receipts, split_hashes
 
 log = logging.getLogger(__name__)
@@ -18,6 +18,7 @@ RETRY_S = (1.0, 4.0)
 # How often that pause doubles: after failures that cost little, and after downloads that were all in vain.
 DOUBLINGS, DOUBLINGS_IF_DAMAGED = 1, 5
 PROGRESS_EVERY_S = 2.0
+DETOURS = 32  # After a silent origin, so many downloads begin at a front.
 
 
 class Downloader:
@@ -40,7 +41,7 @@ class Downloader:
         self._stirred = asyncio.Event()
         self._suspicious = self._pausing = False
         self._failures: Counter[str] = Counter()  # By slice. The one that has failed least goes first.
-        self._failures_in_a_row = 0
+        self._failures_in_a_row = self._detours = 0
         self._computing = 0  # Results for receipts whose slices are leaving.
         self._computed = asyncio.Event()
         self._fetching: asyncio.Task[None] | None = None
@@ -173,15 +174,20 @@ class Downloader:
 
         Fronts get two tries, since the first goes on from what the origin left, which may be spoilt.
         """
-        sources = [self._rng.choice(self._origins)]
+        sources = [origin := self._rng.choice(self._origins)]
         if fronts := self._fronts():
             sources += [f"{front}/slices" for front in self._rng.choices(fronts, k=2)]
+        if self._detours:
+            self._detours -= 1
+            sources.reverse()
         doublings = DOUBLINGS
         for source in sources:
             try:
                 await self._fetch_from(source, offer)
             except (OSError, BadInput) as error:
                 self._note_failure(error)
+                if isinstance(error, Silent):
+                    self._detours = DETOURS if source == origin else 0
                 if isinstance(error, BadInput) and not isinstance(error, DiskFull):
                     doublings = DOUBLINGS_IF_DAMAGED
             else:

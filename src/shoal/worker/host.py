@@ -18,6 +18,10 @@ class Broken(ConnectionError):
     """The download broke off, further on than it had begun."""
 
 
+class Silent(ConnectionError):
+    """The source gave nothing until the time ran out, as behind a firewall that drops packets."""
+
+
 class DiskFull(BadInput):
     """The slice would take the last of the disk."""
 

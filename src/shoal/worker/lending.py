@@ -48,6 +48,16 @@ class Terms:
     ca: Path | None = None
 
 
+def advice_to_move(terms: Terms) -> str:
+    move = ["shoal", "identity", "move", terms.urls[0], "--dir", str(terms.folder)]
+    move += ["--ca", str(terms.ca)] if terms.ca else []
+    return (
+        "this identity is from version 0.1, and its id and credit move to its key once. That shows "
+        "the cluster its old secret, so begin with the one where it has earned. "
+        f"Run: {command_line(*move)}"
+    )
+
+
 class Lending:
     def __init__(
         self, terms: Terms, identity: Identity, compute: Compute, session: aiohttp.ClientSession
@@ -125,20 +135,14 @@ class Lending:
         """It asks each time, since the cluster may be a new one. Without the store, the last deed does."""
         if self._identity.secret is None:
             return
-        credentials, terms = self._credentials, self._terms
+        credentials = self._credentials
         try:
             credentials.deed = await fetch_deed(self._session, url, self._identity) or credentials.deed
         except OSError:
             if credentials.deed is None:
                 raise
         if credentials.deed is None:
-            move = ["shoal", "identity", "move", terms.urls[0], "--dir", str(terms.folder)]
-            move += ["--ca", str(terms.ca)] if terms.ca else []
-            raise BadInput(
-                "this identity is from version 0.1, and its id and credit move to its key once. That shows "
-                "the cluster its old secret, so begin with the one where it has earned. "
-                f"Run: {command_line(*move)}"
-            )
+            raise BadInput(advice_to_move(self._terms))
 
     async def _remember(self) -> None:
         while True:

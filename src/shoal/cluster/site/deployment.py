@@ -22,13 +22,19 @@ UNFINISHED = "put both back from a backup, or run `shoal rotate certificates --n
 _HOST_NAME = re.compile(r"(?!.{254})[A-Za-z0-9][A-Za-z0-9-]*(\.[A-Za-z0-9][A-Za-z0-9-]*)*")
 
 
+def homes_in(folder: Path) -> dict[Path, Settings]:
+    """Each coordinator by its folder, which need not have its name."""
+    return {path.parent: load_settings(path) for path in sorted(folder.glob("*/shoal.toml"))}
+
+
 def coordinators_in(folder: Path) -> list[Settings]:
-    return [load_settings(path) for path in sorted(folder.glob("*/shoal.toml"))]
+    return list(homes_in(folder).values())
 
 
 def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, Any]) -> list[Settings]:
     """Each host is `HOST` or `PEER_HOST,PUBLIC_HOST`. The first call founds the deployment."""
-    existing = coordinators_in(folder)
+    homes = homes_in(folder)
+    existing = list(homes.values())
     names = (name for index in itertools.count() if not (folder / (name := f"c{index}")).exists())
     shared = {"tls": existing[0].uses_tls, "cells_per_layer": existing[0].cells_per_layer} if existing else {}
     drafts = [_draft(name, host) | shared | overrides for host, name in zip(hosts, names, strict=False)]
@@ -42,9 +48,9 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     store = _store_settings(existing, planned)
     if not (folder / "secret").exists():
         if existing:
-            raise BadInput(f"{folder / 'secret'} is gone: copy it back from {folder / existing[0].name}")
+            raise BadInput(f"{folder / 'secret'} is gone: copy it back from {next(iter(homes))}")
         _found(folder)
-    secret_copies(folder, existing)
+    secret_copies(folder, homes)
     _read_authority(folder)
     members = store.get("store_members", {})
     if existing and existing[0].store_members.keys() != members.keys():
@@ -53,11 +59,11 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     return [_write_coordinator(folder, values | store) for values in drafts]
 
 
-def secret_copies(folder: Path, coordinators: Sequence[Settings]) -> list[Path]:
+def secret_copies(folder: Path, homes: dict[Path, Settings]) -> list[Path]:
     """The folder's copies, whatever path a coordinator reads its own from. All must be one cluster's."""
     paths = [folder / "secret"] * (folder / "secret").exists()
-    for settings in coordinators:
-        copy = folder / settings.name / "secret"
+    for home, settings in homes.items():
+        copy = home / "secret"
         paths.append(copy if copy.exists() or not settings.secret_file.exists() else settings.secret_file)
     found = {path: secrets.read_secrets(path).founding for path in paths if path.exists() or path == paths[0]}
     if others := [path for path, founding in found.items() if founding != found[paths[0]]]:
@@ -112,8 +118,8 @@ def write_authority(folder: Path) -> None:
     write_whole(folder / "ca.pem", certificate.encode())
 
 
-def has_other_authority(folder: Path, settings: Settings) -> bool:
-    copy = folder / settings.name / "ca.pem"
+def has_other_authority(folder: Path, home: Path) -> bool:
+    copy = home / "ca.pem"
     return copy.exists() and copy.read_text() != (folder / "ca.pem").read_text()
 
 
@@ -124,8 +130,8 @@ def _read_authority(folder: Path) -> tuple[str, str]:
     return certificate, key
 
 
-def write_certificate(folder: Path, settings: Settings) -> None:
-    home, (authority, key) = folder / settings.name, _read_authority(folder)
+def write_certificate(folder: Path, home: Path, settings: Settings) -> None:
+    authority, key = _read_authority(folder)
     hosts = [settings.peer_host, settings.public_host, settings.local_host, "localhost"]
     certificate = make_certificate(settings.name, hosts, authority, key)
     write_whole(home / "ca.pem", authority.encode())
@@ -142,7 +148,7 @@ def _write_coordinator(folder: Path, values: dict[str, Any]) -> Settings:
     home = folder / str(values["name"])
     settings = parse_settings(values, home)
     home.mkdir(mode=0o700)
-    write_certificate(folder, settings)
+    write_certificate(folder, home, settings)
     write_private(home / "secret", secrets.read_private(folder / "secret"))
     write_private(home / "shoal.toml", tomli_w.dumps(values))  # A store's URI may hold a password.
     write_private(folder / "admin.key", secrets.read_secrets(folder / "secret").admin_key)

@@ -7,8 +7,8 @@ from shoal.cluster.secrets import Secrets, read_secrets
 from shoal.cluster.settings import Settings
 from shoal.cluster.site.deployment import (
     UNFINISHED,
-    coordinators_in,
     has_other_authority,
+    homes_in,
     secret_copies,
     write_authority,
     write_certificate,
@@ -32,13 +32,13 @@ def renew_certificates(folder: Path, new_authority: bool) -> None:
         raise BadInput(f"{folder} has no ca.key: give the folder that `shoal init` made")
     if new_authority:
         write_authority(folder)
-    elif any(has_other_authority(folder, settings) for settings in coordinators):
+    elif any(has_other_authority(folder, home) for home in coordinators):
         raise BadInput(f"the coordinators in {folder} have another ca.pem than its own: {UNFINISHED}")
-    for settings in coordinators:
-        write_certificate(folder, settings)
+    for home, settings in coordinators.items():
+        write_certificate(folder, home, settings)
 
 
-def _coordinators(folder: Path) -> list[Settings]:
-    if coordinators := coordinators_in(folder):
+def _coordinators(folder: Path) -> dict[Path, Settings]:
+    if coordinators := homes_in(folder):
         return coordinators
     raise BadInput(f"{folder} has no coordinators: give the folder that `shoal init` or `shoal up` made")

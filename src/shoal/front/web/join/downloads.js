@@ -8,6 +8,8 @@ const RETRY_MS = [1000, 4000];
 // How often that pause doubles: after failures that cost little, and after downloads that were all in vain.
 const DOUBLINGS = 1;
 const DOUBLINGS_IF_DAMAGED = 5;
+const SILENT_MS = 6000; // It leaves time for a front before the market sees a stall.
+const DETOURS = 32; // After a silent origin, so many downloads begin at a front.
 
 export class Downloads {
   offer = null; // The one being fetched, also between attempts.
@@ -21,6 +23,7 @@ export class Downloads {
   #suspicious = false;
   #failures = new Map(); // By slice. The one that has failed least goes first.
   #failuresInARow = 0;
+  #detours = 0;
   #attempt = null;
   #wake = () => {};
 
@@ -83,8 +86,11 @@ export class Downloads {
     this.#onChange();
     let doublings = DOUBLINGS;
     const fronts = this.#fronts.length ? [choice(this.#fronts), choice(this.#fronts)] : [];
-    for (const source of [choice(this.#origins), ...fronts.map((front) => `${front}/slices`)]) {
-      const error = await this.#fetchFrom(source, offer, signal);
+    const sources = [choice(this.#origins), ...fronts.map((front) => `${front}/slices`)];
+    const isDetour = this.#detours-- > 0;
+    for (const [turn, source] of (isDetour ? sources.reverse() : sources).entries()) {
+      const isTrial = !turn && !isDetour && fronts.length;
+      const error = await (isTrial ? this.#tryOrigin(source, offer, signal) : this.#fetchFrom(source, offer, signal));
       if (signal.aborted) return;
       if (!error) {
         [this.trouble, this.#failuresInARow] = ["", 0];
@@ -95,6 +101,19 @@ export class Downloads {
     this.#failures.set(offer.hash, (this.#failures.get(offer.hash) ?? 0) + 1);
     const pause = sleep(2 ** Math.min(this.#failuresInARow++, doublings) * uniform(...RETRY_MS));
     await Promise.race([pause, new Promise((resolve) => (this.#wake = resolve))]);
+  }
+
+  /** A firewall may drop its packets, which no error shows. */
+  async #tryOrigin(origin, offer, signal) {
+    const [trial, fetchedBytes] = [new AbortController(), this.#shelf.fetchedBytes(offer)];
+    signal.addEventListener("abort", () => trial.abort());
+    const timer = setTimeout(() => {
+      if (this.#shelf.fetchedBytes(offer) > fetchedBytes) return;
+      this.#detours = DETOURS;
+      trial.abort();
+    }, SILENT_MS);
+    if (signal.aborted) trial.abort();
+    return this.#fetchFrom(origin, offer, trial.signal).finally(() => clearTimeout(timer));
   }
 
   /** It keeps to a source for as long as that gets it further. Returns the error that ends that. */
