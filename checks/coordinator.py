@@ -46,7 +46,10 @@ class Coordinator:
     def start(self, *options: str) -> None:
         command = [*self.host.enter, *SHOAL, "coordinator", "--config", str(self.config)]
         with (self.folder / "log").open("ab") as log:
-            self._process = subprocess.Popen([*command, *options], stdout=log, stderr=log, process_group=0)
+            # Linux shares out its cores by session, so the load can't starve a coordinator.
+            self._process = subprocess.Popen(
+                [*command, *options], stdout=log, stderr=log, start_new_session=True
+            )
         self.front_due = now_ms() + BOOT_MS
 
     def is_listening(self) -> bool:

@@ -163,7 +163,7 @@ class Run:
         return _create_key("surge")
 
     def _on_load_host(self, command: list[str]) -> subprocess.Popen[bytes]:
-        return subprocess.Popen([*self._load.enter, *command], cwd=ROOT)
+        return subprocess.Popen([*self._load.enter, *command], cwd=ROOT, start_new_session=True)
 
 
 def _create_key(name: str) -> str:

@@ -12,7 +12,7 @@ from checks.network import Host
 from checks.records import Fault, Journal, now_ms
 
 HERD_HOSTS, HERD_CHATS = range(4, 8), 2000
-HERD_S, ROLLING_S = 30, 150  # About how long each lasts.
+HERD_S, ROLLING_S = 40, 150  # About how long each lasts.
 READING_S, REST_S = 5.0, 5.0
 
 Recorder = Callable[[Host, list[str]], subprocess.Popen[bytes]]  # It ends once its input does.

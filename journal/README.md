@@ -96,6 +96,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A further host lacked the settings that all must share](bugs/a-further-host-lacked-shared-settings.md)
 - [A herd made deadlines late, and blamed the store](bugs/herd-breaks-deadlines.md)
 - [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)
+- [A herd of TLS handshakes was blamed on the store](bugs/handshakes-blamed-on-store.md)
 - [A ledger that was slow to copy was never backed up](bugs/a-slow-backup-never-ends.md)
 - [A limping dispatcher made more work for itself](bugs/limping-dispatcher.md)
 - [A mirror that was still loading was given up for good](bugs/loading-mirror-given-up.md)

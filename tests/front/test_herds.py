@@ -77,6 +77,25 @@ async def test_a_fronts_own_pause_is_not_the_stores_absence(rig: Rig, monkeypatc
     assert await codes([reply]) == {"ok": 1}
 
 
+@pytest.mark.parametrize("gate", ["_visits", "_handshakes"])
+async def test_nor_is_the_time_in_which_its_port_is_behind(rig: Rig, monkeypatch, gate):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.05)
+    port, until_s = rig.fronts[-1]._port, time.monotonic() + 0.5  # The last to start has the loop's queue.
+
+    def come_again():
+        if not call.done():
+            getattr(port, gate).let(come_again)
+
+    async def time_out_and_then_answer():
+        if time.monotonic() < until_s:
+            raise StoreAway("no answer in time")
+        return "answer"
+
+    call = asyncio.create_task(records.patiently(time_out_and_then_answer))
+    come_again()
+    assert port.is_crowded and await call == "answer"
+
+
 async def test_a_fronts_own_pause_is_not_a_slow_body(rig: Rig, monkeypatch):
     monkeypatch.setattr(http, "BODY_TIMEOUT_S", 1.0)
     with await connect(rig, "unaccepted") as connection:

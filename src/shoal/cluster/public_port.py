@@ -49,7 +49,11 @@ class PublicPort:
 
     @property
     def is_crowded(self) -> bool:
-        return self._visits.is_crowded
+        return self._visits.is_crowded or self._handshakes.is_crowded
+
+    @property
+    def crowded_turns(self) -> int:
+        return self._visits.crowded_turns + self._handshakes.crowded_turns
 
     @web.middleware
     async def pace(self, request: web.Request, handler: Handler) -> web.StreamResponse:

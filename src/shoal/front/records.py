@@ -52,12 +52,17 @@ def request_key(account: str, request_id: str) -> str:
 async def patiently(call: Callable[[], Awaitable[T]]) -> T:
     """Repeat an idempotent call for a few seconds, which rides out most of a store's failover.
 
-    Its wait in a queue that moves does not count, until the store has failed this very call.
+    Its wait in a queue that moves does not count, until the store has failed this very call. Nor does
+    the time in which a crowd at the port makes the loop's turns long, since one call can need a hundred.
     """
     queue = store_queue()
     at_failure: list[int] = []
+
+    def progress() -> int:
+        return (at_failure[0] if at_failure else queue.served) + queue.count_crowded_turns()
+
     try:
-        async with patience(STORE_PATIENCE_S, lambda: at_failure[0] if at_failure else queue.served):
+        async with patience(STORE_PATIENCE_S, progress):
             while True:
                 try:
                     return await call()

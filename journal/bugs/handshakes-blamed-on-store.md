@@ -1,0 +1,22 @@
+# A herd of TLS handshakes was blamed on the store
+
+**Found by** the black-box check, on the first run of its herd: 2,000 streams at one of three coordinators within 3 s.
+
+**How it showed.** A healthy MongoDB store was said to be away: to 296 of 2,000 requests on a cluster with no other load.
+
+**Cause.** A handshake costs a front 3 ms here, and it does 16 to a turn of its loop, so the turns were long for as long as handshakes waited.
+The first requests waited for their key's look-up, which needs many turns. Their 5 s for the store ran out. Only a queue of the store's own calls, or a
+pause of half a second, was known to be the front's own delay.
+
+**Fix.** The time in which requests or handshakes wait at the port does not count against the store. Waiting handshakes also
+make the line let in fewer, as waiting requests do. Afterwards none of 2,000 got `store_away`.
+
+**Tried and failed.** Two handshakes to a turn ended the false errors, but then half of the herd was late.
+Leaving the crowded time out only until the store first failed the call was not enough: the driver's own 7 s ran out too.
+
+**Test.** `test_nor_is_the_time_in_which_its_port_is_behind`, and `python -m checks local --faults surges`.
+
+**Cost.** If the store is away while a port is behind, requests hear it 5 s after the port has caught up, or get their deadline's error.
+
+**Not mended.** No refusal can come before its handshake. 2,000 handshakes take 6 s of a whole core, so with a deadline of 12 s and a front that
+shared six crowded cores, 681 and 1,282 of 2,000 ended late.
