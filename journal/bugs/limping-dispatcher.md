@@ -33,7 +33,22 @@ Under the ticker, a calm row took 12 ms both times. The CPU of one more look at 
 | `phones-fifth` | 2,213; 2,198 | 505; 502 |
 | Seed 7 of the family, at a load of 1.5 | 527; 546 | 190; 176 |
 
-**What is left.** Lateness that all devices share is still learned as slow devices, since a fleet that really is slower looks the same. Rows then take 1.3 to 2.5 calls
-while it lasts, and are as quick as before 3 s after its end.
+## Lateness that all devices share was still learned as slow devices
 
-`tests/open/test_shared_lateness.py` shows what is left: behind a path that limps, a GPU's expert is learned as 13 ms, against 0.3 ms before.
+Behind a path that limps, a GPU's expert was learned as 13 ms, against 0.3 ms before, and rows were split for it. By its answers alone, a fleet that really is slower looks the same.
+
+Three tries went by the answers alone, and blamed distance while all of them were late, or all that had met no queue. Each mended the path, and each broke a fleet whose uplinks
+had fallen to a quarter: it was never learned, and did 600 to 1,100 rows a second in place of 2,100.
+
+**Fix.** While all answers are late, the dispatcher pings up to 160 devices a second that owe it nothing, so that no result is ahead of the pong. These pings judge no device.
+If the promptest quarter of the pongs are late, late answers are blamed on the round trip, up to three times that lateness.
+
+| `tests/dispatch/limping.py`, 300 chats, one run for each seed | Before | After |
+| --- | --- | --- |
+| The path is stopped for 70% of the time; from 4 s to 8 s, seeds 1 and 2: calls for sums, a row | 2.6; 3.8 | 0.9; 0.9 |
+| The same: a row's mean time | 272 ms; 393 ms | 50 ms; 71 ms |
+| All uplinks fall to a quarter; from 8 s to 12 s: rows a second | 2,110 | 2,235 |
+
+**Tests.** `test_lateness_that_all_answers_share_is_not_learned_as_slow_experts` and the one after it, in `tests/dispatch/test_limping.py`.
+
+**Cost.** Those pings. Round trips are believed too long for some seconds after the path has mended. Nothing was run on real sockets.

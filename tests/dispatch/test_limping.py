@@ -41,6 +41,28 @@ def test_answers_that_are_all_late_alike_start_no_storm_of_hedges(layer_of):
     assert layer.play(1).row_s < 1.2 * calm.row_s
 
 
+def test_lateness_that_all_answers_share_is_not_learned_as_slow_experts(layer_of):
+    layer = layer_of(sessions=300)
+    gpus = [each._session.device.seat for each in layer.devices if each.profile.group.name == "gpus"]
+    seats = layer.dispatcher._tables.seats
+    calm_s = np.median(seats.expert_s[gpus])
+    layer.path.limp = 0.7
+    layer.play(4)
+    assert np.median(seats.expert_s[gpus]) < 1.5 * calm_s
+    assert layer.play(4).sum_calls < 1.2
+
+
+def test_a_fleet_whose_uplinks_all_become_slower_is_not_taken_for_a_late_path(layer_of):
+    layer = layer_of(sessions=300)
+    every = [each._session.device.seat for each in layer.devices]
+    seats = layer.dispatcher._tables.seats
+    calm_s = np.median(seats.proof_s[every])
+    for device in layer.devices:
+        device.timeline._up_bytes_per_s /= 4
+    layer.play(6)
+    assert np.median(seats.proof_s[every]) > 2 * calm_s
+
+
 def test_a_row_is_hedged_ever_less_often_while_nothing_is_answered(layer_of):
     layer = layer_of(sessions=3)
     layer.detour_s = 1.5

@@ -255,7 +255,8 @@ class Dispatcher:
             is_fair = (calls.sent_at[answered] > self._patience.stalled_until) & ~calls.misleads[answered]
             fair = answered[is_fair]
             self.lag.on_answers(calls.seat[fair], calls.took_s[fair] - calls.expected_s[fair])
-            learn(self._tables.seats, calls, fair, self._rules)
+            self.lag.sound(self._tables.seats.device[calls.seat[fair]], now)
+            learn(self._tables.seats, calls, fair, self._rules, self.lag.path_s)
             calls.took_s[answered], calls.misleads[answered] = 0.0, False
 
     def _do_chore(self, now: float) -> Parts:

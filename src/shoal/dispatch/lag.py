@@ -3,12 +3,34 @@
 Blaming devices for either would split rows and hedge calls, and so load what is already behind.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 
 from shoal.dispatch.crowding import Queueing
+from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Floats, Ints
+
+
+class Shared:
+    """A multiple of what even the promptest quarter of some devices are late by."""
+
+    def __init__(self, rules: Rules) -> None:
+        self.seconds = 0.0
+        self._rules = rules
+        self._late_s: dict[int, float] = {}  # By seat, so that one device's stall counts once.
+
+    def add(self, late_s: Iterable[tuple[int, float]]) -> None:
+        rules = self._rules
+        self._late_s.update(late_s)
+        if len(self._late_s) >= rules.alike_devices:
+            shared_s = sorted(self._late_s.values())[len(self._late_s) // 4]
+            self._late_s.clear()
+            self.fade()
+            self.seconds = min(max(rules.alike_grace * shared_s, self.seconds), rules.most_patience_s)
+
+    def fade(self) -> None:
+        self.seconds *= 1 - self._rules.behind_gain
 
 
 class Lag:
@@ -18,9 +40,18 @@ class Lag:
         self.clock: Callable[[], float] = float  # A turn's `now` is old by the time that its calls leave.
         self.read_until = inf  # What came before then has been read.
         self.unread_s = 0.0  # For so long, at most, this turn's frames have lain unread.
-        self.grace_s = 0.0  # Every call may take so much longer before it is overdue.
         self._rules, self._queueing = rules, Queueing(rules.behind_rows, rules.behind_gain)
-        self._late_s: dict[int, float] = {}  # By seat, so that one device's stall counts once.
+        self._answers, self._pongs, self._soundings = Shared(rules), Shared(rules), 0
+
+    @property
+    def grace_s(self) -> float:
+        """Every call may take so much longer before it is overdue."""
+        return self._answers.seconds
+
+    @property
+    def path_s(self) -> float:
+        """So much of an answer's lateness may be the path's. A fleet that is slower still pongs in time."""
+        return self._pongs.seconds if self._pongs.seconds > self._rules.least_slack_s else 0.0
 
     @property
     def level(self) -> float:
@@ -40,15 +71,22 @@ class Lag:
         return min(self._rules.hedge_backoff * waited_s, self._rules.most_patience_s)
 
     def on_answers(self, seats: Ints, late_s: Floats) -> None:
-        rules = self._rules
-        self._late_s.update(zip(seats.tolist(), late_s.tolist(), strict=True))
-        if len(self._late_s) >= rules.alike_devices:
-            shared_s = sorted(self._late_s.values())[len(self._late_s) // 4]
-            self._late_s.clear()
-            fading_s = self.grace_s * (1 - rules.behind_gain)
-            self.grace_s = min(max(rules.alike_grace * shared_s, fading_s), rules.most_patience_s)
+        self._answers.add(zip(seats.tolist(), late_s.tolist(), strict=True))
+
+    def sound(self, devices: Iterable[ConnectedDevice], now: float) -> None:
+        """While all are late, pings a few that have no result to send first."""
+        if self._soundings and (self.path_s or self.grace_s > self._rules.least_slack_s):
+            for device in devices:
+                if self._soundings and not (device.owed or device.sounding):
+                    self._soundings -= 1
+                    device.sound(now)
+
+    def on_sounding(self, seat: int, late_s: float) -> None:
+        self._pongs.add([(seat, late_s - self.unread_s)])
 
     def review(self, row_s: float) -> None:
         """`row_s` is what an idle row takes. Grace fades also while nothing is answered."""
         self._queueing.review(max(row_s, self._rules.least_unit_s))
-        self.grace_s *= 1 - self._rules.behind_gain
+        self._answers.fade()
+        self._pongs.fade()
+        self._soundings = 2 * self._rules.alike_devices

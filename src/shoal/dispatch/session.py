@@ -153,6 +153,10 @@ class Session:
         return False
 
     def _on_pong(self, device: ConnectedDevice, nonce: int, now: float) -> bool:
+        if device.sounding and device.sounding[0] == nonce:
+            sounded_at, device.sounding = device.sounding[1], None
+            self._results.on_sounding(device, now - sounded_at)
+            return True
         if device.ping is None or device.ping[0] != nonce:
             return False
         pinged_at, device.ping, was_timed = device.ping[1], None, device.pace.timed

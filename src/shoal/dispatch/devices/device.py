@@ -50,6 +50,7 @@ class ConnectedDevice:
         self.pace, self.conduct = Pace(seats, seat, rules), Conduct(rules)
         self.state, self.state_since = State.SERVING, now
         self.ping: tuple[int, float] | None = None  # The nonce that it owes, and since when.
+        self.sounding: tuple[int, float] | None = None  # A ping that judges the path, and not the device.
         self._seats, self._patience, self._rules = seats, patience, rules
 
         self.owed: dict[int, int] = {}  # The slot of each call, by its id.
@@ -68,6 +69,10 @@ class ConnectedDevice:
         if self.ping is None:
             self.ping = random.getrandbits(48), now
             self.say(messages.Ping(self.ping[0]))
+
+    def sound(self, now: float) -> None:
+        self.sounding = random.getrandbits(48), now
+        self.say(messages.Ping(self.sounding[0]))
 
     def on_heard(self, now: float) -> None:
         self._seats.heard_at[self.seat] = now

@@ -81,7 +81,7 @@ class Pace:
         seats.sum_s[seat] = seats.proof_s[seat] * proofs_a_sum
 
 
-def learn(seats: Seats, calls: Calls, answered: Ints, rules: Rules) -> None:
+def learn(seats: Seats, calls: Calls, answered: Ints, rules: Rules, path_s: float = 0.0) -> None:
     """Each estimate takes the blame for an answer's error by its share of the prediction."""
     seat, wants, cpu = calls.seat[answered].astype(np.intp), calls.wants[answered], calls.cpu_share[answered]
     took_s, expected_s = calls.took_s[answered], calls.expected_s[answered]
@@ -98,6 +98,9 @@ def learn(seats: Seats, calls: Calls, answered: Ints, rules: Rules) -> None:
     queued = (ratio > 1) & (in_flight > 1) & (trip_s > plausible_s)
     cpu = np.where(queued, cpu / np.maximum(1 - trip, SHORTEST_S), cpu)
     trip[queued] = 0
+    if path_s:  # Pongs show that the way has grown longer.
+        on_the_way = (ratio > 1) & (trip_s < plausible_s + path_s) & ~seats.next_door[seat]
+        trip[on_the_way], cpu = 1, np.where(on_the_way, 0, cpu)
     uplink = np.maximum(1 - cpu - trip, rules.least_blame)
     # Calls that were predicted from the same estimates share one step.
     step /= np.maximum(in_flight, np.bincount(seat)[seat]) * (trip * trip + cpu * cpu + uplink * uplink)
