@@ -111,12 +111,13 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A coordinator whose `name` was edited broke every rotation of certificates](bugs/a-renamed-coordinator-broke-a-rotation.md)
 - [A silent origin or proxy held up each download, or all for good](bugs/a-silent-origin-held-up-downloads.md)
 - [`--install-service` reported success for a service that could never lend](bugs/a-service-that-could-never-lend.md)
+- [Start and Stop during an outage dropped the warning of unconfirmed credit](bugs/a-start-dropped-the-warning.md)
 - [A replaced member let a stale log lead](bugs/a-replaced-member-let-a-stale-log-lead.md)
 - [A replaced member that returned empty let a stale log lead](bugs/a-replaced-member-returned-empty.md)
 - [A reply that was cut looked whole](bugs/cut-replies-look-whole.md)
 - [A request that waited for the store got 500](bugs/shared-failure-gives-500.md)
 - [A request that was slow to arrive ended after its client's deadline](bugs/slow-arrival-misses-deadline.md)
-- [A restarted standby issued no leases for 3 s (not shown)](bugs/standby-without-leases.md)
+- [A restarted standby issued no leases for 3 s](bugs/standby-without-leases.md)
 - [A restore drill fenced the live market](bugs/a-restore-drill-fenced-the-live-market.md)
 - [A restore from before the last publish served nothing, unseen](bugs/a-restore-served-nothing-unseen.md)
 - [A restore undid a later publish, `rebind` or `volunteers --off`](bugs/a-restore-undid-later-orders.md)

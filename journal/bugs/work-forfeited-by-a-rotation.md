@@ -14,3 +14,15 @@ the plain command exists for a stolen secret. To stop the coordinators in order 
 **Tests.** `test_an_honoured_ticket_is_paid_though_its_version_had_retired_before_the_rotation` in `tests/promises/test_claims_end.py`.
 
 **Cost.** None.
+
+## Stopping in order did not settle all that was checked
+
+A second review (model-run) found that the last sentence above holds only while the store is up. When all coordinators stop, the store goes with the second of its members, and
+the other dispatchers can't store their last credit. Devices would claim it after any other restart, but not after this one.
+
+**Fix.** A dispatcher that stops writes what it could not store to its disk, and its next start stores it (`dispatch/unstored.py`). That needs no ticket.
+**Test.** `test_credit_that_a_stop_could_not_store_outlasts_a_rotation`. **Cost.** One more file, only after such a stop.
+
+**What is left** is work that no dispatcher had checked at its stop, and that of one which crashed. A dispatcher issues tickets without the store, so the last ones before a crash are
+recorded nowhere. A thief with that coordinator's folder can issue the same, so to pay the one is to pay the other, and the old secret must not earn. Recording each ticket before its call leaves
+would put the store on the token path. `tests/open/test_unsettled_work.py` is expected to fail.

@@ -359,6 +359,21 @@ async def test_a_silent_origin_is_waited_for_once_and_not_for_each_slice(phone, 
     assert len(asked) == 1
 
 
+async def test_the_warning_of_unconfirmed_credit_outlasts_a_start_during_an_outage(phone, script, rng):
+    files = make_files(rng, 1)
+    page, peer = await serving(phone, script, files)
+    peer.call(0, [0], encode_work(random_work(rng, load(files), rows=1, picks=1)))
+    await peer.result()
+    await page.tap("#stop")
+    await shows(page, "#unsettled-notice", re.compile("not yet confirmed 1 "))
+    script.is_away = lambda path: True
+    await page.tap("#start")
+    await shows(page, "#state", "Connecting")
+    await page.tap("#stop")
+    await shows(page, "#state", "Stopped")
+    assert "not yet confirmed 1 " in await page.text_content("#unsettled-notice")
+
+
 async def test_it_shows_its_public_labels_which_the_operator_may_have_blanked(phone, script):
     script.total, script.labels = 5, {"name": "", "owner": "<i>ada"}
     page = await join(phone, script.url, name="rude")

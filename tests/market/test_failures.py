@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from shoal.wire.market_messages import Speed
+from shoal.wire.market_messages import Report, Speed
 from tests.market.bazaar import SIZE, Bazaar, layers
 
 
@@ -444,3 +444,20 @@ def test_a_download_counts_as_supply_though_its_device_has_had_to_prove_its_slic
         redial()
     assert laptop.loading == "b/0/0"
     assert [each["coming"] for each in bazaar.market.status()["slices"]] == [0, 1]
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+def test_a_restarted_standby_gets_a_devices_grant_in_the_round_that_hears_of_it(new_leader):
+    bazaar = Bazaar(layers(1, 4))
+    (device,) = bazaar.join("phone", 1, slices=4)
+    bazaar.run(5)
+    bazaar.market.lose("two", bazaar.now)
+    bazaar.dispatchers = ["one"]
+    if new_leader:
+        bazaar.elect()
+    bazaar.run(1, may_decide=not new_leader)
+    redialled = copy.copy(device)
+    redialled.granted, redialled.proven = None, []
+    bazaar.market.report("two", Report([redialled], [], []), bazaar.now)
+    (grant,) = bazaar.market.clear(bazaar.now, may_decide=not new_leader)["two"]
+    assert len(grant.slots) == 4 and set(grant.slots) == set(device.granted)

@@ -1,5 +1,7 @@
 import pytest
 
+from tests.promises.rig import Rig
+from tests.promises.test_claims_end import stranded
 from tests.worker.test_strongbox import Run, lose_power
 
 
@@ -11,3 +13,13 @@ def test_a_receipt_outlasts_a_loss_of_power_together_with_its_dispatcher(tmp_pat
     run.review(1)
     lose_power(tmp_path)
     assert Run(tmp_path).found == kept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/work-forfeited-by-a-rotation.md")
+def test_work_that_a_crash_left_unsettled_is_paid_after_a_plain_rotation():
+    rig = Rig()
+    device = stranded(rig)
+    rig.ticket_secrets, rig.past_secrets = [bytes(32)], rig.ticket_secrets
+    rig.restart("d0")
+    rig.run(6)
+    assert rig.balances()[device.name] > 0

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from shoal.dispatch.judging.keyring import Keyring
+from shoal.dispatch.unstored import Unstored
 from shoal.ledger import records
 from shoal.ledger.folding import update
 from shoal.wire import frames
@@ -88,3 +89,26 @@ def test_an_honoured_ticket_is_paid_though_its_version_had_retired_before_the_ro
     rig.restart("d0")
     rig.run(8)
     assert (device.receipts.count, rig.balances()[device.name]) == (0, device.earned_pieces)
+
+
+def test_credit_that_a_stop_could_not_store_outlasts_a_rotation(tmp_path):
+    rig, path = Rig(), tmp_path / "unstored"
+    device = rig.device()
+    rig.warm_up()
+    rig.finish(rig.chat())
+    rig.run(2)
+    rig.station.store.network = away
+    rig.finish(rig.chat(seed=2))
+    rig.run(2)
+    assert 0 < rig.balances()[device.name] < device.right_pieces - rig.station.pieces("probes")
+    Unstored(path, rig.station.writer).keep()
+    earned = device.earned_pieces
+    rig.ticket_secrets, rig.past_secrets, device.slots = [bytes(32)], rig.ticket_secrets, []
+    for _ in range(2):  # As if the first start had been killed before it deleted the file.
+        rig.restart("d0")
+        unstored = Unstored(path, rig.station.writer)
+        rig.run(6)
+        assert rig.balances()[device.name] == earned
+    unstored.on_committed()
+    unstored.keep()
+    assert not path.exists()

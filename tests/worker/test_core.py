@@ -9,7 +9,7 @@ import pytest
 from shoal.ledger.balances import Balances
 from shoal.wire import frames, messages
 from shoal.wire.messages import Fates
-from shoal.worker.core import Worker
+from shoal.worker.core import LONGEST_REDIAL_S, Worker
 from shoal.worker.display import Display
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from shoal.worker.upgrading import upgrade_command
@@ -103,6 +103,16 @@ async def test_it_backs_off_while_all_are_away_and_then_comes_back(volunteer):
     rig.restart("d1")
     await volunteer.serve_a_chat()
     await volunteer.drain()
+
+
+@pytest.mark.parametrize("down_s", [0.5, 2, 4, 30])
+async def test_a_restarted_standby_leases_as_soon_as_the_device_has_redialled(volunteer, down_s):
+    rig, before = volunteer.rig, volunteer.wires["d1"]
+    rig.stations["d1"].crash()
+    await volunteer.play(down_s)
+    rig.restart("d1")
+    await volunteer.play(LONGEST_REDIAL_S + 0.5, until=lambda: volunteer.wires["d1"] is not before)
+    await volunteer.play(0.3, until=lambda: volunteer.wires["d1"].listener.leases)
 
 
 async def test_it_gives_up_a_silent_connection(volunteer):

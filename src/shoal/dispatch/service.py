@@ -24,6 +24,7 @@ from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.ticker import Ticker
+from shoal.dispatch.unstored import Unstored
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts import expert
 from shoal.store.base import StoreAway
@@ -80,21 +81,23 @@ class DispatcherService:
         self._bouncer.watch(session, address, now)
         return DeviceListener(session, block, self.ticker)
 
-    async def commit_forever(self) -> None:
+    async def commit_forever(self, unstored: Unstored) -> None:
         while True:
             try:
                 await self._dispatcher.commit()
+                unstored.on_committed()
             except StoreAway as error:
                 log.warning("credit waits for the store: %s", error)
             self._blocks.forget_idle(clock.now())
             await asyncio.sleep(self._rules.round_s * random.uniform(0.8, 1.2))
 
-    async def settle(self) -> None:
+    async def settle(self, unstored: Unstored) -> None:
         self._dispatcher.sweep(clock.now())
         with contextlib.suppress(StoreAway, TimeoutError):
             async with asyncio.timeout(2 * self._rules.round_s):
                 await self._dispatcher.commit()
         self._dispatcher.tell_fates()
+        unstored.keep()
 
 
 async def main(
@@ -109,6 +112,7 @@ async def main(
     earlier = [Keyring(secret, Library(settings.library_dir, secret).keys) for secret in honoured]
     keyring = Keyring(role.secret("check"), role.library.keys, earlier)
     writer = CreditWriter(role.open_store())
+    unstored = Unstored(settings.dir / f"unstored-credit-{role.index}", writer)
     venue = Venue(
         url=settings.public_url("ws", role.public_port),
         cluster_secret=role.secret("cluster id"),
@@ -141,7 +145,7 @@ async def main(
     )
     await sockets.serve(settings.listen, role.public_port, role.public_tls, service.on_device)
     try:
-        await asyncio.gather(service.commit_forever(), ticker.failure)
+        await asyncio.gather(service.commit_forever(unstored), ticker.failure)
     except asyncio.CancelledError:
-        await service.settle()
+        await service.settle(unstored)
         raise

@@ -100,6 +100,19 @@ class CreditWriter:
             records.relabel(self._batch.labels, device, cleared)
             self._changed = True
 
+    def unstored(self) -> CreditBatch:
+        """What is not known to be durable."""
+        batch = self._batch.copy()
+        batch.forget(decode(self._durable, CreditBatch))
+        return batch
+
+    def adopt(self, batch: CreditBatch) -> None:
+        """Record what an earlier writer left unstored."""
+        self._batch.absorb(batch)
+        self._changed = True
+        for run in batch.runs:
+            self.date(run)
+
     async def commit(self) -> Callable[[bytes], bool]:
         """Make all that was recorded durable. The result tells if a run's credit may be acknowledged.
 

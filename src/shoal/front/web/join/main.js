@@ -42,11 +42,17 @@ function describeUnsettled({ pieces, kept }) {
   return `The cluster has not yet confirmed ${count(pieces)} of this device's credit. ${fate}`;
 }
 
-/** What an earlier visit left. A tab that lends is claiming it. */
-async function showUnsettled() {
+/** What an earlier spell left. A tab that lends is claiming it. */
+async function describeSaved() {
   const unsettled = await loadUnsettled(byId("device").textContent);
-  if (!unsettled?.receipts.length || (await someTabLends()) || lending()) return;
-  showNotice("unsettled-notice", describeUnsettled({ pieces: piecesIn(unsettled.receipts), kept: true }));
+  if (!unsettled?.receipts.length || (await someTabLends())) return "";
+  return describeUnsettled({ pieces: piecesIn(unsettled.receipts), kept: true });
+}
+
+async function showUnsettled() {
+  const notice = await describeSaved();
+  if (!notice || lending()) return;
+  showNotice("unsettled-notice", notice);
   showState("Stopped", "");
   byId("stop").hidden = true;
   byId("activity").hidden = false;
@@ -82,7 +88,7 @@ async function start() {
       onAwake: (held) => showNotice("wake-notice", held ? "" : "Keep the screen on: this browser won't."),
     });
     showNotice("failure", end.failure ?? "");
-    showNotice("unsettled-notice", describeUnsettled(end));
+    showNotice("unsettled-notice", end.pieces === undefined ? await describeSaved() : describeUnsettled(end));
   } catch (error) {
     showNotice("failure", error.message);
   }
