@@ -23,6 +23,7 @@ from shoal.worker.backend import Compute
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, Shelf
 from shoal.worker.network import proxy_for
+from shoal.worker.tunnel import Tunnel
 
 log = logging.getLogger(__name__)
 
@@ -178,10 +179,7 @@ class Machine:
     async def dial(self, url: str, listener: Listener) -> Connection:
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
-                # aiohttp refuses a message that reaches its limit.
-                socket = await self._session.ws_connect(
-                    url, max_msg_size=MAX_FRAME_BYTES + 1, autoping=False, proxy=proxy_for(url)
-                )
+                socket = await self._upgrade(url)
         except aiohttp.ClientError as error:
             raise ConnectionError(str(error)) from error
         connection = WebSocket(socket, listener, self._uplink, self._downlink)
@@ -216,6 +214,17 @@ class Machine:
     def close(self) -> None:
         """Drops the calls that wait for the thread, or the process would compute them before it ends."""
         self._thread.shutdown(wait=False, cancel_futures=True)
+
+    async def _upgrade(self, url: str) -> aiohttp.ClientWebSocketResponse:
+        """Some proxies pass a plain upgrade on. Others, such as Squid, carry it only in a tunnel."""
+        proxy, limit = proxy_for(url), MAX_FRAME_BYTES + 1  # aiohttp refuses a message that reaches it.
+        try:
+            return await self._session.ws_connect(url, max_msg_size=limit, autoping=False, proxy=proxy)
+        except aiohttp.WSServerHandshakeError:
+            if not (proxy and proxy.startswith("http:") and url.startswith("ws:")):
+                raise
+        async with aiohttp.ClientSession(connector=Tunnel(proxy), connector_owner=False) as session:
+            return await session.ws_connect(url, max_msg_size=limit, autoping=False)
 
     def _any_coordinator(self) -> str:
         return random.choice(sorted({*self._urls, *self.fronts})).rstrip("/")
