@@ -213,5 +213,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [What the operator had ended came back](bugs/what-was-ended-came-back.md)
 - [With full memory, long prompts starved running replies and short prompts](bugs/full-memory-starved-short-prompts.md)
 - [Four slips between a front and its clients](bugs/four-slips-of-the-clients.md)
+- [A large stream was cut while it was being read](bugs/steady-reader-cut.md)
 - [Short prompts passed long ones anew at every layer](bugs/long-prompts-passed-at-every-layer.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)

@@ -9,4 +9,7 @@
 | The chat page gave up on every message that took over 8 s to send | Its patience covered the upload. It also left a front's silent line | A body of over 4 KiB gets the front's 30 s as well, and the page asks for an early stream | `test_a_long_message_gets_time_to_arrive` |
 | With no holder, `shoal.client` said that a deadline of 0.02 s had passed, and not which slice was missing | It retried the early 503 with the rest of its deadline, and raised that attempt's 504 | It names the caller's deadline, and the earlier cause if the last try had no time | `test_our_client_names_its_callers_deadline_and_what_used_it_up` |
 
+Without a deadline of the caller's, the client also retried a reply that had waited all of the default one for a holder, and so waited twice as long. It now stops there
+(`test_our_client_does_not_wait_out_a_second_default_deadline_for_a_holder`).
+
 **Cost.** An operator whose shell names a proxy that can't reach the cluster must list the cluster in `no_proxy`. With a long conversation, the chat page takes 38 s to leave a frozen front.

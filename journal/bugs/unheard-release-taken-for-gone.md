@@ -5,8 +5,8 @@
 **How it showed.** In a test, a front that had heard its own engine, but not yet an old coordinator's, bound an id under revision 2, which the old front refuses for good.
 It also gave 410 to a changed request that the old front had answered a moment before. Earlier releases store an answer up to half a second after its reply.
 
-An independent test of mixed releases (model-run) once saw an answered id get 410. That run was not kept, so we don't know that this was its cause. An old front also forgets
-an answer if it stops while the store is away, as it can in a rolling restart, and no later release can mend that.
+An independent test of mixed releases (model-run) once saw an answered id get 410. That run was not kept, so we don't know that this was its cause. A second such test saw it too, where a front of 0.2.0
+was killed in the second of its answer, before storing it. No later release can mend that.
 
 **Cause.** Only engines that had reported counted as another release.
 

@@ -50,6 +50,10 @@ class FellSilent(RequestFailed):
     """Neither text nor keep-alives came for too long."""
 
 
+class _Uncovered(RequestFailed):
+    """A front waited for a holder until the reply's deadline."""
+
+
 class SecondAnswer(Exception):
     """A retry contradicted text that had already arrived, which a cluster promises never to do."""
 
@@ -105,6 +109,7 @@ class _Choice(msgspec.Struct):
 class _Error(msgspec.Struct):
     message: str
     status: int | None = None
+    code: object = None
 
 
 class _Event(msgspec.Struct):
@@ -203,6 +208,9 @@ class Client:
                     if attempt.error.status == 504 and failures and left_s is not None:
                         # Its message names only what was left of the deadline, which may have been nothing.
                         cause = cause if left_s <= LAST_TRY_S and not attempt.pieces else _UNFINISHED
+                        raise TimeoutError
+                    if isinstance(attempt.error, _Uncovered) and deadline_s is None:
+                        cause = str(attempt.error)
                         raise TimeoutError
                     if attempt.error.status in FINAL_STATUSES:
                         raise attempt.error
@@ -336,7 +344,8 @@ def _take_event(
     event: _Event, attempt: Attempt, on_text: Callable[[str], None], retry_after_s: float
 ) -> None:
     if event.error:
-        raise RequestFailed(event.error.message, event.error.status, retry_after_s)
+        kind = _Uncovered if event.error.code == "slice_uncovered" and attempt.events else RequestFailed
+        raise kind(event.error.message, event.error.status, retry_after_s)
     attempt.version = event.system_fingerprint
     attempt.events += 1
     for choice in event.choices:

@@ -7,7 +7,7 @@ import aiohttp
 import pytest
 
 from shoal.client import DEFAULT_DEADLINE_S, Client, RequestFailed
-from shoal.wire.chat_messages import Started
+from shoal.wire.chat_messages import Started, Waiting
 from tests.front.scripted import Rig, chat, until
 
 GAP_S = DEFAULT_DEADLINE_S / 2
@@ -71,3 +71,17 @@ async def test_our_client_gives_up_on_a_cluster_that_only_refuses(rig: Rig, wait
     with pytest.raises(RequestFailed) as failed:
         await asked
     assert failed.value.status == 504
+
+
+async def test_our_client_does_not_wait_out_a_second_default_deadline_for_a_holder(rig: Rig, wait):
+    client, attempts = Client(rig.session, rig.urls[:1], patience_s=10**6), []
+    asked = asyncio.create_task(client.complete(chat(), on_attempt=attempts.append))
+    stream = await rig.next_stream()
+    stream.link.send(Waiting(stream.start.stream, "a slice"))
+    (exchange,) = rig.fronts[0]._completions.open
+    await until(lambda: exchange.waiting_for and attempts[0].events)
+    await wait(DEFAULT_DEADLINE_S - 4)
+    await until(lambda: asked.done() or len(attempts) > 1)
+    assert len(attempts) == 1
+    with pytest.raises(RequestFailed, match="a slice"):
+        await asked

@@ -287,6 +287,60 @@ async def test_an_id_that_a_retry_runs_stays_bound_when_its_first_attempt_is_ref
     assert await rig.ask(chat(), "id") == answer
 
 
+async def until_void(rig: Rig) -> None:
+    async with asyncio.timeout(PATIENCE_S):
+        while msgspec.msgpack.decode((await rig.store.real.scan("request/"))[0][1].value)["version"]:
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("how", ["bind", "hang up", "void"])
+async def test_an_id_that_no_engine_got_is_freed_once_the_store_is_back(rig: Rig, monkeypatch, how):
+    """The store has the binding. Then the write's reply fails or never comes, or the next call fails."""
+    put, has_written = rig.store.real.put_if_absent, asyncio.Event()
+
+    async def put_and_go_away(key, value):
+        record = await put(key, value)
+        if key.startswith("request/"):
+            rig.store.away = True
+            has_written.set()
+            if how == "hang up":
+                await asyncio.Event().wait()
+            if how == "bind":
+                raise records.StoreAway
+        return record
+
+    rig.script(busy_for_s=1000)
+    with monkeypatch.context() as outage:
+        outage.setattr(rig.store.real, "put_if_absent", put_and_go_away)
+        first = asyncio.create_task(rig.ask(chat(), "id"))
+        await asyncio.wait_for(has_written.wait(), PATIENCE_S)
+        if how == "hang up":
+            first.cancel()
+        else:
+            assert (await first)[0] == (503 if how == "bind" else 429)
+        await rig.until_metric("open_requests", 0)
+    rig.store.away = False
+    await until_void(rig)
+    rig.script(busy_for_s=None)
+    assert (await rig.ask(chat("other words"), "id", front=1))[0] == 200
+
+
+async def test_a_retry_whose_id_is_freed_under_it_binds_it_anew(rig: Rig, monkeypatch):
+    confirm = records.Records.confirm
+
+    async def confirm_too_late(self, key, binding):
+        await self.void(key, binding)
+        return await confirm(self, key, binding)
+
+    rig.script(busy_for_s=1000)
+    with monkeypatch.context() as slow:
+        slow.setattr(records.Records, "void", lambda *arguments: asyncio.sleep(0))
+        assert (await rig.ask(chat(), "id"))[0] == 429
+    rig.script(busy_for_s=None)
+    monkeypatch.setattr(records.Records, "confirm", confirm_too_late)
+    assert (await rig.ask(chat(), "id", front=1))[0] == 200
+
+
 async def test_an_id_is_not_bound_to_a_version_that_went_while_it_was_prepared(rig: Rig, monkeypatch):
     prepare = Prompts.prepare
 

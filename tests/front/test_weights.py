@@ -189,13 +189,14 @@ async def test_an_accounts_long_prompts_hold_up_anothers_for_only_one_turn(monke
     assert order.index("other") == 1
 
 
-async def test_a_proxy_that_speaks_http_1_0_over_tls_is_sent_chunks(rig, monkeypatch):
+@pytest.mark.parametrize("header", [b"Connection: close\r\n", b"Connection: keep-alive\r\n", b""])
+async def test_a_proxy_that_speaks_http_1_0_over_tls_is_sent_chunks(rig, monkeypatch, header):
     monkeypatch.setattr(web.Request, "secure", True)
     rig.script(automatic=False)
     reader, writer = await asyncio.open_connection("127.0.0.1", rig.roles[0].public_port)
     data = json.dumps(chat(stream=True)).encode()
-    head = b"POST /v1/chat/completions HTTP/1.0\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
-    writer.write(head % len(data) + data)
+    head = b"POST /v1/chat/completions HTTP/1.0\r\n%bContent-Length: %d\r\n\r\n"
+    writer.write(head % (header, len(data)) + data)
     with contextlib.closing(writer):
         async with asyncio.timeout(PATIENCE_S):
             assert b"Transfer-Encoding: chunked" in await reader.readuntil(b"\r\n\r\n")

@@ -1,4 +1,4 @@
-"""What the kernel knows of the time that a client has already waited. Elsewhere than on Linux, nothing.
+"""What the kernel knows of the time that a client has waited, and of what it has read. Only Linux says.
 
 It knows when bytes reached this machine, which may be long before a busy process reads them, and how long a
 round trip takes. It can't know of a packet that was lost on its way here, or of a wait at a proxy.
@@ -14,6 +14,7 @@ KERNEL_TICK_S = 0.01  # At most.
 _TCP_INFO = struct.Struct(
     "52xI92xI"
 )  # Milliseconds since the last data; the least round trip, in microseconds.
+_ACKNOWLEDGED = struct.Struct("120xQ")
 _UNMEASURED_US = 2**32 - 1
 
 
@@ -27,6 +28,14 @@ def dialled_s(connection: socket.socket) -> float:
     """The same for one that has just been accepted, whose client spent a round trip on opening it."""
     heard_s, round_trip_s = _read(connection)
     return heard_s - 2 * round_trip_s
+
+
+def taken_bytes(connection: socket.socket) -> int:
+    """What the other end has acknowledged, or 0 if the kernel does not say."""
+    with contextlib.suppress(AttributeError, OSError, struct.error):
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACKNOWLEDGED.size)
+        return int(_ACKNOWLEDGED.unpack(info)[0])
+    return 0
 
 
 def _read(connection: socket.socket) -> tuple[float, float]:

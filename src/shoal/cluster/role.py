@@ -64,6 +64,7 @@ class Role:
         self.bans = Bans()
         self.on_bans: Callable[[], None] = lambda: None
         self.lost: dict[str, str] = {}  # The origin's: versions that it cannot make whole, and why.
+        self.busy_versions: Callable[[], list[str]] = list  # A front's: those that open requests need.
         self._report_due = asyncio.Event()
         self._versions = Versions(self.library, self._report_due.set)
         self._unfit: list[str] = []
@@ -179,7 +180,8 @@ class Role:
             for read in self._metric_readers:
                 values |= read()
             serving = self.map.serving if self.map else None
-            self._steward.send(Metrics(self.name, values, self._versions.runnable, serving, self.lost))
+            runnable, busy = self._versions.runnable, self.busy_versions()
+            self._steward.send(Metrics(self.name, values, runnable, serving, self.lost, busy))
             self._report_due.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(METRICS_PERIOD_S):

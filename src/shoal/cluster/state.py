@@ -113,6 +113,7 @@ class Metrics(Message):
     runnable: list[str]  # Versions.
     serving: str | None  # In its map.
     lost: dict[str, str]  # The origin's, for `CoordinatorRecord`.
+    busy: list[str] = msgspec.field(default_factory=list)  # A front's, for the same.
 
 
 class Ask(Message):

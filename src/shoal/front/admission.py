@@ -127,14 +127,19 @@ class Admission:
         )
 
     async def withdraw(self, asked: Asked, admitted: Admitted) -> None:
-        """Frees the id of a request that no engine took, unless an older front may be running it."""
-        if admitted.is_new and asked.may_be_retry and self._fronts_are_alike():
+        """Frees the id of a request that no engine took."""
+        if admitted.is_new and self._may_free(asked):
             with contextlib.suppress(ApiError):
                 await self._records.void(asked.key, admitted.binding)
+
+    def _may_free(self, asked: Asked) -> bool:
+        """An older front may be running its retry, and would not have confirmed the binding."""
+        return asked.may_be_retry and self._fronts_are_alike()
 
     async def _admit_retry(
         self, asked: Asked, bill: Bill, binding: Binding, prompt: Prompt | None
     ) -> Admitted:
+        as_sent = asked
         if not binding.read_as:
             asked, prompt = asked._replace(request=parse_as_before(asked.body, asked.request.kind)), None
         elif asked.refusal:
@@ -162,7 +167,7 @@ class Admission:
         keys = [_chat_key(asked, binding, index) for index in range(count)]
         found = await patiently(lambda: self._checkpoints.find(keys, seal))
         if not found and not await self._records.confirm(asked.key, binding):  # What has tokens stays bound.
-            raise errors.overloaded()
+            return await self.admit(as_sent, bill)  # Its id has just been freed.
         await self._check_runnable(binding.version)  # All that may have taken seconds.
         chats = self._chats(asked, bill, binding, prompt, found)
         return Admitted(asked.request, binding, seal, chats, [], _weigh(asked, prompt))
@@ -214,6 +219,10 @@ class Admission:
         engine.reserve(unread_tokens)
         try:
             binding = await self._records.bind(asked.key, proposal)
+        except BaseException:  # The write may yet take effect, though no engine will get the request.
+            if self._may_free(asked):
+                self._records.void_later(asked.key, proposal)
+            raise
         finally:
             engine.release(unread_tokens)
         return _Bid(binding, binding == proposal, content.seal, prompt, unread_tokens)

@@ -91,6 +91,10 @@ class Completions:
                 elif can_mirror:
                     chat.replace_lost_mirror(names)
 
+    def busy_versions(self) -> list[str]:
+        """While a reader is behind, its next choices are at no engine yet."""
+        return list({exchange.version for exchange in self.open if exchange.version})
+
     def end_all(self) -> None:
         for exchange in self.open:
             for chat in exchange.running:

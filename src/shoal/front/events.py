@@ -15,13 +15,16 @@ from typing import Self
 import msgspec
 from aiohttp import HttpVersion11, web
 
+from shoal.cluster.arrival import taken_bytes
 from shoal.cluster.public_port import UNREAD_S
 from shoal.model.text.fields import Json
+from shoal.patience import patience
 
 KEEP_ALIVE_TICKS = 2
 MAX_UNREAD_BYTES = 4 << 20
 FULL_TICKS = 10  # For so long, a reader with that much may take nothing.
-LAST_READ_S = 30.0
+LAST_READ_S = 30.0  # The same for one that the front waits for.
+LAST_BYTES_PER_S = 32 << 10  # No account pays for a reply that has ended, so its rest must go at this pace.
 FLUSH_POLL_S = 0.05
 TURN_BYTES = 64 << 10  # Made in one turn of the loop.
 
@@ -35,10 +38,14 @@ def _turnstile(loop: asyncio.AbstractEventLoop) -> asyncio.Lock:
     return asyncio.Lock()
 
 
-def _is_from_tls_proxy(request: web.Request) -> bool:
-    """As nginx asks by default. Under TLS it takes even a reset for the body's end, but it reads chunks."""
-    is_old = request.version < HttpVersion11
-    return is_old and request.secure and request.headers.get("Connection", "").lower() == "close"
+def _needs_chunks(request: web.Request, content_type: str) -> bool:
+    """Under TLS, nginx takes even a reset for the end of an HTTP/1.0 body, but it reads chunks.
+
+    Other readers of events pass over the chunks' sizes. JSON gets them only if it is asked for as nginx does.
+    """
+    is_like_nginx = request.headers.get("Connection", "").lower() == "close"
+    is_harmless = content_type == EventStream.content_type
+    return request.version < HttpVersion11 and request.secure and (is_like_nginx or is_harmless)
 
 
 class OpenResponse:
@@ -48,9 +55,9 @@ class OpenResponse:
         assert request.transport is not None, "`prepare` raises if the client is gone"
         self.response = response
         self._transport, self._is_old = request.transport, request.version < HttpVersion11
-        self._chunked = not self._is_old or _is_from_tls_proxy(request)
+        self._chunked = not self._is_old or _needs_chunks(request, self.content_type)
         self._drain, self._protocol = request.writer.drain, request.protocol
-        self._quiet_ticks = self._turn_bytes = self._unread_bytes = 0
+        self._quiet_ticks = self._turn_bytes = self._unread_bytes = self._seen_taken_bytes = 0
         self._has_failed = False
         self._reset_on_close(True)
         self._allow_pause(0)  # It has its own bounds.
@@ -60,7 +67,7 @@ class OpenResponse:
         response = web.StreamResponse(headers=_HEADERS | headers | {"Content-Type": cls.content_type})
         if request.version < HttpVersion11:
             response.force_close()  # Only that ends its body, and aiohttp would keep it alive if asked to.
-        if _is_from_tls_proxy(request):
+        if _needs_chunks(request, cls.content_type):
             response.headers["Transfer-Encoding"] = "chunked"
         await response.prepare(request)
         return cls(response, request)
@@ -81,7 +88,7 @@ class OpenResponse:
             return
         self._turn_bytes = 0
         try:
-            async with asyncio.timeout(LAST_READ_S):
+            async with patience(LAST_READ_S, self._taken_bytes):
                 await self._drain()
         except TimeoutError:
             self._transport.abort()
@@ -95,7 +102,8 @@ class OpenResponse:
         self._quiet_ticks += 1
         unread_bytes, self._unread_bytes = self._unread_bytes, self._transport.get_write_buffer_size()
         if self.is_full:
-            if self._unread_bytes < unread_bytes:
+            seen_bytes, self._seen_taken_bytes = self._seen_taken_bytes, self._taken_bytes()
+            if self._unread_bytes < unread_bytes or 0 < seen_bytes < self._seen_taken_bytes:
                 self._quiet_ticks = 0
             elif self._quiet_ticks > FULL_TICKS:
                 self._transport.abort()
@@ -117,8 +125,9 @@ class OpenResponse:
     async def close(self) -> None:
         if self._is_old and self._chunked and not self._transport.is_closing():
             self._transport.write(b"0\r\n\r\n")
+        most_s = LAST_READ_S + self._transport.get_write_buffer_size() / LAST_BYTES_PER_S
         try:
-            async with asyncio.timeout(LAST_READ_S):
+            async with asyncio.timeout(most_s), patience(LAST_READ_S, self._taken_bytes):
                 await self._finish()
             self._reset_on_close(False)
             self._allow_pause(UNREAD_S)
@@ -129,6 +138,10 @@ class OpenResponse:
         await self.response.write_eof()
         while self._transport.get_write_buffer_size() and not self._transport.is_closing():
             await asyncio.sleep(FLUSH_POLL_S)
+
+    def _taken_bytes(self) -> int:
+        """Our own buffer shrinks only once the reader has taken a third of the kernel's, which is large."""
+        return 0 if self._transport.is_closing() else taken_bytes(self._transport.get_extra_info("socket"))
 
     def _allow_pause(self, pause_s: float) -> None:
         """For how long the kernel lets a reader take nothing. 0 is no limit."""

@@ -137,6 +137,7 @@ class Exchange:
         self.outlet: OpenResponse | None = None
         self.is_authenticated = self.is_in_line = False
         self.has_begun = False  # An engine may have taken it.
+        self.version: str | None = None  # While it has chats to run.
         self.outcome: str | None = None
         self._early: EventStream | None = None  # The outlet, if it was opened in line.
         self._checkpoints = checkpoints
@@ -248,6 +249,7 @@ class Exchange:
         send = self._stream if request.stream else self._whole
         try:
             if admitted.chats:
+                self.version = binding.version
                 await _until_taken(admitted.chats.open(0), min(self.deadline_s, MAX_QUEUED_S))
             self.has_begun = True
             return await send(self._format, headers, admitted, lanes)
@@ -317,6 +319,7 @@ class Exchange:
                     group.create_task(run_lane())
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
+        self.version = None
         self.computed = [answers[index] for index in sorted(answers)]
         await self._keep(self.computed, max(self.left_s - SAVE_S, SAVE_S))
         # Nothing is awaited from here to the stream's end, so no deadline can fail a reply that has ended.

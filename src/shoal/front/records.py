@@ -6,6 +6,7 @@ from ever getting another. Prompts are never stored.
 
 import asyncio
 import hashlib
+from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -20,6 +21,7 @@ from shoal.store.base import Store, StoreAway
 
 STORE_PATIENCE_S = 5.0
 STORE_RETRY_S = 0.25
+MAX_UNWANTED, VOIDED_AT_ONCE = 50_000, 16
 
 T = TypeVar("T")
 
@@ -77,6 +79,7 @@ async def patiently(call: Callable[[], Awaitable[T]]) -> T:
 class Records:
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._unwanted: deque[tuple[str, Binding]] = deque(maxlen=MAX_UNWANTED)
 
     async def bind(self, key: str, binding: Binding) -> Binding:
         """Returns the binding that won, which is an earlier one if there is one."""
@@ -102,7 +105,23 @@ class Records:
 
     async def void(self, key: str, binding: Binding) -> None:
         """For the attempt that made it. It stays if a retry has confirmed it."""
-        await patiently(lambda: self._swap(key, binding, replace(binding, version="")))
+        try:
+            await patiently(lambda: self._swap(key, binding, replace(binding, version="")))
+        except BaseException:
+            self.void_later(key, binding)
+            raise
+
+    def void_later(self, key: str, binding: Binding) -> None:
+        """The same once the store is back, for a binding that it may or may not have."""
+        self._unwanted.append((key, binding))
+
+    async def write_forever(self) -> None:
+        while True:
+            await asyncio.sleep(STORE_RETRY_S)
+            while self._unwanted:
+                some = [self._unwanted.popleft() for _ in range(min(VOIDED_AT_ONCE, len(self._unwanted)))]
+                if any(await asyncio.gather(*(self.void(*each) for each in some), return_exceptions=True)):
+                    break
 
     async def _swap(self, key: str, old: Binding, new: Binding) -> bool:
         while (record := await self._store.get(f"request/{key}")) and _decode(record.value) == old:

@@ -63,12 +63,13 @@ class Front:
         self._bulletins.on_bequest = answers.inherit
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
         accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"), lambda: role.bans)
+        self._records = Records(store)
         self._usage = Usage(store, role.settings.name)
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
         quotas = Quotas(self._usage.add)
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
-        admission = Admission(role, around, Records(store), answers, checkpoints, prompts, quotas)
+        admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas)
         intake = Intake(lambda: self._port.is_crowded)
         self._completions = Completions(
             role, around, accounts, admission, answers, checkpoints, quotas, intake
@@ -103,6 +104,7 @@ class Front:
         role = self._role
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
+        role.busy_versions = self._completions.busy_versions
         store_queue().count_crowded_turns = lambda: self._port.crowded_turns
         self._answers.resume()
         await self._runner.setup()
@@ -119,7 +121,10 @@ class Front:
     @contextlib.asynccontextmanager
     async def _writing(self) -> AsyncIterator[asyncio.TaskGroup]:
         async with asyncio.TaskGroup() as tasks:
-            writers = [tasks.create_task(each.write_forever()) for each in (self._checkpoints, self._usage)]
+            writers = [
+                tasks.create_task(each.write_forever())
+                for each in (self._checkpoints, self._usage, self._records)
+            ]
             yield tasks
             for writer in writers:
                 writer.cancel()

@@ -49,6 +49,7 @@ class CoordinatorHeartbeat:
         reports, ready = self._hub.reports(), self._role.library.ready_versions()
         origin = reports.get(settings.process_name("origin", 0))
         working = [reports[name] for name in settings.process_names(WORKING_KINDS) if name in reports]
+        busy.update(version for each in working for version in each.busy)
         unfit = self._hub.unfit(serving) + ([] if origin else settings.process_names(["origin"]))
         return CoordinatorRecord(
             coordinator=Coordinator(
