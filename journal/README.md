@@ -125,6 +125,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A retry was charged for its whole chat again](bugs/retry-charged-again.md)
 - [A rolling upgrade gave wrong replies, false errors and hangs](bugs/upgrades-mix-releases.md)
 - [A schema changed the model's numbers](bugs/schemas-changed-numbers.md)
+- [Under bounds of 0 to 1, 1.6e-19 became 1.0](bugs/small-numbers-were-changed.md)
+- [A parser that crashed while refusing was started again](bugs/a-refusing-parser-was-forked-again.md)
 - [A scored prompt's cached prefix was charged again](bugs/scored-prefix-charged-again.md)
 - [A short reply got a final 400 for its length](bugs/short-replies-get-400.md)
 - [A silent member behind NAT pauses writes for 45 s (open)](bugs/silent-member-behind-nat.md)

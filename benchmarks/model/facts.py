@@ -19,6 +19,7 @@ from benchmarks.model.fact_prompts import PROMPTS
 from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
+from shoal.model.text import doubts
 from shoal.model.text.body import parse_request
 from shoal.model.text.markup import Splitter
 from shoal.model.text.request import resolve
@@ -31,6 +32,16 @@ MAX_TOKENS = 120
 def load(model_dir):
     model = Model.open(model_dir)
     return model, Reference(model, functools.partial(NativeTrunk, build=BEST_BUILD), expert.compute)
+
+
+@contextlib.contextmanager
+def plain_mask(reference):
+    with (
+        mock.patch.object(reference.vocabulary, "plainest", lambda allowed, *_: allowed),
+        mock.patch.object(doubts.Doubts, "for_push", lambda _, allowed, *__: allowed),
+        mock.patch.object(doubts, "MOST_WASTED", 0),
+    ):
+        yield
 
 
 def written_value(generated):
@@ -47,12 +58,11 @@ def written_value(generated):
 def measure(model_dir, seed, number):
     model, reference = load(model_dir)
     body, facts = PROMPTS[number]
-    plain = mock.patch.object(reference.vocabulary, "plainest", lambda allowed, *_: allowed)
     counts = collections.defaultdict(collections.Counter)
     for temperature in (0, 1):
         sampling = {"temperature": temperature, "seed": 1000 * seed + number, "max_tokens": MAX_TOKENS}
         resolved = resolve(parse_request(json.dumps(body | sampling).encode(), "chat"), reference.text, model)
-        for name, way in (("Shoal", contextlib.nullcontext()), ("plain mask", plain)):
+        for name, way in (("Shoal", contextlib.nullcontext()), ("plain mask", plain_mask(reference))):
             with way:
                 generated = reference.generate(resolved)
             value, is_cut = written_value(generated), generated.finish_reason == "length"

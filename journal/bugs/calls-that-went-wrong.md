@@ -11,8 +11,8 @@ are sent. Forbidding the marks alone failed on Granite, which spells them: it wr
 model can't begin with `<`. It then wrote bare JSON, or said that it had booked the room. A note in the first system message changed
 little; as the last message, it left no call in 15 prompts. Granite still makes up the weather at times.
 
-**Cost.** Such a request needs a parser process, its prompt has the tools, and on Granite its content can't begin with `<`,
-[unless markup is asked for](markup-refused-after-calls.md).
+**Cost.** Such a request needs a parser process, its prompt has the tools, and on Granite its content could not begin with `<`,
+[until that was mended](markup-refused-after-calls.md).
 
 ## A thought that named the call mark was forced into a call
 

@@ -39,17 +39,14 @@ further: no value is right there.
 
 Valid calls are still left alone, by `python -m benchmarks.model.tools`: [the figures](../../docs/performance.md#a-lone-chat-and-long-prompts). It had counted an empty list as a valid call.
 
-**Tests.** In `tests/model/test_schemas.py`, those of a push, of multiples and of a bounded number; in `test_tools.py`, that of
-numbers that start out of bounds. The test of a model that is pushed all the way had pinned the old rule. It now allows three blank
-tokens in one place, and demands that the number ends.
+**Tests.** In `tests/model/test_schemas.py`, those of a push, of multiples and of a bounded number.
+The test of a model that is pushed all the way had pinned the old rule. It now allows three blank tokens between the parts of a call,
+and a fourth only to finish a line break. It demands that the number ends.
 
 **Cost.** A model that would write `8e-1` by itself, with no such notation in its prompt, is pushed to a number that begins within the
 bounds: that reply is no longer the same token for token. If the prompt has such notation and also a percentage, the old trap is
 still there, but ends within 30 digits. These requests have revision 2.
 
-## Still open: a valid small number is changed
+## Later
 
-A review (model-run) asked Granite for the elementary charge under bounds of 0 to 1. It got 1.0, where 0.2.0 gave 1.602176634e-19.
-Nothing in that prompt hints at an exponent, so the 6 of 1.6 is refused. Whether a model that starts outside the bounds is heading
-for an exponent shows only some tokens later, so mending both this and 80% would need a sampler that can take tokens back.
-`tests/open/test_small_numbers.py` asks for the right behaviour.
+The rule that read the prompt for scientific notation changed valid small numbers, and [is gone](small-numbers-were-changed.md).

@@ -10,7 +10,7 @@ from shoal.cluster.local import SHOAL
 from shoal.front import bulletins, prompts
 from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.model.toy import toy_words
-from shoal.wire.chat_messages import Load, Started, Waiting
+from shoal.wire.chat_messages import Failed, Load, Started, Waiting
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
 
 
@@ -92,6 +92,30 @@ async def test_a_reply_of_the_default_length_runs_on_any_engine_and_moves_when_i
     first, second = await rig.next_stream(), await rig.next_stream()
     assert first.engine in small and first.start.mirror and first.start.max_tokens == 10
     assert second.engine is large and len(second.start.reply) == 10
+
+
+@pytest.mark.parametrize("largest", [100, 20_000])
+async def test_a_reply_whose_last_tokens_are_in_doubt_where_its_engine_is_full_needs_a_larger_one(
+    rig: Rig, largest
+):
+    version, (large, *small) = rig.models[0].version, rig.engines
+    await report(rig, small, context={version: 100})
+    large.room, large.load = 0, {"context": {version: largest}}
+    large.report()
+    await rig.until_metric("room", sum(engine.room for engine in small))
+    rig.script(automatic=False)
+    answer = asyncio.create_task(rig.ask({"prompt": [1] * 90}))
+    first = await rig.next_stream()
+    assert first.start.may_go_on and first.start.max_tokens == 10
+    rig.script(automatic=True)
+    first.send(7)
+    first.link.send(Failed(first.start.stream, "outgrown"))
+    if largest == 100:
+        assert code(await answer) == (400, "context_length_exceeded")
+    else:
+        second = await rig.next_stream()
+        assert (second.engine, len(second.start.reply), second.start.may_go_on) == (large, 7, False)
+        assert (await answer)[0] == 200
 
 
 async def test_a_reply_of_the_default_length_goes_on_where_less_fits_than_was_thought(rig: Rig):

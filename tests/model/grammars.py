@@ -1,10 +1,14 @@
 """What the tests of grammars share. The toy spells any text, a byte a token."""
 
+import numpy as np
+
 from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.dialect import TAGGED
+from shoal.model.text.doubts import TakeBack
 from shoal.model.text.grammar import Follower
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.options import Options
+from shoal.model.text.sampler import Sampler
 from shoal.model.toy_text import toy_words
 
 
@@ -22,3 +26,29 @@ def allows(vocabulary, grammar, text):
     options = Options(grammar=grammar)
     allowed = Follower(vocabulary, options).allowed_after(spelled(text))
     return allowed is not None and bool(allowed[vocabulary.end_tokens(options)[0]])
+
+
+def writes(vocabulary, options, tokens):
+    """Whether a model that wants these tokens gets them, and keeps them."""
+    sampler = Sampler(vocabulary, 0, 0, 0.0, 1.0, options.pack())
+    wishes = np.eye(vocabulary.model.manifest.architecture.vocab, dtype="f4") * 50
+    try:
+        return all(
+            sampler.pick(wishes[token], tokens, at, b"").token == token for at, token in enumerate(tokens)
+        )
+    except TakeBack:
+        return False
+
+
+def script(monkeypatch, wishes):
+    """Makes every model want to write one of these texts. Each has its logit, beside the model's own."""
+
+    def steer(sampler, logits, tokens, reply):
+        (end,), wanted = sampler._end_tokens, np.zeros_like(logits)
+        for text, logit in wishes.items():
+            whole = [*spelled(text), end]
+            if whole[: len(reply)] == reply:
+                wanted[whole[len(reply)]] = max(wanted[whole[len(reply)]], logit)
+        return wanted + logits / 100
+
+    monkeypatch.setattr(Sampler, "_steer", steer)

@@ -13,6 +13,7 @@ from shoal.errors import BadInput
 from shoal.model.text import grammar as grammar_module
 from shoal.model.text.grammar import Follower, GrammarFailed, ParsersLost, Vocabulary
 from shoal.model.text.options import Options
+from shoal.model.text.parsing.pool import Lost
 from shoal.model.toy import make_toy
 from tests.model.grammars import allows, grammar_of, spelled
 from tests.model.schema_fuzzing import monsters
@@ -120,6 +121,22 @@ def test_only_a_process_that_has_filled_up_over_time_is_replaced(toy, parsers, l
     until(lambda: process not in parsers()[2])
     with contextlib.nullcontext() if goes_on else pytest.raises(GrammarFailed):
         assert follower.allowed_after(reply).any()
+
+
+def test_a_process_that_crashes_while_it_refuses_is_not_started_again(toy, parsers):
+    follower = Follower(Vocabulary(toy), Options(grammar=GRAMMAR))
+    follower.allowed_after(REPLY)
+    (serving,) = parsers()[2]
+    serving.send_signal(signal.SIGABRT)
+    until(lambda: parsers()[2] not in ([], [serving]))
+    (refusing,) = parsers()[2]
+    follower._line.wait(30)
+    assert next(follower._line.masks()).failure
+    refusing.send_signal(signal.SIGABRT)
+    follower._line.wait(30)
+    with pytest.raises(Lost):
+        next(follower._line.masks())
+    until(lambda: not parsers()[2])
 
 
 def test_a_long_string_is_still_held_to_its_schema_when_it_is_taken_up_in_its_middle(toy):

@@ -20,7 +20,7 @@ from shoal.model.text.response import format_of
 from shoal.model.text.transcript import Transcript
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import CHAT
-from tests.model.grammars import spelled
+from tests.model.grammars import spelled, writes
 
 TURNS = "{% for turn in messages %}<|user|>{{ turn.role }}:{{ turn.content }}{% endfor %}<|assistant|>"
 THINKS = TURNS + "{% if enable_thinking is false %}<think></think>{% endif %}"
@@ -62,17 +62,15 @@ def prepare(toy, template, body, **changes):
 
 
 def answer_if_allowed(toy, template, body, text, marks=()):
-    """The choice that a client gets if the model writes this text, or None if the grammar forbids it."""
+    """The choice that a client gets if the model writes this text, or None if its constraint forbids it."""
     vocabulary, request, resolved = prepare(toy, template, body, stop_tokens=[0])
     parts = re.split(f"({'|'.join(marks) or '(?!)'})", text)  # These marks are the tokens from 1 on.
     tokens = [
         token for part in parts for token in ([marks.index(part) + 1] if part in marks else spelled(part))
     ]
     tokens.append(0)
-    if resolved.options.grammar:
-        follower = Follower(vocabulary, resolved.options)
-        if not all(follower.allowed_after(tokens[:at])[token] for at, token in enumerate(tokens)):
-            return None
+    if not writes(vocabulary, resolved.options, tokens):
+        return None
     transcript = Transcript(vocabulary, resolved)
     for token in tokens:
         if not transcript.finish_reason:
@@ -204,22 +202,11 @@ def test_tools_calls_and_results_reach_the_model_and_stay_text(toy, template):
     assert vocabulary.text.special["<|system|>"] not in resolved.prompt
 
 
-@pytest.mark.parametrize(
-    ("prompt", "most", "may_start_outside"),
-    [
-        *[(prompt, 1, False) for prompt in ("Set it to 80%", "Commit a3e41 gets 8 out of 10")],
-        *[(prompt, 1, True) for prompt in ("A rate of 3e-4.", "8 x 10^-6", "In scientific notation")],
-        ("Set it to 80%", 0.001, True),
-        ("Eight times ten to the minus six", 1, True),
-    ],
-)
-def test_a_number_starts_out_of_bounds_only_where_an_exponent_is_expected(
-    toy, prompt, most, may_start_outside
-):
-    wanted = {"type": "json_schema", "json_schema": {"schema": {"minimum": 0, "maximum": most}}}
-    body = {"messages": [{"role": "user", "content": prompt}], "response_format": wanted}
-    answers = [bool(answer_if_allowed(toy, TURNS, body, text)) for text in ("0.0008", "1e-5", "8e-6")]
-    assert answers == [True, True, may_start_outside]
+@pytest.mark.parametrize("text", ["1.602176634e-19", "8e-6", "5E-5", "532e-9", "0.0008"])
+def test_a_small_number_that_meets_its_bounds_may_have_an_exponent_whatever_the_prompt(toy, text):
+    wanted = {"type": "json_schema", "json_schema": {"schema": {"minimum": 0, "maximum": 1}}}
+    messages = [{"role": "user", "content": "What is the elementary charge in coulombs?"}]
+    assert answer_if_allowed(toy, TURNS, {"messages": messages, "response_format": wanted}, text)
 
 
 def test_a_large_number_may_have_an_exponent_whatever_the_prompt(toy):
@@ -248,32 +235,37 @@ def test_a_call_that_release_0_2_0_stored_in_an_open_thought_stays_one(arguments
     ]
 
 
-@pytest.mark.parametrize(
-    ("asked", "text", "is_allowed"),
-    [
-        ("As HTML, please", "<p>low</p>", True),
-        ("Put it in <answer></answer>", " <answer>low</answer>", True),
-        ("As an XML tool", "<?xml", True),
-        *[("As XML", text, False) for text in ("<tool_call >", "\n<TOOL_CALL>", "<|tool", "<function_call>")],
-        ("Is 1 < 2 > 0?", "<tide>", False),
-    ],
-)
-def test_a_model_that_may_not_call_may_still_write_the_markup_that_it_is_asked_for(
-    toy, asked, text, is_allowed
-):
-    laid_out = {"role": "system", "content": "<rules>Be brief.</rules>"}
-    messages = [laid_out, *AFTER_A_CALL["messages"], {"role": "user", "content": asked}]
-    assert bool(answer_if_allowed(toy, LISTS, {"messages": messages}, text)) == is_allowed
+MARKUP = [
+    "<!DOCTYPE html>",
+    "<p>low</p>",
+    " <answer>low</answer>",
+    "<?xml",
+    "<toolbar>",
+    "<tide>",
+    "<3",
+    "<low_tide>",
+]
+DATA = ['[{"name": "tide", "at": 6}]', '{"name": "ls", "arguments": []}', '{"arguments": {}}', "a <function>"]
+MISSPELLED = ["<tool_call >", "\n<TOOL_CALL>", "<|tool|", "<function_call>", "<no_tool>", "So <tool-call>"]
+DISGUISED = [
+    '<get_tide at="6">',
+    '[{"name": "get_tide", "arguments": {}}]',
+    '{\n  "name": "get_tide",\n  "parameters": {}}',
+    '[{"arguments": {"at": 6}, "name": "get_tide"}]',
+    '<reply>{"name": "get_tide", "arguments": {}}</reply>',
+]
 
 
-@pytest.mark.parametrize(
-    ("earlier", "is_allowed"),
-    [("<p>high</p>", True), ("<?xml?>", True), ("It is <b>high</b>", False), ("<tool_call>", False)],
-)
-def test_a_model_that_may_not_call_may_go_on_in_the_markup_of_its_last_answer(toy, earlier, is_allowed):
-    turn = [{"role": "assistant", "content": earlier}, {"role": "user", "content": "And later?"}]
-    body = {"messages": [*AFTER_A_CALL["messages"], *turn]}
-    assert bool(answer_if_allowed(toy, LISTS, body, "<p>low</p>")) == is_allowed
+@pytest.mark.parametrize("text", MARKUP + DATA + MISSPELLED + DISGUISED)
+@pytest.mark.parametrize("is_offered", [False, True])
+def test_a_model_that_may_not_call_may_write_markup_and_data_but_no_call(toy, is_offered, text):
+    function = {"name": "get_tide", "arguments": "{}"}
+    called = {"role": "assistant", "tool_calls": [{"id": "1", "function": function}]}
+    earlier = [] if is_offered else [*HELLO["messages"], called, {"role": "tool", "content": "low"}]
+    body = {"messages": [*earlier, {"role": "user", "content": "Give me only the source of a web page."}]}
+    if is_offered:
+        body |= NONE | {"tools": [*TOOLS, {"type": "function", "function": {"name": "get_tide"}}]}
+    assert answer_if_allowed(toy, LISTS, body, text) == ((None, text, []) if text in MARKUP + DATA else None)
 
 
 def test_a_model_sees_tools_that_it_may_not_call(toy):
@@ -402,8 +394,9 @@ def test_a_model_that_is_pushed_all_the_way_writes_a_plain_call(toy, seed):
     unwanted = {"logit_bias": {"5": 100}}
     _, _, resolved = prepare(toy, CHAT.template, body | unwanted)
     text = Reference(toy).generate(resolved).text
-    call = r'<tool_call>{"name":"(add|note)","arguments":{"n":-?\d}}</tool_call>'
-    assert re.fullmatch(call, "".join(text.split())) and not re.search(r"\s{7}", text)  # Three tokens.
+    call = r' <tool_call> { "name" : "(add|note)" , "arguments" : { "n" : -?\d } } </tool_call> '
+    gap = r"(\s{0,3}|\s\s\r\n)"  # A token for each byte. Only a line break that has begun gets a fourth.
+    assert re.fullmatch(call.replace(" ", gap), text)
 
 
 @pytest.mark.parametrize(

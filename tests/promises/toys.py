@@ -54,7 +54,7 @@ class Reply:
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
         self.party, self.read_tokens = "", 0
-        self.revision = REVISION
+        self.revision, self.may_go_on = REVISION, False
 
     @property
     def done(self):
@@ -74,6 +74,7 @@ class Reply:
             self.waited_s,
             party=self.party,
             revision=self.revision,
+            may_go_on=self.may_go_on,
         )
         engine.handle(self, request, now)
         return self

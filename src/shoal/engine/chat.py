@@ -11,6 +11,7 @@ from shoal.engine.drafter import Guesser
 from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
 from shoal.engine.version import Version
+from shoal.model.text.doubts import TakeBack
 from shoal.model.text.sampler import Sampler
 from shoal.model.trunk.forward import Hidden, KVCache
 from shoal.wire.chat_messages import Start, Started, Token, Waiting
@@ -60,6 +61,7 @@ class Chat:
             request.top_p,
             request.options,
         )
+        self.sampler.doubts.shown = sequence.known
         self.listeners: dict[Recipient, int] = {}  # Each with the number of reply tokens that it has.
         self.unheard_since: float | None = None
 
@@ -94,10 +96,16 @@ class Chat:
 
     @property
     def sampled_all(self) -> bool:
-        tape = self.tape
-        if not tape.picks:
-            return False
-        return tape.sampled >= self.most_tokens or self.sampler.ends(tape.picks[-1].token, tape.sampled - 1)
+        return bool(self.tape.picks) and (self.tape.sampled >= self.most_tokens or self._has_stopped)
+
+    @property
+    def is_over(self) -> bool:
+        """Whether it has sampled the reply's last token, and not just the last that fits here."""
+        return self.sampled_all and (self._has_stopped or not self.request.may_go_on)
+
+    @property
+    def _has_stopped(self) -> bool:
+        return self.sampler.ends(self.tape.picks[-1].token, self.tape.sampled - 1)
 
     @property
     def unread_tokens(self) -> int:
@@ -156,6 +164,7 @@ class Pass(msgspec.Struct, eq=False):
     finished_at: float | None = None
     failed: bool = False  # Its grammar did. That counts only once the logits are checked.
     is_engines_fault: bool = False  # If it failed, then for another cause.
+    taken_back: TakeBack | None = None  # Or only because earlier tokens must go.
     live: bool = True
     # A pass may enter a layer only when the one before it has left that layer.
     previous: "Pass | None" = None

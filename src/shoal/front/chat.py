@@ -209,7 +209,12 @@ class RemoteChat:
         if failure.cause == "grammar":
             self.fail(RequestError(str(GrammarFailed())))
             return
-        if failure.cause == "busy" and self.tokens:
+        if failure.cause == "outgrown" and self._most_tokens >= self._start.max_tokens:
+            self._outgrow()
+            return
+        if failure.cause == "outgrown":
+            self._least_tokens = self._most_tokens + 1
+        elif failure.cause == "busy" and self.tokens:
             self._passed.clear()  # A slow engine hands it to its mirror, which it may once have left.
         elif failure.cause == "busy":
             self._busy_for_s.append(failure.retry_after_s)
@@ -311,7 +316,7 @@ class RemoteChat:
         start = replace(self._start, stream=engine.new_stream(), patience_s=self._patience_s)
         if self.version in engine.contexts:
             start.max_tokens = min(start.max_tokens, engine.contexts[self.version] - self.prompt_tokens)
-        self._most_tokens = start.max_tokens
+        self._most_tokens, start.may_go_on = start.max_tokens, start.max_tokens < self.transcript.most_tokens
         if self._taken_s is not None:
             start.waited_s = time.monotonic() - self._taken_s
         if self._can_resume:

@@ -10,10 +10,11 @@ from shoal.model.expert_layers import ExpertLayers
 from shoal.model.experts import expert, expert_numpy, proof
 from shoal.model.experts.work import HEADER, SUMS, row_bytes
 from shoal.model.format import Model
+from shoal.model.text.doubts import TakeBack
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.reply import FinishReason
 from shoal.model.text.request import RequestError, Resolved
-from shoal.model.text.sampler import Sampler
+from shoal.model.text.sampler import Pick, Sampler
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import KVCache
@@ -66,16 +67,40 @@ class Reference:
         sampling = resolved.seed, resolved.temperature, resolved.top_p, resolved.options.pack()
         sampler = Sampler(self.vocabulary, len(resolved.prompt), *sampling, draw=sample_numpy)
         transcript = Transcript(self.vocabulary, resolved)
-        sequence, digest = list(resolved.prompt), FIRST_DIGEST
+        picks, tokens, digest = self._picks(resolved, sampler), list(resolved.prompt), FIRST_DIGEST
         while transcript.finish_reason is None:
+            token, digest, scores = next(picks)
+            tokens.append(token)
+            transcript.push(token, scores)
+        answer = transcript.answer(digest, 0)
+        reply = tokens[resolved.prompt_tokens :]
+        return Generated(reply, "".join(answer.pieces), answer.finish_reason, digest, answer)
+
+    def _picks(self, resolved: Resolved, sampler: Sampler) -> Iterator[Pick]:
+        """Each comes once it can't be taken back."""
+        sequence, first = list(resolved.prompt), len(resolved.prompt)
+        picks: list[Pick] = []
+        given = first
+        while True:
             known = sequence + sampler.dictated(len(sequence))[:-1]
             for logits in self.logits(known, len(sequence) - 1):
-                token, digest, scores = sampler.pick(logits, sequence, len(sequence), digest)
-                sequence.append(token)
-                transcript.push(token, scores)
-        answer = transcript.answer(digest, 0)
-        tokens = sequence[resolved.prompt_tokens :]
-        return Generated(tokens, "".join(answer.pieces), answer.finish_reason, digest, answer)
+                try:
+                    pick = sampler.pick(
+                        logits, sequence, len(sequence), picks[-1].digest if picks else FIRST_DIGEST
+                    )
+                except TakeBack as taken:
+                    sampler.doubts.take_back(taken)
+                    del sequence[taken.position :], picks[taken.position - first :]
+                    break
+                picks.append(pick)
+                sequence.append(pick.token)
+            length = len(sequence)
+            is_over = length >= resolved.prompt_tokens + resolved.max_tokens or sampler.ends(
+                sequence[-1], length - 1
+            )
+            kept = length if is_over else sampler.doubts.kept(sequence, length)
+            yield from picks[given - first : kept - first]
+            given = max(given, kept)
 
     def replay(
         self, prompt: Sequence[int], reply: Sequence[int], seed: int, temperature: float, top_p: float

@@ -40,6 +40,7 @@ class Start(Message):
     waited_s: float = 0.0  # In line at an engine that was lost.
     party: str = ""  # Accounts of one party take their turns in line as one.
     revision: int = 0  # The lowest that gives this reply. An engine of a lower one is not asked.
+    may_go_on: bool = False  # The reply's own limit is higher than `max_tokens`, which is all that fits.
 
     @property
     def in_line_as(self) -> str:
@@ -135,7 +136,8 @@ class Failed(Message):
     # "full": it can never fit this engine's memory, or this engine can't reach a layer that others do.
     # "busy", after a token: its mirror is quicker.
     # "version": it lacks the model, or its release would answer otherwise.
-    cause: Literal["full", "version", "busy", "grammar"]
+    # "outgrown": if it `may_go_on`, its next tokens depend on some beyond `max_tokens`.
+    cause: Literal["full", "version", "busy", "grammar", "outgrown"]
     retry_after_s: float = 0.0  # If "busy", when it should be let in.
     is_engines_fault: bool = False  # If "grammar": it lost its parsers, or its sampler failed.
 

@@ -202,6 +202,9 @@ class Chats:
         chat.say(lambda stream: Failed(stream, "grammar", is_engines_fault=chat.passes[0].is_engines_fault))
         self._end(chat, now)
 
+    def on_cut_in_doubt(self, chat: Chat, now: float) -> None:
+        self._fail(chat, "outgrown", now)
+
     def on_late_drafts(self) -> None:
         self._wake()
 
@@ -257,7 +260,7 @@ class Chats:
                 chat.unheard_since = now
         return chat
 
-    def _fail(self, chat: Chat, cause: Literal["version", "busy", "full"], now: float) -> None:
+    def _fail(self, chat: Chat, cause: Literal["version", "busy", "full", "outgrown"], now: float) -> None:
         chat.say(lambda stream: Failed(stream, cause))
         self._end(chat, now)
 

@@ -1,6 +1,7 @@
 """Moves each chat's passes through the layers, and commits what comes of them.
 
-Nothing is settled, and so released, shared or mirrored, until every result under it is checked.
+Nothing is settled, and so released, shared or mirrored, until every result under it is checked,
+and its sampler can no longer take it back.
 """
 
 from collections.abc import Sequence
@@ -29,6 +30,9 @@ class Events(Protocol):
         """It has no memory for its next token, and no pass."""
 
     def on_grammar_failed(self, chat: Chat, now: float) -> None: ...
+
+    def on_cut_in_doubt(self, chat: Chat, now: float) -> None:
+        """Its last tokens are in doubt, and this engine can't hold the ones that would tell."""
 
     def on_late_drafts(self) -> None:
         """There is work to plan, though no message has come."""
@@ -119,7 +123,7 @@ class Scheduler:
         tape = chat.tape
         if not chat.read_until <= chat.fed < tape.sampled or chat.sampled_all:
             return
-        if tape.sampled - tape.checked >= self._rules.most_unchecked_tokens:
+        if tape.sampled - tape.checked >= self._rules.most_unchecked_tokens and chat.passes:
             return
         if not self._pages.promise(chat.sequence, tape.sampled):
             if not chat.passes:
@@ -207,12 +211,18 @@ class Scheduler:
         sequence, tape, passes = chat.sequence, chat.tape, chat.passes
         was_settled, was_checked = sequence.settled, tape.checked
         while passes and passes[0].finished_at is not None and not passes[0].jobs:
-            if passes[0].failed:
+            if passes[0].failed and (taken := passes[0].taken_back):
+                chat.sampler.doubts.take_back(taken)
+                self._cut_back(chat, taken.position - 1, taken.position)
+                self.moved.add(chat)
+            elif passes[0].failed:
                 self._events.on_grammar_failed(chat, now)
                 return
-            pass_ = passes.popleft()
-            sequence.settled = pass_.end
-            tape.checked = max(tape.checked, pass_.end + 1)
+            else:
+                kept = passes.popleft().end + 1
+                if passes or not chat.is_over:
+                    kept = chat.sampler.doubts.kept(tape.tokens, kept)
+                sequence.settled, tape.checked = max(sequence.settled, kept - 1), max(tape.checked, kept)
         self.work_tokens += sequence.settled - was_settled
         if was_settled < chat.read_until:
             self.moved.add(chat)
@@ -222,6 +232,8 @@ class Scheduler:
         if tape.checked > was_checked:
             self._time_checks(chat, tape.checked - max(was_checked, len(sequence.given)), now)
             self._events.on_checked(chat, now)
+        if tape.checked < tape.sampled and not passes and chat.sampled_all:
+            self._events.on_cut_in_doubt(chat, now)
 
     def _time_checks(self, chat: Chat, tokens: int, now: float) -> None:
         for _ in range(tokens):

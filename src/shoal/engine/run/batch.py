@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.engine.chat import Pass
+from shoal.model.text.doubts import TakeBack
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import Hidden, Step, Trunk
@@ -56,6 +57,9 @@ def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
     for row, position in enumerate(range(pass_.end - pass_.scored + 1, pass_.end + 1), first):
         try:
             pick = sampler.pick(logits[row], tokens, position, digest)
+        except TakeBack as taken:
+            pass_.taken_back = None if picks else taken.with_traceback(None)
+            break
         except GrammarFailed:
             break
         except Exception:  # These logits may rest on a lie, and one chat's options must not stop the others.

@@ -47,6 +47,7 @@ class Vocabulary:
     def __init__(self, model: Model) -> None:
         self.model, self.text = model, Text(model)
         self.marks = (THINK, END_THINK, *dialect_of(self.text.chat_template).marks)
+        self.spell = self.text.speller(self.marks)
         # A toy never stops by itself, so any special token stands in.
         self._grammar_ends = model.manifest.stop_tokens or sorted(self.text.special.values())[:1]
         size = model.manifest.architecture.vocab
@@ -84,6 +85,17 @@ class Vocabulary:
         plain = plain & allowed
         return plain if plain.any() else allowed
 
+    def starting(self, starts: list[bytes]) -> Allowed:
+        """The tokens that begin with one of these, after any white space."""
+        found = np.zeros(len(self._first_bytes), np.bool_)
+        for start in starts:
+            alike = self._by_first_byte.get(start[:1], [])
+            found[[token for token in alike if self.spell(token).lstrip().startswith(start)]] = True
+        return found
+
+    def first_bytes(self, tokens: Allowed) -> set[int]:
+        return set(np.flatnonzero(np.bincount(self._first_bytes[tokens])).tolist())
+
     def _keeping_to_quote(self, wanted: bytes) -> Allowed:
         """The tokens that agree with this one up to its first quote, if it has one."""
         head, quote, _ = wanted.partition(b'"')
@@ -99,6 +111,14 @@ class Vocabulary:
     @cached_property
     def _blanks(self) -> Allowed:
         return np.array([self.text.spell(token).isspace() for token in range(len(self._first_bytes))])
+
+    @cached_property
+    def _by_first_byte(self) -> dict[bytes, list[int]]:
+        """After any white space."""
+        found: dict[bytes, list[int]] = {}
+        for token in range(len(self._first_bytes)):
+            found.setdefault(self.spell(token).lstrip()[:1], []).append(token)
+        return found
 
     @cached_property
     def _by_head(self) -> dict[bytes, list[int]]:

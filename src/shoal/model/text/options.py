@@ -14,6 +14,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     grammar: str = ""  # A packed `Constraint`.
     logprobs: int | None = None  # How many of the likeliest tokens to score, beside the chosen one.
     dictated: tuple[int, ...] = ()  # They follow the prompt, and are only scored. The reply comes after.
+    uncalled: tuple[str, ...] = ()  # The tools that the model knows of, if it may call none.
 
     def pack(self) -> bytes:
         return b"" if self == PLAIN else msgspec.msgpack.encode(self)

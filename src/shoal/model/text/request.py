@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_request
-from shoal.model.text.constraints import Constraint, Shape, asks_for_tags, key_order, shows_exponents
+from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.continuing import thought_of
 from shoal.model.text.conversation import encode_conversation
 from shoal.model.text.dialect import dialect_of
@@ -67,11 +67,9 @@ def resolve(
     has_seen_calls = extras.tools or any("tool_calls" in message for message in request.messages)
     if content or (has_seen_calls and not options.ignore_eos):
         is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
-        exponents = shows_exponents(text.show(prompt))
-        spells = dialect.openers[0] not in text.special and not extras.continues
-        tags = not (content or tools) and asks_for_tags(request.messages)
-        constraint = Constraint(content, tools, is_parallel, order, dialect, markup, exponents, spells, tags)
-        options = replace(options, grammar=constraint.pack())
+        constraint = Constraint(content, tools, is_parallel, order, dialect, markup)
+        uncalled = () if content or tools or extras.continues else _tool_names(request)
+        options = replace(options, grammar=constraint.pack(), uncalled=uncalled)
     characters = 0
     if not request.messages and (extras.echo or options.logprobs is not None):
         shown = given if isinstance(given, str) else text.show(prompt)
@@ -137,6 +135,13 @@ def _shapes(extras: Extras) -> tuple[Shape | None, dict[str, Shape]]:
     content = None if extras.schema is None or (tools and tools.is_required) else Shape(extras.schema, True)
     functions = [function for function in tools.functions if function.name in tools.callable] if tools else []
     return content, {function.name: Shape.of(function) for function in functions}
+
+
+def _tool_names(request: Request) -> tuple[str, ...]:
+    """All that the model has seen."""
+    functions = request.extras.tools.functions if request.extras.tools else []
+    calls = [call for message in request.messages for call in message.get("tool_calls", [])]
+    return tuple(sorted({each.name for each in functions} | {call["function"]["name"] for call in calls}))
 
 
 def _check_fit(request: Request, prompt_tokens: int, context: int) -> None:

@@ -2,6 +2,8 @@
 
 A token is a pure function of its logits and the tokens before it. So a caller may roll back, try
 drafts, or begin in the middle of a reply, and need never say so.
+
+Under a grammar, a pick may raise `TakeBack`. A caller that is sure of its logits passes that to `doubts`.
 """
 
 from collections.abc import Sequence
@@ -12,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import TABLE_STEPS, Floats
+from shoal.model.text.doubts import Doubts
 from shoal.model.text.grammar import Follower, Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.text.scores import least_of_best, score
@@ -46,6 +49,7 @@ class Sampler:
         self._dictation_start = prompt_tokens
         self._reply_start = prompt_tokens + len(self._options.dictated)
         self._prompt_seen: NDArray[np.bool_] | None = None
+        self.doubts = Doubts(vocabulary, self._options, self._reply_start)
 
     def pick(self, logits: Floats, tokens: Sequence[int], position: int, digest: bytes) -> Pick:
         """The token at `position`. Only `tokens[:position]` is read. May wait, or fail with its grammar."""
@@ -87,10 +91,16 @@ class Sampler:
         logits = self._steer(logits, tokens, reply)
         token = self._draw_from_best(logits.copy(), self._seed, position)
         allowed = self._follower.allowed_after(reply) if self._options.grammar else None
-        if allowed is None or allowed[token]:
+        if allowed is None:
             return token
-        logits[~self._vocabulary.plainest(allowed, reply, token)] = -np.inf
-        return self._draw_from_best(logits, ~self._seed, position)  # Under the same seed, it would be biased.
+        left = self.doubts.left(allowed, tokens, position)
+        if not left[token]:
+            best, left = logits.max(), self.doubts.for_push(left, tokens, position)
+            logits[~self._vocabulary.plainest(left, reply, token)] = -np.inf
+            token = self._draw_from_best(logits, ~self._seed, position)  # The same seed would bias it.
+            self.doubts.check_push(left, tokens, position, token, float(best - logits[token]))
+        self.doubts.check(tokens, position, token)
+        return token
 
     def _steer(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> Floats:
         """Each step is one rounded float32 operation, so every machine gets the same bits."""

@@ -47,6 +47,7 @@ class Transcript:
         self.model = vocabulary.model
         self.markup = markup = resolved.markup
         options = resolved.options
+        self.most_tokens = len(options.dictated) + resolved.max_tokens
         shown = vocabulary.marks if options.grammar else () if markup.thinking == "no" else (THINK, END_THINK)
         ends = vocabulary.end_tokens(options)
         self._reply = Reply(self._text.speller(shown), ends, resolved.stop, resolved.max_tokens, markup)

@@ -16,7 +16,7 @@ _INTEGER = rf"{_WHOLE}(\.0{{1,8}})?"
 _POWER = r"[1-9][eE]\+?[0-9]{1,2}"
 _NUMBER = rf"{_WHOLE}(\.[0-9]+)?({_EXPONENT})?"
 _PLAIN = rf"{_WHOLE}(\.[0-9]+)?"
-_EVERYDAY = Decimal("0.001"), Decimal(10**6)  # A number outside of these is often written with an exponent.
+_MOST_WHOLE_DIGITS = 3  # Before an exponent, as in 532e-9, under a bound below 10.
 
 
 class Bound(NamedTuple):
@@ -25,6 +25,10 @@ class Bound(NamedTuple):
 
     def mirrored(self) -> "Bound":
         return Bound(self.value.copy_negate(), self.is_included)
+
+    def shifted(self, places: int) -> "Bound":
+        sign, digits, exponent = self.value.as_tuple()  # Arithmetic would round it.
+        return Bound(Decimal((sign, digits, int(exponent) + places)), self.is_included)
 
 
 _ZERO = Bound(Decimal(0), True)
@@ -50,12 +54,12 @@ class Range(NamedTuple):
         return low.value > high.value if low.is_included and high.is_included else low.value >= high.value
 
 
-def number(rules: Rules, within: Range, is_integer: bool, expects_exponents: bool = True) -> str:
+def number(rules: Rules, within: Range, is_integer: bool) -> str:
     low, high = within
     if low is None and high is None and not is_integer:
         return rules.terminal(f"/-?{_NUMBER}/")
     if not is_integer:
-        return signed(rules, within, lambda sizes: _decimals(rules, sizes, expects_exponents))
+        return _with_signs(rules, within, lambda sizes: _decimals(rules, sizes))
     # Clients read 5e1 as a float. So a model that wanted 5, and may not end there, is not offered it.
     has_powers = (low is None or low.value <= 1) and (high is None or high.value >= 9)
     return signed(rules, within, lambda _: f"/{_INTEGER + f'|{_POWER}' * has_powers}/")
@@ -63,27 +67,29 @@ def number(rules: Rules, within: Range, is_integer: bool, expects_exponents: boo
 
 def signed(rules: Rules, within: Range, form: Callable[[Range], str]) -> str:
     """`form` says how a number is written, after any sign, if its size is in that range."""
+    return _with_signs(rules, within, lambda sizes: _sizes(rules, form(sizes), sizes))
+
+
+def _with_signs(rules: Rules, within: Range, sized: Callable[[Range], str]) -> str:
     (low, high), sides = within, []
     positive = Range.within([_ZERO, low or _ZERO], [high] if high else [])
     if not positive.is_empty:
-        sides.append(_sizes(rules, form(positive), positive))
+        sides.append(sized(positive))
     if low is None or low.value < 0:
         negative = Range.within([_ZERO, (high or _ZERO).mirrored()], [low.mirrored()] if low else [])
-        sides.append(f'"-" {_sizes(rules, form(negative), negative)}')
+        sides.append(f'"-" {sized(negative)}')
     return rules.either(sides)
 
 
-def _decimals(rules: Rules, within: Range, expects_exponents: bool) -> str:
-    """With one digit before the point, the exponent alone gives a number's size.
-
-    Between 0 and 1, an 8 could only go on as 8e-1 or less. A model that means 80% never gets there, but
-    writes 0.8 if the 8 is refused. So such a start is allowed only where there is reason to expect it.
-    """
-    mantissas = [_sizes(rules, r"/[1-9](\.[0-9]+)?/", within)]
-    if expects_exponents or not (within.high and _EVERYDAY[0] < within.high.value < _EVERYDAY[1]):
-        mantissas.append(rf"/[1-9](\.[0-9]{{1,{MAX_RUN}}})?/")
-    form = rules.either([f"/{_PLAIN}/", f"{rules.either(mantissas)} /{_EXPONENT}/"])
-    return rules.both([form, rf"~/[0-9]+\.[0-9]*0{{{MAX_RUN}}}.*/"])
+def _decimals(rules: Rules, within: Range) -> str:
+    """For each count of digits before the point, the exponent alone gives a number's size."""
+    fraction = rf"(\.[0-9]{{1,{MAX_RUN}}})?"
+    mantissa = rules.either([_sizes(rules, r"/[1-9](\.[0-9]+)?/", within), f"/[1-9]{fraction}/"])
+    forms = [_sizes(rules, rules.either([f"/{_PLAIN}/", f"{mantissa} /{_EXPONENT}/"]), within)]
+    for more in range(1, _MOST_WHOLE_DIGITS) if within.high and 0 < within.high.value < 10 else ():
+        shifted = Range(*(bound and bound.shifted(-more) for bound in within))
+        forms.append(_sizes(rules, f"/[1-9][0-9]{{{more}}}{fraction}{_EXPONENT}/", shifted))
+    return rules.both([rules.either(forms), rf"~/[0-9]+\.[0-9]*0{{{MAX_RUN}}}.*/"])
 
 
 def _next_integer(low: Bound) -> Bound:

@@ -17,6 +17,7 @@ from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import NoReturn, TypeVar
+from weakref import WeakSet
 
 import msgspec
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
@@ -154,6 +155,7 @@ def _fork_for_each(
 ) -> None:
     """For each socket that comes over the link. It waits for all, so that none is left to a careless init."""
     children: dict[int, socket.socket] = {}
+    refusing: WeakSet[socket.socket] = WeakSet()  # Once each, or a crash could repeat for ever.
     ended, bell = socket.socketpair()
     bell.setblocking(False)
     signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -183,7 +185,8 @@ def _fork_for_each(
                 link.close()
         while children and (gone := os.waitpid(-1, os.WNOHANG))[0]:
             own = children.pop(gone[0])
-            if failure := _FAILURES.get(os.waitstatus_to_exitcode(gone[1])):
+            if own not in refusing and (failure := _FAILURES.get(os.waitstatus_to_exitcode(gone[1]))):
+                refusing.add(own)
                 fork(partial(refuse, failure), own)
             else:
                 own.close()

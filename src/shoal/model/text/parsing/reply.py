@@ -97,10 +97,7 @@ class _ReplyGrammar:
             answer = f"TEXT | {self._text_until(markup.openers)} {self._calls()}"
         else:
             marks = " | ".join(map(exactly, constraint.dialect.marks))
-            # A model that is stopped in the middle of a mark misspells it, and goes on with its call.
-            call = r"/\s*<\W*(?i:tool|function)/" if constraint.expects_tags else r"/\s*</"
-            start = f" & ~({call} TEXT)" * constraint.spells_opener
-            answer = self._rules.terminal(f"TEXT & ~(TEXT ({marks}) TEXT){start}")
+            answer = self._rules.terminal(f"TEXT & ~(TEXT ({marks}) TEXT)")
         if markup.thinking == "no":
             return [answer]
         thought = f"({self._text_until([END_THINK])} ({answer}){'' if constraint.tools else ' | TEXT'})"
@@ -155,8 +152,7 @@ class _ReplyGrammar:
         if id(shape) not in self._readers:
             constraint, document = self._constraint, Document(shape.schema, shape.is_strict, self._rules)
             order = constraint.key_order if shape.is_strict else []
-            values = Values(document, self._rules, self._strings, order, constraint.expects_exponents)
-            self._readers[id(shape)] = values
+            self._readers[id(shape)] = Values(document, self._rules, self._strings, order)
         return self._readers[id(shape)]
 
     def _spaced(self, text: str) -> str:

@@ -38,17 +38,9 @@ PUNCTUATION = {
 class Values:
     """Each method gives the name of a rule or a terminal, or None if no value would do."""
 
-    def __init__(
-        self,
-        document: Document,
-        rules: Rules,
-        strings: Strings,
-        order: Sequence[str],
-        expects_exponents: bool,
-    ) -> None:
+    def __init__(self, document: Document, rules: Rules, strings: Strings, order: Sequence[str]) -> None:
         """The prompt has told the model to write the keys of `order` in that order."""
         self._document, self._rules, self._strings, self._order = document, rules, strings, order
-        self._expects_exponents = expects_exponents
         self._known: dict[frozenset[int], tuple[Sequence[Schema], str | None]] = {}
         self._depth = 0
 
@@ -161,7 +153,7 @@ class Values:
         elif step and step != 1:
             for rule in self._unless_unsupported(multiples, self._rules, step, within):
                 return rule
-        found = self._unless_unsupported(number, self._rules, within, is_integer, self._expects_exponents)
+        found = self._unless_unsupported(number, self._rules, within, is_integer)
         return found[0] if found else number(self._rules, Range(None, None), is_integer)
 
     def _array(self, case: Case) -> str | None:

@@ -1,0 +1,162 @@
+"""A reply's last tokens may be heading for what its constraint rules out. Then they are taken back.
+
+Between 0 and 1, an 8 may begin 8e-5 or 80. Where no tool may be called, a `<` may begin XML or a call. Only
+later tokens tell, so the model goes on by itself, and nobody sees these tokens until that is known.
+"""
+
+import bisect
+import itertools
+import re
+from collections.abc import Sequence
+
+import regex
+
+from shoal.model.text.grammar import Allowed, Vocabulary
+from shoal.model.text.options import Options
+
+MOST_TOKENS = 48  # In doubt at once.
+MOST_WASTED = 64  # Tokens, at one position. Then the model is pushed on with what it has.
+# How far a token's logit may be below the best, if the model could mean it.
+NEAR_EXPONENT, NEAR_TAG = 9.0, 2.5
+
+_BOUND = re.compile(r'(?:inimum|aximum)":')
+_NUMBER = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9.]*(?:[eE][+-]?[0-9]*)?\Z")
+_NEARLY_ONE_DIGIT = re.compile(rb"[1-9]\.|1[0-9]{2}")  # 5.5 may end as 5, and 100% as 1, but not 15%.
+_IN_NUMBERS = b"0123456789.eE+-"
+
+# A `tool` has to be one that the model knows of. As a tag, a name of one word is more likely an answer.
+_FIRST_CALL = rb"""(?<=(?:\A|</think>)\s*)(?:
+    <[|/ ]?(?P<tag>(?:[a-z]+_)*(?:tool|function)(?:call|[^a-z]) | (?P<tool>\w+[_.-][\w.-]+)[\s/>(])
+    | (?:<\w+>\s*)? (?:\[\s*)? \{\s*"(?:
+        (?:name|function|tool)"\s*:\s*"(?P<tool>[^"]+)"\s*,\s*"(?:arguments|parameters)
+        | arguments"\s*:\s*\{.*?"name"\s*:\s*"(?P<tool>[^"]+)
+    )"
+)"""
+_LATER_CALL = rb"<\|?tool[ _-]?call"  # A thought may draft one.
+
+
+class TakeBack(Exception):
+    """The token at this position, and all after it, go. The new one may not begin with `start`."""
+
+    def __init__(self, position: int, start: bytes, wasted: int) -> None:
+        self.position, self.start, self.wasted = position, start, wasted
+
+
+class _Tail:
+    """The text of a reply's last tokens."""
+
+    def __init__(self, vocabulary: Vocabulary, tokens: Sequence[int], start: int, end: int) -> None:
+        self._first = max(start, end - MOST_TOKENS)
+        spellings = [b"\n" if self._first == start else b"\0"]  # What stands before them.
+        spellings += map(vocabulary.spell, tokens[self._first : end])
+        self.text = b"".join(spellings)
+        self._ends = list(itertools.accumulate(map(len, spellings)))
+
+    def position(self, offset: int) -> int:
+        return self._first + bisect.bisect_right(self._ends, offset) - 1
+
+    def taking_back(self, offset: int, is_whole: bool = False) -> TakeBack:
+        """The token that holds this byte. It rules out all that agree with it so far, or wholly."""
+        index = bisect.bisect_right(self._ends, offset)
+        start = self.text[self._ends[index - 1] : self._ends[index] if is_whole else offset + 1]
+        return TakeBack(self.position(offset), start.lstrip(), len(self._ends) - index)
+
+
+class Doubts:
+    """What was taken back follows from the logits alone, so whoever takes a reply over finds it out again."""
+
+    def __init__(self, vocabulary: Vocabulary, options: Options, reply_start: int) -> None:
+        self.shown = reply_start  # So many tokens were out of doubt before this began.
+        self._vocabulary, self._reply_start = vocabulary, reply_start
+        self._tools = {name.encode() for name in options.uncalled}
+        self._has_bounds = bool(_BOUND.search(options.grammar))
+        calls = _FIRST_CALL if vocabulary.text.can_think else _FIRST_CALL + b"|" + _LATER_CALL
+        self._call = _compiled(calls) if self._tools else None
+        # No text has this byte, so only a call's beginning matches it, in part.
+        self._open_call = _compiled(rb"(?:%s)\xff" % calls) if self._tools else None
+        self._ruled_out: dict[int, list[bytes]] = {}
+        self._wasted: dict[int, int] = {}
+
+    def kept(self, tokens: Sequence[int], length: int) -> int:
+        """How many of the first `length` tokens will stay, whatever follows."""
+        if length <= self.shown or not (self._has_bounds or self._tools):
+            return length
+        tail = self._tail(tokens, length)
+        found = (
+            self._open_call.search(tail.text, partial=True) if self._open_call else _NUMBER.search(tail.text)
+        )
+        return max(tail.position(found.start()), self.shown) if found and found[0] else length
+
+    def take_back(self, taken: TakeBack) -> None:
+        position, starts = taken.position, self._ruled_out
+        wasted = taken.wasted + sum(count for at, count in self._wasted.items() if at >= position)
+        self._wasted = {at: count for at, count in self._wasted.items() if at < position} | {position: wasted}
+        self._ruled_out = {at: starts.get(at, []) + [taken.start] * (at == position) for at in self._wasted}
+
+    def left(self, allowed: Allowed, tokens: Sequence[int], position: int) -> Allowed:
+        """The allowed tokens that have not been tried here. A first digit gives way only to another."""
+        if not (starts := self._ruled_out.get(position)):
+            return allowed
+        left = allowed & ~self._vocabulary.starting(starts)
+        if self._has_bounds and not _NUMBER.search(self._tail(tokens, position).text):
+            left &= self._vocabulary.starting([b"%d" % digit for digit in range(10)])
+        return left if left.any() else allowed
+
+    def for_push(self, left: Allowed, tokens: Sequence[int], position: int) -> Allowed:
+        """A number that is out of bounds gets an exponent or goes. More digits would only change it."""
+        if self._has_bounds and self._stuck_number(left, self._tail(tokens, position)):
+            exponents = left & self._vocabulary.starting([b"e"])
+            return exponents if exponents.any() else left
+        return left
+
+    def check_push(
+        self, left: Allowed, tokens: Sequence[int], position: int, token: int, shortfall: float
+    ) -> None:
+        """The model is to be pushed to this token, whose logit is so far below the best."""
+        if self._has_bounds:
+            tail, is_exponent = self._tail(tokens, position), self._vocabulary.spell(token).startswith(b"e")
+            if not (is_exponent and shortfall <= NEAR_EXPONENT) and (
+                number := self._stuck_number(left, tail)
+            ):
+                self._take_number_back(number, tail)
+        elif self._open_call and position in self._ruled_out and shortfall > NEAR_TAG:
+            tail = self._tail(tokens, position)  # It has no other tag in mind, so the `<` goes too.
+            if (found := self._open_call.search(tail.text, partial=True)) and found[0]:
+                self._try(tail.taking_back(found.start()))
+
+    def check(self, tokens: Sequence[int], position: int, token: int) -> None:
+        """The model is to write this token."""
+        if not self._call:
+            return
+        tail = self._tail(tokens, position)
+        text = tail.text + self._vocabulary.spell(token)
+        for call in self._call.finditer(text, overlapped=True):
+            if call.start() < len(tail.text) < call.end() and call["tool"] in (None, *self._tools):
+                if call["tag"] and call.start("tag") < len(tail.text):
+                    self._try(tail.taking_back(call.start("tag"), is_whole=True))
+                self._try(tail.taking_back(call.start()))
+
+    def _stuck_number(self, allowed: Allowed, tail: _Tail) -> re.Match[bytes] | None:
+        """One that can't end here, and has or may get an exponent."""
+        if number := _NUMBER.search(tail.text):
+            following = self._vocabulary.first_bytes(allowed)
+            if following.issubset(_IN_NUMBERS) and ord("e") in following.union(number[0].lower()):
+                return number
+        return None
+
+    def _take_number_back(self, number: re.Match[bytes], tail: _Tail) -> None:
+        offsets = [0, 1] if _NEARLY_ONE_DIGIT.match(number[0]) else [0]
+        is_own = tail.position(number.start()) not in self._ruled_out
+        for offset in reversed(offsets) if is_own else offsets:
+            self._try(tail.taking_back(number.start() + offset))
+
+    def _try(self, taken: TakeBack) -> None:
+        if taken.position >= self.shown and self._wasted.get(taken.position, 0) < MOST_WASTED:
+            raise taken
+
+    def _tail(self, tokens: Sequence[int], length: int) -> _Tail:
+        return _Tail(self._vocabulary, tokens, self._reply_start, length)
+
+
+def _compiled(pattern: bytes) -> regex.Pattern[bytes]:
+    return regex.compile(pattern, regex.VERBOSE | regex.IGNORECASE | regex.DOTALL)

@@ -1,0 +1,114 @@
+"""Nobody hears of a token that is taken back, and a reply is the reference's wherever it is taken over."""
+
+import pytest
+
+from shoal.model.text.doubts import Doubts
+from shoal.model.text.options import Options
+from shoal.model.text.request import Resolved
+from shoal.wire.chat_messages import Token
+from tests.engine.drafters import KnowingGuesser, Oracle
+from tests.engine.fleet import Fleet
+from tests.engine.test_memory import pages_bytes
+from tests.model.grammars import grammar_of, script, spelled
+from tests.model.test_doubts import CALL, NO_CALLS, SHARE
+from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
+
+ONE_SHARE = Options(grammar=grammar_of(SHARE))
+SHARES = Options(
+    grammar=grammar_of({"type": "array", "items": SHARE, "minItems": 60}),
+    logit_bias=tuple((token, 9.0) for token in sorted(spelled("012358.,]"))),
+)
+
+
+class Held(Reply):
+    def __init__(self, options, **more):
+        super().__init__(**{"max_tokens": 70} | more)
+        self.options, self.digests = options.pack(), []
+        resolved = Resolved(self.prompt, TEMPERATURE, TOP_P, self.max_tokens, [], self.seed, options)
+        self.right = reference(toy()).generate(resolved)
+
+    @property
+    def done(self):
+        return len(self.tokens) >= len(self.right.tokens)
+
+    def send(self, message):
+        super().send(message)
+        self.digests += [self.digest] * isinstance(message, Token)
+
+    def assert_exact(self):
+        assert (self.tokens, self.digest) == (self.right.tokens, self.right.digest)
+
+
+@pytest.fixture
+def taken_back(monkeypatch):
+    def take_back(doubts, taken):
+        all_taken.append(taken)
+        real_take_back(doubts, taken)
+
+    all_taken, real_take_back = [], Doubts.take_back
+    monkeypatch.setattr(Doubts, "take_back", take_back)
+    return all_taken
+
+
+def finish(fleet, *replies):
+    fleet.finish(*map(fleet.start, replies))
+    fleet.run_until(lambda: not fleet.metric("chats"))
+    assert not fleet.metric("kv_promised_bytes")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_drafts_and_lies_change_nothing_that_is_taken_back(taken_back, seed):
+    reply, oracle = Held(SHARES, seed=seed), Oracle(0.8)
+    oracle.open = lambda request: KnowingGuesser(oracle, reply.prompt + reply.right.tokens)
+    fleet = Fleet(seed, lies=0.1, lie=2**54, drafter=oracle, most_unchecked_tokens=[2, 64][seed % 2])
+    oracle.defer = fleet.deferred.append
+    positions = [taken.position for taken in taken_back]
+    finish(fleet, reply)
+    assert positions and [taken.position for taken in taken_back] == positions * 2
+    assert fleet.metric("rollbacks_total") and fleet.metric("drafts_kept_total")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
+    fleet = Fleet(seed, kv_bytes=pages_bytes(3), promised_tokens=4)
+    finish(fleet, *(Held(SHARES, seed=10 * seed + each, prompt=[each] * 55) for each in range(3)))
+
+
+@pytest.mark.parametrize("prompt_tokens", [1, 3, 64, 65])
+@pytest.mark.parametrize(
+    ("options", "wishes", "expected"),
+    [
+        (ONE_SHARE, {"35": 160, "100": 140, "0.35": 120}, "0.35"),
+        (ONE_SHARE, {"100": 160, "0": 140}, "1"),
+        (ONE_SHARE, {"80": 160, "6.6e-3": 140}, "6.6e-3"),
+        (NO_CALLS, {"<tool_call>": 160, CALL: 140, "Low.": 120}, "Low."),
+        (NO_CALLS, {"<get_tide>": 160, "Low.": 120}, "Low."),
+    ],
+    ids=range(5),
+)
+def test_a_reply_is_the_same_after_whichever_token_it_moves(
+    monkeypatch, prompt_tokens, options, wishes, expected
+):
+    script(monkeypatch, wishes)
+    first = Held(options, prompt=[5] * prompt_tokens)
+    finish(Fleet(), first)
+    assert first.right.text.strip() == expected
+    for count in range(1, len(first.tokens)):
+        moved = Held(options, prompt=first.prompt)
+        moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
+        finish(Fleet(), moved)
+
+
+def test_a_reply_that_is_cut_in_doubt_has_all_its_tokens(monkeypatch):
+    script(monkeypatch, {"6.626e-34": 160})
+    finish(Fleet(), Held(ONE_SHARE, max_tokens=4))
+
+
+def test_an_engine_that_cannot_hold_the_whole_reply_keeps_back_what_is_in_doubt(monkeypatch):
+    script(monkeypatch, {"  6.626": 160, "  0.6": 140})
+    fleet, reply = Fleet(), Held(ONE_SHARE, max_tokens=5)
+    reply.may_go_on = True
+    fleet.start(reply)
+    fleet.run_until(lambda: reply.failure)
+    assert reply.failure == "outgrown" and reply.tokens == spelled("  ")[: len(reply.tokens)]
+    assert fleet.metric("chats") == fleet.metric("kv_promised_bytes") == 0

@@ -1,0 +1,109 @@
+"""Tokens that were heading for an invalid number or for a call are taken back, and no others."""
+
+import json
+import random
+
+import pytest
+
+from shoal.model.reference import Reference
+from shoal.model.text.constraints import Constraint
+from shoal.model.text.dialect import LISTED
+from shoal.model.text.doubts import MOST_TOKENS, MOST_WASTED, Doubts, TakeBack
+from shoal.model.text.markup import NO_MARKUP
+from shoal.model.text.options import Options
+from shoal.model.text.request import Resolved
+from tests.model.grammars import grammar_of, script, spelled
+from tests.promises.toys import reference, toy
+
+SHARE = {"type": "number", "minimum": 0, "maximum": 1}
+NO_CALLS = Options(grammar=Constraint(None, {}, False, [], LISTED, NO_MARKUP).pack(), uncalled=("get_tide",))
+CALL = '[{"name": "get_tide", "arguments": {}}]'
+
+
+def generate(options, max_tokens=80):
+    return reference(toy()).generate(Resolved([5, 6, 7], 0.0, 1.0, max_tokens, [], 1, options))
+
+
+@pytest.mark.parametrize(
+    ("schema", "wishes", "expected"),
+    [
+        (SHARE, {"1.6e-19": 60, "0.9": 40}, "1.6e-19"),
+        (SHARE, {"80": 60, "0.8": 40}, "0.8"),
+        (SHARE, {"15": 60, "0.15": 40}, "0.15"),
+        (SHARE, {"7.2": 60, "8": 50, "0.072": 40}, "0.072"),
+        (SHARE, {"100": 60, "0": 40}, "1"),
+        (SHARE, {"35": 60, "100": 50, "1.5": 45, "0.35": 40}, "0.35"),
+        (SHARE, {"6.6 x 10^-34": 60, "6.62": 58, "6.6e-34": 55, "0.66": 58}, "6.6e-34"),
+        (SHARE, {"8e+1": 60, "0.8": 40}, "0.8"),
+        (SHARE | {"minimum": -1}, {"80": 60, "-0.8": 50, "0.8": 40}, "0.8"),
+        (SHARE | {"minimum": -1}, {"-80": 60, "-0.8": 40}, "-0.8"),
+        (SHARE | {"maximum": 5}, {"5.5": 60, "4": 40}, "5"),
+        ({"items": SHARE}, {"[0.5, 80, 1]": 60, "[0.5, 0.8, 1]": 40}, "[0.5, 0.8, 1]"),
+        (SHARE | {"type": "string", "pattern": r"^[\w ]+$"}, {'"a 12!"': 60, '"a 12"': 40}, '"a 12"'),
+    ],
+)
+def test_a_number_goes_only_if_the_model_does_not_bring_it_within_its_bounds(
+    monkeypatch, schema, wishes, expected
+):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
+
+
+@pytest.mark.parametrize(
+    ("wishes", "expected"),
+    [
+        ({"<html>": 60, "Low.": 40}, "<html>"),
+        ({f"<tool_call>{CALL}": 60, "<tool_call >": 55, "<html>": 50, "Low.": 40}, "Low."),
+        ({f"<tool_call>{CALL}": 60, "<html>": 59, "Low.": 40}, "<html>"),
+        ({f"<tool_call>{CALL}": 60, CALL: 50, f" {CALL}": 45, " Low.": 40}, " Low."),
+        ({"<get_tide/>": 60, "Low.": 40}, "Low."),
+        ({f"So. <tool_call>{CALL}": 60, "So. <tool_call >": 55, "So. Low.": 40}, "So. Low."),
+    ],
+)
+def test_a_call_that_may_not_be_made_leaves_no_trace(monkeypatch, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(NO_CALLS).text == expected
+
+
+def test_the_digest_and_the_scores_are_those_of_the_tokens_that_stay(monkeypatch):
+    options = Options(grammar=grammar_of(SHARE), logprobs=2)
+    script(monkeypatch, {"80": 60, "0.8": 40})
+    second_thoughts = generate(options)
+    script(monkeypatch, {"0.8": 40})
+    assert second_thoughts == generate(options)
+
+
+def test_a_model_that_knows_no_valid_number_ends_soon(monkeypatch):
+    def logits(*arguments):
+        passes.append(arguments)
+        return real_logits(*arguments)
+
+    passes, real_logits = [], Reference.logits
+    monkeypatch.setattr(Reference, "logits", logits)
+    script(monkeypatch, {f"{digit}.{'1' * 50}": 60 for digit in range(2, 10)})
+    generated = generate(Options(grammar=grammar_of(SHARE)))
+    assert generated.finish_reason == "stop" and 0 <= json.loads(generated.text) <= 1
+    assert len(passes) < MOST_WASTED + 3 * MOST_TOKENS
+
+
+def test_a_reply_that_is_cut_in_doubt_has_all_its_tokens(monkeypatch):
+    script(monkeypatch, {"6.626e-34": 60})
+    generated = generate(Options(grammar=grammar_of(SHARE)), max_tokens=4)
+    assert (generated.text, generated.finish_reason) == ("6.62", "length")
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_token_that_was_out_of_doubt_is_taken_back(seed):
+    rng, vocabulary = random.Random(seed), reference(toy()).vocabulary
+    starts = ["<", "<a>", "[", "{", '{"name": "', '{"arguments": {', "</think>", " ", "no_"]
+    ends = ["<tool_call", "tool", "get_tide", '"name": "get_tide"', '", "arguments"', ">", "}, ", "a" * 20]
+    doubts = Doubts(vocabulary, NO_CALLS, 0)
+    for _ in range(30):
+        tokens, kept = spelled("".join(rng.choices(starts, k=2) + rng.choices(starts + ends * 2, k=6))), 0
+        for at, token in enumerate(tokens):
+            kept = max(kept, doubts.kept(tokens, at))
+            assert at - kept <= MOST_TOKENS
+            try:
+                doubts.check(tokens, at, token)
+            except TakeBack as taken:
+                assert doubts.kept(tokens, at) == kept <= taken.position
