@@ -71,6 +71,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 - ["No device holds the slice" was said when one did](bugs/slices-blamed-falsely.md)
 - [A 0.2.0 member that was short of disk let a stale log lead](bugs/an-old-member-short-of-disk.md)
+- [A backup could drop a day's figures](bugs/a-backup-dropped-a-days-figures.md)
 - [A ban of `::ffff:192.0.2.5` banned nobody](bugs/a-mapped-address-banned-nobody.md)
 - [A busy dispatcher went unnamed in half of the statuses](bugs/busy-dispatcher-unnamed.md)
 - [A clock that was a year ahead stranded a member](bugs/a-clock-ahead-stranded-a-member.md)
@@ -111,6 +112,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A coordinator whose `name` was edited broke every rotation of certificates](bugs/a-renamed-coordinator-broke-a-rotation.md)
 - [A silent origin or proxy held up each download, or all for good](bugs/a-silent-origin-held-up-downloads.md)
 - [`--install-service` reported success for a service that could never lend](bugs/a-service-that-could-never-lend.md)
+- [`shoal store status` called a shut store serving, and named no way back for a replaced member](bugs/status-called-a-shut-store-serving.md)
 - [Through Squid, a worker never reached a cluster without TLS](bugs/no-tunnel-without-tls.md)
 - [Start and Stop during an outage dropped the warning of unconfirmed credit](bugs/a-start-dropped-the-warning.md)
 - [A replaced member let a stale log lead](bugs/a-replaced-member-let-a-stale-log-lead.md)

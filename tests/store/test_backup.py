@@ -114,6 +114,27 @@ async def test_a_ledger_that_takes_rounds_to_copy_is_backed_up_and_then_folded(t
     assert await store.get(records.HEAD) != held
 
 
+async def test_a_day_that_leaves_its_shard_during_a_backup_keeps_its_figures(tmp_path):
+    store, restored = MemoryStore(), MemoryStore()
+    await store.put_if_absent(records.HEAD, b"a fold that is being carried out")
+    shard = await store.put_if_absent(records.shard_key(0), b"yesterday")
+    heads = []
+
+    async def the_day_turns_once_the_head_is_copied(call, key, effect):
+        result = effect()
+        if call == "get":
+            heads.append(key)
+        elif heads and result and result[0][0] == records.HEAD:
+            await store.put_if_absent(records.days_prefix(0) + "day/1", b"yesterday")
+            await store.cas(records.shard_key(0), shard.revision, b"today")
+        return result
+
+    source = store.client(the_day_turns_once_the_head_is_copied)
+    await back_up(source, tmp_path / "b", records.PREFIX, records.HEAD, last=records.DAYS)
+    await restore(restored, tmp_path / "b")
+    assert {b"yesterday", b"today"} <= {record.value for record in restored.records.values()}
+
+
 async def test_an_interrupted_restore_may_be_repeated_but_not_with_another_backup(tmp_path):
     store, restored = MemoryStore(), MemoryStore()
     for name in "ab":

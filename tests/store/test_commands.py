@@ -15,10 +15,11 @@ from shoal.cluster.ports import reserve_ports
 from shoal.durable import write_private
 from shoal.store import backup
 from shoal.store.sqlite import SqliteStore
-from tests.store.members import PATIENCE_S
 from tests.store.test_backup import put, shoal_store
 
 pytestmark = pytest.mark.cluster
+
+PATIENCE_S = 400  # A copy whose source is killed takes mongod 100 s to give up.
 
 
 def write_settings(folder, names):

@@ -160,6 +160,13 @@ def test_a_member_of_the_last_release_that_may_only_be_short_of_disk_is_waited_f
     assert make_plan(reports, ALL).voters == ["c", "b"]
 
 
+def test_the_operator_is_told_how_a_member_that_was_replaced_may_come_back():
+    reports = stopped(a=log(1, 1), b=log(1, 1), c=log(1, 1))
+    for name, report in reports.items():
+        report.config, report.seat = gate.Config("1", 2, ["a:1", "b:1", "d:1"]), f"{name}:1"
+    assert "to take c back instead, empty its" in obstacle(reports, [*ALL, "d:1"])
+
+
 def test_two_bad_disks_or_a_lost_member_need_force():
     for reports in stopped(a=EMPTY, b=log(1, 1), c=UNREADABLE), stopped(a=EMPTY, b=log(1, 1)):
         assert "force-start" in obstacle(reports, ALL)

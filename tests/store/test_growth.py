@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import time
+from dataclasses import replace
 
 import pytest
 from bson import Int64, Timestamp
@@ -13,7 +14,8 @@ from shoal.errors import BadInput
 from shoal.store import keys, repairs
 from shoal.store.gate import Phase
 from shoal.store.gate_http import Gates
-from shoal.store.member import MemberAddress
+from shoal.store.member import MemberAddress, run_member
+from shoal.store.moving_in import move_in
 from shoal.store.replica_set import ReplicaSet
 from shoal.store.sqlite import SqliteStore
 from tests.store.members import Members, founded, until
@@ -67,6 +69,34 @@ async def test_a_clones_file_and_an_old_folder_each_hold_a_growth_up_until_they_
         await members.whole()
         async with members.store() as store:
             assert await store.get("later")
+
+
+async def test_a_store_is_not_whole_until_the_embedded_one_has_moved_in(tmp_path, monkeypatch):
+    begun, may_end = asyncio.Event(), asyncio.Event()
+
+    async def slow_move_in(store, embedded):
+        begun.set()
+        await may_end.wait()
+        await move_in(store, embedded)
+
+    async def is_led():
+        found = await repairs.survey(members.settings())
+        assert not found.whole
+        return sorted(found.members.values()) == ["primary", "secondary"] and begun.is_set()
+
+    monkeypatch.setattr("shoal.store.member.move_in", slow_move_in)
+    await put(SqliteStore(tmp_path / "a.sqlite"), "live")
+    with killing(Members(tmp_path, "ab")) as members:
+        members.start("b")
+        founder = replace(members.settings("a"), embedded=tmp_path / "a.sqlite", bootstrap=True)
+        running = asyncio.create_task(run_member(founder))
+        try:
+            await until(is_led)
+            may_end.set()
+            await members.whole()
+        finally:
+            running.cancel()
+            await asyncio.wait([running])
 
 
 async def test_a_third_member_enters_by_itself_and_is_asked_by_those_whose_settings_lack_it(tmp_path):

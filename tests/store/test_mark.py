@@ -83,6 +83,13 @@ async def test_a_store_that_goes_back_under_a_coordinator_is_refused_by_all_unti
         assert await keys.suspended_accounts((await each.serve()).store) == ["ada"]
 
 
+async def test_a_store_is_away_while_this_coordinators_member_owes_it_word_of_a_forced_start(tmp_path):
+    store, first = await used_store(tmp_path)
+    expected = Expectation("a", first.witness, shared=True, is_new=lambda: False, is_forced=lambda: True)
+    with pytest.raises(StoreAway, match="forced start"):
+        await Guarded(store, expected, may_name=True).get("account/ada")
+
+
 async def test_a_witness_that_lags_or_is_damaged_accuses_no_store(tmp_path):
     store, first = await used_store(tmp_path)
     earlier = first.witness.path.read_bytes()

@@ -143,7 +143,7 @@ def back_up(file: Path, config: Settings) -> None:
     """Copy the store to FILE, while the cluster runs."""
     spare = spare_bytes(config, file.absolute().parent)
     count = _with_store(
-        config, lambda store: backup.back_up(store, file, records.PREFIX, records.HEAD, spare)
+        config, lambda store: backup.back_up(store, file, records.PREFIX, records.HEAD, spare, records.DAYS)
     )
     click.echo(f"Wrote {count} records to {file}.")
 
@@ -251,7 +251,9 @@ def _survey_until(
         time.sleep(0.5)
     for name, state in sorted(found.members.items()):
         click.echo(f"{name}: {state}")
-    click.echo("The store is serving." if found.serving else f"The store is not serving: {found.obstacle}")
+    obstacle = "it opens once all vote, and any `store.sqlite` is copied" if found.is_shut else found.obstacle
+    is_serving = found.serving and not found.is_shut
+    click.echo("The store is serving." if is_serving else f"The store is not serving: {obstacle}")
     return found
 
 

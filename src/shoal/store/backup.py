@@ -28,11 +28,14 @@ class NotEmpty(BadInput):
     pass
 
 
-async def back_up(store: Store, path: Path, prefix: str, guard: str, spare_bytes: int = 0) -> int:
+async def back_up(
+    store: Store, path: Path, prefix: str, guard: str, spare_bytes: int = 0, last: str = ""
+) -> int:
     """Copy every record, and return how many there were, without the mark.
 
     Records are independent, but for those under `prefix`. Those agree with each other if the
-    record `guard` did not change while they were read. It leaves `spare_bytes` of its disk free, or fails.
+    record `guard` did not change while they were read, and if those under `last` were read after the rest.
+    It leaves `spare_bytes` of its disk free, or fails.
     """
 
     def write(key: str, record: Record) -> None:
@@ -48,7 +51,7 @@ async def back_up(store: Store, path: Path, prefix: str, guard: str, spare_bytes
             db.execute("CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, revision INTEGER)")
             await _copy(store, write, "", prefix)
             await _copy(store, write, prefix_end(prefix), prefix_end(""))
-            await _copy_guarded(store, db, write, prefix, guard)
+            await _copy_guarded(store, db, write, prefix, guard, last or prefix)
             (count,) = db.execute("SELECT count(*) FROM records WHERE key != ?", [mark.KEY]).fetchone()
             db.execute("CREATE TABLE digest AS SELECT ? AS sha256", [_digest(db)])
             db.commit()
@@ -201,12 +204,19 @@ async def _claim_empty(store: Store, path: Path) -> None:
 
 
 async def _copy_guarded(
-    store: Store, db: sqlite3.Connection, write: Callable[[str, Record], None], prefix: str, guard: str
+    store: Store,
+    db: sqlite3.Connection,
+    write: Callable[[str, Record], None],
+    prefix: str,
+    guard: str,
+    last: str,
 ) -> None:
     async def attempt() -> bool:
         db.execute("DELETE FROM records WHERE key >= ? AND key < ?", (prefix, prefix_end(prefix)))
         before = await store.get(guard)
-        await _copy(store, write, prefix, prefix_end(prefix))
+        for span in (prefix, last), (prefix_end(last), prefix_end(prefix)), (last, prefix_end(last)):
+            if span[0] != span[1]:
+                await _copy(store, write, *span)
         return await store.get(guard) == before
 
     if await attempt():  # Most do, and frequent backups must not keep its writer waiting for good.

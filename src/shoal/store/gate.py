@@ -117,7 +117,10 @@ def make_plan(reports: Reports, members: Collection[str]) -> Plan | None:
 def obstacle(reports: Reports, members: Collection[str]) -> str | None:
     """Why rule 2 cannot start the store now, in words for the operator."""
     if missing := _awaited(reports, members):
-        return f"waiting for {_names(missing)}; if gone for good, see `shoal store force-start`"
+        stored = stored_hosts(reports)
+        dropped = [name for name, each in reports.items() if each.config and each.seat not in ("", *stored)]
+        back = f"to take {_names(dropped)} back instead, empty its `store` folder; " if dropped else ""
+        return f"waiting for {_names(missing)}; {back}if gone for good, see `shoal store force-start`"
     if unsure := _maybe_whole(reports):
         return f"the disk of {_names(unsure)} is full or unreadable; free space there, or upgrade that member"
     disks = {name: r.disk for name, r in reports.items() if r.disk and r.phase is Phase.STOPPED}

@@ -25,6 +25,7 @@ class Survey:
     obstacle: str | None
     frailty: str | None = None  # Why no member may stop, although it is whole.
     start: str | None = None  # The name of its last start from a standstill.
+    is_shut: bool = False  # Its members commit, but it lets no client in yet.
 
 
 async def survey(settings: MemberSettings) -> Survey:
@@ -39,14 +40,15 @@ async def survey(settings: MemberSettings) -> Survey:
     async with contextlib.aclosing(ReplicaSet(settings)) as replica_set:
         try:
             await replica_set.probe()
-            whole = voting == settings.members.keys() and await replica_set.is_whole()
+            is_open = await replica_set.is_open()
+            whole = is_open and voting == settings.members.keys() and await replica_set.is_whole()
             states = {
                 member["name"]: member["stateStr"] for member in (await replica_set.status())["members"]
             }
         except PyMongoError as error:
             return Survey(members, False, False, brief(error))
     members |= {name: states.get(settings.members[name].mongod, "removed").lower() for name in voting}
-    return Survey(members, True, whole, None, _frailty(reports), gate.start_name(reports))
+    return Survey(members, True, whole, None, _frailty(reports), gate.start_name(reports), not is_open)
 
 
 async def force_start(settings: MemberSettings) -> None:
