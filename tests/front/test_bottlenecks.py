@@ -92,9 +92,7 @@ async def test_a_missing_slice(tmp_path):
 
 async def test_slow_devices(tmp_path):
     with emulated(tmp_path, {"rtt_ms": [400, 500]}, {"sessions": 4}) as url:
-        await until_it_says(
-            url, r"^The devices' speed and distance set the pace: .* waits (\d{3} ms|\d\.\d s)"
-        )
+        await until_it_says(url, r"^The devices' speed and distance set the pace: .* waits \d{3} ms")
 
 
 async def test_full_uplinks(tmp_path):

@@ -5,7 +5,7 @@ comes. If its dispatcher is lost first, another computes it again with the check
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
@@ -43,6 +43,7 @@ class Jobs:
         # Of replies' jobs: how many were answered, their time until then, and from then to the next job.
         self.reply_jobs, self.away_s, self.inside_s = 0, 0.0, 0.0
         self.layer_s: dict[int, float] = defaultdict(float)  # What the last few dozen have taken.
+        self._layer_jobs = Counter[int]()
         self.quickest_s = math.inf  # Of those, at any layer.
         self._routes, self._outcomes, self._on_ready = routes, outcomes, on_ready
         self._jobs: dict[int, SentJob] = {}
@@ -86,7 +87,8 @@ class Jobs:
                     took_s, pass_.answered_at = now - job.sent_at, now
                     self.reply_jobs += 1
                     self.away_s += took_s
-                    self.layer_s[job.layer] += (took_s - self.layer_s[job.layer]) / LEAST_SAMPLES
+                    self._layer_jobs[job.layer] = count = min(self._layer_jobs[job.layer] + 1, LEAST_SAMPLES)
+                    self.layer_s[job.layer] += (took_s - self.layer_s[job.layer]) / count
                     self.quickest_s *= QUICKEST_FADES
                     if took_s < self.quickest_s:
                         self.quickest_s = took_s
