@@ -15,7 +15,7 @@ is within the bounds, so the 8 of 18 was refused, and the number ended.
 
 **Fix.** Where the digits end, it is plain: the logit of `e` was at most 7.3 below the best for small numbers, and at least 12 for percentages.
 So the model now writes its number, which nobody sees yet. If it is valid it stays. If it is not, and `e` is within 9, it gets the `e`.
-Otherwise it is [taken back](../../docs/tools.md#tokens-that-are-taken-back), and begun with another digit. The prompt is not read.
+Otherwise it is [taken back](../../docs/tools.md#tokens-that-are-taken-back), and begun with another digit, which after 10 to 99 is a 0. The prompt is not read.
 `532e-9` is now allowed too, which also lets 10 be told from 100.
 
 An engine takes tokens back as it does after a lie, once the logits under them are checked. Until then it settles, mirrors and releases none of them.
@@ -27,11 +27,14 @@ and the reply moves to a larger one.
 | right, at temperatures 0 and 1 | the prompt's notation | a plain mask | now |
 | --- | --- | --- | --- |
 | 40 small numbers | 4, 4 | 20, 20 | 21, 20 |
-| 40 shares | 32, 31 | 14, 14 | 40, 38 |
+| 40 shares | 32, 31 | 14, 14 | 40, 39 |
 
-The 9 was chosen before these were run. They showed one slip: a model that wanted ` x 10` was pushed to a digit, and then taken back (15 and 17 small numbers).
+The 9 was chosen before these were run. They showed two slips. After 87, the digit drawn next was a 1, hence the 0. And a model that wanted ` x 10` was pushed to a digit, and then taken back (15 and 17 small numbers).
 Now only `e` is offered there. The small numbers that are still wrong are about as many as under the plain mask: Granite does not know them, or writes 1 or 0 by itself.
-The two shares are second digits drawn at temperature 1: 1 for 87%, and 0 for 9 out of 10. On the 46 prompts, 1.5% still ends as 1.
+The one share is a 0 for 9 out of 10, at temperature 1. On the 46 prompts, 1.5% still ends as 1.
+
+`python -m benchmarks.model.facts MODEL` still has 149 and 150 of 153 right, against 145 and 143 under a plain mask of this grammar, and none runs on.
+Its 1 for 92% remains: there Granite wants to write a string, and never begins 92.
 
 **Tests.** `tests/model/test_doubts.py`; `tests/engine/test_doubts.py`, under lies, drafts, short memory and a move after each token; that of
 a small number in `tests/model/test_tools.py`, which replaces the one that pinned the old rule; that of a reply in doubt in `tests/front/test_long_prompts.py`.

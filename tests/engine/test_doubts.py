@@ -78,9 +78,9 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
 @pytest.mark.parametrize(
     ("options", "wishes", "expected"),
     [
-        (ONE_SHARE, {"35": 160, "100": 140, "0.35": 120}, "0.35"),
+        (ONE_SHARE, {"3": 160, "100": 140, "0.3": 120}, "0.3"),
         (ONE_SHARE, {"100": 160, "0": 140}, "1"),
-        (ONE_SHARE, {"80": 160, "6.6e-3": 140}, "6.6e-3"),
+        (ONE_SHARE, {"8": 160, "6.6e-3": 140}, "6.6e-3"),
         (NO_CALLS, {"<tool_call>": 160, CALL: 140, "Low.": 120}, "Low."),
         (NO_CALLS, {"<get_tide>": 160, "Low.": 120}, "Low."),
     ],

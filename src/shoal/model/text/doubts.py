@@ -22,6 +22,7 @@ NEAR_EXPONENT, NEAR_TAG = 9.0, 2.5
 _BOUND = re.compile(r'(?:inimum|aximum)":')
 _NUMBER = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9.]*(?:[eE][+-]?[0-9]*)?\Z")
 _NEARLY_ONE_DIGIT = re.compile(rb"[1-9]\.|1[0-9]{2}")  # 5.5 may end as 5, and 100% as 1, but not 15%.
+_PERCENTAGE = re.compile(rb"[1-9][0-9](?![0-9])")  # Two digits can be stuck only under a bound below 10.
 _IN_NUMBERS = b"0123456789.eE+-"
 
 # A `tool` has to be one that the model knows of. As a tag, a name of one word is more likely an answer.
@@ -40,6 +41,7 @@ class TakeBack(Exception):
 
     def __init__(self, position: int, start: bytes, wasted: int) -> None:
         self.position, self.start, self.wasted = position, start, wasted
+        self.wants_zero = False  # It should be a 0, if that is allowed.
 
 
 class _Tail:
@@ -74,7 +76,7 @@ class Doubts:
         self._call = _compiled(calls) if self._tools else None
         # No text has this byte, so only a call's beginning matches it, in part.
         self._open_call = _compiled(rb"(?:%s)\xff" % calls) if self._tools else None
-        self._ruled_out: dict[int, list[bytes]] = {}
+        self._ruled_out: dict[int, list[TakeBack]] = {}
         self._wasted: dict[int, int] = {}
 
     def kept(self, tokens: Sequence[int], length: int) -> int:
@@ -88,18 +90,23 @@ class Doubts:
         return max(tail.position(found.start()), self.shown) if found and found[0] else length
 
     def take_back(self, taken: TakeBack) -> None:
-        position, starts = taken.position, self._ruled_out
+        position, earlier = taken.position, self._ruled_out
         wasted = taken.wasted + sum(count for at, count in self._wasted.items() if at >= position)
         self._wasted = {at: count for at, count in self._wasted.items() if at < position} | {position: wasted}
-        self._ruled_out = {at: starts.get(at, []) + [taken.start] * (at == position) for at in self._wasted}
+        self._ruled_out = {
+            at: earlier.get(at, []) + [taken.with_traceback(None)] * (at == position) for at in self._wasted
+        }
 
     def left(self, allowed: Allowed, tokens: Sequence[int], position: int) -> Allowed:
         """The allowed tokens that have not been tried here. A first digit gives way only to another."""
-        if not (starts := self._ruled_out.get(position)):
+        if not (tries := self._ruled_out.get(position)):
             return allowed
-        left = allowed & ~self._vocabulary.starting(starts)
+        starting = self._vocabulary.starting
+        left = allowed & ~starting([each.start for each in tries])
+        if tries[-1].wants_zero and (zeros := left & starting([b"0"])).any():
+            return zeros
         if self._has_bounds and not _NUMBER.search(self._tail(tokens, position).text):
-            left &= self._vocabulary.starting([b"%d" % digit for digit in range(10)])
+            left &= starting([b"%d" % digit for digit in range(10)])
         return left if left.any() else allowed
 
     def for_push(self, left: Allowed, tokens: Sequence[int], position: int) -> Allowed:
@@ -148,7 +155,9 @@ class Doubts:
         offsets = [0, 1] if _NEARLY_ONE_DIGIT.match(number[0]) else [0]
         is_own = tail.position(number.start()) not in self._ruled_out
         for offset in reversed(offsets) if is_own else offsets:
-            self._try(tail.taking_back(number.start() + offset))
+            taken = tail.taking_back(number.start() + offset)
+            taken.wants_zero = bool(_PERCENTAGE.match(number[0]))
+            self._try(taken)
 
     def _try(self, taken: TakeBack) -> None:
         if taken.position >= self.shown and self._wasted.get(taken.position, 0) < MOST_WASTED:
