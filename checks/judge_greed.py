@@ -2,12 +2,13 @@
 
 from checks.findings import Findings
 from checks.greed import DEADLINE_S
-from checks.judge_replies import ended_in_time, front_was_away, is_documented
+from checks.judge_replies import DEADLINE_SLACK_MS, ended_in_time, front_was_away, is_documented, soonest_ms
 from checks.records import Attempt, Costly, Record, Spell
 
 KINDS = ("references", "patterns", "choices", "unread retries", "uploads", "chatter")
 SERVED_MS = 8_000
 EARLY_MS = 1_000  # A front gives up so much sooner, for its error to arrive in time.
+LATE_MS = DEADLINE_SLACK_MS
 
 
 def judge_greed(record: Record, out: Findings) -> None:
@@ -16,6 +17,7 @@ def judge_greed(record: Record, out: Findings) -> None:
     for asked in record.costly:
         if not front_was_away(asked, record):
             out.expect("greed: answered", _is_answered(asked), asked)
+            out.expect("greed: ends", _ended_well(asked), asked)
     for spell in record.spells:
         others = [each for each in record.attempts if each.purpose != "choice"]
         for attempt in (each for each in others if each.sent < spell.ended and spell.began < each.ended):
@@ -31,6 +33,17 @@ def _is_answered(asked: Costly) -> bool:
         return is_due and (asked.status, asked.error.get("code")) == (504, "deadline")
     refused = (asked.status, asked.error.get("code")) == (400, "bad_input")
     return asked.status == 200 or refused or is_documented(asked.status, asked.error)
+
+
+def _ended_well(asked: Costly) -> bool:
+    """A large reply takes its reader's time, so only a bare error is held to the deadline."""
+    if asked.status == 200:
+        return asked.is_named
+    took_ms = asked.ended - asked.sent
+    in_time = asked.broke_off or took_ms - asked.stalled_ms <= DEADLINE_S * 1000 + LATE_MS
+    waited = asked.status != 504 or took_ms >= soonest_ms(DEADLINE_S)
+    advised = asked.retry_after or asked.status not in (429, 503)
+    return in_time and waited and advised and not (asked.is_fair and asked.status == 400)
 
 
 def _was_served(probe: Attempt) -> bool:

@@ -175,7 +175,9 @@ def soonest_ms(deadline_s: float) -> int:
 def front_was_away(attempt: Attempt | Costly, record: Record) -> bool:
     began, ended = attempt.sent - PROBE_SLACK_MS, attempt.ended + PROBE_SLACK_MS
     return _is_explained(attempt.url, attempt.sent, attempt.ended, record) and any(
-        each.url == attempt.url and each.began < ended and began < each.ended for each in record.outages
+        each.url == attempt.url and each.began < ended and began < each.ended
+        for each in record.outages
+        if each.failed or record.faults  # Or a slow front would excuse itself.
     )
 
 

@@ -119,7 +119,7 @@ class Run:
         publisher, kinds = None, itertools.cycle(turns)
         while (left_s := until - time.monotonic()) > SHORTEST_FAULT_S:
             if not publisher and left_s < (until - began) * 0.6:
-                publisher = self._on_load_host([*CHECKS, "publish", str(self._models[1]), *self._urls])
+                publisher = self._publish()
             match next(kinds):
                 case "harm":
                     harms.strike(left_s)
@@ -133,6 +133,11 @@ class Run:
                     saboteur.limp_in_turn()
                 case _:
                     saboteur.strike(left_s, self._await_store)
+        if not publisher:  # One fault took all the rest of the time.
+            self._publish()
+
+    def _publish(self) -> subprocess.Popen[bytes]:
+        return self._on_load_host([*CHECKS, "publish", str(self._models[1]), *self._urls])
 
     def _revoke_a_key(self, journal: Journal) -> None:
         """After the snapshots, so that every old disk has the key still good."""

@@ -322,7 +322,7 @@ def load(folder: Path) -> Record:
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
     if not record.faults:  # They came from outside, so nobody watched what they harmed.
         record.unsought += [*HARM_CHECKS, *CALM_CHECKS, *LIMP_CHECKS, *SURGE_CHECKS]
-        record.unsought += ["roles survive", "keys: revoked"]
+        record.unsought += ["roles survive", "keys: revoked", "ends: true errors"]
     lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]
     record.lives = [life for life in lives if isinstance(life[0], Started)]
     record.attempts.sort(key=lambda attempt: attempt.sent)

@@ -12,6 +12,7 @@ from pathlib import Path
 from checks.exchange import logprobs_of, text_of
 from checks.findings import CHECKS, MENDING_MS, Findings
 from checks.judge_devices import judge_devices
+from checks.judge_errors import judge_errors
 from checks.judge_greed import judge_greed
 from checks.judge_replies import Answer, Question, Reference, judge_replies, question
 from checks.judge_splits import judge_splits
@@ -53,6 +54,7 @@ def _ask(model: Path, questions: list[Question]) -> Reference:
 def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
     findings = Findings(record.unsought)
     judge_replies(record, truth[1], truth[0], skew_ms, findings)
+    judge_errors(record, findings)
     judge_greed(record, findings)
     judge_devices(record, skew_ms, findings)
     judge_splits(record, skew_ms, findings)

@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from checks import records
 from checks.findings import HARM_CHECKS, MENDING_MS, Findings
+from checks.greed import DEADLINE_S
 from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation, orphaned
-from checks.judge_greed import KINDS, SERVED_MS, calm_probes
+from checks.judge_errors import WEARING_OFF_MS
+from checks.judge_greed import KINDS, LATE_MS, SERVED_MS, calm_probes
 from checks.judge_replies import (
     CHANCE_TOKENS,
     DEADLINE_SLACK_MS,
@@ -316,6 +318,28 @@ def after_faults(**changes):
     return doctor
 
 
+def refuse_for_nothing(status, code, message=""):
+    """An error that comes once every fault and load has worn off."""
+
+    def doctor(record, pick):
+        attempt = in_calm(record, pick)
+        troubles = [*record.faults, *record.blackouts, *record.limps]
+        sent = max(attempt.sent, *(each.ended for each in troubles)) + WEARING_OFF_MS + 1
+        attempt = replace(attempt, purpose="chat", deadline_s=15, first_token=0, outcome="error")
+        error = {"status": status, "code": code, "message": message}
+        record.attempts.append(replace(attempt, sent=sent, ended=sent + 14_000, error=error))
+
+    return doctor
+
+
+def end_costly(after_ms, status, **fields):
+    def doctor(record, pick):
+        sent = in_calm(record, pick).sent
+        record.costly.append(records.Costly("choices", "front", sent, sent + after_ms, status, **fields))
+
+    return doctor
+
+
 def honour_revoked_key(record, pick):
     late = record.revocations[0].at + REVOKING_MS
     change_attempt(lambda each: each.purpose == "revoked" and each.sent > late, status=200)(record, pick)
@@ -378,6 +402,18 @@ DOCTORS = [
     ("exact: tools", change_attempt(lambda each: done(each) and "tools" in each.content, text=WRONG)),
     ("exact: choices", change_attempt(lambda each: each.purpose == "choice", digest="0" * 64)),
     ("ends: explicit errors", after_faults(outcome="error", error={"status": 422, "code": "engines_lost"})),
+    ("ends: true errors", refuse_for_nothing(410, "version_gone")),
+    ("ends: true errors", refuse_for_nothing(429, "overloaded")),
+    ("ends: true errors", refuse_for_nothing(429, "too_many_chats")),
+    ("ends: true errors", refuse_for_nothing(503, "slice_uncovered")),
+    ("ends: true errors", refuse_for_nothing(503, "store_away")),
+    ("ends: true errors", refuse_for_nothing(503, "unavailable", "it is stopping")),
+    ("ends: true errors", refuse_for_nothing(504, "deadline")),
+    ("greed: ends", end_costly(1, 200)),
+    ("greed: ends", end_costly(1, 400, is_fair=True)),
+    ("greed: ends", end_costly(1, 503)),
+    ("greed: ends", end_costly(soonest_ms(DEADLINE_S) - 1, 504)),
+    ("greed: ends", end_costly(DEADLINE_S * 1000 + LATE_MS + 1, 504)),
     ("keys: revoked", honour_revoked_key),
     ("greed: all kinds", drop_greed),
     ("greed: answered", fail_costly(0)),

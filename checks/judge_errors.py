@@ -1,0 +1,121 @@
+"""Holds each error against what was done to the cluster. Only a fault that can cause it excuses it."""
+
+import re
+from collections.abc import Iterable
+
+from checks.findings import Findings
+from checks.greed import DEADLINE_S
+from checks.records import Attempt, Costly, Record
+
+WEARING_OFF_MS, CLOCK_MS = 12_000, 200
+STORE_PATIENCE_MS = 4_900
+HURRIED_S, SHORT_S = 1, 6  # Deadlines that a key's look-up may not fit into, and those that a line may not.
+STORE_PARTS = ("store", "mongod", "links")
+HOLDER_PARTS = ("dispatcher", "cells", "links")
+FRONT_PARTS = ("front", "steward", "files", "links")
+RUSHES = ("hog", "crowd", "herd", "long")
+
+Span = tuple[int, int]
+
+
+class Causes:
+    def __init__(self, record: Record) -> None:
+        self._record = record
+        served = [each for each in record.attempts if each.outcome == "done"]
+        self._first_served = {
+            each.versions[0]: each.ended for each in sorted(served, key=lambda each: -each.ended)
+        }
+        self._thirsts = [(0, min(self._first_served.values(), default=0))]  # The devices are still joining.
+        self._thirsts += [(each.began, each.ended) for droughts in record.droughts for each in droughts]
+        self._thirsts += [(each.began, each.ended) for each in record.blackouts]
+        self._loads = [(each.sent, each.ended) for each in record.attempts if each.purpose in RUSHES]
+        self._loads += [(each.began, each.ended) for each in record.limps]
+
+    def explain(self, asked: Attempt | Costly, deadline_s: float) -> bool:
+        """Errors about the request itself have checks of their own."""
+        message, at = asked.error.get("message", ""), asked.ended - asked.stalled_ms
+        # A front that was away may have held the error up.
+        was_away = any(
+            asked.url in each.fronts and _meets([(each.began, each.ended)], asked.sent, asked.ended, 0)
+            for each in self._record.faults
+        )
+        span = asked.sent if was_away else at, asked.ended
+        match asked.error.get("code"):
+            case "store_away":
+                return asked.ended - asked.sent >= STORE_PATIENCE_MS and self._store_was_hit(span)
+            case "slice_uncovered":
+                return _meets(self._thirsts, *span) or self._was_hit(span, HOLDER_PARTS)
+            case "unavailable":
+                return self._was_unavailable(message, asked.url, deadline_s, span)
+            case "overloaded":
+                in_line = "in line" in message and (deadline_s <= SHORT_S or self._was_hit(span))
+                return in_line or _meets(self._loads + self._thirsts, *span)
+            case "deadline":
+                span = asked.sent, asked.ended
+                is_slow = _meets(self._loads + self._thirsts, *span) or self._was_hit(span)
+                return (
+                    deadline_s <= SHORT_S or is_slow or isinstance(asked, Costly) or bool(asked.first_token)
+                )
+            case "too_many_chats" | "rate_limit_exceeded":
+                return False  # No account of the run has limits.
+        return True
+
+    def _was_unavailable(self, message: str, url: str, deadline_s: float, span: Span) -> bool:
+        if "it is stopping" in message:
+            return self._was_hit(span, ["drain"], url, 0)
+        if "API key" in message:
+            return (
+                deadline_s <= HURRIED_S or self._store_was_hit(span) or self._was_hit(span, ["herd"], url, 0)
+            )
+        if "cut off" in message or "no engine" in message:
+            others = {each for fault in self._record.faults for each in fault.hit} - {url}
+            if all(self._was_hit(span, ["engine", "steward", "links"], each) for each in others):
+                return True
+        if re.search(r"version \w+ (yet|is about)", message):
+            return _meets([(at, at) for at in self._first_served.values()], span[0], span[1] + WEARING_OFF_MS)
+        return self._was_hit(span, FRONT_PARTS, url)
+
+    def _store_was_hit(self, span: Span) -> bool:
+        """The load begins while its members still gather, and the first fault waits for that."""
+        is_young = span[0] < min(each.began for each in self._record.faults)
+        return is_young or self._was_hit(span, STORE_PARTS)
+
+    def _was_hit(
+        self, span: Span, parts: Iterable[str] = (), url: str = "", after_ms: int = WEARING_OFF_MS
+    ) -> bool:
+        """In one of these parts, or in any; at this coordinator, or at any."""
+        spans = [
+            (fault.began, fault.ended)
+            for fault in self._record.faults
+            for victim, hit in fault.hit.items()
+            if url in ("", victim) and (not parts or set(parts) & set(hit))
+        ]
+        return _meets(spans, *span, after_ms)
+
+
+def _meets(spans: list[Span], began: int, ended: int, after_ms: int = WEARING_OFF_MS) -> bool:
+    return any(first - CLOCK_MS <= ended and began <= last + after_ms for first, last in spans)
+
+
+def judge_errors(record: Record, out: Findings) -> None:
+    """It needs the faults on record."""
+    causes = Causes(record)
+    asked: list[tuple[Attempt | Costly, float]] = [(each, each.deadline_s) for each in record.attempts]
+    asked += [(each, DEADLINE_S) for each in record.costly]
+    for each, deadline_s in asked if record.faults else ():
+        if each.error.get("status") in (429, 503, 504):
+            out.expect("ends: true errors", causes.explain(each, deadline_s), each)
+    _judge_gone_versions(record.attempts, out)
+
+
+def _judge_gone_versions(attempts: list[Attempt], out: Findings) -> None:
+    """Only an id that was taken before can have a version, and no new id gets that one afterwards."""
+    firsts = {each.id: each for each in reversed(attempts)}
+    for attempt in (each for each in attempts if each.error.get("code") == "version_gone"):
+        earlier = [each for each in attempts if each.id == attempt.id and each is not attempt]
+        was_taken = any(each.sent < attempt.ended and each.status != 429 for each in earlier)
+        later = {
+            version for each in firsts.values() if each.sent > attempt.ended for version in each.versions
+        }
+        is_gone = not any(version in attempt.error["message"] for version in later)
+        out.expect("ends: true errors", was_taken and is_gone, attempt)

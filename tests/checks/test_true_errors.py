@@ -1,0 +1,68 @@
+"""An error is excused by a fault that can cause it, and by no other."""
+
+import pytest
+
+from checks.findings import Findings
+from checks.judge_errors import WEARING_OFF_MS, judge_errors
+from checks.judge_replies import front_was_away
+from checks.records import Attempt, Fault, Outage, Record
+
+SENT, ENDED = 100_000, 105_000
+
+
+def is_true(attempts, faults):
+    findings = Findings()
+    judge_errors(Record(attempts, faults=faults), findings)
+    assert findings.cases["ends: true errors"]
+    return not findings.broken
+
+
+def refused(code, message="", status=503, sent=SENT):
+    error = {"status": status, "code": code, "message": message}
+    return Attempt("id", "a", {}, True, 15, sent, outcome="error", ended=ENDED, error=error)
+
+
+def fault(hit, ended=ENDED):
+    return Fault("harm", [], 0, ended, hit={"a": [], "b": [], "c": []} | hit)
+
+
+@pytest.mark.parametrize(
+    ("code", "message", "cause", "other"),
+    [
+        ("store_away", "", {"b": ["mongod"]}, {"a": ["engine", "dispatcher", "steward", "herd"]}),
+        ("slice_uncovered", "", {"b": ["dispatcher"]}, {"a": ["engine", "mongod", "herd"]}),
+        (
+            "unavailable",
+            "the API key could not be looked up",
+            {"b": ["links"]},
+            {"a": ["engine"], "b": ["herd"]},
+        ),
+        ("unavailable", "it is stopping", {"a": ["drain"]}, {"a": ["front"], "b": ["drain"]}),
+        ("unavailable", "it is cut off", {"b": ["engine"], "c": ["engine"]}, {"b": ["engine"]}),
+        ("unavailable", "it has no model to serve yet", {"a": ["steward"]}, {"b": ["steward"]}),
+    ],
+)
+def test_only_its_own_kind_of_fault_excuses_an_error_and_only_for_a_while(code, message, cause, other):
+    attempts = [refused(code, message)]
+    assert is_true(attempts, [fault(cause)])
+    assert not is_true(attempts, [fault(other)])
+    assert not is_true(attempts, [fault(cause, ENDED - WEARING_OFF_MS - 1)])
+
+
+def test_the_store_gets_its_five_seconds():
+    assert not is_true([refused("store_away", sent=ENDED - 500)], [fault({"a": ["mongod"]})])
+
+
+@pytest.mark.parametrize(
+    ("first_status", "new_version", "holds"), [(200, "new", True), (429, "new", False), (200, "old", False)]
+)
+def test_a_version_is_gone_only_for_an_id_that_had_it_and_then_for_all(first_status, new_version, holds):
+    first = Attempt("id", "a", {}, True, 15, 0, status=first_status)
+    later = Attempt("another", "a", {}, True, 15, ENDED + 1, versions=[new_version])
+    assert is_true([first, refused("version_gone", "version old has retired", 410), later], []) == holds
+
+
+@pytest.mark.parametrize("failed", [False, True])
+def test_with_faults_from_outside_a_front_that_is_merely_slow_is_not_away(failed):
+    record = Record(outages=[Outage("a", SENT, ENDED, failed)])
+    assert front_was_away(refused("deadline"), record) == failed
