@@ -197,6 +197,7 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
     "--calm-s", default=0.0, help="More seconds of load after those, without faults of coordinators."
 )
 @click.option("--faults", type=click.Choice(list(FAULTS)), default="all")
+@click.option("--herd", default=2000, help="Chats in a herd, if the faults have any.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="For every coordinator.")
 @click.option("--no-judge", is_flag=True, help="Only record.")
 @click.option("--inside", is_flag=True, hidden=True)
@@ -211,19 +212,20 @@ def local(
     crowd: int,
     calm_s: float,
     faults: str,
+    herd: int,
     settings: tuple[str, ...],
     no_judge: bool,
     inside: bool,
 ) -> None:
     """Run three coordinators here under random faults, record, and judge."""
     if inside:
-        Run(out, seed, lease_s, settings).play(seconds, calm_s, fleet, faults, crowd)
+        Run(out, seed, lease_s, settings).play(seconds, calm_s, fleet, faults, crowd, herd)
         return
     if out.exists():
         raise click.ClickException(f"{out} exists, and a record is never overwritten")
     options = [f"--seed={seed}", f"--seconds={seconds}", f"--out={out}", f"--lease-s={lease_s}"]
     options += [f"--fleet={fleet}", f"--faults={faults}", f"--crowd={crowd}", f"--calm-s={calm_s}"]
-    options += [f"--set={each}" for each in settings]
+    options += [f"--herd={herd}", *(f"--set={each}" for each in settings)]
     if subprocess.run([*PRIVATE, *CHECKS, "local", "--inside", *options], cwd=ROOT).returncode:
         raise click.ClickException(f"the run broke off: see {out}")
     if not no_judge:

@@ -1,6 +1,5 @@
 """Holds each error against what was done to the cluster. Only a fault that can cause it excuses it."""
 
-import re
 from collections.abc import Iterable
 
 from checks.findings import Findings
@@ -40,6 +39,8 @@ class Causes:
             for each in self._record.faults
         )
         span = asked.sent if was_away else at, asked.ended
+        if isinstance(asked, Costly) and asked.status in (429, 504):
+            return True  # Its own account's load is cause enough.
         match asked.error.get("code"):
             case "store_away":
                 return asked.ended - asked.sent >= STORE_PATIENCE_MS and self._store_was_hit(span)
@@ -54,7 +55,7 @@ class Causes:
                 span = asked.sent, asked.ended
                 is_slow = _meets(self._loads + self._thirsts, *span) or self._was_hit(span)
                 return (
-                    deadline_s <= SHORT_S or is_slow or isinstance(asked, Costly) or bool(asked.first_token)
+                    deadline_s <= SHORT_S or is_slow or (isinstance(asked, Attempt) and asked.first_token > 0)
                 )
             case "too_many_chats" | "rate_limit_exceeded":
                 return False  # No account of the run has limits.
@@ -71,8 +72,9 @@ class Causes:
             others = {each for fault in self._record.faults for each in fault.hit} - {url}
             if all(self._was_hit(span, ["engine", "steward", "links"], each) for each in others):
                 return True
-        if re.search(r"version \w+ (yet|is about)", message):
-            return _meets([(at, at) for at in self._first_served.values()], span[0], span[1] + WEARING_OFF_MS)
+        rollouts = sorted(self._first_served.values())[1:]
+        if " version " in message and any(at <= span[1] + WEARING_OFF_MS for at in rollouts):
+            return "no longer" not in message or self._was_hit(span, FRONT_PARTS, url)
         return self._was_hit(span, FRONT_PARTS, url)
 
     def _store_was_hit(self, span: Span) -> bool:

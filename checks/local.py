@@ -54,7 +54,7 @@ class Run:
         self._load, self._greed = Host(9), Host(8)
         self._surge_seeds = itertools.count(1000 * seed)
 
-    def play(self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int) -> None:
+    def play(self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int, herd: int) -> None:
         self._found_cluster()
         common = [*self._urls, "--seed", str(self._seed), "--out", str(self._out / "record")]
         models = [f"--model={model}" for model in self._models]
@@ -72,7 +72,7 @@ class Run:
         with Journal(self._out / "record" / "faults.log.gz") as journal:
             if calm_s < LEAST_CALM_S:
                 journal.add(Unsought(CALM_CHECKS))
-            self._sabotage(journal, FAULTS[faults], time.monotonic() + blackout_in_s - 8)
+            self._sabotage(journal, FAULTS[faults], herd, time.monotonic() + blackout_in_s - 8)
             if any(recorder.wait() for recorder in recorders):
                 raise RuntimeError("a recorder failed")
             for line in (line for each in self._coordinators for line in each.deaths()):
@@ -100,7 +100,7 @@ class Run:
             keys = list(pool.map(_create_key, names))
         os.environ["CHECK_API_KEYS"], os.environ["CHECK_GREEDY_KEY"] = " ".join(keys[:3]), keys[3]
 
-    def _sabotage(self, journal: Journal, turns: Sequence[str], until: float) -> None:
+    def _sabotage(self, journal: Journal, turns: Sequence[str], herd: int, until: float) -> None:
         began = time.monotonic()
         self._await_store()
         saboteur = Saboteur(self._coordinators, self._load, journal, self._seed)
@@ -126,7 +126,7 @@ class Run:
                 case "engines":
                     saboteur.crash_engines_in_turn()
                 case "herd":
-                    surges.send_herd(left_s)
+                    surges.send_herd(herd, left_s)
                 case "restarts":
                     surges.restart_in_turn(left_s)
                 case "limp":

@@ -11,8 +11,8 @@ from checks.harms import announce, restart
 from checks.network import Host
 from checks.records import Fault, Journal, now_ms
 
-HERD_HOSTS, HERD_CHATS = range(4, 8), 2000
-HERD_S, ROLLING_S = 40, 150  # About how long each lasts.
+HERD_HOSTS = range(4, 8)
+HERD_S, ROLLING_S = 40, 130  # About how long each lasts.
 READING_S, REST_S = 5.0, 5.0
 
 Recorder = Callable[[Host, list[str]], subprocess.Popen[bytes]]  # It ends once its input does.
@@ -35,11 +35,11 @@ class Surges:
     def _hosts(self) -> list[Host]:
         return [Host(number) for number in HERD_HOSTS]
 
-    def send_herd(self, left_s: float) -> None:
+    def send_herd(self, chats: int, left_s: float) -> None:
         if left_s > HERD_S:
             victim, began = self._rng.choice(self._coordinators), now_ms()
-            what = announce(f"a herd of {HERD_CHATS}: {victim.name}")
-            options = [victim.url, f"--herd={HERD_CHATS // len(self._hosts)}"]
+            what = announce(f"a herd of {chats}: {victim.name}")
+            options = [victim.url, f"--herd={chats // len(self._hosts)}"]
             _finish([self._record(host, options) for host in self._hosts])
             self._journal.add(Fault(what, [], began, now_ms(), hit={victim.url: ["herd"]}))
         time.sleep(min(REST_S, left_s))

@@ -222,6 +222,33 @@ def test_handshakes_that_come_together_are_spread_over_turns_however_slow(record
     assert max(Counter(turns).values()) <= 2 * strangers.HANDSHAKES_A_TURN
 
 
+async def test_another_addresss_handshake_passes_a_herds(monkeypatch):
+    monkeypatch.setattr(public_port, "HANDSHAKES_A_TURN", 1)
+    monkeypatch.setattr(public_port, "HANDSHAKE_CPU_S", 0)
+    port, number = public_port.PublicPort(Forwarding([], None), lambda request: False), reserve_ports(1)
+    runner, greeted, dialled = web.AppRunner(web.Application()), [], contextlib.ExitStack()
+
+    def dial(source):
+        connection = socket.create_connection(("127.0.0.1", number), source_address=(source, 0))
+        dialled.enter_context(connection).sendall(b"no hello")
+
+    def greet(visit):
+        greeted.append(str(visit.address))
+        if len(greeted) == 50:
+            dial(OTHER)
+        raise ConnectionAbortedError
+
+    monkeypatch.setattr(public_port, "METER", SimpleNamespace(set=greet))
+    await runner.setup()
+    async with port.listening(runner, "127.0.0.1", number, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)):
+        with dialled:
+            for _ in range(120):
+                dial(GREEDY)
+            await eventually(lambda: len(greeted) == 121)
+    await runner.cleanup()
+    assert greeted.index(OTHER) < 50 + 3 * strangers.HANDSHAKES_A_TURN
+
+
 @pytest.mark.cluster
 async def test_a_carriers_phones_all_get_through_the_relay(up):
     cluster = up("--workers", 0)

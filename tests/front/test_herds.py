@@ -96,6 +96,18 @@ async def test_nor_is_the_time_in_which_its_port_is_behind(rig: Rig, monkeypatch
     assert port.is_crowded and await call == "answer"
 
 
+async def test_nor_is_the_time_in_which_a_herd_leaves_its_line(rig: Rig, monkeypatch):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.05)
+    line = rig.fronts[-1]._intake
+
+    async def enter():
+        await line.enter("herd", 1, 1000)
+        time.sleep(0.002)
+
+    herd = [asyncio.create_task(enter()) for _ in range(400)]
+    assert await records.patiently(lambda: asyncio.wait(herd))
+
+
 async def test_a_fronts_own_pause_is_not_a_slow_body(rig: Rig, monkeypatch):
     monkeypatch.setattr(http, "BODY_TIMEOUT_S", 1.0)
     with await connect(rig, "unaccepted") as connection:

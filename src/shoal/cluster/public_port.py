@@ -162,8 +162,9 @@ class PublicPort:
                 async with asyncio.timeout(HANDSHAKE_S):
                     await until_hello(accepted)  # Or handshakes that began in turn could all come at once.
                 if visit.stranger:
-                    await visit.stranger.pay_for_handshake(HANDSHAKE_CPU_S)
-                await self._handshakes.wait()
+                    await visit.stranger.pay_for_handshake(HANDSHAKE_CPU_S, self._handshakes)
+                else:
+                    await self._handshakes.wait()
                 METER.set(visit)
             elif visit.stranger:
                 visit.stranger.charge(CONNECTION_CPU_S)

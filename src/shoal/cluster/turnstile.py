@@ -8,7 +8,7 @@ from collections.abc import Callable
 class Turnstile:
     def __init__(self, a_turn: int) -> None:
         self._a_turn = self._left = a_turn
-        self.crowded_turns = 0  # Those that began with steps left over from an earlier one.
+        self.crowded_turns = 0  # Those that were at least half full.
         self._waiting: deque[Callable[[], object]] = deque()
 
     @property
@@ -32,9 +32,9 @@ class Turnstile:
         await is_through.wait()
 
     def _next_turn(self) -> None:
+        self.crowded_turns += 2 * self._left <= self._a_turn
         self._left = self._a_turn
         if self._waiting:
-            self.crowded_turns += 1
             asyncio.get_running_loop().call_soon(self._next_turn)
         while self._waiting and self._left:
             self._left -= 1

@@ -47,6 +47,7 @@ class Intake:
         self._bytes_of = Counter[str]()
         self._gaps_s: deque[float] = deque(maxlen=PACE_GAPS)  # Between entries, since it was last empty.
         self._entered_s = 0.0
+        self.crowded_turns = 0  # Those in which it let in all that it may, and others still waited.
         self._left: int | None = None  # Of this turn's places. None if no turn has begun.
         self.arrivals = Turnstile(ARRIVALS_A_TURN)  # Thousands may have waited for one key's look-up.
         self._refused: tuple[str, float, float] = ("", 0.0, 0.0)  # The last: its key, its deadline, and when.
@@ -129,6 +130,7 @@ class Intake:
             self._gaps_s.append(min(now_s - self._entered_s, LONGEST_GAP_S))
             self._entered_s = now_s
             place.set()
+            self.crowded_turns += bool(self._waiting and not self._left)
 
     def _end_turn(self) -> None:
         if self._waiting:

@@ -55,7 +55,7 @@ async def patiently(call: Callable[[], Awaitable[T]]) -> T:
     """Repeat an idempotent call for a few seconds, which rides out most of a store's failover.
 
     Its wait in a queue that moves does not count, until the store has failed this very call. Nor does
-    the time in which a crowd at the port makes the loop's turns long, since one call can need a hundred.
+    the time in which a crowd that comes in makes the loop's turns long, since one call can need a hundred.
     """
     queue = store_queue()
     at_failure: list[int] = []

@@ -70,7 +70,7 @@ class Front:
         quotas = Quotas(self._usage.add)
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
         admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas)
-        intake = Intake(lambda: self._port.is_crowded)
+        intake = self._intake = Intake(lambda: self._port.is_crowded)
         self._completions = Completions(
             role, around, accounts, admission, answers, checkpoints, quotas, intake
         )
@@ -105,7 +105,7 @@ class Front:
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
         role.busy_versions = self._completions.busy_versions
-        store_queue().count_crowded_turns = lambda: self._port.crowded_turns
+        store_queue().count_crowded_turns = lambda: self._port.crowded_turns + self._intake.crowded_turns
         self._answers.resume()
         await self._runner.setup()
         listen = role.settings.listen, role.public_port, role.public_tls

@@ -22,7 +22,7 @@ T = TypeVar("T")
 class StoreQueue:
     def __init__(self) -> None:
         self.served = 0  # Calls that stood in it, and were answered.
-        self.count_crowded_turns: Callable[[], int] = lambda: 0  # Of the front's port.
+        self.count_crowded_turns: Callable[[], int] = lambda: 0  # Of the front's port and line.
         self._calls = 0
         self._answered_s: deque[float] = deque(maxlen=FULL_CALLS)
         self._quiet_since_s = 0.0
