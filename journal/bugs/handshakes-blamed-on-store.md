@@ -24,4 +24,5 @@ Nor was counting only the port's turns: 226 of a herd then got `store_away` whil
 
 **Not mended.** No refusal can come before its handshake. 2,000 handshakes take 6 s of a whole core, so with a deadline of 12 s and a front that
 shared six crowded cores, 681 and 1,282 of 2,000 ended late. With a deadline of 30 s none does. But a bystander's new connection then takes up to 1.7 s, so its deadline of
-0.5 or 1 s is missed: 3 of 3,227 requests in the last run. It is a [known issue](../../docs/known-issues.md).
+0.5 or 1 s is missed: 3 of 3,227 requests in the last run. A herd of 500 left 2 of 2,773 late. A new connection needs several turns, each up to 16 handshakes long,
+and waits behind eight of each other address's. `tests/open/test_handshake_herd.py` pins that last part.

@@ -222,7 +222,8 @@ def test_handshakes_that_come_together_are_spread_over_turns_however_slow(record
     assert max(Counter(turns).values()) <= 2 * strangers.HANDSHAKES_A_TURN
 
 
-async def test_another_addresss_handshake_passes_a_herds(monkeypatch):
+async def handshakes_before_anothers(monkeypatch, herd: list[str]) -> int:
+    """How many of a herd from these addresses go first, once another has dialled in their midst."""
     monkeypatch.setattr(public_port, "HANDSHAKES_A_TURN", 1)
     monkeypatch.setattr(public_port, "HANDSHAKE_CPU_S", 0)
     port, number = public_port.PublicPort(Forwarding([], None), lambda request: False), reserve_ports(1)
@@ -242,11 +243,15 @@ async def test_another_addresss_handshake_passes_a_herds(monkeypatch):
     await runner.setup()
     async with port.listening(runner, "127.0.0.1", number, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)):
         with dialled:
-            for _ in range(120):
-                dial(GREEDY)
-            await eventually(lambda: len(greeted) == 121)
+            for source in herd:
+                dial(source)
+            await eventually(lambda: len(greeted) > len(herd))
     await runner.cleanup()
-    assert greeted.index(OTHER) < 50 + 3 * strangers.HANDSHAKES_A_TURN
+    return greeted.index(OTHER) - 50
+
+
+async def test_another_addresss_handshake_passes_a_herds(monkeypatch):
+    assert await handshakes_before_anothers(monkeypatch, [GREEDY] * 120) < 3 * strangers.HANDSHAKES_A_TURN
 
 
 @pytest.mark.cluster
