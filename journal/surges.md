@@ -22,9 +22,10 @@
 | 9102 | 250; 2,000; 30 s | After the first fix. None of the herds was late. 234 errors were untrue, and 4 of 2,974 other requests late |
 | 9102 | 250; 2,000; 30 s | After the second. No `store_away`. 3 of 3,227 other requests were late |
 | 9103 | 210; 500; 30 s | 2 of 2,773 other requests were late. All else held |
+| 9104 | 210; 500; 30 s | 1 of 2,520 other requests was late, by 0.3 s of a deadline of 3 s, at the herd's front. All else held |
 
 The herd's deadline was raised after the first two runs, since its handshakes alone took a front with a part of a core longer than 12 s.
-The late requests of the last two runs had deadlines of 0.5 and 1 s, at the herd's front. That is [open](../docs/known-issues.md), and the judge does not excuse it.
+The late requests of the two runs before the last had deadlines of 0.5 and 1 s, at the herd's front. That is [open](../docs/known-issues.md), and the judge does not excuse it.
 
 ## True errors
 
