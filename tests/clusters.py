@@ -72,6 +72,17 @@ async def status_when(url, holds=lambda status: True, **options):
         return await wait_for_status([url], holds, **options)
 
 
+async def working_dispatcher(url):
+    """Its address, once it takes devices. Without workers, `shoal up` does not wait for that."""
+
+    def all_work(status):
+        return all(each["serving"] and not each["unfit"] for each in status["coordinators"])
+
+    await status_when(url, all_work)
+    async with aiohttp.ClientSession() as session, session.get(f"{url}/v1/directory") as response:
+        return (await response.json())["dispatchers"][0]
+
+
 async def readiness_when(url, status, ca=None, saying=""):
     connector = aiohttp.TCPConnector(ssl=client_context(ca))
     async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession(connector=connector) as session:

@@ -19,6 +19,7 @@ The review forced seven of the causes, and read the rest from the code. No mend 
 | A bound on `Retry-After` allowed 11 s for the test itself | It allows the time that has passed |
 | A day ended during a test | Those tests run at noon |
 | A stand-in for `Credit.refuse` lacked a new argument. Each wrong proof raised, the run stalled, and only 0 to 11 wrong answers were left to notice | It takes the argument, and four runs had 127 to 174. The test fails on any `TypeError` in the log |
+| A scripted device dialled a dispatcher that had not begun to listen. Starting that role 5 s late showed it | It waits until the status calls every role fit |
 | A publish ended when its origin was killed at one moment | A bug of the product: [its page](publish-ended-with-origin.md) |
 | A publish said that it was replaced | A bug of the product: [its page](publish-said-replaced.md) |
 

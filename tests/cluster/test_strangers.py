@@ -24,7 +24,7 @@ from shoal.cluster.turnstile import Turnstile
 from shoal.wire import messages
 from shoal.wire.credentials import Credentials
 from shoal.worker.network import relay_url
-from tests.clusters import eventually
+from tests.clusters import eventually, working_dispatcher
 from tests.turns import counting_turns
 
 GREEDY, OTHER, PROXY = "127.0.0.2", "127.0.0.3", "127.0.0.4"
@@ -260,7 +260,7 @@ async def test_a_carriers_phones_all_get_through_the_relay(up):
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0, local_addr=(GREEDY, 0))
     ) as session:
-        dispatcher, *_ = (await (await session.get(f"{cluster.url}/v1/directory")).json())["dispatchers"]
+        dispatcher = await working_dispatcher(cluster.url)
 
         async def join(index):
             socket, phone = (
