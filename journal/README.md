@@ -114,6 +114,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`--install-service` reported success for a service that could never lend](bugs/a-service-that-could-never-lend.md)
 - [`shoal store status` called a shut store serving, and named no way back for a replaced member](bugs/status-called-a-shut-store-serving.md)
 - [The status understated a layer's time for its first minute](bugs/a-layers-time-began-at-zero.md)
+- [Passwords and keys showed in errors and logs](bugs/secrets-in-errors-and-logs.md)
 - [Through Squid, a worker never reached a cluster without TLS](bugs/no-tunnel-without-tls.md)
 - [Start and Stop during an outage dropped the warning of unconfirmed credit](bugs/a-start-dropped-the-warning.md)
 - [A replaced member let a stale log lead](bugs/a-replaced-member-let-a-stale-log-lead.md)

@@ -8,9 +8,9 @@ from typing import Any
 
 import click
 
-from shoal.cli.remote import ca_option, call, open_session, pasted_key, url_option
+from shoal.cli.remote import ca_option, call, check_one_login, open_session, pasted_key, url_option
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
-from shoal.terminal import printable
+from shoal.terminal import printable, without_secrets
 from shoal.worker.network import proxy_for
 
 NOTE_POLL_S = 0.2
@@ -50,6 +50,7 @@ def command(
     **sampling: float | None,
 ) -> None:
     """Answer PROMPT, or chat line by line until Ctrl-D. A reply survives the loss of its coordinator."""
+    check_one_login(url, key)
     others = call("GET", f"{url}/v1/directory", ca, "coordinators")["coordinators"]
     urls = [url, *(other for other in others if other != url)]
     messages = [{"role": "system", "content": system}] if system else []
@@ -62,7 +63,8 @@ def command(
         def tell_failure() -> None:
             if len(told) < len(attempts) and (verbose or not any(each.pieces for each in attempts)):
                 told[:] = attempts
-                click.secho(f"[{printable(str(attempts[-1].error))} Trying again.]", dim=True, err=True)
+                cause = printable(without_secrets(str(attempts[-1].error)))
+                click.secho(f"[{cause} Trying again.]", dim=True, err=True)
 
         def note(attempt: Attempt) -> None:
             tell_failure()

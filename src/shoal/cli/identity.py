@@ -8,7 +8,7 @@ import msgspec
 
 from shoal.cli.remote import ca_option, call, coordinator_url, open_session
 from shoal.errors import BadInput
-from shoal.terminal import printable
+from shoal.terminal import printable, without_secrets
 from shoal.worker.deed import move_id
 from shoal.worker.identity import (
     FILE_NAME,
@@ -97,7 +97,8 @@ def move(url: str, folder: Path, ca: Path | None) -> None:
         asyncio.run(ask())
     except OSError as error:
         raise click.ClickException(str(error)) from None
-    click.echo(f"At {url} this device's key now holds the id {identity.id}. Export the identity anew.")
+    place = without_secrets(url)
+    click.echo(f"At {place} this device's key now holds the id {identity.id}. Export the identity anew.")
 
 
 @command.command("api-key")

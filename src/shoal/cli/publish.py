@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 from tqdm import tqdm
 
-from shoal.cli.remote import admin_key_option, ca_option, url_option
+from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_option
 from shoal.cluster.publishing import publish
 
 LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
@@ -25,6 +25,7 @@ def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_w
 
     To roll back, publish the older folder.
     """
+    check_one_login(url, admin_key)
     with tqdm(unit_scale=True, unit="", disable=None, leave=False) as bar:
         said, said_at = "", -math.inf
 

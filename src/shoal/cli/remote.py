@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -21,15 +22,22 @@ CALL_TIMEOUT_S = 30.0
 
 def coordinator_url(text: str) -> str:
     """People also paste the base URL of OpenAI's clients, or the link to the join page."""
-    url = text.strip().rstrip("/").removesuffix("/v1").removesuffix("/join")
+    url = text.strip().rstrip("/").removesuffix("/v1").removesuffix("/join").replace(" ", "%20")
     try:
         parts = urlsplit(url)
         usable = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
     except ValueError:
         usable = False
     if not usable:
-        raise click.BadParameter(f"{text!r} must be https:// or http://, a host and maybe a port")
+        shown = re.sub(r"(?s).*@", "***@", text)
+        raise click.BadParameter(f"{shown!r} must be https:// or http://, a host and maybe a port")
     return url
+
+
+def check_one_login(url: str, key: str | None) -> None:
+    """They would travel in the same header."""
+    if key and "@" in urlsplit(url).netloc:
+        raise click.ClickException(f"a request can't have both a key and a login: take that out of {url}")
 
 
 def pasted_key(text: str) -> str:
@@ -76,6 +84,7 @@ def call(
     method: str, url: str, ca: Path | None, field: str, key: str | None = None, body: object = None
 ) -> dict[str, Any]:
     """One request, whose answer is a JSON object with `field`. Any failure ends the command."""
+    check_one_login(url, key)
 
     async def fetch() -> dict[str, Any]:
         async with (

@@ -1,7 +1,6 @@
 """What all routes share: JSON, errors as OpenAI's objects, CORS and bounded bodies."""
 
 import logging
-import traceback
 from typing import TypeVar
 
 import msgspec
@@ -9,6 +8,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
+from shoal.cluster.process.logs import without_quotes
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.errors import ApiError
@@ -33,16 +33,7 @@ _PREFLIGHT = {
 }
 
 
-def _without_quotes(record: logging.LogRecord) -> bool:
-    """An error's message may quote a prompt, as aiohttp's does for a body longer than it was said to be."""
-    if record.exc_info and (failure := record.exc_info[1]):
-        frames = "".join(traceback.format_tb(failure.__traceback__))
-        record.msg, record.args = f"{record.getMessage()}\n{frames}{type(failure).__name__}", None
-        record.exc_info = None
-    return True
-
-
-log.addFilter(_without_quotes)
+log.addFilter(without_quotes)
 
 
 def json_response(body: object, status: int = 200, headers: dict[str, str] | None = None) -> web.Response:

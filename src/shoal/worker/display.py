@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from tqdm import tqdm
 
-from shoal.terminal import printable
+from shoal.terminal import printable, without_secrets
 from shoal.worker.core import Worker
 from shoal.worker.host import Shelf
 from shoal.worker.receipts import Receipts
@@ -38,7 +38,7 @@ class Display:
         with tqdm(bar_format="{desc}", disable=None, dynamic_ncols=True) as terminal:
             while True:
                 state, now = self._state(), asyncio.get_running_loop().time()
-                line = printable(" | ".join([state, *self._credit(), *self._download()]))
+                line = printable(without_secrets(" | ".join([state, *self._credit(), *self._download()])))
                 terminal.set_description_str(line)
                 if self.worker and self.worker.upgrade_to not in told:
                     told.add(self.worker.upgrade_to)

@@ -1,7 +1,8 @@
 """The ways from a volunteer's network to a cluster: directly, by a proxy, or by a front's relay."""
 
 import ipaddress
-from urllib.parse import urlsplit
+import re
+from urllib.parse import quote, unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
 
@@ -9,13 +10,13 @@ def proxy_for(url: str) -> str | None:
     """By `http_proxy`, `https_proxy` and `no_proxy`, or the system's settings.
 
     aiohttp's `trust_env` would also send the passwords in ~/.netrc, and wants other names for WebSockets.
-    Raises OSError for a kind of proxy that aiohttp can't use.
+    Raises OSError for a proxy that aiohttp can't use.
     """
     target = urlsplit(url)
     proxy = getproxies().get(target.scheme.replace("ws", "http"))
     if not proxy or proxy_bypass(target.netloc):
         return None
-    proxy = proxy if "://" in proxy else f"http://{proxy}"
+    proxy = _as_url(proxy)
     # Another machine's loopback is not this one's.
     if _is_loopback(url) and not _is_loopback(proxy):
         return None
@@ -26,6 +27,18 @@ def proxy_for(url: str) -> str | None:
 
 def relay_url(front: str, dispatcher: str) -> str:
     return f"{front.replace('http', 'ws', 1)}/relay/{urlsplit(dispatcher).netloc}"
+
+
+def _as_url(proxy: str) -> str:
+    """People don't escape their passwords, and a parser would take part of one for the host, and quote it."""
+    scheme, _, rest = (proxy if re.match(r"\w+://", proxy) else f"http://{proxy}").partition("://")
+    login, at, address = rest.rpartition("@")
+    try:
+        unquote(login).encode("latin-1")  # As aiohttp sends it.
+        urlsplit(f"//{address}")
+    except ValueError:
+        raise ConnectionError(f"the proxy {address} is no URL, or its login is not in Latin-1") from None
+    return f"{scheme}://{quote(login, safe=':%')}{at}{address}"
 
 
 def _is_loopback(url: str) -> bool:
