@@ -9,10 +9,14 @@
 **Fix.** The sealed record also goes to the front that was heard last, through an engine. That one puts it on its own disk, says so, and then writes it to the store as its own.
 The reply's end waits up to a second for that word.
 
-**What is left.** There is still one copy if no other front of this release answers within that second, or the answer has over 15 MiB, which would hold up the tokens on every
-front's link. Its retry is computed again while its version lasts. After that it gets 410 until the front is back. The only other remedy is to end no reply while the store is away,
-which would stall every chat in each outage.
+An answer of over 15 MiB would hold up the tokens on every front's link, so it goes a part of 1 MiB at a time, each once the last is safe. Its head goes last,
+since a head without its parts would keep a later attempt's answer out of the store.
 
-**Tests.** `test_an_answer_outlives_a_front_that_dies_before_the_store_is_back`. The first in `tests/open/test_lone_answers.py` is expected to fail.
+**What is left.** There is still one copy if no other front of this release answers within a second, or before the deadline. Its retry is computed again while its version lasts.
+After that it gets 410 until the front is back. No fix is possible while chats must finish without the store. A front that reaches neither the store nor another front can put
+the answer nowhere but on its own disk, so it either ends the reply with one copy, or does not end it. With a single coordinator, that is every chat in each outage of the store.
 
-**Cost.** While the store is away or takes over a second, each answer is on two disks and is written twice, and a reply's end can come a second later. The fronts' news gains two fields, which older releases ignore.
+**Tests.** `test_an_answer_outlives_a_front_that_dies_before_the_store_is_back` and the next two. The first in `tests/open/test_lone_answers.py` is expected to fail.
+
+**Cost.** While the store is away or takes over a second, each answer is on two disks and is written twice, and a reply's end can come a second later,
+or one later for each part. The fronts' news gains two fields, which older releases ignore.

@@ -99,6 +99,35 @@ async def test_an_answer_outlives_a_front_that_dies_before_the_store_is_back(rig
     assert first[0] == 200 and len(on_second_disk) == 1 and not on_second_disk[0].exists()
 
 
+async def test_so_does_an_answer_in_parts_which_go_one_at_a_time(rig: Rig, monkeypatch):
+    monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
+    monkeypatch.setattr(answers, "PART_BYTES", 32)
+    bequests, tell, at_once = rig.fronts[0]._bulletins._bequests, rig.fronts[0]._bulletins._tell, set()
+    monkeypatch.setattr(
+        rig.fronts[0]._bulletins, "_tell", lambda news: (at_once.add(len(bequests)), tell(news))
+    )
+    first, on_second_disk = await answer_as_its_front_is_lost(rig, monkeypatch)
+    assert await rig.ask(chat(), "id", front=1) == first
+    assert len(on_second_disk) > 2 and max(at_once) == 1
+
+
+async def test_no_heir_gets_the_head_of_an_answer_unless_all_its_parts_are_safe(
+    rig: Rig, tmp_path, monkeypatch
+):
+    """A head without its parts would keep any later attempt's answer out."""
+    monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
+    monkeypatch.setattr(answers, "WAIT_S", 0.0)
+    monkeypatch.setattr(Answers, "_write", lambda self, unsaved: asyncio.Event().wait())
+    offered = []
+
+    async def bequeath(unsaved, patience_s):
+        offered.append(unsaved)
+        return False
+
+    await Answers(rig.store, tmp_path / "unsaved", bequeath).keep("key", BINDING, SEAL, HELLO, 3600)
+    assert len(offered) == 1
+
+
 async def test_a_reply_ends_though_the_other_front_never_confirms(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
     monkeypatch.setattr(Answers, "_write", lambda self, unsaved: asyncio.Event().wait())

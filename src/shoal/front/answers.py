@@ -28,7 +28,7 @@ log = logging.getLogger(__name__)
 ANSWER_KEPT_S = 86_400
 MAX_UNSAVED, MAX_UNSAVED_BYTES = 10_000, 1 << 30  # Past these, no request is accepted.
 WAIT_S, WAIT_S_PER_BYTE = 1.0, 0.25 / (1 << 20)  # Of a reply's end, for the store.
-HEIR_WAIT_S = 1.0  # And then for another front.
+HEIR_WAIT_S = 1.0  # And then for another front, for each of its records.
 WHOLE_BYTES, PART_BYTES = MAX_VALUE_BYTES - 1024, 1 << 20
 # How long the cluster has been sweeping. Unlike a wall clock, it never jumps.
 CLOCK_KEY = "clock/answers"
@@ -81,8 +81,8 @@ def _size_bytes(unsaved: _Unsaved) -> int:
     return sum(len(kept.sealed or b"") for _, kept in unsaved)
 
 
-async def _to_nobody(unsaved: bytes, patience_s: float) -> None:
-    pass
+async def _to_nobody(unsaved: bytes, patience_s: float) -> bool:
+    return False
 
 
 def _open_large(plain: bytes) -> list[ChoiceAnswer]:
@@ -97,7 +97,7 @@ class Answers:
         self,
         store: Store,
         unsaved_dir: Path,
-        bequeath: Callable[[bytes, float], Awaitable[None]] = _to_nobody,
+        bequeath: Callable[[bytes, float], Awaitable[bool]] = _to_nobody,
     ) -> None:
         self._store, self._unsaved_dir, self._bequeath = store, unsaved_dir, bequeath
         self._confirming: set[asyncio.Task[None]] = set()
@@ -129,9 +129,7 @@ class Answers:
         if store_key not in self._safe:
             unsaved = _close(store_key, seal, answers)
             patience_s = min(WAIT_S + WAIT_S_PER_BYTE * _size_bytes(unsaved), most_s)
-            # One in parts would hold up the tokens on every front's link.
-            heir_s = min(HEIR_WAIT_S, most_s - patience_s) if len(unsaved) == 1 else None
-            self._begin(unsaved, patience_s, heir_s=heir_s)
+            self._begin(unsaved, patience_s, heir_s=most_s - patience_s)
         await self._safe[store_key].wait()
 
     def inherit(self, data: bytes, confirm: Callable[[], None]) -> None:
@@ -222,12 +220,21 @@ class Answers:
         writing = asyncio.create_task(self._write(unsaved))
         await asyncio.wait([writing], timeout=patience_s)
         if path is None and (not writing.done() or writing.exception()):
-            data, bequeath = _encode(unsaved), _to_nobody if heir_s is None else self._bequeath
-            path, _ = await asyncio.gather(self._set_aside(data), bequeath(data, heir_s or 0.0))
+            copying = self._hand_on([] if heir_s is None else unsaved, heir_s or 0.0, writing)
+            path, _ = await asyncio.gather(self._set_aside(_encode(unsaved)), copying)
         safe.set()
         await writing
         if path:
             path.unlink(missing_ok=True)
+
+    async def _hand_on(self, unsaved: _Unsaved, most_s: float, writing: asyncio.Task[None]) -> None:
+        """One record at a time, since tokens share the links. The head goes only once its parts are safe."""
+        ends_s = time.monotonic() + most_s
+        for record in unsaved:
+            if writing.done() and not writing.exception():
+                return
+            if not await self._bequeath(_encode([record]), min(HEIR_WAIT_S, ends_s - time.monotonic())):
+                return
 
     async def _set_aside(self, data: bytes) -> Path | None:
         path = self._unsaved_dir / f"{uuid.uuid4().hex}.answer"

@@ -77,13 +77,13 @@ class Bulletins:
             self._tell(_News(self._front, adopted=orphan))
         return orphan
 
-    async def bequeath(self, unsaved: bytes, patience_s: float) -> None:
-        """Gives an answer to the front that was heard last, and waits until that one has it safe."""
+    async def bequeath(self, unsaved: bytes, patience_s: float) -> bool:
+        """Gives an answer's record to the front that was heard last. Returns whether that has it safe."""
         heard = {
             name: end_s for name, (end_s, _) in self._windows.items() if self.revisions[name] == REVISION
         }
         if not heard or max(heard.values()) < time.monotonic():
-            return
+            return False
         bequest = _Bequest(uuid.uuid4().bytes, max(heard, key=heard.__getitem__), unsaved)
         inherited = self._bequests[bequest.id] = asyncio.Event()
         try:
@@ -93,6 +93,7 @@ class Bulletins:
                     await inherited.wait()
         finally:
             del self._bequests[bequest.id]
+        return inherited.is_set()
 
     def tick(self, window: RecentTraffic, now_s: float) -> None:
         self._homes.expire(now_s)
