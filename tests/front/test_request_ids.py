@@ -6,9 +6,11 @@ import time
 import msgspec
 import pytest
 
-from shoal.front import records
+from shoal.front import errors, records
 from shoal.front.answers import ANSWER_KEPT_S, CLOCK_LAG_S, Answers
 from shoal.front.prompts import Prompts
+from shoal.front.server import Front
+from shoal.front.unwanted import Unwanted
 from shoal.model.format import Model
 from shoal.wire.chat_messages import Waiting
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, text_of, until
@@ -291,6 +293,44 @@ async def until_void(rig: Rig) -> None:
     async with asyncio.timeout(PATIENCE_S):
         while msgspec.msgpack.decode((await rig.store.real.scan("request/"))[0][1].value)["version"]:
             await asyncio.sleep(0.01)
+
+
+async def refuse_as_the_store_goes(rig: Rig, monkeypatch) -> None:
+    """The first front never reaches the store again to free the id."""
+
+    async def stay_away(key, old, new):
+        raise errors.store_away()
+
+    monkeypatch.setattr(rig.fronts[0]._records, "_swap", stay_away)
+    rig.script(busy_for_s=1000)
+    assert (await rig.ask(chat(), "id"))[0] == 429
+    rig.script(busy_for_s=None)
+
+
+async def test_an_id_that_waits_to_be_freed_outlasts_its_fronts_process(rig: Rig, monkeypatch):
+    await refuse_as_the_store_goes(rig, monkeypatch)
+    path = rig.roles[0].settings.dir / "unsaved" / "unwanted"
+    next_process = asyncio.create_task(Front(rig.roles[0])._records.write_forever())
+    try:
+        await until_void(rig)
+        await until(lambda: not path.exists())
+    finally:
+        next_process.cancel()
+    rig.serve(rig.models[1])
+    assert (await rig.ask(chat(), "id", front=1))[0] == 200
+
+
+async def test_ids_that_wait_to_be_freed_outlast_a_torn_write_and_a_disk_that_fails(tmp_path):
+    binding = b"binding"
+    Unwanted(tmp_path / "ids").add("first", binding)
+    with (tmp_path / "ids").open("ab") as file:
+        file.write(b"\ntorn 92a")
+    Unwanted(tmp_path / "ids").add("second", binding)
+    assert Unwanted(tmp_path / "ids").oldest(9) == [("first", binding), ("second", binding)]
+    diskless = Unwanted(tmp_path / "ids" / "no folder")
+    diskless.add("third", binding)
+    await diskless.settle()
+    assert diskless.oldest(9) == [("third", binding)]
 
 
 @pytest.mark.parametrize("how", ["bind", "hang up", "void"])

@@ -5,9 +5,10 @@ from ever getting another. Prompts are never stored.
 """
 
 import asyncio
+import contextlib
 import hashlib
-from collections import deque
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -15,13 +16,14 @@ from msgspec.structs import replace
 
 from shoal.front import errors
 from shoal.front.store_queue import store_queue
+from shoal.front.unwanted import Unwanted
 from shoal.model.text.body import Defaults
 from shoal.patience import patience
 from shoal.store.base import Store, StoreAway
 
 STORE_PATIENCE_S = 5.0
 STORE_RETRY_S = 0.25
-MAX_UNWANTED, VOIDED_AT_ONCE = 50_000, 16
+VOIDED_AT_ONCE = 16
 
 T = TypeVar("T")
 
@@ -77,9 +79,9 @@ async def patiently(call: Callable[[], Awaitable[T]]) -> T:
 
 
 class Records:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, unsaved_dir: Path) -> None:
         self._store = store
-        self._unwanted: deque[tuple[str, Binding]] = deque(maxlen=MAX_UNWANTED)
+        self._unwanted = Unwanted(unsaved_dir / "unwanted")
 
     async def bind(self, key: str, binding: Binding) -> Binding:
         """Returns the binding that won, which is an earlier one if there is one."""
@@ -106,22 +108,30 @@ class Records:
     async def void(self, key: str, binding: Binding) -> None:
         """For the attempt that made it. It stays if a retry has confirmed it."""
         try:
-            await patiently(lambda: self._swap(key, binding, replace(binding, version="")))
+            await self._void(key, binding)
         except BaseException:
             self.void_later(key, binding)
             raise
 
     def void_later(self, key: str, binding: Binding) -> None:
         """The same once the store is back, for a binding that it may or may not have."""
-        self._unwanted.append((key, binding))
+        self._unwanted.add(key, msgspec.msgpack.encode(binding))
 
     async def write_forever(self) -> None:
+        async def free(key: str, value: bytes) -> None:
+            with contextlib.suppress(msgspec.DecodeError):  # Its line was torn.
+                await self._void(key, _decode(value))
+            self._unwanted.remove(key, value)
+
         while True:
             await asyncio.sleep(STORE_RETRY_S)
-            while self._unwanted:
-                some = [self._unwanted.popleft() for _ in range(min(VOIDED_AT_ONCE, len(self._unwanted)))]
-                if any(await asyncio.gather(*(self.void(*each) for each in some), return_exceptions=True)):
+            await self._unwanted.settle()
+            while some := self._unwanted.oldest(VOIDED_AT_ONCE):
+                if any(await asyncio.gather(*(free(*each) for each in some), return_exceptions=True)):
                     break
+
+    async def _void(self, key: str, binding: Binding) -> None:
+        await patiently(lambda: self._swap(key, binding, replace(binding, version="")))
 
     async def _swap(self, key: str, old: Binding, new: Binding) -> bool:
         while (record := await self._store.get(f"request/{key}")) and _decode(record.value) == old:

@@ -59,11 +59,12 @@ class Front:
         self._traffic = traffic = Traffic()
         self._engines = engines = Engines(role.settings.name, role.security)
         self._bulletins = Bulletins(role.settings.name, engines)
-        self._answers = answers = Answers(store, role.settings.dir / "unsaved", self._bulletins.bequeath)
+        unsaved_dir = role.settings.dir / "unsaved"
+        self._answers = answers = Answers(store, unsaved_dir, self._bulletins.bequeath)
         self._bulletins.on_bequest = answers.inherit
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
         accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"), lambda: role.bans)
-        self._records = Records(store)
+        self._records = Records(store, unsaved_dir)
         self._usage = Usage(store, role.settings.name)
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
