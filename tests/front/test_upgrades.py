@@ -133,6 +133,21 @@ async def test_a_coordinator_that_was_never_heard_may_be_old_unless_the_map_know
     assert (await rig.ask(chat(**JSON), "changed"))[0] == 200
 
 
+async def test_nor_is_an_old_id_gone_at_a_front_that_gets_its_first_map_meanwhile(rig: Rig, monkeypatch):
+    with monkeypatch.context() as older:
+        older.setattr(admission, "lowest_revision", lambda request, text: 1)
+        await rig.ask(chat(**JSON), "id")
+    await add_old_coordinator(rig, 1)
+    cluster_map, rig.roles[0].map = rig.roles[0].map, None
+
+    async def find_none(key, binding, seal):
+        rig.roles[0].map = cluster_map
+        return []
+
+    monkeypatch.setattr(rig.fronts[0]._answers, "find", find_none)
+    assert error_of(await rig.ask(chat(**JSON), "id")) == (503, "unavailable")
+
+
 async def test_an_id_that_an_unheard_old_front_has_yet_to_store_is_not_gone(rig: Rig, monkeypatch):
     """Earlier releases store an answer only after its reply has ended."""
     with monkeypatch.context() as older:

@@ -259,7 +259,7 @@ class Admission:
 
     def _fronts_are_alike(self) -> bool:
         if (cluster_map := self._role.map) is None:
-            return True
+            return False
         revisions = {**cluster_map.revisions, **self._around.bulletins.revisions}
         return all(revisions.get(each.name) == REVISION for each in cluster_map.coordinators if each.url)
 
