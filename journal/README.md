@@ -94,6 +94,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A fleet with room left a slice uncovered, and rollouts never ended](bugs/a-fleet-with-room-left-a-slice-uncovered.md)
 - [A folder from a restore drill stopped the whole cluster](bugs/a-drills-folder-stopped-the-cluster.md)
 - [A full disk or a paused terminal ended a worker, or stuck it](bugs/workers-that-ended-or-stuck.md)
+- [A front that had just started could call an old id gone](bugs/a-front-without-a-map-said-gone.md)
 - [A further host lacked the settings that all must share](bugs/a-further-host-lacked-shared-settings.md)
 - [A herd made deadlines late, and blamed the store](bugs/herd-breaks-deadlines.md)
 - [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)
@@ -103,6 +104,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A mirror that was still loading was given up for good](bugs/loading-mirror-given-up.md)
 - [A new owner was lost, and an emptied name stayed public](bugs/labels-that-did-not-change.md)
 - [A prompt lost its place in line with its engine](bugs/place-lost-with-engine.md)
+- [A prompt that moved counted as cached](bugs/a-moved-prompt-counted-as-cached.md)
+- [A proxy's refusal ended our client's failover, and `shoal chat` hid a cut](bugs/a-proxys-refusal-ended-the-failover.md)
 - [A publish ended with its origin](bugs/publish-ended-with-origin.md)
 - [A publish opened gaps in a thin fleet of several cells](bugs/a-publish-opened-gaps.md)
 - [A publish or a backup took the store's room](bugs/the-stores-room-was-taken.md)

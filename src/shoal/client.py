@@ -54,6 +54,10 @@ class _Uncovered(RequestFailed):
     """A front waited for a holder until the reply's deadline."""
 
 
+class _NotFromShoal(RequestFailed):
+    """A status without Shoal's error. A proxy's refusal says nothing of the other fronts."""
+
+
 class SecondAnswer(Exception):
     """A retry contradicted text that had already arrived, which a cluster promises never to do."""
 
@@ -144,8 +148,11 @@ async def refusal(response: aiohttp.ClientResponse) -> RequestFailed:
         error = None  # A proxy's page.
     message = error.message if error else f"{response.url} answered {response.status} {response.reason}"
     retry_after = response.headers.get("Retry-After", "")
-    status = None if response.status == 504 and not error else response.status  # A proxy's is no deadline.
-    return RequestFailed(message, status, float(retry_after) if retry_after.isdecimal() else 0.0)
+    retry_after_s = float(retry_after) if retry_after.isdecimal() else 0.0
+    if error and error.status == response.status:
+        return RequestFailed(message, response.status, retry_after_s)
+    status = None if response.status == 504 else response.status  # A proxy's is no deadline.
+    return _NotFromShoal(message, status, retry_after_s)
 
 
 class Client:
@@ -188,7 +195,7 @@ class Client:
         clock, most_events = asyncio.get_running_loop().time, 0
         allowed_s = DEFAULT_DEADLINE_S if deadline_s is None else deadline_s
         deadline, latest = clock() + allowed_s, clock() + MAX_DEADLINE_S
-        failures, unanswered, cause = 0, 0, _UNFINISHED
+        failures, unanswered, barred, cause = 0, 0, 0, _UNFINISHED
         try:
             async with asyncio.timeout_at(deadline) as timeout:
                 while True:
@@ -212,7 +219,11 @@ class Client:
                     if isinstance(attempt.error, _Uncovered) and deadline_s is None:
                         cause = str(attempt.error)
                         raise TimeoutError
-                    if attempt.error.status in FINAL_STATUSES:
+                    is_final = attempt.error.status in FINAL_STATUSES
+                    barred = barred + 1 if is_final else 0  # At so many fronts in a row.
+                    if is_final and (
+                        barred == len(self.urls) or not isinstance(attempt.error, _NotFromShoal)
+                    ):
                         raise attempt.error
                     if deadline_s is None and attempt.events > most_events:
                         most_events, deadline = attempt.events, min(clock() + allowed_s, latest)

@@ -168,11 +168,11 @@ async def test_choices_count_against_the_accounts_chats(rig: Rig):
 
 async def test_a_scored_prompt_is_charged_at_once_and_its_cached_part_is_free(rig: Rig):
     ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
-    rig.script(automatic=False)
+    rig.script(automatic=False, busy_for_s=1)
     body = {"prompt": [5] * 1000, "echo": True, "logprobs": 0, "max_tokens": 0}
     asking = asyncio.create_task(rig.ask(body, **ada))
     stream = await rig.next_stream()
-    rig.script(automatic=True)
+    rig.script(automatic=True, busy_for_s=0)
     assert (await rig.ask(chat(), **ada))[0] == 429
     stream.link.send(Started(stream.start.stream, 990))
     stream.send()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import socket
+import subprocess
 import time
 
 import pytest
@@ -16,7 +17,7 @@ from shoal.front import admission, completions, errors, server
 from shoal.front import events as event_stream
 from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.front.exchange import Exchange
-from shoal.wire.chat_messages import Failed, Load
+from shoal.wire.chat_messages import Failed, Load, Started
 from shoal.wire.cluster_map import Process
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, text_of, until
 
@@ -418,7 +419,7 @@ async def test_a_response_that_waits_has_events(rig: Rig, monkeypatch, tokens, k
 @contextlib.asynccontextmanager
 async def stand_in(handler):
     app = web.Application()
-    app.router.add_post("/v1/chat/completions", handler)
+    app.router.add_route("*", "/v1/{route:.*}", handler)
     async with TestServer(app) as running:
         yield str(running.make_url(""))
 
@@ -429,6 +430,22 @@ async def test_our_client_goes_on_after_a_proxys_504(rig: Rig):
 
     async with stand_in(time_out) as proxy:
         assert (await Client(rig.session, [proxy, rig.urls[0]]).complete(chat())).url == rig.urls[0]
+
+
+@pytest.mark.parametrize("page", ["<html>", '{"error": {"message": "no route"}}'])
+@pytest.mark.parametrize("status", [403, 404, 413])
+async def test_our_client_takes_a_proxys_refusal_for_final_only_if_all_fronts_give_one(
+    rig: Rig, status, page
+):
+    async def refuse(request):
+        return web.Response(status=status, text=page)
+
+    attempts = []
+    async with stand_in(refuse) as proxy, stand_in(refuse) as other:
+        assert (await Client(rig.session, [proxy, other, rig.urls[0]]).complete(chat())).url == rig.urls[0]
+        with pytest.raises(RequestFailed) as failure:
+            await Client(rig.session, [proxy, other]).complete(chat(), on_attempt=attempts.append)
+    assert (failure.value.status, len(attempts)) == (status, 2)
 
 
 async def test_our_client_gives_a_large_body_time_to_arrive(rig: Rig):
@@ -453,6 +470,38 @@ async def test_chat_says_why_it_waits_out_a_refusal(rig: Rig):
     finally:
         process.kill()
         await process.wait()
+
+
+@pytest.mark.parametrize("reason", ["length", "stop"])
+async def test_chat_says_whether_a_reply_was_cut_at_its_length(reason):
+    async def reply(request):
+        event = {"choices": [{"delta": {"content": "Hi"}, "finish_reason": reason}]}
+        return web.Response(
+            text=f"data: {json.dumps(event)}\n\n" if request.method == "POST" else '{"coordinators": []}'
+        )
+
+    async with stand_in(reply) as front:
+        ended = await asyncio.to_thread(
+            subprocess.run, [*SHOAL, "chat", "hello", "--url", front], capture_output=True
+        )
+    assert (ended.returncode, ended.stdout, b"length limit" in ended.stderr) == (
+        0,
+        b"Hi\n",
+        reason == "length",
+    )
+
+
+async def test_a_prompt_that_moves_before_its_first_token_does_not_count_as_cached(rig: Rig):
+    """Its mirror has what its first engine read."""
+    rig.script(automatic=False)
+    asking = asyncio.create_task(rig.ask({"prompt": [7] * 100, "max_tokens": 2}))
+    first = await rig.next_stream()
+    await until(lambda: any(exchange.running for exchange in rig.fronts[0]._completions.open))
+    first.engine.die()
+    mirror = await rig.next_stream()
+    mirror.link.send(Started(mirror.start.stream, cached_tokens=99))
+    mirror.send()
+    assert (await asking)[1]["usage"]["prompt_tokens_details"] == {"cached_tokens": 50}
 
 
 async def test_a_takeover_goes_to_the_mirror_even_if_the_chat_once_left_it(rig: Rig):

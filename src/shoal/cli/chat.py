@@ -94,6 +94,8 @@ def command(
             message = "this cluster needs an API key: give --key, or set SHOAL_API_KEY"
             raise click.ClickException(message if lacks_key else str(error)) from None
         click.echo()
+        if done.finish_reason == "length":
+            click.secho("[Cut off at its length limit.]", dim=True, err=True)
         if verbose and done.receipt:
             receipt = f"version {done.version}\nseed {done.receipt.seed}\ndigest {done.receipt.logits_digest}"
             click.secho(receipt, dim=True, err=True)

@@ -157,7 +157,9 @@ class RemoteChat:
         if self.cached_tokens is None:
             self.on_free(max(started.cached_tokens, self.prompt_tokens * started.is_shared))
         if self.cached_tokens is None or not self.tokens:
-            self.cached_tokens, self._is_shared = started.cached_tokens, started.is_shared
+            # After a move, the engine's cache also has what was read for this very attempt.
+            earlier = started.cached_tokens if self.cached_tokens is None else self.cached_tokens
+            self.cached_tokens, self._is_shared = min(earlier, started.cached_tokens), started.is_shared
 
     def on_token(self, token: Token) -> None:
         self.waiting_for = None
