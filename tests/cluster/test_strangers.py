@@ -262,11 +262,16 @@ async def test_a_carriers_phones_all_get_through_the_relay(up):
     ) as session:
         dispatcher = await working_dispatcher(cluster.url)
 
+        async def dial():
+            """503 says that the dispatcher was slow to answer the relay. A limit would say 429."""
+            while True:
+                try:
+                    return await session.ws_connect(relay_url(cluster.url, dispatcher))
+                except aiohttp.WSServerHandshakeError as refusal:
+                    assert refusal.status == 503
+
         async def join(index):
-            socket, phone = (
-                await session.ws_connect(relay_url(cluster.url, dispatcher)),
-                Credentials(f"{index:064}"),
-            )
+            socket, phone = await dial(), Credentials(f"{index:064}")
             await socket.send_bytes(messages.encode(phone.hello(1, messages.Holdings([]))))
             challenge = messages.decode_to_device(await socket.receive_bytes())
             await socket.send_bytes(messages.encode(phone.sign(dispatcher, challenge, cluster.url)))
