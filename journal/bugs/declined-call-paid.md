@@ -17,3 +17,6 @@ lose honest work at every crash. Storing declines sooner only narrows the gap, s
 **A second look** tried two ways round the argument. If a decline counts only once it is stored, the call is until then merely unanswered, and its claim is paid
 all the same. If the ticket is given only for a result that has arrived, an honest result that was on its way at the crash is never paid. The two runs can
 differ in a message that no process ever read, so nothing that a dispatcher does with a decline can tell them apart.
+
+Noting declines on the dispatcher's disk was weighed, and not built. It would pass the test, in which the only dispatcher restarts. But a standby that gets the
+claim first has no such note, and a decline that was never read has none anywhere. Nor does a device gain by the gap: to stay silent and claim later pays the same.

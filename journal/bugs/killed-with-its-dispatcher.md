@@ -16,3 +16,14 @@ there asked for an empty folder while a call was unsettled. They now ask that no
 
 **What is left.** A loss of power, or a killed tab, in the same second as the dispatcher's death. To close that, each result would have to wait for a sync or
 for the browser's database: milliseconds at each layer of each token, and all of a volunteer's traffic written to its flash. `tests/open/test_unsettled_work.py` is expected to fail.
+
+**The sync was tried, and undone.** The logbook synced each receipt before its result left. One real worker served a toy of four layers to one chat, for 10 s
+at a time, three times each way in turn, on a busy VM with ext4:
+
+| | ms a token, median | Written to the disk in those 10 s, or still to be |
+| --- | --- | --- |
+| As it is | 8.8, 9.2, 5.1 | 1.4, 1.5, 1.4 MB |
+| Synced | 23.5, 18.3, 9.0 | 8.3, 12.4, 20.7 MB |
+
+The time could be borne, but not the wear. Synced, the worker wrote 21 kB a token, which is 70 to 180 GB a day at those rates, and a real row adds 7 kB to each receipt.
+That would wear out volunteers' flash, to save a second of unconfirmed credit in a double fault.

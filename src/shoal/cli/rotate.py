@@ -18,7 +18,7 @@ folder_argument = click.argument(
 def command() -> None:
     """Replace a secret in DIR, the folder that `shoal init` or `shoal up` made.
 
-    Request ids, stored answers, API keys, devices' identities and credit all stay.
+    Request ids, stored answers, API keys, devices' identities and the ledger's credit all stay.
     """
 
 
