@@ -161,6 +161,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After a redial, a device's downloads counted for nothing](bugs/a-redial-brought-a-herd.md)
 - [After an upgrade, a stored call was replayed as thinking](bugs/stored-call-replayed-as-thinking.md)
 - [An empty store was founded by accident](bugs/an-empty-store-was-founded.md)
+- [An XML reply took back tokens that had been sent, and ended its engine](bugs/shown-tokens-were-taken-back.md)
 - [An engine could send a dispatcher one job twice](bugs/job-sent-twice.md)
 - [An engine that reaches no dispatcher got chats](bugs/engine-without-dispatchers.md)
 - [An id got 410 though it had never run](bugs/id-gone-though-it-never-ran.md)

@@ -83,8 +83,9 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
         (ONE_SHARE, {"8": 160, "6.6e-3": 140}, "6.6e-3"),
         (NO_CALLS, {"<tool_call>": 160, CALL: 140, "Low.": 120}, "Low."),
         (NO_CALLS, {"<get_tide>": 160, "Low.": 120}, "Low."),
+        (NO_CALLS, {"<a><tool_call>": 160, "<a>Low.": 140, "Low.": 120}, "<a>Low."),
     ],
-    ids=range(5),
+    ids=range(6),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected

@@ -12,6 +12,8 @@ from shoal.model.text.doubts import MOST_TOKENS, MOST_WASTED, Doubts, TakeBack
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved
+from shoal.model.text.sampler import Sampler
+from shoal.model.text.transcript import Transcript
 from tests.model.grammars import grammar_of, script, spelled
 from tests.promises.toys import reference, toy
 
@@ -109,3 +111,25 @@ def test_no_token_that_was_out_of_doubt_is_taken_back(seed):
                 doubts.check(tokens, at, token)
             except TakeBack as taken:
                 assert doubts.kept(tokens, at) == kept <= taken.position
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_reply_is_the_tokens_that_the_model_went_on_from(monkeypatch, seed):
+    """Going back can put earlier tokens into doubt again, though they have been shown."""
+
+    def push(transcript, token, scores):
+        shown.append(token)
+        real_push(transcript, token, scores)
+
+    def pick(sampler, logits, tokens, position, digest):
+        assert tokens[3:position][: len(shown)] == shown
+        return real_pick(sampler, logits, tokens, position, digest)
+
+    rng, shown, real_push, real_pick = random.Random(seed), [], Transcript.push, Sampler.pick
+    monkeypatch.setattr(Transcript, "push", push)
+    monkeypatch.setattr(Sampler, "pick", pick)
+    start = rng.choice(["<a>", "<a> ", "<a>[", "[", '{"name": "', '{"arguments": {"a": "'])
+    ends = ["<tool_call>", "<tool_call >", "<b>", CALL, CALL[1:], "Low."]
+    wishes = {start + "".join(rng.choices(ends, k=2)): rng.randrange(40, 60) for _ in range(2)}
+    script(monkeypatch, wishes | {f"{start}<tool_call>": 60, "Low.": 30})
+    generate(NO_CALLS, max_tokens=40)

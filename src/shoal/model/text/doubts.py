@@ -41,6 +41,7 @@ class TakeBack(Exception):
 
     def __init__(self, position: int, start: bytes, wasted: int) -> None:
         self.position, self.start, self.wasted = position, start, wasted
+        self.kept = 0  # So many tokens were out of doubt by then, and may have been shown.
         self.wants_zero = False  # It should be a 0, if that is allowed.
 
 
@@ -48,7 +49,7 @@ class _Tail:
     """The text of a reply's last tokens."""
 
     def __init__(self, vocabulary: Vocabulary, tokens: Sequence[int], start: int, end: int) -> None:
-        self._first = max(start, end - MOST_TOKENS)
+        self._first, self.end = max(start, end - MOST_TOKENS), end
         spellings = [b"\n" if self._first == start else b"\0"]  # What stands before them.
         spellings += map(vocabulary.spell, tokens[self._first : end])
         self.text = b"".join(spellings)
@@ -68,7 +69,7 @@ class Doubts:
     """What was taken back follows from the logits alone, so whoever takes a reply over finds it out again."""
 
     def __init__(self, vocabulary: Vocabulary, options: Options, reply_start: int) -> None:
-        self.shown = reply_start  # So many tokens were out of doubt before this began.
+        self.shown = reply_start  # So many tokens stay, even if going back makes them look doubtful again.
         self._vocabulary, self._reply_start = vocabulary, reply_start
         self._tools = {name.encode() for name in options.uncalled}
         self._has_bounds = bool(_BOUND.search(options.grammar))
@@ -83,14 +84,10 @@ class Doubts:
         """How many of the first `length` tokens will stay, whatever follows."""
         if length <= self.shown or not (self._has_bounds or self._tools):
             return length
-        tail = self._tail(tokens, length)
-        found = (
-            self._open_call.search(tail.text, partial=True) if self._open_call else _NUMBER.search(tail.text)
-        )
-        return max(tail.position(found.start()), self.shown) if found and found[0] else length
+        return self._kept(self._tail(tokens, length))
 
     def take_back(self, taken: TakeBack) -> None:
-        position, earlier = taken.position, self._ruled_out
+        position, earlier, self.shown = taken.position, self._ruled_out, max(self.shown, taken.kept)
         wasted = taken.wasted + sum(count for at, count in self._wasted.items() if at >= position)
         self._wasted = {at: count for at, count in self._wasted.items() if at < position} | {position: wasted}
         self._ruled_out = {
@@ -129,7 +126,7 @@ class Doubts:
         elif self._open_call and position in self._ruled_out and shortfall > NEAR_TAG:
             tail = self._tail(tokens, position)  # It has no other tag in mind, so the `<` goes too.
             if (found := self._open_call.search(tail.text, partial=True)) and found[0]:
-                self._try(tail.taking_back(found.start()))
+                self._try(tail.taking_back(found.start()), tail)
 
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
         """The model is to write this token."""
@@ -140,8 +137,8 @@ class Doubts:
         for call in self._call.finditer(text, overlapped=True):
             if call.start() < len(tail.text) < call.end() and call["tool"] in (None, *self._tools):
                 if call["tag"] and call.start("tag") < len(tail.text):
-                    self._try(tail.taking_back(call.start("tag"), is_whole=True))
-                self._try(tail.taking_back(call.start()))
+                    self._try(tail.taking_back(call.start("tag"), is_whole=True), tail)
+                self._try(tail.taking_back(call.start()), tail)
 
     def _stuck_number(self, allowed: Allowed, tail: _Tail) -> re.Match[bytes] | None:
         """One that can't end here, and has or may get an exponent."""
@@ -157,10 +154,17 @@ class Doubts:
         for offset in reversed(offsets) if is_own else offsets:
             taken = tail.taking_back(number.start() + offset)
             taken.wants_zero = bool(_PERCENTAGE.match(number[0]))
-            self._try(taken)
+            self._try(taken, tail)
 
-    def _try(self, taken: TakeBack) -> None:
-        if taken.position >= self.shown and self._wasted.get(taken.position, 0) < MOST_WASTED:
+    def _kept(self, tail: _Tail) -> int:
+        found = (
+            self._open_call.search(tail.text, partial=True) if self._open_call else _NUMBER.search(tail.text)
+        )
+        return max(tail.position(found.start()), self.shown) if found and found[0] else tail.end
+
+    def _try(self, taken: TakeBack, tail: _Tail) -> None:
+        taken.kept = self._kept(tail)
+        if taken.position >= taken.kept and self._wasted.get(taken.position, 0) < MOST_WASTED:
             raise taken
 
     def _tail(self, tokens: Sequence[int], length: int) -> _Tail:
