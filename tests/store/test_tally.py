@@ -1,20 +1,31 @@
-"""Under `store_uri`, a store that has lost any confirmed write is refused."""
+"""A shared store that has lost any confirmed write is refused."""
 
 import asyncio
+import threading
 
 import pytest
 
 from shoal.cluster import stores
 from shoal.cluster.settings import parse_settings
-from shoal.store import guard, mark
+from shoal.cluster.state import MEMBERS_PREFIX
+from shoal.store import election, guard, mark, tally
 from shoal.store.base import StoreAway
 from tests.store.fakes import Delay, MemoryStore, direct
 from tests.store.test_mark import Coordinator, used_store
+
+MEMBERS = {"store_members": {name: {"host": name, "first_port": 9000} for name in "xyz"}}
 
 
 @pytest.fixture(autouse=True)
 def every_call_is_checked(monkeypatch):
     monkeypatch.setattr(guard, "TRUSTED_S", 0)
+    monkeypatch.setattr(tally, "SAVE_PATIENCE_S", None)
+
+
+def front_of(store, folder, monkeypatch, shared=MEMBERS):
+    monkeypatch.setattr(stores, "open_store", lambda settings: store)
+    values = {"name": "a", "dir": "a", "secret_file": "secret-a", **shared}
+    return stores.open_guarded(parse_settings(values, folder), may_name=True, process="a/front-0")
 
 
 async def lose_the_last_write(store, front):
@@ -25,15 +36,14 @@ async def lose_the_last_write(store, front):
     store.records.update(snapshot)
 
 
+@pytest.mark.parametrize("shared", [{"store_uri": "mongodb://shared"}, MEMBERS])
 @pytest.mark.parametrize("trusted_s", [0, 3600])
 async def test_a_shared_store_that_has_lost_a_write_since_the_last_beat_is_refused(
-    tmp_path, monkeypatch, trusted_s
+    tmp_path, monkeypatch, trusted_s, shared
 ):
     store, _ = await used_store(tmp_path)
     monkeypatch.setattr(guard, "TRUSTED_S", trusted_s)
-    monkeypatch.setattr(stores, "open_store", lambda settings: store)
-    values = {"name": "a", "dir": "a", "secret_file": "secret-a", "store_uri": "mongodb://shared"}
-    front = stores.open_guarded(parse_settings(values, tmp_path), may_name=True, process="a/front-0")
+    front = front_of(store, tmp_path, monkeypatch, shared)
     await lose_the_last_write(store, front)
     with pytest.raises(StoreAway, match="gone back in time"):
         await front.put_if_absent("request/1", b"second answer")
@@ -67,3 +77,26 @@ async def test_a_count_that_lands_late_or_a_damaged_copy_accuses_no_store(tmp_pa
     file = tmp_path / "a" / "front.tally"
     file.write_bytes(file.read_bytes().replace(b'"count":', b'"count":9'))
     await Coordinator(tmp_path, "a", MemoryStore(store.records), process="front").serve()
+
+
+async def test_beats_and_deletions_wait_for_no_count(tmp_path, monkeypatch):
+    store, _ = await used_store(tmp_path)
+    front = front_of(store, tmp_path, monkeypatch)
+    for key in mark.KEY, election.KEY, MEMBERS_PREFIX + "a":
+        await front.put_if_absent(key, b"")
+    await front.delete("account/ada")
+    assert not await store.scan(tally.PREFIX)
+
+
+async def test_writes_go_on_while_the_coordinators_own_disk_hangs(tmp_path, monkeypatch):
+    store, _ = await used_store(tmp_path)
+    front, mended = front_of(store, tmp_path, monkeypatch), threading.Event()
+    monkeypatch.setattr(tally, "SAVE_PATIENCE_S", 0)
+    monkeypatch.setattr(tally, "write_whole", lambda path, data: mended.wait())
+    try:
+        async with asyncio.timeout(60):
+            await lose_the_last_write(store, front)
+        with pytest.raises(StoreAway, match="gone back in time"):
+            await front.put_if_absent("request/1", b"second answer")
+    finally:
+        mended.set()

@@ -7,10 +7,10 @@ from pathlib import Path
 
 from shoal.cluster.secrets import derive
 from shoal.cluster.settings import GATE, MONGOD, Settings
-from shoal.cluster.state import SAVED_NAME
+from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
 from shoal.durable import sync
 from shoal.errors import BadInput
-from shoal.store import forcing, founding, sqlite_file
+from shoal.store import election, forcing, founding, mark, sqlite_file
 from shoal.store.base import Store
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.mark import Witness
@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 
 EMBEDDED_NAME, MEMBER_FOLDER = "store.sqlite", "store"
 EMBEDDED_SPARE_BYTES, MEMBER_SPARE_BYTES = 64 << 20, 2 * MIN_FREE_BYTES
+BEATS = mark.KEY, election.KEY, MEMBERS_PREFIX
 
 
 def open_store(settings: Settings) -> Store:
@@ -44,7 +45,7 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         is_new=lambda: _is_new(settings),
         secret=lambda: secret_mark(settings),
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
-        tally=Tally(store, settings.dir, settings.name, process) if settings.store_uri else None,
+        tally=None if is_embedded(settings) else Tally(store, settings.dir, settings.name, process, BEATS),
     )
     return Guarded(store, expected, may_name=may_name)
 

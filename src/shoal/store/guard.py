@@ -52,16 +52,18 @@ class Guarded:
         return await self._call(lambda: self._store.get(key))
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
-        return await self._write(lambda: self._store.put_if_absent(key, value))
+        return await self._write(key, lambda: self._store.put_if_absent(key, value))
 
     async def cas(self, key: str, revision: int, value: bytes) -> bool:
-        return await self._write(lambda: self._store.cas(key, revision, value))
+        return await self._write(key, lambda: self._store.cas(key, revision, value))
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
         return await self._call(lambda: self._store.scan(prefix, after, limit))
 
     async def delete(self, key: str) -> None:
-        await self._write(lambda: self._store.delete(key))
+        await self._call(
+            lambda: self._store.delete(key)
+        )  # Only what is spent is deleted, so none is counted.
 
     async def close(self) -> None:
         if self._checking:
@@ -69,10 +71,11 @@ class Guarded:
             await asyncio.wait([self._checking])
         await self._store.close()
 
-    async def _write(self, call: Callable[[], Awaitable[T]]) -> T:
+    async def _write(self, key: str, call: Callable[[], Awaitable[T]]) -> T:
         answer, tally = await self._call(call), self._expected.tally
-        while tally and self._identity and not await tally.count(self._identity):
-            await asyncio.shield(self._shared_check())
+        if tally and not key.startswith(tally.beats):
+            while self._identity and not await tally.count(self._identity):
+                await asyncio.shield(self._shared_check())
         return answer
 
     async def _call(self, call: Callable[[], Awaitable[T]]) -> T:
@@ -107,7 +110,9 @@ class Guarded:
         store, expected = self._store, self._expected
         # These come first, so that whatever they know of is in the store's answer.
         may_found, seen, is_forced = expected.witness.may_found, expected.witness.read(), expected.is_forced()
-        found, restoring = await asyncio.gather(mark.read(store), store.get(RESTORING))
+        found, restoring, lacking = await asyncio.gather(
+            mark.read(store), store.get(RESTORING), self._lacking()
+        )
         if restoring:
             raise Refused("the store holds only part of a backup: run `shoal store restore` again")
         if is_forced:
@@ -121,7 +126,7 @@ class Guarded:
                     f"a trial, stop this coordinator and empty it. Otherwise put the latest back, or {FORCE}"
                 )
             await mark.doubt(store, lambda now: now.is_behind(seen))
-        if lacks_writes := bool(expected.tally and await expected.tally.is_ahead(found.id)):
+        if lacks_writes := found.id in lacking:
             await mark.doubt(store, lambda now: now.id == found.id)
         if found.doubted or lacks_writes or (seen and found.is_behind(seen)):
             raise NotTheLatest(f"the store has gone back in time. Put the latest one back, or {FORCE}")
@@ -135,6 +140,9 @@ class Guarded:
         if found.owed:
             await mark.settle(store)
         self._identity = found.id
+
+    async def _lacking(self) -> set[str]:
+        return await self._expected.tally.lacking() if self._expected.tally else set()
 
     async def _name(self, seen: Mark | None, may_found: bool) -> Mark | None:
         """A store without a mark is empty, or from before release 0.2.1."""

@@ -1,4 +1,4 @@
-"""A witness of every write, for a store that has no gate, and so may lose its last moment unseen.
+"""A witness of every write, since a shared store could lose what came after the mark's last beat unseen.
 
 After its writes, and before it confirms them, a process raises its count in the store and saves that in its
 coordinator's folder. A store that lacks a write lacks all later ones, so its count is lower.
@@ -20,6 +20,7 @@ log = logging.getLogger(__name__)
 
 PREFIX = "tally/"
 SUFFIX = ".tally"
+SAVE_PATIENCE_S = 1.0  # A coordinator whose own disk hangs goes on, like one whose disk is full.
 
 
 class Count(msgspec.Struct, frozen=True):
@@ -29,28 +30,33 @@ class Count(msgspec.Struct, frozen=True):
 
 
 class Tally:
-    def __init__(self, store: Store, folder: Path, coordinator: str, process: str) -> None:
+    def __init__(
+        self, store: Store, folder: Path, coordinator: str, process: str, beats: tuple[str, ...] = ()
+    ) -> None:
+        """Keys that begin with one of `beats` confirm nothing to anybody, and need no count."""
+        self.beats = beats
         self._store, self._path = store, folder / (process.rpartition("/")[2] + SUFFIX)
         self._prefix = f"{PREFIX}{coordinator}/"
         self._key = self._prefix + self._path.stem
         self._record: Record | None = None
         self._last: Count | None = None
         self._turns: Turns[str, bool] = Turns(self._count, lanes=1)
+        self._saving: asyncio.Task[None] | None = None
         self._is_saved = True
 
     async def count(self, identity: str) -> bool:
         """Covers the writes that have ended. False if the store has lost an earlier count."""
         return await self._turns.ask(identity, share=0)
 
-    async def is_ahead(self, identity: str) -> bool:
-        """Whether any process of this coordinator has counted a write that the store lacks."""
+    async def lacking(self) -> set[str]:
+        """The identities under which a process of this coordinator counted a write that the store lacks."""
         seen = [
             each
             for each in (self._last, *map(_read, self._path.parent.glob(f"*{SUFFIX}")))
-            if each and each.store == identity and each.key.startswith(self._prefix)
+            if each and each.key.startswith(self._prefix)
         ]
         stored = {key: int(record.value) async for key, record in scan_all(self._store, self._prefix)}
-        return any(stored.get(each.key, 0) < each.count for each in seen)
+        return {each.store for each in seen if stored.get(each.key, 0) < each.count}
 
     async def _count(self, identities: list[str]) -> list[bool]:
         identity, last = identities[-1], self._last
@@ -62,7 +68,9 @@ class Tally:
             if await self._store.cas(self._key, record.revision, value := b"%d" % count):
                 break
         self._record, self._last = Record(value, record.revision + 1), Count(identity, self._key, count)
-        await self._save(self._last)
+        if self._saving is None or self._saving.done():
+            self._saving = asyncio.create_task(self._save(self._last))
+            await asyncio.wait([self._saving], timeout=SAVE_PATIENCE_S)
         return [True] * len(identities)
 
     async def _save(self, count: Count) -> None:
