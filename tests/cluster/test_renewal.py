@@ -1,6 +1,8 @@
 """What a running coordinator does with a new certificate."""
 
 import asyncio
+import contextlib
+import ssl
 
 import pytest
 
@@ -9,7 +11,11 @@ from shoal.cluster import tls
 from shoal.cluster.site.certificates import make_certificate
 from shoal.cluster.site.deployment import add_coordinators
 from shoal.cluster.site.rotation import renew_certificates
+from shoal.cluster.stores import member_settings
 from shoal.durable import write_private
+from shoal.store import gate_http, mongod
+from shoal.store.member import Member
+from shoal.store.replica_set import OwnMember
 
 
 async def look_once():
@@ -20,28 +26,68 @@ async def look_once():
     await asyncio.wait([renewing])
 
 
-@pytest.mark.parametrize("make_context", [tls.peer_security, tls.public_tls])
-@pytest.mark.parametrize("slip", ["another authority", "another coordinator", "a new authority"])
+every_slip = pytest.mark.parametrize("slip", ["another authority", "another coordinator", "a new authority"])
+
+
+class Site:
+    def __init__(self, folder):
+        self._folder = folder / "ours"
+        self.ours, self._neighbour = add_coordinators(self._folder, ["a.example", "b.example"], {})
+        self._authority = (self._folder / "ca.pem").read_text(), (self._folder / "ca.key").read_text()
+
+    def slip(self, how):
+        if how == "a new authority":
+            renew_certificates(self._folder, new_authority=True)
+        else:
+            [stranger] = add_coordinators(self._folder.with_name("theirs"), ["a.example"], {})
+            source = stranger if how == "another authority" else self._neighbour
+            write_private(self.ours.cert_file, source.cert_file.read_bytes())
+
+    def renew(self):
+        write_private(self.ours.cert_file, renewed := make_certificate("c0", ["a.example"], *self._authority))
+        return renewed.encode()
+
+
+def gates_tls(settings):
+    return gate_http._tls(member_settings(settings), ssl.Purpose.CLIENT_AUTH)
+
+
+@pytest.mark.parametrize("make_context", [tls.peer_security, tls.public_tls, gates_tls])
+@every_slip
 async def test_it_keeps_its_certificate_over_one_that_nobody_would_trust(
     tmp_path, monkeypatch, make_context, slip
 ):
     monkeypatch.setattr(renewal, "LOOK_S", 0)
-    site = tmp_path / "ours"
-    ours, neighbour = add_coordinators(site, ["a.example", "b.example"], {})
-    authority = (site / "ca.pem").read_text(), (site / "ca.key").read_text()
+    ours = (site := Site(tmp_path)).ours
     context, good = make_context(ours), ours.cert_file.read_bytes()
-    if slip == "a new authority":
-        renew_certificates(site, new_authority=True)
-    else:
-        [stranger] = add_coordinators(tmp_path / "theirs", ["a.example"], {})
-        source = stranger if slip == "another authority" else neighbour
-        write_private(ours.cert_file, source.cert_file.read_bytes())
+    site.slip(slip)
     await look_once()
     assert context and renewal.in_use[ours.cert_file] == good
 
-    write_private(ours.cert_file, renewed := make_certificate("c0", ["a.example"], *authority))
+    renewed = site.renew()
     await look_once()
-    assert renewal.in_use[ours.cert_file] == renewed.encode()
+    assert renewal.in_use[ours.cert_file] == renewed
+
+
+@every_slip
+async def test_a_store_member_has_its_mongod_reload_no_such_certificate(tmp_path, monkeypatch, slip):
+    async def reload_certificate(self):
+        reloaded.append(site.ours.cert_file.read_bytes())
+
+    monkeypatch.setattr(mongod, "find_mongod", lambda: "mongod")
+    monkeypatch.setattr(OwnMember, "reload_certificate", reload_certificate)
+    site, reloaded = Site(tmp_path), []
+    member = Member(member_settings(site.ours))
+    async with (
+        contextlib.aclosing(member._gates),
+        contextlib.aclosing(member._own),
+        contextlib.aclosing(member._set),
+    ):
+        site.slip(slip)
+        await member._renew_certificate()
+        renewed = site.renew()
+        await member._renew_certificate()
+    assert reloaded == [renewed]
 
 
 async def test_after_a_restart_it_follows_the_new_authority(tmp_path, monkeypatch):

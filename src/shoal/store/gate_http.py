@@ -119,7 +119,7 @@ def _tls(settings: MemberSettings, purpose: ssl.Purpose) -> ssl.SSLContext | Non
     if settings.tls is None:
         return None
     context = ssl.create_default_context(purpose, cafile=settings.tls.authority)
-    load_certificate(
-        context, settings.tls.certificate_and_key, settings.tls.certificate_and_key, settings.tls.authority
-    )
+    both = settings.tls.certificate_and_key
+    host = settings.address.host if purpose is ssl.Purpose.CLIENT_AUTH else None  # Nobody checks a client's.
+    load_certificate(context, both, both, settings.tls.authority, host)
     return context

@@ -110,7 +110,7 @@ class Member:
         self._probe: Timestamp | None = None
         self._looks = renewal.looks(settings.tls.certificate_and_key) if settings.tls else ()
         self._examiner = settings.tls and renewal.Examiner(
-            (settings.tls.certificate_and_key,) * 2, settings.tls.authority
+            (settings.tls.certificate_and_key,) * 2, settings.tls.authority, settings.address.host
         )
         self._gates = Gates(settings)
         self._connect()
