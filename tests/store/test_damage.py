@@ -7,7 +7,7 @@ import sqlite3
 import pytest
 
 from shoal.errors import BadInput
-from shoal.store import sqlite_file
+from shoal.store import checksums, sqlite_file
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
@@ -92,6 +92,26 @@ async def test_an_earlier_releases_writes_are_no_damage_and_get_their_checksums_
     async with opened(path) as store:
         with pytest.raises(StoreAway, match="damaged"):
             await store.get("new")
+
+
+def store_without_checksums(path, count):
+    with contextlib.closing(sqlite3.connect(path)) as earlier, earlier:
+        earlier.execute("CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, revision INTEGER)")
+        earlier.executemany("INSERT INTO records VALUES (?, x'00', 1)", [[f"id/{n}"] for n in range(count)])
+
+
+def test_starts_that_are_all_cut_short_still_get_every_checksum_filled_in(tmp_path, monkeypatch):
+    def cut_short():
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(checksums, "FILLED_AT_ONCE", 2)
+    store_without_checksums(path := tmp_path / "store.sqlite", 5)
+    for filled in 2, 4, 5, 5:
+        with contextlib.suppress(KeyboardInterrupt):
+            sqlite_file.tidy(path, cut_short)
+        with contextlib.closing(sqlite3.connect(path)) as db:
+            checksums.verify_all(db)
+            assert db.execute("SELECT count(*) FROM checksums").fetchall() == [(filled,)]
 
 
 async def test_no_write_is_acknowledged_into_a_file_that_was_removed(tmp_path):

@@ -6,11 +6,13 @@ triggers keep their writes from looking like damage. A coordinator's start fills
 
 import sqlite3
 import zlib
+from collections.abc import Callable
 
 import msgspec
 
 from shoal.store.base import Record
 
+FILLED_AT_ONCE = 10_000
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS checksums (key TEXT PRIMARY KEY, checksum INTEGER) WITHOUT ROWID;
 CREATE TRIGGER IF NOT EXISTS changed AFTER UPDATE ON records
@@ -44,15 +46,25 @@ def verify_all(db: sqlite3.Connection) -> None:
             raise Damaged(key)
 
 
-def fill_in(db: sqlite3.Connection) -> None:
-    if db.execute("SELECT (SELECT count(*) FROM records) > (SELECT count(*) FROM checksums)").fetchall()[0][
-        0
-    ]:
-        db.create_function("checksum_of", 3, _checksum)
-        db.execute(
+def fill_in(db: sqlite3.Connection, on_progress: Callable[[], None]) -> None:
+    """It can take minutes, so each page of keys is a commit, and an interrupted start keeps its work."""
+    [(is_short,)] = db.execute("SELECT (SELECT count(*) FROM records) > (SELECT count(*) FROM checksums)")
+    if not is_short:
+        return
+    db.create_function("checksum_of", 3, _checksum)
+    page = "SELECT max(key) FROM (SELECT key FROM records WHERE key > ? ORDER BY key LIMIT ?)"
+    after = ""
+    while last := db.execute(page, (after, FILLED_AT_ONCE)).fetchall()[0][0]:
+        if not isinstance(last, str) or last <= after:
+            raise Damaged(last)
+        filled = db.execute(
             "INSERT INTO checksums SELECT key, checksum_of(key, value, revision) FROM records "
-            "WHERE key NOT IN (SELECT key FROM checksums)"
+            "WHERE key > ? AND key <= ? AND NOT EXISTS (SELECT 1 FROM checksums WHERE key = records.key)",
+            (after, last),
         )
+        after = last
+        if filled.rowcount:
+            on_progress()
 
 
 def _checksum(key: str, value: bytes, revision: int) -> int:

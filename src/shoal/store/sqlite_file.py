@@ -8,6 +8,7 @@ import contextlib
 import fcntl
 import os
 import sqlite3
+from collections.abc import Callable
 from pathlib import Path
 
 from filelock import FileLock
@@ -80,10 +81,10 @@ def commit(db: sqlite3.Connection, path: Path) -> None:
             os.close(file)
 
 
-def tidy(path: Path) -> None:
+def tidy(path: Path, on_progress: Callable[[], None] = lambda: None) -> None:
     """While no role runs. Afterwards every record has its checksum, and the main file alone holds all."""
     with contextlib.closing(connect(path)) as db, turn(path, 5.0):
-        checksums.fill_in(db)
+        checksums.fill_in(db, on_progress)
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 

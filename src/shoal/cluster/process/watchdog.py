@@ -6,17 +6,24 @@ import os
 import socket
 
 PULSE_S = 1.0
+STEP_S = 600
 
 
 async def pulse_to_systemd() -> None:
-    """Returns at once if systemd does not listen. The protocol is that of sd_notify(3)."""
-    address = os.environ.get("NOTIFY_SOCKET")
-    if not address:
-        return
-    if address.startswith("@"):
-        address = "\0" + address[1:]
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
-        while True:
-            with contextlib.suppress(OSError):
-                line.sendto(b"READY=1\nWATCHDOG=1", socket.MSG_DONTWAIT, address)
-            await asyncio.sleep(PULSE_S)
+    while True:
+        _notify(b"READY=1\nWATCHDOG=1")
+        await asyncio.sleep(PULSE_S)
+
+
+def ask_for_time() -> None:
+    """After each step of work that may outlast the unit's limit for a start."""
+    _notify(b"EXTEND_TIMEOUT_USEC=%d" % (STEP_S * 10**6))
+
+
+def _notify(message: bytes) -> None:
+    """Does nothing if systemd does not listen. The protocol is that of sd_notify(3)."""
+    if address := os.environ.get("NOTIFY_SOCKET"):
+        if address.startswith("@"):
+            address = "\0" + address[1:]
+        with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
+            line.sendto(message, socket.MSG_DONTWAIT, address)
