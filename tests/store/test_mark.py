@@ -10,7 +10,7 @@ import pytest
 from shoal.cluster import bans
 from shoal.cluster.settings import parse_settings
 from shoal.cluster.steward import testimony
-from shoal.cluster.stores import secret_mark
+from shoal.cluster.stores import place_mark, secret_mark
 from shoal.durable import write_private
 from shoal.store import election, guard, keys, mark
 from shoal.store.backup import back_up, restore
@@ -30,12 +30,14 @@ def every_call_is_checked(monkeypatch):
 
 
 class Coordinator:
-    def __init__(self, folder, name, store, bootstrap=False, epoch=0, secret="a", process=None):
+    def __init__(
+        self, folder, name, store, bootstrap=False, epoch=0, secret="a", process=None, host="shared"
+    ):
         values = {
             "name": name,
             "dir": name,
             "secret_file": f"secret-{secret}",
-            "store_uri": "mongodb://shared",
+            "store_uri": f"mongodb://{host}",
         }
         settings = parse_settings(values, folder)
         settings.dir.mkdir(exist_ok=True)
@@ -49,6 +51,7 @@ class Coordinator:
             is_new=lambda: not self.witness.path.exists(),
             secret=lambda: secret_mark(settings),
             tally=process and Tally(store, settings.dir, name, process),
+            place=place_mark(settings),
         )
         self.store = Guarded(store, expected, may_name=True)
         self._testimony = testimony.Testimony(self.store, settings, epoch)
@@ -140,7 +143,7 @@ async def test_a_folder_from_a_restore_drill_stops_no_other_coordinator(tmp_path
     await back_up(live, tmp_path / "backup", "credit/", "credit/head")
     await restore(copy := MemoryStore(), tmp_path / "backup")
     (spare := tmp_path / "spare").mkdir()
-    await Coordinator(spare, drilled_as, copy).serve()
+    await Coordinator(spare, drilled_as, copy, host="spare").serve()
     (spare / drilled_as).rename(spare / joins_as)
     with pytest.raises(StoreAway) as refusal:
         await Coordinator(spare, joins_as, live).serve()

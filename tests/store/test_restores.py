@@ -9,9 +9,12 @@ import msgspec
 import pytest
 
 from shoal.cluster import bans, rebinding
+from shoal.cluster.library import Library
+from shoal.cluster.settings import parse_settings
 from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, without_hosts
 from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.cluster.steward.service import Steward
+from shoal.cluster.stores import place_mark
 from shoal.front import shares
 from shoal.ledger import deeds
 from shoal.store import election, guard, keys, mark
@@ -58,6 +61,22 @@ async def test_a_restore_does_not_give_a_rebound_id_back_to_its_thief(tmp_path):
     assert await deeds.key_of(restored, device) == owner
 
 
+@pytest.mark.parametrize("folder_is_later", [True, False])
+async def test_of_two_rebinds_of_an_id_the_later_one_holds_after_a_restore(tmp_path, folder_is_later):
+    store, _ = await used_store(tmp_path)
+    device, thief, owner = "device", "aa" * 32, "bb" * 32
+    await deeds.bind(store, device, owner)
+    copies, lists = [], []
+    for key in thief, owner:
+        await rebinding.rebind(store, device, key)
+        copies.append(await restored_copy(store, tmp_path / key))
+        lists.append((await store.get(bans.KEY)).value)
+    restored = copies[not folder_is_later]
+    await Coordinator(tmp_path, "a", restored).serve(lists[folder_is_later])
+    assert await deeds.key_of(restored, device) == owner
+    assert bans.read_bans(restored.records[bans.KEY].value) == bans.read_bans(lists[1])
+
+
 async def test_a_restore_does_not_offer_volunteers_keys_that_were_ended_since(tmp_path):
     store, first = await used_store(tmp_path)
     await store.put_if_absent(shares.KEY, terms := msgspec.json.encode(shares.ShareTerms(credit=1)))
@@ -92,6 +111,49 @@ async def test_a_coordinator_that_joined_a_restored_cluster_warns_others_of_the_
     assert not await is_served(absent)
 
 
+async def test_a_coordinator_that_joined_after_a_restore_warns_others_of_the_store_from_before(tmp_path):
+    old, first = await used_store(tmp_path)
+    await Coordinator(tmp_path, "b", await restored_copy(old, tmp_path)).serve()
+    assert not await is_served(Coordinator(tmp_path, "b", old))
+    assert not await is_served(first)
+
+
+@pytest.mark.parametrize(
+    ("host", "beats_meanwhile", "is_a_drill"),
+    [
+        ("spare", 10, True),
+        ("spare", 5, True),
+        ("spare", 4, False),
+        ("spare", 0, False),
+        ("shared", 10, False),
+    ],
+)
+async def test_a_restore_in_a_live_coordinators_folder_is_a_drill_only_if_the_others_went_on_elsewhere(
+    tmp_path, host, beats_meanwhile, is_a_drill
+):
+    live, first = await used_store(tmp_path)
+    other = Coordinator(tmp_path, "b", live)
+    copy = await restored_copy(live, tmp_path)
+    for each in [other] * 20 + [first]:
+        await each.serve()
+    for _ in range(10):
+        await Coordinator(tmp_path, "a", copy, host=host).serve()
+    for _ in range(beats_meanwhile):
+        await other.serve()
+    assert not await is_served(Coordinator(tmp_path, "a", live))
+    assert await is_served(other) == is_a_drill
+
+
+def test_a_stores_place_is_its_hosts_and_database_alone(tmp_path):
+    def place(uri):
+        return place_mark(
+            parse_settings({"name": "a", "dir": "a", "secret_file": "s", "store_uri": uri}, tmp_path)
+        )
+
+    assert place("mongodb://ada:old@x,y/live") == place("mongodb://ada:new@y,x/live?tls=true")
+    assert len({place(f"mongodb://{rest}") for rest in ("x,y/live", "x,y/drill", "x,z/live")}) == 3
+
+
 def state_with(version, serial):
     cluster_map = msgspec.structs.replace(FIRST_STATE.map, serial=serial, versions=[version], serving=version)
     return msgspec.msgpack.encode(State(cluster_map, [], {}, version))
@@ -103,17 +165,47 @@ def state_with(version, serial):
 def test_a_restore_keeps_a_later_publish_that_the_folder_has_seen_in_that_store(
     tmp_path, folders_store, folders_serial, version
 ):
-    records = {mark.KEY: mark.encode(mark.Mark("live")), STATE_KEY: state_with("v1", 5), WANTED_KEY: b"v1"}
+    assert served_after_a_restore(tmp_path, mark.Mark(folders_store), folders_serial) == version
+
+
+RESTORED_BEFORE = mark.Mark("restored", begun=1, past=frozenset({"live"}))
+
+
+@pytest.mark.parametrize(
+    ("seen", "folders_serial", "on_disk", "version"),
+    [
+        (RESTORED_BEFORE, 4, ["v2"], "v2"),
+        (RESTORED_BEFORE, 6, ["v1", "v2"], "v2"),
+        (RESTORED_BEFORE, 4, ["v1", "v2"], "v1"),
+        (RESTORED_BEFORE, 6, [], "v1"),
+        (msgspec.structs.replace(RESTORED_BEFORE, founded=True), 6, ["v2"], "v1"),
+        (mark.Mark("trial", begun=1), 6, ["v2"], "v1"),
+        (None, 6, ["v2"], "v2"),
+    ],
+)
+def test_a_restore_keeps_the_model_of_a_store_that_succeeded_the_backups(
+    tmp_path, monkeypatch, seen, folders_serial, on_disk, version
+):
+    monkeypatch.setattr(Library, "manifest", lambda self, version: version in on_disk or None)
+    assert served_after_a_restore(tmp_path, seen, folders_serial) == version
+
+
+def served_after_a_restore(tmp_path, seen, folders_serial):
+    """The backup has v1 and the folder v2. With nothing `seen`, both are from before marks."""
+    records = {STATE_KEY: state_with("v1", 5), WANTED_KEY: b"v1"}
+    (folder := tmp_path / "c").mkdir()
+    if seen:
+        records[mark.KEY] = mark.encode(mark.Mark("live"))
+        asyncio.run(mark.Witness(folder).save(seen))
     for key, value in records.items():
         asyncio.run(put(SqliteStore(tmp_path / "backup"), key, value))
-    (folder := tmp_path / "c").mkdir()
-    asyncio.run(mark.Witness(folder).save(mark.Mark(folders_store)))
     (folder / "state").write_bytes(state_with("v2", folders_serial))
     shoal_store("restore", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "c"))
     wanted, state = (
         asyncio.run(put(SqliteStore(folder / "store.sqlite"), key)) for key in (WANTED_KEY, STATE_KEY)
     )
-    assert wanted.decode() == msgspec.msgpack.decode(state, type=State).map.serving == version
+    assert wanted.decode() == msgspec.msgpack.decode(state, type=State).map.serving
+    return wanted.decode()
 
 
 @pytest.mark.parametrize("crashed", [False, True])

@@ -14,6 +14,7 @@ from typing import TypeVar
 import click
 
 from shoal.cluster import rebinding
+from shoal.cluster.library import Library
 from shoal.cluster.settings import Settings, load_settings
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, without_hosts
 from shoal.cluster.stores import (
@@ -164,8 +165,13 @@ def restore(file: Path, config: Settings, yes: bool) -> None:
     seen = mark.Witness(config.dir).read()
 
     def later() -> dict[str, bytes]:
-        saved = read_saved(config.dir) if seen and backup.is_of(file, seen) else None
-        return published_since(backup.read(file, STATE_KEY), saved)
+        stored, saved = backup.read(file, STATE_KEY), read_saved(config.dir)
+        if seen and backup.is_of(file, seen):
+            return published_since(stored, saved)
+        if saved and backup.may_precede(file, seen):
+            library = Library(config.library_dir)
+            return published_since(stored, saved, lambda version: library.manifest(version) is not None)
+        return {}
 
     count = _with_store(
         config, lambda store: backup.restore(store, file, seen, without_hosts, later), guarded=False

@@ -3,11 +3,10 @@
 import re
 from functools import cached_property
 from ipaddress import ip_network
-from operator import or_
 from typing import Annotated, Self
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from shoal.addresses import Address
 from shoal.errors import BadInput
@@ -24,10 +23,15 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
     devices: frozenset[str] = frozenset()
     networks: frozenset[str] = frozenset()
     blanked: frozenset[str] = frozenset()  # Devices, whatever they call themselves, and names.
-    rebound: frozenset[str] = frozenset()  # No bans: the deeds that took the place of banned ones.
+    # No bans: the deeds that took the place of banned ones, each with a time that orders those of one id.
+    rebound: dict[str, int] = {}
 
     def __or__(self, other: Self) -> Self:
-        return type(self)(*map(or_, astuple(self), astuple(other)))
+        """Every ban of either, but for the deed that was rebound last for each id."""
+        rebinds = sorted((at, deed) for each in (self, other) for deed, at in each.rebound.items())
+        rebound = dict({deed.partition("/")[0]: (deed, at) for at, deed in rebinds}.values())
+        devices = self.devices.union(other.devices, self.rebound, other.rebound).difference(rebound)
+        return type(self)(devices, self.networks | other.networks, self.blanked | other.blanked, rebound)
 
     def has_address(self, address: Address) -> bool:
         return any(int(address) >> shift in starts for shift, starts in self._starts[address.version].items())

@@ -3,8 +3,9 @@
 A deed has no end, and dispatchers never read the store. So the old one goes on the list of bans.
 """
 
+import time
+
 import msgspec
-from msgspec.structs import replace
 
 from shoal.cluster import bans
 from shoal.errors import BadInput
@@ -20,10 +21,9 @@ async def rebind(store: Store, device: str, public_key: str) -> None:
 
     def change(value: bytes) -> bytes:
         listed = bans.read_bans(value)
-        old, new = {deed_name(device, holder)}, {deed_name(device, public_key)}
-        return msgspec.json.encode(
-            replace(listed, devices=(listed.devices | old) - new, rebound=(listed.rebound - old) | new)
-        )
+        at = max([int(time.time()), *(each + 1 for each in listed.rebound.values())])
+        order = bans.Bans(frozenset({deed_name(device, holder)}), rebound={deed_name(device, public_key): at})
+        return msgspec.json.encode(listed | order)
 
     await upsert(store, bans.KEY, change)
     await deeds.rebind(store, device, public_key)
@@ -33,7 +33,7 @@ async def repeat(store: Store) -> None:
     """For a store that has gone back in time, and has been given the later bans."""
     record = await store.get(bans.KEY)
     listed = bans.read_bans(record.value if record else b"")
-    for deed in listed.rebound - listed.devices:
+    for deed in listed.rebound:
         device, _, public_key = deed.partition("/")
         if deed_name(device, await deeds.bind(store, device, public_key)) in listed.devices:
             await deeds.rebind(store, device, public_key)

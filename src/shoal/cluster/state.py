@@ -1,6 +1,7 @@
 """What coordinators tell each other through the store, and what they ask of a steward."""
 
 import contextlib
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
@@ -71,11 +72,18 @@ def read_saved(folder: Path) -> State | None:
     return None
 
 
-def published_since(stored: bytes | None, saved: State | None) -> dict[str, bytes]:
-    """The records that bring the versions of a backup, whose state is `stored`, up to a later state's."""
-    if saved is None or saved.wanted is None:
+def published_since(
+    stored: bytes | None, saved: State | None, is_on_disk: Callable[[str], bool] | None = None
+) -> dict[str, bytes]:
+    """The records that bring the versions of a backup, whose state is `stored`, up to a later state's.
+
+    Serials order only one store's states. For a successor's, `is_on_disk` tells which version has retired.
+    """
+    if saved is None or saved.wanted is None or (is_on_disk and not is_on_disk(saved.wanted)):
         return {}
-    if stored and msgspec.msgpack.decode(stored, type=State).map.serial >= saved.map.serial:
+    own = msgspec.msgpack.decode(stored, type=State) if stored else None
+    has_retired = own and is_on_disk and not (own.wanted and is_on_disk(own.wanted))
+    if own and own.map.serial >= saved.map.serial and not has_retired:
         return {}
     return {STATE_KEY: msgspec.msgpack.encode(saved), WANTED_KEY: saved.wanted.encode()}
 

@@ -1,10 +1,13 @@
 """The store that a coordinator's settings describe."""
 
+import hashlib
 import logging
 import os
+import re
 import sqlite3
 from pathlib import Path
 
+from shoal.cluster.process.watchdog import ask_for_time
 from shoal.cluster.secrets import derive
 from shoal.cluster.settings import GATE, MONGOD, Settings
 from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
@@ -46,12 +49,22 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         secret=lambda: secret_mark(settings),
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
         tally=None if is_embedded(settings) else Tally(store, settings.dir, settings.name, process, BEATS),
+        place=place_mark(settings),
     )
     return Guarded(store, expected, may_name=may_name)
 
 
 def secret_mark(settings: Settings) -> str:
     return derive(settings.secret_file, "store mark")[:8].hex()
+
+
+def place_mark(settings: Settings) -> str:
+    """Stands for the store's addresses, in any order, and under any password or options."""
+    if settings.store_uri:
+        parts = re.split("[,/]", settings.store_uri.partition("?")[0].partition("://")[2].rpartition("@")[2])
+    else:
+        parts = [f"{each.host}:{each.first_port}" for each in settings.store_members.values()]
+    return hashlib.sha256(" ".join(sorted(parts)).encode()).hexdigest()[:16] if parts else ""
 
 
 def spare_bytes(settings: Settings, folder: Path) -> int:
@@ -87,7 +100,7 @@ def tidy_embedded(settings: Settings) -> None:
     """Before the roles start, and after they have stopped."""
     if is_embedded(settings):
         try:
-            sqlite_file.tidy(settings.dir / EMBEDDED_NAME)
+            sqlite_file.tidy(settings.dir / EMBEDDED_NAME, ask_for_time)
         except (sqlite3.Error, OSError) as error:
             log.error("the store in %s failed: %s", settings.dir / EMBEDDED_NAME, error)
 

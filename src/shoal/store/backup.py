@@ -77,6 +77,14 @@ def is_of(path: Path, seen: Mark) -> bool:
     return mark.decode(own).id == seen.id if own else not (seen.founded or seen.begun)
 
 
+def may_precede(path: Path, seen: Mark | None) -> bool:
+    """Whether restores or forced starts may have led from the backup's store to that one."""
+    own = read(path, mark.KEY)
+    if seen and seen.founded:
+        return False
+    return own is None or bool(seen and mark.decode(own).id in seen.past)
+
+
 async def restore(
     store: Store,
     path: Path,

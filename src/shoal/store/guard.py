@@ -37,6 +37,7 @@ class Expectation:
     secret: Callable[[], str] = lambda: ""  # As a mark has it.
     is_forced: Callable[[], bool] = lambda: False  # Its member has yet to tell the store of a forced start.
     tally: Tally | None = None
+    place: str = ""  # As the witness has it.
 
 
 class Guarded:
@@ -120,7 +121,7 @@ class Guarded:
         if (found := found or await self._name(seen, may_found)) is None:
             return
         if seen and found.is_behind(seen) and expected.shared and not found.doubted:
-            if not seen.may_accuse(found, expected.name):
+            if not seen.may_accuse(found, expected.name, expected.place):
                 raise NotTheLatest(
                     f"the store is behind {expected.witness.path}. If that folder comes from a clone or "
                     f"a trial, stop this coordinator and empty it. Otherwise put the latest back, or {FORCE}"

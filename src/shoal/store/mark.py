@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from shoal.durable import write_whole
 from shoal.store import election, keys, summed
@@ -38,18 +38,44 @@ class Mark(msgspec.Struct, frozen=True):
             return self.id in seen.past
         return any(self.beats.get(name, 0) < count for name, count in seen.beats.items())
 
-    def may_accuse(self, found: "Mark", name: str) -> bool:
-        """Not if the folder of the coordinator `name` has it from a clone, or from a restored copy.
-
-        A store was restored in earnest if one of the old one's coordinators has served it.
-        """
-        return name in self.beats and (self.id == found.id or not self.beats.keys().isdisjoint(found.beats))
-
     def follows(self, seen: "Mark", shared: bool, may_found: bool) -> bool:
         """A shared store may have been begun by a coordinator that knew nothing of the last one."""
         is_known = self.id == seen.id or seen.id in self.past
         is_meant = shared and self.begun > seen.begun and (may_found or not self.founded)
         return not self.is_behind(seen) and (is_known or is_meant)
+
+
+class Seen(Mark, frozen=True):
+    """A mark as one coordinator's folder has it."""
+
+    place: str = ""  # Stands for the store's addresses. Empty for SQLite.
+    left: Mark | None = None  # The store before this one, as this coordinator last saw it.
+
+    def may_accuse(self, found: Mark, name: str, place: str) -> bool:
+        """Not if the folder of the coordinator `name` has it from a clone, or from a trial of a restore.
+
+        A store was restored in earnest if that was in the old one's place, or else if one of the old one's
+        coordinators has served it, unless the others went on with the old one meanwhile.
+        """
+        if name not in self.beats:
+            return False
+        if self.id == found.id or self.place == place:
+            return True
+        return not self.beats.keys().isdisjoint(found.beats) and not self._ran_beside(found, name)
+
+    def _ran_beside(self, found: Mark, name: str) -> bool:
+        """Beats stand for time, but a slower store has fewer of them."""
+        if self.left is None or self.left.id != found.id:
+            return False
+        since = (
+            count - self.left.beats.get(other, 0) for other, count in found.beats.items() if other != name
+        )
+        return 2 * max(since, default=0) >= self.beats[name]
+
+
+def seen_at(place: str, mark: Mark, last: Seen | None) -> Seen:
+    left = last and (last.left if last.id == mark.id else Mark(last.id, beats=last.beats))
+    return Seen(**asdict(mark), place=place, left=left)
 
 
 def new_id() -> str:
@@ -143,12 +169,13 @@ class Witness:
         self.path = folder / "last-mark"
         self._leave = folder / "may-found"
 
-    def read(self) -> Mark | None:
+    def read(self) -> Seen | None:
         """A damaged one is none, since it could accuse a healthy store."""
         try:
-            return decode(value) if (value := summed.checked(self.path.read_bytes())) else None
+            value = summed.checked(self.path.read_bytes())
         except OSError:
             return None
+        return msgspec.json.decode(value, type=Seen) if value else None
 
     async def save(self, mark: Mark) -> None:
         await asyncio.to_thread(write_whole, self.path, summed.with_sum(encode(mark)))

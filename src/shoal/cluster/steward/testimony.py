@@ -9,7 +9,7 @@ import msgspec
 from shoal.cluster import bans, rebinding
 from shoal.cluster.settings import Settings
 from shoal.cluster.state import TERMS_KEY
-from shoal.cluster.stores import is_embedded, secret_mark
+from shoal.cluster.stores import is_embedded, place_mark, secret_mark
 from shoal.durable import write_whole
 from shoal.store import election, mark
 from shoal.store.base import Store, StoreAway, update, upsert
@@ -86,8 +86,8 @@ class Testimony:
             ):
                 await self._save(counted)
 
-    async def _save(self, seen: Mark) -> None:
-        self._seen = seen
+    async def _save(self, found: Mark) -> None:
+        self._seen = seen = mark.seen_at(place_mark(self._settings), found, self._seen)
         try:
             await self._witness.save(seen)
         except OSError as error:
