@@ -90,7 +90,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A dispatcher without a map refused its own cluster's relay](bugs/a-dispatcher-without-a-map-refused-its-relay.md)
 - [A doubt never ended once a device's link had changed](bugs/a-doubt-never-ended.md)
 - [A draining front kept its clients](bugs/drain-keeps-pooled-clients.md)
-- [A drill and a real restore can't always be told apart](bugs/what-a-restore-still-gets-wrong.md)
+- [A drill was taken for a real restore, and a real one for a drill](bugs/what-a-restore-still-gets-wrong.md)
+- [A second restore served nothing](bugs/a-second-restore-served-nothing.md)
+- [A restore undid a rebind back to the earlier key](bugs/a-restore-undid-a-second-rebind.md)
 - [A fleet with room left a slice uncovered, and rollouts never ended](bugs/a-fleet-with-room-left-a-slice-uncovered.md)
 - [A folder from a restore drill stopped the whole cluster](bugs/a-drills-folder-stopped-the-cluster.md)
 - [A full disk or a paused terminal ended a worker, or stuck it](bugs/workers-that-ended-or-stuck.md)
@@ -112,6 +114,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)
 - [A renewal after half a new authority locked users out](bugs/half-a-new-authority.md)
 - [A running coordinator gave up its good certificate for one that nobody trusts](bugs/foreign-certificate.md)
+- [A store member took another host's certificate](bugs/a-member-took-another-hosts-certificate.md)
 - [A coordinator whose `name` was edited broke every rotation of certificates](bugs/a-renamed-coordinator-broke-a-rotation.md)
 - [A silent origin or proxy held up each download, or all for good](bugs/a-silent-origin-held-up-downloads.md)
 - [`--install-service` reported success for a service that could never lend](bugs/a-service-that-could-never-lend.md)
@@ -177,6 +180,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Costly schemas made a healthy front fail `/readyz`](bugs/costly-schemas-failed-readiness.md)
 - [Credit moved to a later day](bugs/credit-moved-to-a-later-day.md)
 - [Damage in SQLite was believed](bugs/sqlite-damage-was-believed.md)
+- [The first start on a large SQLite store could never end under systemd](bugs/checksums-outlasted-the-start-limit.md)
 - [DeepSeek's prompts with tools differed from the published ones](bugs/deepseek-tool-prompts.md)
 - [Devices that never computed held a slice's place](bugs/a-stranger-held-a-place-by-starting-again.md)
 - [Echoed choices passed the front's limits on memory](bugs/echoed-choices-fill-front.md)

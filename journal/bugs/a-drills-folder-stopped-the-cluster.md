@@ -13,5 +13,5 @@ has some of them too. Otherwise it refuses for itself, and says to empty the fol
 
 **Tests.** In `tests/store/test_mark.py`, the drill, the clone, and the coordinator that missed a restore.
 
-**Cost.** If a store from before a restore is put back, a coordinator that joined after the restore [may not warn the others](what-a-restore-still-gets-wrong.md).
-A drill under the name of a live coordinator, in the folder that this one then uses, can't be told from a real restore, and still stops all.
+**Cost.** If a store from before a restore is put back, a coordinator that joined after the restore did not warn the others,
+and a drill in a live coordinator's own folder still stopped all. Both were [mended later](what-a-restore-still-gets-wrong.md).

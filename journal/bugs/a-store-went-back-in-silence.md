@@ -15,7 +15,7 @@ ones. A store of an earlier release gets its identity at the first start.
 
 Two cases have no witness. If every coordinator's folder goes back together with the store, all that they can read is what
 they read at that earlier time, when it was right to serve. And a shared store that loses only what came after the last beat
-equals the store at that beat. [Under `store_uri` that is closed](the-last-writes-were-lost-unseen.md).
+equals the store at that beat. [A count of writes closes that](the-last-writes-were-lost-unseen.md).
 
 **Tests.** `tests/store/test_mark.py`, and the stopped store's file in `tests/cluster/test_operations.py`.
 

@@ -1,18 +1,22 @@
-# A drill and a real restore can't always be told apart
+# A drill was taken for a real restore, and a real one for a drill
 
-Found by independent tests of the store and its fixes (model-run). Two cases are open, with their tests in `tests/open/test_restores.py`.
-Both are a coordinator that has served a restored store, and then meets the store from before the restore.
+Found by independent tests of the store and its fixes (model-run).
 
-| The coordinator | Shoal takes it for | It is wrong if |
-| --- | --- | --- |
-| Has served the old store too, or has shared the restored one with one that has | A real restore, and stops all | It was a drill in a live coordinator's own folder |
-| Knows the old store from the backup alone | A drill, and refuses only for itself | It was a real restore, which no old coordinator has served |
+**How it showed.** Both are a coordinator that has served a restored store, and then meets the store from before the restore. Both showed on real coordinators.
 
-**Fix.** In part. A coordinator that joined a restored cluster now warns the others, since its mark has the beats of an old one:
-`test_a_coordinator_that_joined_a_restored_cluster_warns_others_of_the_store_from_before`.
+| The coordinator | What happened |
+| --- | --- |
+| Had rehearsed in its own folder, on SQLite, while two others served | All three refused the live store until `force-start` |
+| Was new, and had alone served a real restore | It refused only for itself, so the old coordinators served the old store, which lacked its ids and credit |
 
-**Why no more.** Each open test has a twin in `tests/store/test_mark.py` that makes the same calls on the same stores and folders, and rightly
-demands the opposite: `test_a_store_from_before_a_restore_is_refused_also_by_a_coordinator_that_missed_it` for the first row, and
-`test_a_folder_from_a_restore_drill_stops_no_other_coordinator[b-b]` for the second. Only the operator's intent differs, so no rule can pass both.
+**Cause.** The folder knew only which coordinators had served each store. That is the same in a drill as in a real restore.
 
-**Cost.** A drill in which any coordinator has a live one's name now counts as real in all of its folders.
+**Fix.** The folder's mark has two more facts: a digest of the store's addresses, and the beats of the store that this coordinator left. A drill can't
+run at the live store's addresses, so a restore there is real. One elsewhere is a drill if the others went on with the old store for at least half as long
+as this coordinator served the copy. In doubt it is real, since that stops the cluster and loses nothing. [The rules](../../docs/store.md#a-trial-of-a-restore).
+
+**Tests.** In `tests/store/test_restores.py`, the coordinator that joined after a restore, and the restore in a live coordinator's folder. The earlier tests of drills gave the
+copy the live store's URI, and let no other coordinator beat meanwhile. So each had a twin that made the same calls and demanded the opposite. Their drills now have an address of their own.
+
+**Cost.** A drill in an isolated copy of the network, at the live addresses, counts as real: its folder stops all if it is later used in the live cluster. A coordinator
+that was moved alone to a restored store, while others went on with the old one, refuses that only for itself. Two more fields in `last-mark`.
