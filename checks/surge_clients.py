@@ -6,7 +6,7 @@ from collections.abc import Coroutine
 
 from checks.clients import Clients, crowd_content
 
-HERD_S, HERD_DEADLINE_S = 3.0, 30  # Their handshakes alone take a front 6 s of a whole core.
+HERD_S, HERD_DEADLINE_S = 3.0, 12
 LONG_WORDS, LONG_DEADLINE_S, LONG_TRIES, AGAIN_S = 1500, 100, 30, 1.0
 
 

@@ -335,9 +335,11 @@ async def test_a_large_claim_goes_in_parts_which_calls_pass(phone, script, rng):
     work = encode_work(random_work(rng, load(files), rows=8, picks=4))
     peer.call(0, [0], work)
     result = await peer.result()
-    on_frame, parts = peer.on_frame, []
+    on_frame, parts, kinds = peer.on_frame, [], []
 
     def gather(frame):
+        if frame[0] != frames.CONTROL:
+            kinds.append(frame[0])
         if frame[0] == frames.PART:
             parts.append(frame[1:])
             peer.call(len(parts), [0], work)
@@ -350,6 +352,7 @@ async def test_a_large_claim_goes_in_parts_which_calls_pass(phone, script, rng):
     peer.say(messages.Fates(unchecked=[0]))
     claim = await peer.hear(frames.Claim)
     assert len(parts) > 1 and (claim.work, claim.sums, claim.proofs) == (work, *result[1:])
+    assert kinds == [frames.PART, frames.RESULT] * len(parts) + [frames.CLAIM]
 
 
 async def test_a_silent_origin_is_waited_for_once_and_not_for_each_slice(phone, script, rng):

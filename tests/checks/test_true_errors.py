@@ -4,7 +4,7 @@ import pytest
 
 from checks.findings import Findings
 from checks.judge_errors import WEARING_OFF_MS, judge_errors
-from checks.judge_replies import front_was_away
+from checks.judge_replies import CHANCE_TOKENS, PASS_TOKENS, front_was_away, judge_replies
 from checks.records import Attempt, Fault, Outage, Record
 
 SENT, ENDED = 100_000, 105_000
@@ -66,3 +66,17 @@ def test_a_version_is_gone_only_for_an_id_that_had_it_and_then_for_all(first_sta
 def test_with_faults_from_outside_a_front_that_is_merely_slow_is_not_away(failed):
     record = Record(outages=[Outage("a", SENT, ENDED, failed)])
     assert front_was_away(refused("deadline"), record) == failed
+
+
+@pytest.mark.parametrize(
+    "seen",
+    [
+        {"status": 200, "outcome": "done", "prompt_tokens": PASS_TOKENS, "cached_tokens": CHANCE_TOKENS},
+        {"status": 409, "outcome": "error", "prompt_tokens": 10 * PASS_TOKENS},
+    ],
+)
+def test_a_lost_engine_excuses_no_short_prefix_and_no_id_of_another_account(seen):
+    attempt = Attempt("id", "a", {}, True, 15, SENT, ended=ENDED, stranger=True, versions=["v"], **seen)
+    record = Record([attempt], faults=[Fault("crash", [], 0, ENDED, takes_engine=True)])
+    judge_replies(record, {}, set(), 0, findings := Findings())
+    assert "accounts" in findings.broken

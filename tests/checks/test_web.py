@@ -57,4 +57,4 @@ def test_only_its_deadline_may_break_off_an_answer(after_ms, status, code, holds
     record, findings = Record(), Findings()
     record.costly.append(Costly("choices", "front", 0, after_ms, status, {"code": code}, broke_off=True))
     judge_greed(record, findings)
-    assert findings.broken - {"greed: ends"} == (set() if holds else {"greed: answered"})
+    assert findings.broken == (set() if holds else {"greed: answered", "greed: ends"})

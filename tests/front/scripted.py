@@ -203,6 +203,7 @@ class Rig:
         self.roles: list[SimpleNamespace] = []
         self.tasks: list[asyncio.Task[None]] = []
         self.fronts: list[Front] = []
+        self.heirs: list[Callable[..., None]] = []  # What each front itself would do with a bequest.
         self.urls: list[str] = []
         self.status: dict[str, Any] = {"uncovered_slices": 0}
         self._followers: list[Callable[[ClusterMap], None]] = []
@@ -214,6 +215,7 @@ class Rig:
             self.roles.append(self._role(name, settings))
             self.urls.append(self.roles[-1].settings.url)
             self.fronts.append(Front(self.roles[-1]))
+            self.heirs.append(self.fronts[-1]._bulletins.on_bequest)
             # An heir's write would come at a time that no test can know, and could undo its delete.
             self.fronts[-1]._bulletins.on_bequest = lambda unsaved, confirm: confirm()
             self.tasks.append(asyncio.create_task(self.fronts[-1].run()))

@@ -81,7 +81,7 @@ async def answer_as_its_front_is_lost(rig: Rig, monkeypatch):
         await write(self, unsaved)
 
     monkeypatch.setattr(Answers, "_write", write_later)
-    rig.fronts[1]._bulletins.on_bequest = rig.fronts[1]._answers.inherit
+    rig.fronts[1]._bulletins.on_bequest = rig.heirs[1]
     windows = rig.fronts[0]._bulletins._windows
     windows.clear()
     await until(lambda: windows)

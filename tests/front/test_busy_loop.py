@@ -24,6 +24,7 @@ async def test_the_store_answers_while_the_loop_is_never_idle(tmp_path, monkeypa
             pass
 
         async def run(self):
+            assert sys.getswitchinterval() < TURN_S / 10  # On busy cores the reads get through even without.
             reading, until_s = asyncio.create_task(read()), time.monotonic() + PATIENCE_S
             while not reading.done() and (began_s := time.monotonic()) < until_s:
                 while time.monotonic() < began_s + TURN_S:

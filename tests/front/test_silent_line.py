@@ -1,6 +1,7 @@
 """Our client leaves a front that is silent, so a front lets it hear that it stands in line."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -33,6 +34,22 @@ def patient_line(monkeypatch):
 
 def test_a_client_in_line_hears_within_its_patience():
     assert max(exchange.LINE_SILENT_S, (KEEP_ALIVE_TICKS + 1) * TICK_S) <= PATIENCE_S / 2
+
+
+async def test_it_goes_on_hearing_for_as_long_as_it_is_in_line(rig: Rig, line):
+    attempt, asking = await heard_in_line(rig, chat())
+    completions = rig.fronts[0]._completions
+    tick = completions.tick
+    line.setattr(completions, "tick", lambda now_s: None)
+    for _ in range(10):
+        attempt.note = None
+        for _ in range(KEEP_ALIVE_TICKS + 1):
+            tick(time.monotonic())
+        await until(lambda: attempt.note or asking.done())
+        assert attempt.note == "waiting in line"
+    line.setattr(store_queue.StoreQueue, "is_full", False)
+    await asking
+    assert attempt.error is None
 
 
 async def test_a_client_hears_that_it_is_in_line_and_then_gets_its_reply(rig: Rig, line):

@@ -82,4 +82,4 @@ async def test_a_front_says_which_versions_its_open_requests_need(rig: Rig):
         assert rig.roles[0].busy_versions() == [rig.models[0].version]
         stream.send()
         await response.read()
-    assert rig.roles[0].busy_versions() == []
+    await until(lambda: rig.roles[0].busy_versions() == [])

@@ -20,7 +20,7 @@ from shoal.model.text.response import format_of
 from shoal.model.text.transcript import Transcript
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import CHAT
-from tests.model.grammars import spelled, writes
+from tests.model.grammars import allows, spelled, writes
 
 TURNS = "{% for turn in messages %}<|user|>{{ turn.role }}:{{ turn.content }}{% endfor %}<|assistant|>"
 THINKS = TURNS + "{% if enable_thinking is false %}<think></think>{% endif %}"
@@ -202,9 +202,10 @@ def test_tools_calls_and_results_reach_the_model_and_stay_text(toy, template):
     assert vocabulary.text.special["<|system|>"] not in resolved.prompt
 
 
-@pytest.mark.parametrize("text", ["1.602176634e-19", "8e-6", "5E-5", "532e-9", "0.0008"])
-def test_a_small_number_that_meets_its_bounds_may_have_an_exponent_whatever_the_prompt(toy, text):
-    wanted = {"type": "json_schema", "json_schema": {"schema": {"minimum": 0, "maximum": 1}}}
+@pytest.mark.parametrize("text", ["1.602176634e-19", "8e-6", "1e-5", "5E-5", "532e-9", "0.0008"])
+@pytest.mark.parametrize("most", [1, 0.001])
+def test_a_small_number_that_meets_its_bounds_may_have_an_exponent_whatever_the_prompt(toy, most, text):
+    wanted = {"type": "json_schema", "json_schema": {"schema": {"minimum": 0, "maximum": most}}}
     messages = [{"role": "user", "content": "What is the elementary charge in coulombs?"}]
     assert answer_if_allowed(toy, TURNS, {"messages": messages, "response_format": wanted}, text)
 
@@ -266,6 +267,18 @@ def test_a_model_that_may_not_call_may_write_markup_and_data_but_no_call(toy, is
     if is_offered:
         body |= NONE | {"tools": [*TOOLS, {"type": "function", "function": {"name": "get_tide"}}]}
     assert answer_if_allowed(toy, LISTS, body, text) == ((None, text, []) if text in MARKUP + DATA else None)
+
+
+@pytest.mark.parametrize("body", [NONE, AFTER_A_CALL])
+@pytest.mark.parametrize(
+    ("template", "text"),
+    [(TURNS, TIDE), (TURNS, f"So {TIDE}"), (LISTS, "So <|tool_call|>[]"), (THINKS, f"<think></think>{TIDE}")],
+)
+def test_its_grammar_alone_keeps_it_from_a_calls_own_marks(toy, body, template, text):
+    """Tokens are taken back only so often."""
+    vocabulary, _, resolved = prepare(toy, template, body)
+    assert allows(vocabulary, resolved.options.grammar, "So")
+    assert not allows(vocabulary, resolved.options.grammar, text)
 
 
 def test_a_model_sees_tools_that_it_may_not_call(toy):

@@ -1,14 +1,17 @@
 """Every claim ends, and one that must wait costs its device little. These devices never back off."""
 
 import asyncio
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from shoal.dispatch.judging.keyring import Keyring
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.service import DispatcherService
 from shoal.dispatch.unstored import Unstored
 from shoal.ledger import records
 from shoal.ledger.folding import update
+from shoal.store.base import StoreAway
 from shoal.wire import frames
 from tests.promises.rig import Rig
 from tests.store.fakes import away, direct
@@ -112,3 +115,9 @@ def test_credit_that_a_stop_could_not_store_outlasts_a_rotation(tmp_path):
     unstored.on_committed()
     unstored.keep()
     assert not path.exists()
+
+
+async def test_a_dispatcher_that_stops_while_the_store_is_away_keeps_that_credit():
+    dispatcher, unstored = Mock(commit=AsyncMock(side_effect=StoreAway)), Mock()
+    await DispatcherService.settle(Mock(_dispatcher=dispatcher, _rules=Rules()), unstored)
+    unstored.keep.assert_called_once()

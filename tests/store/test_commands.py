@@ -63,6 +63,7 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
             process.wait()
 
 
+@pytest.mark.timeout(1800)  # Each of its steps has its own patience.
 @pytest.mark.parametrize(
     ("dying", "own_steps"),
     [("a", {"replSetInitiate", "replSetReconfig", "put request/1", "delete", "rename"}), ("b", set())],

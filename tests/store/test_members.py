@@ -166,6 +166,11 @@ async def test_a_member_that_crashes_once_on_a_bad_block_copies_everything_befor
                     await own._client.admin.command("fsync")
                     return (await own.status())["lastStableRecoveryTimestamp"] >= written_at
 
+            async def is_readable():
+                """A read that fails on a connection from before the restart would not meet the block."""
+                with contextlib.suppress(PyMongoError):
+                    return await records.find_one({"_id": "id/0"})
+
             async def has_crashed():
                 return "exited with status" in (tmp_path / "a.log").read_text()
 
@@ -180,6 +185,7 @@ async def test_a_member_that_crashes_once_on_a_bad_block_copies_everything_befor
             file.write_bytes(file.read_bytes().replace(values["id/5"][5000:5100], bytes(100)))
             members.start("a")
             await members.whole()
+            await until(is_readable)
             assert not await own_copy()
             await until(has_crashed)
             await members.whole()
