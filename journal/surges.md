@@ -25,6 +25,7 @@
 | 9104 | 210; 500; 30 s | 1 of 2,520 other requests was late, by 0.3 s of a deadline of 3 s, at the herd's front. All else held |
 
 The herd's deadline was raised after the first two runs, since its handshakes alone took a front with a part of a core longer than 12 s.
+That hid a fault, so [a review](changed-tests.md) set it back to 12 s.
 The late requests of the two runs before the last had deadlines of 0.5 and 1 s, at the herd's front. That is [open](../docs/known-issues.md), and the judge does not excuse it.
 
 ## True errors

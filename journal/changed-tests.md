@@ -1,0 +1,48 @@
+# Tests that were changed for 0.2.1
+
+A fault test that is itself wrong is replaced with one as strict, and someone who did not write the change checks it.
+An independent review (model-run) read each test and check that lost or changed lines from `bd04b3a` to `111b93d`, and the last edits before those.
+Where a row says *broken*, it also broke the product and saw the test fail. [Earlier changes](independent-check.md#tests-that-were-changed) have their own table.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_tools`: small numbers, and two of markup | They demanded guesses from the prompt's words, which refused valid replies | Yes, for the new rule (broken). The bound of 0.001 and `1e-5` are back. A call in a one-word tag now passes as content |
+| `test_tools`: `answer_if_allowed` | Goes through the sampler, since tokens can be taken back | **It was not.** The grammar's ban on a call's marks could go unnoticed. That has its own test now (broken) |
+| `test_tools`: a pushed call | Bounds each gap | Stricter |
+| `test_silent_line` | No longer sleeps for 8 s | **It was not.** A front could fall silent after its first note. Ten notes are now wanted, by ticks (broken) |
+| The front's rig | A second front only confirms a bequest, since its write raced with deletes; the map has revisions | **It was not.** No test saw a front that never inherits. The tests of heirs now use the front's own handler (broken) |
+| `test_memory` | No longer takes the engine's own count of tails | Stricter (broken) |
+| `test_door`: a cold start | Reads the window after it has shrunk, in virtual time | Yes. Passes are still counted early (broken) |
+| `test_strongbox` | Allows the logbook's files, and deletes them as a loss of power does | Yes (broken) |
+| `test_service`, `test_weights`, `test_schemas`, `test_slow_devices` | Want `-P`; more cases; milliseconds again | Stricter (`test_service` broken) |
+| A restore after a publish | It wanted any version served that was on all disks, also one that was never published | Yes, for a folder that saw the publish (broken). From another, the operator publishes again |
+| `tests/open/` | Tests of fixed bugs moved, with the same or more assertions. Two restores and an unseen setback stay, and a kill became a loss of power | Yes |
+| `broken_guards.py`, `test_audit_notices` | A stand-in raised `TypeError`, which now fails the test | Stricter |
+| `test_api`, `test_guards`, `test_up_folder` | Follow relative links; wait for the origin's ports; stop what they began | Yes |
+| `test_local` runs alone, and coordinators have sessions | Other tests took its cores | Yes. Its seed, load and limits are the same |
+| The recorder's timers | Leave out its own stalls, as the judge did | Yes. Their lengths are the same |
+| Droughts; a late publish | Go by the clock; always happens | Yes |
+| The check's devices send claims whole | The tap reads whole claims | As before. Only the worker's and the page's tests cover parts |
+| Doctors | `?` can begin a real reply, and a run may lack a prying sample | Yes, but none reached another account's chat during a fault. `test_true_errors` does now (broken) |
+| `test_web` | Passed over the new `greed: ends` | It names all broken checks again |
+| Excuses | An error needs a cause, and a slow front does not excuse itself | Stricter |
+| The herd's deadline | Raised from 12 to 30 s after two runs had failed | **No, and the test was not wrong.** It is 12 s again. The late handshakes are [open](bugs/handshakes-blamed-on-store.md) |
+
+## New tests that had not been seen to fail
+
+With their fixes undone, these failed: the spare port, both silent origins, the page's warning, a claim in parts, a renamed coordinator's rotation,
+a foreign certificate, and credit that a stop could not store. Three more breaks went unnoticed, and now fail a test:
+
+- A tab that sends all parts without waiting.
+- A dispatcher that never keeps its unstored credit.
+- A front without its short switch interval, on busy cores.
+
+## Chance
+
+The new tests that use real time passed five times on two crowded cores, and those that start `mongod` at least once. Three were changed after reading, though none had failed:
+
+| Test | Risk | Mend |
+| --- | --- | --- |
+| A member that meets a bad block | Its one read could fail before it met the block | A harmless read succeeds first |
+| The versions that a front needs | The reply can arrive before its handler ends | It waits for that |
+| A `store serve` that is killed at each step | It took 230 s on crowded cores, and each step may take 400 s, but pytest ends a test at 600 s | pytest gives it 1,800 s |
