@@ -169,7 +169,7 @@ async def test_a_member_that_crashes_once_on_a_bad_block_copies_everything_befor
             async def is_readable():
                 """A read that fails on a connection from before the restart would not meet the block."""
                 with contextlib.suppress(PyMongoError):
-                    return await records.find_one({"_id": "id/0"})
+                    return (await own.status())["myState"] in (1, 2)  # Any read of the table meets it.
 
             async def has_crashed():
                 return "exited with status" in (tmp_path / "a.log").read_text()
