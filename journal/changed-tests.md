@@ -39,10 +39,10 @@ a foreign certificate, and credit that a stop could not store. Three more breaks
 
 ## Chance
 
-The new tests that use real time passed five times on two crowded cores, and those that start `mongod` at least once. Three were changed after reading, though none had failed:
+Seventy-seven cases of new tests that use real time ran five times on two crowded cores, and those that start `mongod` at least once. Three were changed after reading, though none had failed:
 
 | Test | Risk | Mend |
 | --- | --- | --- |
-| A member that meets a bad block | Its one read could fail before it met the block | A harmless read succeeds first |
+| A member that meets a bad block | Its one read could fail before it met the block | The member answers its status first. A read of another record is no probe: opening the table meets the block |
 | The versions that a front needs | The reply can arrive before its handler ends | It waits for that |
 | A `store serve` that is killed at each step | It took 230 s on crowded cores, and each step may take 400 s, but pytest ends a test at 600 s | pytest gives it 1,800 s |
