@@ -4,10 +4,12 @@ import asyncio
 import threading
 from types import SimpleNamespace
 
-from shoal.engine.rules import HUNG_S
+from shoal.engine.rules import HUNG_S, Rules
 from shoal.engine.run.batch import Batch
 from shoal.engine.run.cpu import CpuRunner
 from shoal.engine.service import EngineService
+from shoal.wire import peers
+from shoal.wire.cluster_map import Process
 
 
 def batch_of(advance, expected_s=0.01):
@@ -42,3 +44,14 @@ async def test_a_batch_that_hangs_is_a_crash():
     assert isinstance(crashes[0], TimeoutError)
     let_go.set()
     await done.wait()
+
+
+async def test_a_dispatchers_frame_that_fails_is_a_crash(monkeypatch):
+    """Its job is closed by then, so to drop only the link would leave its chat hanging."""
+    monkeypatch.setattr(peers, "Dialer", lambda host, port, security, kind, take, on_open, *rest: on_open)
+    role = SimpleNamespace(settings=SimpleNamespace(kv_cache_bytes=1 << 20), security=None)
+    service, link = EngineService(role, Rules(), None), SimpleNamespace()
+    monkeypatch.setattr(service._engine, "on_dispatcher", lambda name, link: lambda messages, now: 1 / 0)
+    service._dial_dispatcher(Process("c0/dispatcher-0", "c0", "", 0))(link)
+    link.on_frame([])
+    assert isinstance(service._crash, ZeroDivisionError)

@@ -101,7 +101,10 @@ class EngineService:
 
         def on_open(link: peers.Link) -> None:
             def on_frame(messages: list[FromDispatcher]) -> None:
-                take(messages, monotonic())
+                try:
+                    take(messages, monotonic())
+                except Exception as error:
+                    self._on_crash(error)  # As in a step: the job's chat would hang.
                 if not self._step_due:
                     self._step_soon()
 
