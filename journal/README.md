@@ -100,6 +100,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A front that had just started could call an old id gone](bugs/a-front-without-a-map-said-gone.md)
 - [A further host lacked the settings that all must share](bugs/a-further-host-lacked-shared-settings.md)
 - [A herd made deadlines late, and blamed the store](bugs/herd-breaks-deadlines.md)
+- [An error in taking a dispatcher's frame hung its chat](bugs/a-failed-frame-hung-its-chat.md)
+- [Short deadlines were missed behind a herd's handshakes (partly open)](bugs/late-behind-a-herds-handshakes.md)
 - [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)
 - [A herd of TLS handshakes was blamed on the store](bugs/handshakes-blamed-on-store.md)
 - [A ledger that was slow to copy was never backed up](bugs/a-slow-backup-never-ends.md)

@@ -11,10 +11,10 @@ pause of half a second, was known to be the front's own delay.
 Also, all the handshakes that a herd's addresses had paid for stood in one queue, and a bystander's stood behind them.
 
 **Fix.** The turns in which a crowd comes through the port or leaves the line do not count against the store. Waiting handshakes also
-make the line let in fewer, as waiting requests do. Only eight of an address's handshakes stand in the common queue.
+make the line let in fewer, as waiting requests do.
 Afterwards two herds of 2,000 got no `store_away`.
 
-**Tried and failed.** Two handshakes to a turn ended the false errors, but then half of the herd was late.
+**Tried and failed.** A fixed two handshakes to a turn ended the false errors, but then half of the herd was late.
 Leaving the crowded time out only until the store first failed the call was not enough: the driver's own 7 s ran out too.
 Nor was counting only the port's turns: 226 of a herd then got `store_away` while it left the line.
 
@@ -22,7 +22,4 @@ Nor was counting only the port's turns: 226 of a herd then got `store_away` whil
 
 **Cost.** If the store is away while a herd comes in, requests hear it 5 s after the herd is through, or get their deadline's error.
 
-**Not mended.** No refusal can come before its handshake. 2,000 handshakes take 6 s of a whole core, so with a deadline of 12 s and a front that
-shared six crowded cores, 681 and 1,282 of 2,000 ended late. With a deadline of 30 s none does. But a bystander's new connection then takes up to 1.7 s, so its deadline of
-0.5 or 1 s is missed: 3 of 3,227 requests in the last run. A herd of 500 left 2 of 2,773 late. A new connection needs several turns, each up to 16 handshakes long,
-and waits behind eight of each other address's. `tests/open/test_handshake_herd.py` pins that last part.
+Other requests were still [late behind a herd's handshakes](late-behind-a-herds-handshakes.md).

@@ -254,6 +254,51 @@ async def test_another_addresss_handshake_passes_a_herds(monkeypatch):
     assert await handshakes_before_anothers(monkeypatch, [GREEDY] * 120) < 3 * strangers.HANDSHAKES_A_TURN
 
 
+async def test_it_waits_for_only_one_of_each_address_of_a_herd(monkeypatch):
+    addresses = [f"127.0.1.{number}" for number in range(1, 41)]
+    assert await handshakes_before_anothers(monkeypatch, addresses * 8) < 2 * len(addresses)
+
+
+async def handshakes_in_each_turn(monkeypatch, other_work_s: float) -> list[int]:
+    """Of a herd's. The process's time passes only as they and the other work take it."""
+    cpu_s, counts = 0.0, [0]
+    monkeypatch.setattr(time, "thread_time", lambda: cpu_s)
+    turnstile = public_port.PublicPort(Forwarding([], None), lambda request: False)._handshakes
+
+    def shake_hands():
+        nonlocal cpu_s
+        cpu_s += public_port.HANDSHAKE_CPU_S
+        counts[-1] += 1
+
+    for _ in range(200):
+        turnstile.let(shake_hands)
+    while sum(counts) < 200:
+        cpu_s += other_work_s
+        counts.append(0)
+        await asyncio.sleep(0)
+    return counts
+
+
+async def test_a_herds_handshakes_keep_turns_short_since_a_new_request_needs_a_dozen(monkeypatch):
+    assert max(await handshakes_in_each_turn(monkeypatch, other_work_s=0.002)) == 1
+
+
+@pytest.mark.parametrize("other_work_s", [0.01, 0.03, 0.15])
+async def test_they_keep_their_share_when_other_work_makes_turns_long(monkeypatch, other_work_s):
+    counts = (await handshakes_in_each_turn(monkeypatch, other_work_s))[5:-1]
+    own_s = min(counts) * public_port.HANDSHAKE_CPU_S
+    assert own_s / (own_s + other_work_s) >= public_port.HANDSHAKES_SHARE
+
+
+async def test_a_few_handshakes_that_wait_are_no_crowd():
+    """Or ordinary traffic would keep a front from ever saying that its store is away."""
+    port, passed = public_port.PublicPort(Forwarding([], None), lambda request: False), []
+    for _ in range(3):
+        port._handshakes.let(lambda: passed.append(port.is_crowded))
+    await eventually(lambda: len(passed) == 3)
+    assert not any(passed) and not port.crowded_turns
+
+
 @pytest.mark.cluster
 async def test_a_carriers_phones_all_get_through_the_relay(up):
     cluster = up("--workers", 0)

@@ -8,6 +8,7 @@ from collections import Counter
 
 import pytest
 
+from shoal.cluster import public_port
 from shoal.front import completions, endings, http, intake, records, store_queue
 from shoal.front.errors import ApiError
 from shoal.store.base import Record, StoreAway
@@ -92,7 +93,8 @@ async def test_nor_is_the_time_in_which_its_port_is_behind(rig: Rig, monkeypatch
         return "answer"
 
     call = asyncio.create_task(records.patiently(time_out_and_then_answer))
-    come_again()
+    for _ in range(public_port.HANDSHAKES_A_TURN + 1):
+        come_again()
     assert port.is_crowded and await call == "answer"
 
 
@@ -191,6 +193,19 @@ async def test_neither_a_pause_nor_a_crowded_port_passes_for_the_lines_pace(monk
     await herd[2 * intake.A_TURN]
     time.sleep(0.5)
     await asyncio.gather(line.enter("herd", 1, 8), *herd)
+
+
+async def test_a_crowded_ports_short_turns_give_the_line_no_more_places(rig: Rig):
+    front, passed, entered = rig.fronts[-1], [], []
+
+    async def enter():
+        await front._intake.enter("herd", 1, 1e9)
+        entered.append(len(passed))
+
+    for _ in range(12 * public_port.HANDSHAKES_A_TURN):
+        front._port._handshakes.let(lambda: passed.append(None))
+    await asyncio.gather(*(enter() for _ in range(8)))
+    assert entered[-1] >= 6 * public_port.HANDSHAKES_A_TURN
 
 
 async def test_a_second_look_refuses_by_the_lines_real_pace(monkeypatch):

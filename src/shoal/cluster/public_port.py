@@ -34,6 +34,7 @@ VISITS_A_TURN, HANDSHAKES_A_TURN = (
 )  # Of all addresses together. A visit's step is a request or a hang-up.
 # What the process spends outside the code that is timed.
 HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.003, 0.00005, 0.00005
+HANDSHAKES_SHARE = 1 / 5  # The least of the process's time that waiting handshakes get.
 ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
 
 
@@ -45,7 +46,8 @@ class PublicPort:
         self._keyed = Counter[Address]()  # Requests with a key that are being answered, by block.
         self._greetings: set[asyncio.Task[None]] = set()
         self._opening_cpu_s = CONNECTION_CPU_S
-        self._visits, self._handshakes = Turnstile(VISITS_A_TURN), Turnstile(HANDSHAKES_A_TURN)
+        self._visits = Turnstile(VISITS_A_TURN)
+        self._handshakes = Turnstile(HANDSHAKES_A_TURN, HANDSHAKE_CPU_S / HANDSHAKES_SHARE)
 
     @property
     def is_crowded(self) -> bool:
@@ -54,6 +56,10 @@ class PublicPort:
     @property
     def crowded_turns(self) -> int:
         return self._visits.crowded_turns + self._handshakes.crowded_turns
+
+    @property
+    def full_turns(self) -> int:
+        return self._visits.full_turns + self._handshakes.full_turns
 
     @web.middleware
     async def pace(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -164,7 +170,7 @@ class PublicPort:
                 if visit.stranger:
                     await visit.stranger.pay_for_handshake(HANDSHAKE_CPU_S, self._handshakes)
                 else:
-                    await self._handshakes.wait()
+                    await self._handshakes.wait(visit)  # A proxy's may each be another client's.
                 METER.set(visit)
             elif visit.stranger:
                 visit.stranger.charge(CONNECTION_CPU_S)

@@ -69,15 +69,12 @@ class Stranger(Debt):
             self._waiting -= 1
 
     async def pay_for_handshake(self, cpu_s: float, turnstile: Turnstile) -> None:
-        """On a crowded core the time that a turn takes would pay for ever more of them.
-
-        Only a few of its own stand at the turnstile, so that another address does not wait behind them all.
-        """
+        """On a crowded core the time that a turn takes would pay for ever more of them."""
         async with self._greeting:
             await self.turn()
             self.charge(cpu_s)
             await asyncio.sleep(0)
-            await turnstile.wait()
+            await turnstile.wait(self)
 
     @types.coroutine
     def paced(self, work: Awaitable[T], counts: Callable[[], bool] = lambda: True) -> Generator[Any, None, T]:

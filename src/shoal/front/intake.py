@@ -6,6 +6,7 @@ where it costs nothing and can still be refused. Accounts take turns.
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
@@ -39,9 +40,15 @@ async def _comes_within(place: asyncio.Event, limit_s: float) -> bool:
 
 
 class Intake:
-    def __init__(self, is_port_crowded: Callable[[], bool]) -> None:
-        """While requests wait at the port, hearing them comes first, since most need only a refusal."""
+    def __init__(
+        self, is_port_crowded: Callable[[], bool], count_port_turns: Callable[[], int] | None = None
+    ) -> None:
+        """While requests wait at the port, hearing them comes first, since most need only a refusal.
+
+        The line then goes by the port's full turns, each of which may take several of the loop's.
+        """
         self._is_port_crowded = is_port_crowded
+        self._count_port_turns, self._port_turns = count_port_turns or itertools.count().__next__, -1
         self._lines: OrderedDict[str, OrderedDict[asyncio.Event, None]] = OrderedDict()
         self._waiting = self._gone = self._bytes = 0
         self._bytes_of = Counter[str]()
@@ -118,7 +125,8 @@ class Intake:
             self._left = 0
             loop.call_later(STORE_POLL_S, self._end_turn)
         else:
-            self._left = A_CROWDED_TURN if self._is_port_crowded() else A_TURN
+            before, self._port_turns = self._port_turns, self._count_port_turns()
+            self._left = A_CROWDED_TURN * (self._port_turns != before) if self._is_port_crowded() else A_TURN
             loop.call_soon(self._end_turn)
         while self._left and self._waiting:
             self._left -= 1

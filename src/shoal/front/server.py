@@ -71,7 +71,7 @@ class Front:
         quotas = Quotas(self._usage.add)
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
         admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas)
-        intake = self._intake = Intake(lambda: self._port.is_crowded)
+        intake = self._intake = Intake(lambda: self._port.is_crowded, lambda: self._port.full_turns)
         self._completions = Completions(
             role, around, accounts, admission, answers, checkpoints, quotas, intake
         )
