@@ -13,6 +13,10 @@ without dispatchers does get chats. That gives the symptom, but we don't know th
 A chat that was already there still waited for the engine's links. So an engine that has lacked a layer for 5 s, while another lacked none, gives up
 each chat that such an engine could hold. The front moves it as after a loss, to its mirror first.
 
+**Later**, an independent test of the promises (model-run) cut a coordinator off from its devices, and found two gaps. A chat whose last token was sampled but not yet checked
+was kept, and failed at its deadline: 7 of 33. It is now given up too. And while a deeper version waited for holders, every engine lacked a layer, so none counted as well: all 24 clients got stuck
+at the stranded engine. Fronts and engines now go by who lacks fewer.
+
 **Tests.** `tests/engine/test_restarted.py`.
 
 **Cost.** One more field in the report, which older releases ignore and don't send. A turn that is passed on may have to be read again.

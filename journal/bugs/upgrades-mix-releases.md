@@ -25,6 +25,9 @@ newest revision, which is part of its hash, even if its reply had not changed.
 Counting an old release as gone once none of its engines answered gave false 409s and 410s whenever its last engine restarted.
 So it counts until it has left the map, or has come back upgraded.
 
+**What an old front still does.** A later test (model-run) sent an id with `typical_p: 1`, which 0.2.0 refuses and 0.2.1 passes over. A new front answered it, and an old one gave its retry 400.
+No new code can change that, since the old front refuses the body before it reads any record. A 503 at the new front would only make the request fail at both. No client that worked before the upgrade sends such a body.
+
 **Tests.** `tests/front/test_upgrades.py`, `tests/front/test_revisions.py` and `tests/engine/test_releases.py`.
 
 The scripts that showed the two bugs beside 0.1.0 waited for `/readyz`, which now rightly fails there. Copies that also accept that

@@ -4,10 +4,11 @@ import pytest
 
 from shoal.engine.rules import Rules
 from shoal.front.choice import EngineLoad, Wish, choose
+from shoal.wire.cluster_map import Cell
 from shoal.wire.row_messages import CellHealth, Health
 from tests.engine.fleet import Fleet, Pair
 from tests.engine.test_memory import pages_bytes
-from tests.promises.toys import LAYERS, Reply
+from tests.promises.toys import LAYERS, Reply, toy
 
 
 def reported(name, covered_layers):
@@ -26,6 +27,11 @@ def test_a_chat_passes_over_an_engine_that_lacks_a_layer_unless_all_do(covered_l
     restarted, well = reported("restarted", covered_layers), reported("well", LAYERS)
     assert choose([restarted, well], wish) is well
     assert choose([restarted, reported("other", covered_layers)], wish) is restarted
+
+
+def test_it_passes_over_one_that_lacks_more_while_all_lack_a_layer():
+    stranded, well = reported("stranded", 0), reported("well", LAYERS - 1)
+    assert choose([stranded, well], Wish(20)) is well
 
 
 def without_dispatchers(pair, seconds, *fleets):
@@ -49,6 +55,33 @@ def test_an_engine_that_reaches_no_dispatcher_gives_its_chats_up_to_one_that_doe
     assert reply.failure == prompt.failure == "full"
     reply.failure = None
     assert pair.take_over(reply) <= Rules().tokens_worth_a_copy
+
+
+def test_also_while_a_deeper_version_waits_for_holders_of_its_last_layer():
+    pair = Pair()
+    for fleet in pair.fleet, pair.heir:
+        fleet.engine.follow(
+            {toy().version}, [Cell(layer, ("d",)) for layer in range(LAYERS + 1)], 1, fleet.now
+        )
+    reply = pair.start(Reply(max_tokens=200))
+    pair.run_to(reply, 5)
+    without_dispatchers(pair, 20)
+    assert not reply.failure
+    without_dispatchers(pair, Rules().stranded_s + 1, pair.fleet)
+    assert reply.failure == "full"
+
+
+def test_also_a_chat_that_waits_only_for_its_last_proofs():
+    pair = Pair()
+    pair.fleet.judges = False
+    reply = pair.start(Reply(max_tokens=3))
+    (chat,) = pair.fleet.engine._chats.by_key.values()
+    pair.fleet.run_until(lambda: chat.sampled_all)
+    assert chat.tape.checked < chat.tape.sampled
+    without_dispatchers(pair, Rules().stranded_s + 1, pair.fleet)
+    assert reply.failure == "full"
+    reply.failure = None
+    pair.take_over(reply)
 
 
 def test_it_keeps_them_while_the_others_reach_none_either():

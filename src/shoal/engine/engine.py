@@ -172,9 +172,9 @@ class Engine:
         self._report()
 
     def _leave_if_stranded(self, elapsed_s: float, now: float) -> None:
-        """Earlier releases don't say what they lack."""
-        others = self._others if self._routes.lacking_layers() else {}
-        well = {link: load for link, load in others.items() if load.revision >= 2 and not load.lacking_layers}
+        """All may lack a layer, such as a new version's last. Earlier releases don't say what they lack."""
+        lacking, others = self._routes.lacking_layers(), self._others.items()
+        well = {link: load for link, load in others if load.revision >= 2 and load.lacking_layers < lacking}
         self._stranded_s = self._stranded_s + min(elapsed_s, 2 * TICK_S) if well else 0.0
         if self._stranded_s >= self._rules.stranded_s:
             self._chats.give_up(well, now)

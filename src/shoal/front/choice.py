@@ -8,7 +8,7 @@ that holds its prefix, unless that is much busier than the alternative. Otherwis
 fewest tokens wait. A crowded engine gets only its own long conversations.
 
 A slow engine gets one chat, to show its recovery, and what no quicker engine has the KV of.
-One that can't reach every layer, as after a restart, gets none while another can.
+One that can't reach every layer, as after a restart, gets none while another reaches more.
 """
 
 import hashlib
@@ -96,7 +96,8 @@ def choose(ranked: Sequence[E], wish: Wish) -> E | None:
     with_room = [engine for engine in ranked if engine.room > 0]
     if not with_room:
         return None
-    with_room = [engine for engine in with_room if not engine.load.lacking_layers] or with_room
+    fewest_lacking = min(engine.load.lacking_layers for engine in with_room)
+    with_room = [engine for engine in with_room if engine.load.lacking_layers == fewest_lacking]
     sharing = [engine for engine in ranked if not engine.is_spared] or ranked
     crowded = CROWDED_FACTOR * sum(engine.chats for engine in sharing) / len(sharing) + CROWDED_SLACK
     calm = [engine for engine in with_room if engine.chats <= crowded] or with_room

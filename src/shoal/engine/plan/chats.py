@@ -157,7 +157,8 @@ class Chats:
         """Those that one of the others could run. Their fronts then try each engine in turn."""
         for chat in list(self.by_key.values()):
             context = max(load.context.get(chat.version.id, 0) for load in others.values())
-            if chat.sequence.known < context and not chat.sampled_all:
+            is_computed = chat.sampled_all and chat.tape.checked >= chat.tape.sampled
+            if chat.sequence.known < context and not is_computed:
                 self.mirrors.hand_over(chat.sequence, others)
                 self._fail(chat, "full", now)
 
