@@ -33,6 +33,28 @@ def test_a_foreign_secret_is_not_spread(tmp_path):
     assert contents(tmp_path) == before
 
 
+@pytest.mark.parametrize(("host", "name"), [("d.example", "c3"), ("b.example", "c1")])
+def test_a_removed_members_name_goes_only_to_a_host_at_its_address(tmp_path, host, name):
+    first, *_ = add_coordinators(tmp_path, ["a.example", "b.example", "c.example"], {})
+    shutil.rmtree(tmp_path / "c1")
+    with pytest.raises(BadInput, match="store_members"):
+        add_coordinators(tmp_path, ["d.example"], {"name": "c1"})
+    [added] = add_coordinators(tmp_path, [host], {})
+    assert (added.name, added.store_members) == (name, first.store_members)
+
+
+def test_a_third_host_gets_its_seat_when_an_interrupted_init_is_run_again(tmp_path):
+    add_coordinators(tmp_path, ["a.example", "b.example"], {})
+    before = contents(tmp_path)
+    with pytest.raises(BadInput, match="not both"):
+        add_coordinators(tmp_path, ["c.example"], {"store_uri": "mongodb://other"})
+    assert contents(tmp_path) == before
+    add_coordinators(tmp_path, ["c.example"], {})
+    (tmp_path / "c2" / "shoal.toml").unlink()
+    [added] = add_coordinators(tmp_path, ["c.example"], {})
+    assert added.count("store")
+
+
 def test_the_copy_of_a_secret_is_rotated_whatever_path_its_coordinator_reads(tmp_path):
     add_coordinators(tmp_path, ["a.example"], {"secret_file": str(tmp_path / "etc" / "secret")})
     rotate(tmp_path, Secrets.rotated)

@@ -165,6 +165,9 @@ def test_the_operator_is_told_how_a_member_that_was_replaced_may_come_back():
     for name, report in reports.items():
         report.config, report.seat = gate.Config("1", 2, ["a:1", "b:1", "d:1"]), f"{name}:1"
     assert "to take c back instead, empty its" in obstacle(reports, [*ALL, "d:1"])
+    reports["a"].known, reports["b"].known = ["a:1", "b:1", "d:1"], ["a:1", "b:1"]
+    advice = obstacle(reports, [*ALL, "d:1"])  # An empty c would not count for b, whose settings never had d.
+    assert "back instead" not in advice and "start an empty member at d:1" in advice
 
 
 def test_two_bad_disks_or_a_lost_member_need_force():

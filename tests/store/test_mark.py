@@ -114,6 +114,14 @@ async def test_an_empty_store_or_another_is_refused_unless_this_coordinator_boot
     await Coordinator(tmp_path, "a", MemoryStore(), bootstrap=True).serve()
 
 
+async def test_a_running_coordinator_leaves_no_record_in_a_store_that_returns_empty(tmp_path):
+    store, first = await used_store(tmp_path)
+    store.records.clear()
+    with pytest.raises(StoreAway, match="store is empty"):
+        await first.store.put_if_absent("request/1", b"")
+    assert not store.records
+
+
 async def test_a_store_from_before_marks_is_taken_once_and_its_copy_never_again(tmp_path):
     store = MemoryStore()
     await store.put_if_absent("account/ada", ACCOUNT)

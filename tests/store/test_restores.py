@@ -4,14 +4,17 @@ import asyncio
 import contextlib
 import shutil
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from shoal.cluster import bans, rebinding
 from shoal.cluster.library import Library
+from shoal.cluster.origin.depot import Depot
+from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.settings import parse_settings
-from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, without_hosts
+from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, read_saved, without_hosts
 from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.cluster.steward.service import Steward
 from shoal.cluster.stores import place_mark
@@ -225,17 +228,43 @@ async def test_a_copy_of_a_stores_file_is_restored_without_a_write_to_its_folder
     assert {path: path.read_bytes() for path in shelf.iterdir()} == before
 
 
+def state_in_epoch(version, epoch, serial, begun=0):
+    state = msgspec.msgpack.decode(state_with(version, serial), type=State)
+    return msgspec.structs.replace(state, map=msgspec.structs.replace(state.map, epoch=epoch), begun=begun)
+
+
+async def steward_without_its_store(folder, epoch):
+    steward = Steward.__new__(Steward)
+    steward._saved, steward._state, steward._store_answers = folder / "state", None, False
+    steward._testimony = (await used_store(folder))[1]._testimony
+    steward._adopt_stored(state_in_epoch("serving", epoch, 11))
+    return steward
+
+
 @pytest.mark.parametrize("epoch", [1, 2 * 10**9])
 async def test_a_peer_that_missed_a_restore_or_a_bootstrap_brings_no_earlier_map_back(tmp_path, epoch):
-    def state(version, epoch, serial):
-        state = msgspec.msgpack.decode(state_with(version, serial), type=State)
-        return msgspec.structs.replace(state, map=msgspec.structs.replace(state.map, epoch=epoch))
-
-    steward = Steward.__new__(Steward)
-    steward._saved, steward._state, steward._store_answers = tmp_path / "state", None, False
-    steward._testimony = (await used_store(tmp_path))[1]._testimony
-    steward._adopt_stored(state("serving", epoch, 11))
-    steward._hear_rumour(state("retired", 5, 21))
+    steward = await steward_without_its_store(tmp_path, epoch)
+    steward._hear_rumour(state_in_epoch("retired", 5, 21))
     assert steward._state.wanted == "serving"
-    steward._hear_rumour(msgspec.structs.replace(state("next", epoch, 12), begun=steward._state.begun))
+    steward._hear_rumour(state_in_epoch("next", epoch, 12, steward._state.begun))
     assert steward._state.wanted == "next"
+
+
+async def test_a_peer_with_a_folder_from_a_drill_brings_no_map_of_its_own(tmp_path):
+    steward = await steward_without_its_store(tmp_path, 1)
+    steward._hear_rumour(state_in_epoch("retired", 2 * 10**9, 21, steward._state.begun + 1))
+    assert steward._state.wanted == "serving"
+
+
+async def test_a_model_is_deleted_on_the_stores_word_and_not_on_a_peers(tmp_path):
+    """The peer's folder may be a clone's, which ran on with the same identity."""
+    steward, library = await steward_without_its_store(tmp_path, 1), Library(tmp_path / "library")
+    keeper = Keeper(SimpleNamespace(library=library, report_metrics=lambda read: None), Depot(library), None)
+    library.mark_ready("serving")
+    steward._hear_rumour(other := state_in_epoch("other", 2, 21, steward._state.begun))
+    for state in steward._state, read_saved(tmp_path):
+        keeper._sweep(state)
+    assert library.ready_versions() == ["serving"]
+    steward._adopt_stored(other)
+    keeper._sweep(steward._state)
+    assert library.ready_versions() == []

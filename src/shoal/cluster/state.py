@@ -49,11 +49,12 @@ class State(Message):
     wanted: str | None  # The version that was published last.
     unfit: tuple[str, ...] = ()  # Processes in the map that cannot work. The serial ignores these.
     begun: int = 0  # As the mark of its store has it. A steward adds this as it reads the state.
+    is_hearsay: bool = False  # A steward has it from a peer, whose folder may be a clone's.
 
-    @property
-    def rank(self) -> tuple[int, int, int]:
-        """The serial goes back in a restore, and the epoch may in a new store."""
-        return self.begun, self.map.epoch, self.map.serial
+    def supersedes(self, other: "State") -> bool:
+        """Only within one store. A later one may be a drill's, and an earlier one has been replaced."""
+        mine, theirs = self.map, other.map
+        return self.begun == other.begun and (mine.epoch, mine.serial) > (theirs.epoch, theirs.serial)
 
 
 def without_hosts(key: str, value: bytes) -> bytes | None:

@@ -117,9 +117,7 @@ def make_plan(reports: Reports, members: Collection[str]) -> Plan | None:
 def obstacle(reports: Reports, members: Collection[str]) -> str | None:
     """Why rule 2 cannot start the store now, in words for the operator."""
     if missing := _awaited(reports, members):
-        stored = stored_hosts(reports)
-        dropped = [name for name, each in reports.items() if each.config and each.seat not in ("", *stored)]
-        back = f"to take {_names(dropped)} back instead, empty its `store` folder; " if dropped else ""
+        back = _way_back(reports, missing)
         return f"waiting for {_names(missing)}; {back}if gone for good, see `shoal store force-start`"
     if unsure := _maybe_whole(reports):
         return f"the disk of {_names(unsure)} is full or unreadable; free space there, or upgrade that member"
@@ -140,6 +138,18 @@ def obstacle(reports: Reports, members: Collection[str]) -> str | None:
     if len(bad) > 1 and not founding and not is_forced(reports):
         return f"{_names(bad)} have no readable data, so writes may be lost; see `shoal store force-start`"
     return None
+
+
+def _way_back(reports: Reports, missing: set[str]) -> str:
+    """For an operator who gives up a move. Only members that know the awaited one let another succeed it."""
+    stored = stored_hosts(reports)
+    dropped = [name for name, each in reports.items() if each.config and each.seat not in ("", *stored)]
+    if not dropped:
+        return ""
+    strangers = missing.intersection(stored)
+    if all(were_taken_out(strangers, name, reports) for name in reports.keys() - dropped) or not strangers:
+        return f"to take {_names(dropped)} back instead, empty its `store` folder; "
+    return f"start an empty member at {_names(strangers)}, and then run `shoal store replace`; "
 
 
 def _maybe_whole(reports: Reports) -> list[str]:

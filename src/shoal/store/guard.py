@@ -53,6 +53,12 @@ class Guarded:
         return await self._call(lambda: self._store.get(key))
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
+        """It is checked first: one stray record would make an empty store unfit for a restore."""
+        if self._has_lapsed and self._checking and not self._checking.done():
+            with contextlib.suppress(StoreAway):  # As in `_call`.
+                await asyncio.shield(self._checking)
+        if self._has_lapsed:
+            await asyncio.shield(self._shared_check())
         return await self._write(key, lambda: self._store.put_if_absent(key, value))
 
     async def cas(self, key: str, revision: int, value: bytes) -> bool:
@@ -84,14 +90,18 @@ class Guarded:
         if self._trusted_until is None:
             await asyncio.shield(self._shared_check())
             return await call()
-        checking = self._shared_check() if time.monotonic() >= self._trusted_until else None
+        checking = self._shared_check() if self._has_lapsed else None
         answer = await call()
         if checking:
             with contextlib.suppress(StoreAway):  # It may have begun long before this call, in an outage.
                 await asyncio.shield(checking)
-        if self._trusted_until is None or time.monotonic() >= self._trusted_until:
+        if self._trusted_until is None or self._has_lapsed:
             await asyncio.shield(self._shared_check())
         return answer
+
+    @property
+    def _has_lapsed(self) -> bool:
+        return self._trusted_until is not None and time.monotonic() >= self._trusted_until
 
     def _shared_check(self) -> asyncio.Task[None]:
         if self._checking is None or self._checking.done():

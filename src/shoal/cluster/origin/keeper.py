@@ -233,6 +233,8 @@ class Keeper:
         return sorted(urls, key=lambda url: self._failed_at.get(url, 0.0))
 
     def _sweep(self, state: State) -> None:
+        if state.is_hearsay:
+            return
         for path in self._offers.iterdir():
             if path.name == state.wanted or time.time() - path.stat().st_mtime > DAY_S:
                 path.unlink()

@@ -35,9 +35,17 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     """Each host is `HOST` or `PEER_HOST,PUBLIC_HOST`. The first call founds the deployment."""
     homes = homes_in(folder)
     existing = list(homes.values())
-    names = (name for index in itertools.count() if not (folder / (name := f"c{index}")).exists())
+    seats = existing[0].store_members if existing else {}
+    numbered = (f"c{index}" for index in itertools.count())
+    names = (name for name in numbered if name not in seats and not (folder / name).exists())
     shared = {"tls": existing[0].uses_tls, "cells_per_layer": existing[0].cells_per_layer} if existing else {}
     drafts = [_draft(name, host) | shared | overrides for host, name in zip(hosts, names, strict=False)]
+    vacant = {
+        name: seat
+        for name, seat in seats.items()
+        if folder / name not in homes and all(each.name != name for each in existing)
+    }
+    drafts = [_seated(values, vacant, folder) for values in drafts]
     planned = [parse_settings(values, folder / str(values["name"])) for values in drafts]
     for key, values in (
         ("name", [each.name for each in existing + planned]),
@@ -46,6 +54,8 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
         if repeated := [value for value in values if values.count(value) > 1]:
             raise BadInput(f"two coordinators would have the {key} {repeated[0]}")
     store = _store_settings(existing, planned)
+    for draft in drafts:
+        parse_settings(draft | store, folder)  # Before any file is written.
     if not (folder / "secret").exists():
         if existing:
             raise BadInput(f"{folder / 'secret'} is gone: copy it back from {next(iter(homes))}")
@@ -88,6 +98,15 @@ def _draft(name: str, hosts: str) -> dict[str, Any]:
         "ca_file": "ca.pem",
         "cert_file": "coordinator.pem",
     }
+
+
+def _seated(values: dict[str, Any], vacant: dict[str, Address], folder: Path) -> dict[str, Any]:
+    """A store member without a folder was removed, or never finished. Its name goes with its address."""
+    settings = parse_settings(values, folder)
+    address = Address(settings.peer_host, settings.first_port)
+    if (seat := vacant.get(settings.name, address)) != address:
+        raise BadInput(f"`store_members` has {settings.name} at {seat.host}: change that first, or the name")
+    return values | {"name": next((name for name, seat in vacant.items() if seat == address), settings.name)}
 
 
 def _parse_host(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
@@ -147,7 +166,7 @@ def _found(folder: Path) -> None:
 def _write_coordinator(folder: Path, values: dict[str, Any]) -> Settings:
     home = folder / str(values["name"])
     settings = parse_settings(values, home)
-    home.mkdir(mode=0o700)
+    home.mkdir(mode=0o700, exist_ok=home.name in settings.store_members)
     write_certificate(folder, home, settings)
     write_private(home / "secret", secrets.read_private(folder / "secret"))
     write_private(home / "shoal.toml", tomli_w.dumps(values))  # A store's URI may hold a password.

@@ -89,8 +89,8 @@ class Steward:
 
     def _hear_rumour(self, state: State) -> None:
         """A peer's word counts only without the store's."""
-        if not self._store_answers and (self._state is None or state.rank > self._state.rank):
-            self._adopt(state)
+        if not self._store_answers and (self._state is None or state.supersedes(self._state)):
+            self._adopt(msgspec.structs.replace(state, is_hearsay=True))
 
     def _adopt_stored(self, state: State) -> None:
         self._adopt(msgspec.structs.replace(state, begun=self._testimony.begun))
