@@ -6,10 +6,14 @@ import logging
 
 import pytest
 from pymongo.asynchronous.collection import AsyncCollection
+from pymongo.errors import AutoReconnect
 
-from shoal.store import member, mongo
+from shoal.cluster.settings import parse_settings
+from shoal.cluster.stores import open_guarded
+from shoal.store import guard, member, mongo
 from shoal.store.base import StoreAway
 from tests.store.members import PATIENCE_S, Members
+from tests.store.test_mark import used_store
 
 
 @pytest.mark.parametrize(("usual_wait_s", "warnings"), [(3600, 0), (0, 1)])
@@ -81,3 +85,29 @@ async def test_a_call_leaves_a_silent_primary_once_there_is_another(tmp_path, mo
     assert (await asyncio.wait_for(call, PATIENCE_S)).value == b"next"
     woken.set()
     await store.close()
+
+
+async def test_an_insert_is_not_tried_again_on_a_store_that_has_returned_empty(tmp_path, monkeypatch):
+    kept, _ = await used_store(tmp_path)
+    attempts = []
+
+    async def insert(self, documents):
+        attempts.append(documents)
+        kept.records.clear()
+        if len(attempts) == 1:
+            raise AutoReconnect
+        return [True]
+
+    monkeypatch.setattr(guard, "TRUSTED_S", 0)
+    monkeypatch.setattr(mongo, "PATIENCE_S", PATIENCE_S)
+    monkeypatch.setattr(mongo, "ATTEMPT_S", PATIENCE_S)
+    monkeypatch.setattr(mongo.MongoStore, "_insert", insert)
+    for name in "get", "scan":
+        monkeypatch.setattr(mongo.MongoStore, name, getattr(kept, name))
+    uri = f"mongodb://{Members(tmp_path).settings().address.mongod}"
+    values = {"name": "a", "dir": "a", "secret_file": "secret-a", "store_uri": uri}
+    store = open_guarded(parse_settings(values, tmp_path), may_name=True)
+    with pytest.raises(StoreAway, match="store is empty"):
+        await store.put_if_absent("request/1", b"")
+    await store.close()
+    assert len(attempts) == 1

@@ -51,7 +51,10 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         tally=None if is_embedded(settings) else Tally(store, settings.dir, settings.name, process, BEATS),
         place=place_mark(settings),
     )
-    return Guarded(store, expected, may_name=may_name)
+    guarded = Guarded(store, expected, may_name=may_name)
+    if hasattr(store, "before_retry"):
+        store.before_retry = guarded.before_retry
+    return guarded
 
 
 def secret_mark(settings: Settings) -> str:

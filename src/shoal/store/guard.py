@@ -53,12 +53,7 @@ class Guarded:
         return await self._call(lambda: self._store.get(key))
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
-        """It is checked first: one stray record would make an empty store unfit for a restore."""
-        if self._has_lapsed and self._checking and not self._checking.done():
-            with contextlib.suppress(StoreAway):  # As in `_call`.
-                await asyncio.shield(self._checking)
-        if self._has_lapsed:
-            await asyncio.shield(self._shared_check())
+        await self._check_first()
         return await self._write(key, lambda: self._store.put_if_absent(key, value))
 
     async def cas(self, key: str, revision: int, value: bytes) -> bool:
@@ -77,6 +72,19 @@ class Guarded:
             self._checking.cancel()
             await asyncio.wait([self._checking])
         await self._store.close()
+
+    async def before_retry(self, key: str) -> None:
+        """For a store that tries an insert again by itself, by when another may have taken its place."""
+        if key != mark.KEY:  # The check writes that one.
+            await self._check_first()
+
+    async def _check_first(self) -> None:
+        """One stray record would make an empty store unfit for a restore."""
+        if self._has_lapsed and self._checking and not self._checking.done():
+            with contextlib.suppress(StoreAway):  # As in `_call`.
+                await asyncio.shield(self._checking)
+        if self._trusted_until is None or self._has_lapsed:
+            await asyncio.shield(self._shared_check())
 
     async def _write(self, key: str, call: Callable[[], Awaitable[T]]) -> T:
         answer, tally = await self._call(call), self._expected.tally

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import re
 import ssl
 from collections.abc import Awaitable, Callable
@@ -85,6 +86,7 @@ class MongoStore:
         database = self._client.get_default_database("shoal")
         self._records = database.get_collection("records", read_concern=ReadConcern("majority"))
         self._latest = self._records.with_options(read_concern=ReadConcern("linearizable"))
+        self.before_retry: Callable[[str], Awaitable[None]] | None = None  # Of an insert, with its key.
         self._barriers = database["barriers"]
         self._reads: Turns[str, Record | None] = self._turns(self._read, READ_LANES)
         self._inserts: Turns[Document, bool] = self._turns(self._insert, INSERT_LANES)
@@ -95,8 +97,11 @@ class MongoStore:
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         check_size(key, value)
+        attempts = itertools.count()
 
         async def attempt() -> Record:
+            if next(attempts) and self.before_retry:
+                await self.before_retry(key)
             document = {"_id": key, "value": value, "revision": first_revision()}
             if await self._inserts.ask(document, _share(key, value)):
                 return _record(document)
