@@ -1,5 +1,7 @@
 """Nobody hears of a token that is taken back, and a reply is the reference's wherever it is taken over."""
 
+import re
+
 import pytest
 
 from shoal.model.text.doubts import Doubts
@@ -10,10 +12,11 @@ from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet
 from tests.engine.test_memory import pages_bytes
 from tests.model.grammars import grammar_of, script, spelled
-from tests.model.test_doubts import CALL, NO_CALLS, SHARE
+from tests.model.test_doubts import CALL, CENTS, INTEGER, NO_CALLS, NUMBER, SHARE
 from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 
 ONE_SHARE = Options(grammar=grammar_of(SHARE))
+ONE_INTEGER = Options(grammar=grammar_of(INTEGER))
 SHARES = Options(
     grammar=grammar_of({"type": "array", "items": SHARE, "minItems": 60}),
     logit_bias=tuple((token, 9.0) for token in sorted(spelled("012358.,]"))),
@@ -68,6 +71,24 @@ def test_drafts_and_lies_change_nothing_that_is_taken_back(taken_back, seed):
     assert fleet.metric("rollbacks_total") and fleet.metric("drafts_kept_total")
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_a_reply_of_odd_numbers_is_valid_and_the_same_wherever_it_moves(seed):
+    item = [INTEGER, NUMBER, SHARE, CENTS][seed % 4]
+    biases = dict.fromkeys(spelled("0125/.,]"), 9.0) | dict.fromkeys(spelled("0"), 10.0)
+    grammar = grammar_of({"type": "array", "items": item, "minItems": 60})
+    options = Options(grammar=grammar, logit_bias=tuple(sorted(biases.items())))
+    first, oracle = Held(options, seed=seed, max_tokens=24), Oracle(0.8)
+    oracle.open = lambda request: KnowingGuesser(oracle, first.prompt + first.right.tokens)
+    fleet = Fleet(seed, lies=0.1, lie=2**54, drafter=oracle)
+    oracle.defer = fleet.deferred.append
+    finish(fleet, first)
+    assert not re.search(r"/|(?<![\d.])(?<![eE][+-])(?<![eE])0\d", first.right.text.rstrip("0"))
+    for count in range(1 + seed % 3, len(first.tokens), 3):
+        moved = Held(options, seed=seed, max_tokens=24, prompt=first.prompt)
+        moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
+        finish(Fleet(), moved)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
     fleet = Fleet(seed, kv_bytes=pages_bytes(3), promised_tokens=4)
@@ -84,8 +105,12 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
         (NO_CALLS, {"<tool_call>": 160, CALL: 140, "Low.": 120}, "Low."),
         (NO_CALLS, {"<get_tide>": 160, "Low.": 120}, "Low."),
         (NO_CALLS, {"<a><tool_call>": 160, "<a>Low.": 140, "Low.": 120}, "<a>Low."),
+        (ONE_INTEGER, {"0045": 160, "45": 140}, "45"),
+        (ONE_INTEGER, {"000": 160, "0": 140}, "0"),
+        (ONE_INTEGER, {"2/5": 160, "2": 140, "0.4": 120}, "2"),
+        (ONE_SHARE, {"1/2": 160, "0.5": 140}, "0.5"),
     ],
-    ids=range(6),
+    ids=range(10),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected

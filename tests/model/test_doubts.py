@@ -53,6 +53,35 @@ def test_a_number_goes_only_if_the_model_does_not_bring_it_within_its_bounds(
     assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
 
 
+INTEGER, NUMBER, CENTS = {"type": "integer"}, {"type": "number"}, SHARE | {"multipleOf": 0.01}
+
+
+@pytest.mark.parametrize(
+    ("schema", "wishes", "expected"),
+    [
+        (INTEGER, {"09": 60, "1": 50, "9": 20}, "9"),
+        (INTEGER, {"00457": 60, "1": 50, "457": 20}, "457"),
+        (INTEGER, {"-007": 60, "-7": 20}, "-7"),
+        (INTEGER, {"000": 60, "0": 20, "1": 50}, "0"),
+        (INTEGER, {"0" * 70: 60, "0": 20}, "0"),
+        (INTEGER | {"maximum": 5}, {"007": 60, "0": 20}, "0"),
+        ({"items": INTEGER}, {"[00, 05]": 60, "[0, 05]": 40, "[0, 5]": 20}, "[0, 5]"),
+        (NUMBER, {"00.5": 60, "0.5": 20}, "0.5"),
+        (NUMBER, {"3/4": 60, "3": 50, "0.75": 20}, "0.75"),
+        (SHARE, {"3/4": 60, "1": 50, "0.75": 20}, "0.75"),
+        (INTEGER, {"2/5": 60, "2": 50, "0.4": 20}, "2"),
+        (INTEGER, {"2/5": 60, "2": 50, "0": 20}, "2"),
+        (CENTS, {"15": 60, "1": 40, "0.15": 50}, "0.15"),
+        (CENTS, {"100": 60, "1": 50, "0.1": 40}, "1"),
+        (INTEGER | {"maximum": 120}, {"125": 60, "12": 50, "120": 20}, "120"),
+        ({"maxLength": 3}, {'"a 07"': 60, '"a 0"': 20, '"a 7"': 40}, '"a 0"'),
+    ],
+)
+def test_a_number_that_the_model_had_not_ended_is_not_just_cut(monkeypatch, schema, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
+
+
 @pytest.mark.parametrize(
     ("wishes", "expected"),
     [

@@ -1,29 +1,40 @@
 """A reply's last tokens may be heading for what its constraint rules out. Then they are taken back.
 
-Between 0 and 1, an 8 may begin 8e-5 or 80. Where no tool may be called, a `<` may begin XML or a call. Only
-later tokens tell, so the model goes on by itself, and nobody sees these tokens until that is known.
+Between 0 and 1, an 8 may begin 8e-5 or 80. A 0 may begin 0.7 or 007. Where no tool may be called, a `<` may
+begin XML or a call. Only later tokens tell, so the model goes on by itself, and nobody sees these tokens
+until that is known.
+
+A reply may be taken over after any token, even within a number. So what is learned by taking tokens back
+may steer only the one token that replaces them.
 """
 
 import bisect
 import itertools
+import math
 import re
 from collections.abc import Sequence
 
 import regex
 
+from shoal.model.arithmetic import Floats
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.options import Options
 
 MOST_TOKENS = 48  # In doubt at once.
+MOST_ZEROS = 24  # Before a number's first other digit.
 MOST_WASTED = 64  # Tokens, at one position. Then the model is pushed on with what it has.
 # How far a token's logit may be below the best, if the model could mean it.
 NEAR_EXPONENT, NEAR_TAG = 9.0, 2.5
 
 _BOUND = re.compile(r'(?:inimum|aximum)":')
 _NUMBER = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9.]*(?:[eE][+-]?[0-9]*)?\Z")
+_WHOLE_NUMBER = re.compile(rb"(?<=[\s:,\[-])[0-9]+\Z")
+_ZERO = re.compile(rb"(?<=[\s:,\[-])0\.?\Z")
 _NEARLY_ONE_DIGIT = re.compile(rb"[1-9]\.|1[0-9]{2}")  # 5.5 may end as 5, and 100% as 1, but not 15%.
 _PERCENTAGE = re.compile(rb"[1-9][0-9](?![0-9])")  # Two digits can be stuck only under a bound below 10.
-_IN_NUMBERS = b"0123456789.eE+-"
+_DIGITS = b"0123456789"
+_EACH_DIGIT = [b"%d" % digit for digit in range(10)]
+_IN_NUMBERS = _DIGITS + b".eE+-"
 
 # A `tool` has to be one that the model knows of. As a tag, a name of one word is more likely an answer.
 _FIRST_CALL = rb"""(?<=(?:\A|</think>)\s*)(?:
@@ -42,7 +53,8 @@ class TakeBack(Exception):
     def __init__(self, position: int, start: bytes, wasted: int) -> None:
         self.position, self.start, self.wasted = position, start, wasted
         self.kept = 0  # So many tokens were out of doubt by then, and may have been shown.
-        self.wants_zero = False  # It should be a 0, if that is allowed.
+        self.wanted = b""  # It should be this, if that is allowed,
+        self.nearness = math.inf  # and its logit is no further below the best.
 
 
 class _Tail:
@@ -72,7 +84,10 @@ class Doubts:
         self.shown = reply_start  # So many tokens stay, even if going back makes them look doubtful again.
         self._vocabulary, self._reply_start = vocabulary, reply_start
         self._tools = {name.encode() for name in options.uncalled}
+        self._has_numbers = bool(options.grammar) and not self._tools
         self._has_bounds = bool(_BOUND.search(options.grammar))
+        numbers = _WHOLE_NUMBER, _ZERO, *[_NUMBER] * self._has_bounds
+        self._open_number = re.compile(b"|".join(each.pattern for each in numbers))
         calls = _FIRST_CALL if vocabulary.text.can_think else _FIRST_CALL + b"|" + _LATER_CALL
         self._call = _compiled(calls) if self._tools else None
         # No text has this byte, so only a call's beginning matches it, in part.
@@ -82,7 +97,7 @@ class Doubts:
 
     def kept(self, tokens: Sequence[int], length: int) -> int:
         """How many of the first `length` tokens will stay, whatever follows."""
-        if length <= self.shown or not (self._has_bounds or self._tools):
+        if length <= self.shown or not (self._has_numbers or self._tools):
             return length
         return self._kept(self._tail(tokens, length))
 
@@ -94,35 +109,67 @@ class Doubts:
             at: earlier.get(at, []) + [taken.with_traceback(None)] * (at == position) for at in self._wasted
         }
 
-    def left(self, allowed: Allowed, tokens: Sequence[int], position: int) -> Allowed:
+    def left(self, allowed: Allowed, logits: Floats, tokens: Sequence[int], position: int) -> Allowed:
         """The allowed tokens that have not been tried here. A first digit gives way only to another."""
         if not (tries := self._ruled_out.get(position)):
             return allowed
-        starting = self._vocabulary.starting
-        left = allowed & ~starting([each.start for each in tries])
-        if tries[-1].wants_zero and (zeros := left & starting([b"0"])).any():
-            return zeros
-        if self._has_bounds and not _NUMBER.search(self._tail(tokens, position).text):
-            left &= starting([b"%d" % digit for digit in range(10)])
+        starting, last = self._vocabulary.starting, tries[-1]
+        left = allowed & ~starting([each.start for each in tries if each.start])
+        wanted = left & starting([last.wanted] if last.wanted else [])
+        if wanted.any() and float(logits.max() - logits[wanted].max()) <= last.nearness:
+            return wanted
+        if last.start and self._has_bounds and not _NUMBER.search(self._tail(tokens, position).text):
+            left &= starting(_EACH_DIGIT)
         return left if left.any() else allowed
 
-    def for_push(self, left: Allowed, tokens: Sequence[int], position: int) -> Allowed:
-        """A number that is out of bounds gets an exponent or goes. More digits would only change it."""
-        if self._has_bounds and self._stuck_number(left, self._tail(tokens, position)):
-            exponents = left & self._vocabulary.starting([b"e"])
-            return exponents if exponents.any() else left
-        return left
+    def follows_zeros(
+        self, allowed: Allowed | None, tokens: Sequence[int], position: int, token: int
+    ) -> bool:
+        """Whether the model may write another leading zero, outside its grammar. They go once they end."""
+        if not (self._has_numbers and position) or self._vocabulary.spell(tokens[position - 1])[-1:] != b"0":
+            return False
+        tail, digits = self._tail(tokens, position), self._vocabulary.spell(token)
+        zeros = _WHOLE_NUMBER.search(tail.text)
+        if not zeros or zeros[0].strip(b"0"):
+            return False
+        if allowed is not None and not self._cut_number(allowed, tail, token):
+            return False
+        if digits.isdigit() and digits.strip(b"0"):
+            self._try_digit(digits.strip(b"0")[:1], zeros, tail)
+        elif digits.isdigit() and len(zeros[0]) < MOST_ZEROS:
+            return True
+        if allowed is None and len(zeros[0]) > 1:  # It is a zero, so the first stays.
+            second = tail.taking_back(zeros.start() + 1)
+            second.start, second.wanted = b"", b"." if digits.startswith(b".") else b""
+            raise second
+        return False
+
+    def for_push(self, left: Allowed, tokens: Sequence[int], position: int, refused: int) -> Allowed:
+        """A number that is out of bounds gets an exponent or goes. It neither gains nor loses a digit."""
+        if not self._has_bounds:
+            return left
+        tail = self._tail(tokens, position)
+        if self._stuck_number(left, tail):
+            fitting = left & self._vocabulary.beginning_with(b"e")
+        elif self._cut_number(left, tail, refused) and self._vocabulary.spell(refused)[:1].isdigit():
+            fitting = left & self._vocabulary.beginning_with(_DIGITS)
+        else:
+            return left
+        return fitting if fitting.any() else left
 
     def check_push(
-        self, left: Allowed, tokens: Sequence[int], position: int, token: int, shortfall: float
+        self, left: Allowed, tokens: Sequence[int], position: int, refused: int, token: int, shortfall: float
     ) -> None:
-        """The model is to be pushed to this token, whose logit is so far below the best."""
-        if self._has_bounds:
-            tail, is_exponent = self._tail(tokens, position), self._vocabulary.spell(token).startswith(b"e")
-            if not (is_exponent and shortfall <= NEAR_EXPONENT) and (
-                number := self._stuck_number(left, tail)
-            ):
-                self._take_number_back(number, tail)
+        """The model is to be pushed to `token`, whose logit is so far below the best."""
+        if self._has_numbers:
+            tail, wish = self._tail(tokens, position), self._vocabulary.spell(refused)
+            is_near_exponent = self._vocabulary.spell(token).startswith(b"e") and shortfall <= NEAR_EXPONENT
+            if self._has_bounds and not is_near_exponent and (number := self._stuck_number(left, tail)):
+                self._take_number_back(number, tail, wish)
+            elif (number := self._cut_number(left, tail, refused)) and (wish == b"/" or number[0] == b"1"):
+                self._try_digit(b"0", number, tail, math.inf if wish == b"/" else shortfall)
+            else:
+                self._undo_fraction(tail)
         elif self._open_call and position in self._ruled_out and shortfall > NEAR_TAG:
             tail = self._tail(tokens, position)  # It has no other tag in mind, so the `<` goes too.
             if (found := self._open_call.search(tail.text, partial=True)) and found[0]:
@@ -130,6 +177,9 @@ class Doubts:
 
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
         """The model is to write this token."""
+        is_decimal = self._vocabulary.spell(token)[:1] in (b".", *_EACH_DIGIT)
+        if self._has_numbers and self._ruled_out and not is_decimal:
+            self._undo_fraction(self._tail(tokens, position))
         if not self._call:
             return
         tail = self._tail(tokens, position)
@@ -148,18 +198,45 @@ class Doubts:
                 return number
         return None
 
-    def _take_number_back(self, number: re.Match[bytes], tail: _Tail) -> None:
+    def _cut_number(self, allowed: Allowed, tail: _Tail, token: int) -> re.Match[bytes] | None:
+        """A whole number that may end here, but not go on with this digit or as a fraction."""
+        wish = self._vocabulary.spell(token)
+        if allowed[token] or tail.end in self._ruled_out or not (wish[:1].isdigit() or wish == b"/"):
+            return None
+        may_end = ord("\n") in self._vocabulary.first_bytes(allowed)  # So it is not in a string.
+        return _WHOLE_NUMBER.search(tail.text) if may_end else None
+
+    def _try_digit(
+        self, digit: bytes, number: re.Match[bytes], tail: _Tail, nearness: float = math.inf
+    ) -> None:
+        """Once. If the digit won't do, the model writes the same number again."""
+        taken = tail.taking_back(number.start())
+        taken.start, taken.wanted, taken.nearness = b"", digit, nearness
+        if taken.position not in self._ruled_out:
+            self._try(taken, tail)
+
+    def _undo_fraction(self, tail: _Tail) -> None:
+        """A number was begun anew with a 0, and gets no decimals, as in an integer. The old one returns."""
+        if zero := _ZERO.search(tail.text):
+            taken = tail.taking_back(zero.start())
+            tries = self._ruled_out.get(taken.position, [])
+            if [(each.start, each.wanted) for each in tries] == [(b"", b"0")]:
+                taken.start = b""
+                self._try(taken, tail)
+
+    def _take_number_back(self, number: re.Match[bytes], tail: _Tail, wish: bytes) -> None:
         offsets = [0, 1] if _NEARLY_ONE_DIGIT.match(number[0]) else [0]
         is_own = tail.position(number.start()) not in self._ruled_out
         for offset in reversed(offsets) if is_own else offsets:
             taken = tail.taking_back(number.start() + offset)
-            taken.wants_zero = bool(_PERCENTAGE.match(number[0]))
+            taken.wanted = b"0" if _PERCENTAGE.match(number[0]) or wish == b"/" else b""
             self._try(taken, tail)
 
     def _kept(self, tail: _Tail) -> int:
-        found = (
-            self._open_call.search(tail.text, partial=True) if self._open_call else _NUMBER.search(tail.text)
-        )
+        if self._open_call:
+            found = self._open_call.search(tail.text, partial=True)
+        else:
+            found = self._open_number.search(tail.text)
         return max(tail.position(found.start()), self.shown) if found and found[0] else tail.end
 
     def _try(self, taken: TakeBack, tail: _Tail) -> None:

@@ -72,7 +72,7 @@ class Vocabulary:
         starts, wanted = self._first_bytes, self.text.spell(refused)
         tail, escapes = self.text.show(reply[-_TAIL_TOKENS:]), starts == ord("\\")
         if tail[-1:].isdigit() and allowed[starts == ord("\n")].any():  # So this is a number, and may end.
-            plain = ~np.isin(starts, list(b"0123456789.eE"))
+            plain = ~self.beginning_with(b"0123456789.eE")
         elif _FIRST_KEY.search(tail) and not allowed[escapes].any():  # A call's own keys have no escapes.
             plain = starts != ord("a")  # Its name comes before its arguments.
         elif (closing := allowed & self._keeping_to_quote(wanted)).any():
@@ -92,6 +92,9 @@ class Vocabulary:
             alike = self._by_first_byte.get(start[:1], [])
             found[[token for token in alike if self.spell(token).lstrip().startswith(start)]] = True
         return found
+
+    def beginning_with(self, first_bytes: bytes) -> Allowed:
+        return np.isin(self._first_bytes, list(first_bytes))
 
     def first_bytes(self, tokens: Allowed) -> set[int]:
         return set(np.flatnonzero(np.bincount(self._first_bytes[tokens])).tolist())
@@ -163,7 +166,7 @@ class Follower:
             self._lock.release()
 
     def allowed_after(self, reply: list[int]) -> Allowed | None:
-        """None if the reply has left the grammar, as only a wrong draft can."""
+        """None if the reply has left the grammar, as only a wrong draft or a leading zero can."""
         if not self._ends.isdisjoint(reply):
             return None
         with self._lock:

@@ -91,14 +91,15 @@ class Sampler:
         logits = self._steer(logits, tokens, reply)
         token = self._draw_from_best(logits.copy(), self._seed, position)
         allowed = self._follower.allowed_after(reply) if self._options.grammar else None
-        if allowed is None:
+        if self.doubts.follows_zeros(allowed, tokens, position, token) or allowed is None:
             return token
-        left = self.doubts.left(allowed, tokens, position)
+        left = self.doubts.left(allowed, logits, tokens, position)
         if not left[token]:
-            best, left = logits.max(), self.doubts.for_push(left, tokens, position)
-            logits[~self._vocabulary.plainest(left, reply, token)] = -np.inf
+            refused, best = token, logits.max()
+            left = self.doubts.for_push(left, tokens, position, refused)
+            logits[~self._vocabulary.plainest(left, reply, refused)] = -np.inf
             token = self._draw_from_best(logits, ~self._seed, position)  # The same seed would bias it.
-            self.doubts.check_push(left, tokens, position, token, float(best - logits[token]))
+            self.doubts.check_push(left, tokens, position, refused, token, float(best - logits[token]))
         self.doubts.check(tokens, position, token)
         return token
 
