@@ -202,11 +202,26 @@ def pushed(vocabulary, schema, written, *wishes):
         ({"type": "integer", "minimum": 10}, " 5", "}0", "0"),
         ({"pattern": r"^\d+$"}, ' "5', 'x0"', "0"),
         (TEXT, ' "one', '\n\\"', "\\"),
+        (TEXT, ' "one', "\n *\\", "\\"),
+        (TEXT, ' "CORP\\', "jn\\", "\\"),
+        (TEXT, ' "\\\\\\', "db\\", "\\"),
+        (TEXT, ' "a\\\\', "\0n\\", "n"),
+        ({"pattern": r"^\d+$"}, ' "\\', "d\\u", "u"),
     ],
 )
 def test_a_push_changes_no_value_that_the_model_had_finished(vocabulary, value, written, wishes, expected):
     schema = {"properties": {"a": value}, "additionalProperties": False}
     assert pushed(vocabulary, schema, '{"a":' + written, *wishes) == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "start", "padding"),
+    [("uri", "acme", ".com"), ("duration", "P2", "0"), ("email", "ann", ".b"), ("time", "10:00:00.", "0")],
+)
+def test_a_format_has_no_part_that_can_neither_end_nor_run_out(vocabulary, name, start, padding):
+    follower = Follower(vocabulary, Options(grammar=grammar_of(TEXT | {"format": name})))
+    assert follower.allowed_after(spelled(f'"{start}{padding * 5}')) is not None
+    assert follower.allowed_after(spelled(f'"{start}{padding * 64}')) is None
 
 
 def test_a_string_ends_where_a_refused_token_would_have_ended_it(tmp_path, monkeypatch):

@@ -28,6 +28,9 @@ Allowed = NDArray[np.bool_]
 _TAIL_TOKENS = 8
 _BLANK_TOKENS = 3  # In a row: a line break, indentation and a space. More would be padding.
 _FIRST_KEY = re.compile(r'\{\s*"\Z')
+_OPEN_ESCAPE = re.compile(r"(?<!\\)(?:\\\\)*\\\Z")
+_UP_TO_UNESCAPED = re.compile(rb'((?:[^"\\\n\t]|\\["\\/bfnrtu])*)(\n|\t|\\(?=[^"\\/bfnrtu]))')
+_ESCAPED = {b"\n": rb"\n", b"\t": rb"\t", b"\\": rb"\\"}
 
 
 class GrammarFailed(Exception):
@@ -68,17 +71,19 @@ class Vocabulary:
             raise BadInput(f"the schema is not supported: {failure.cause}") from None
 
     def plainest(self, allowed: Allowed, reply: list[int], refused: int) -> Allowed:
-        """For a model that has to be pushed: not on with a value that it had ended, nor into an escape."""
+        """For a model that is pushed: not on with a value that it had ended, nor to another character."""
         starts, wanted = self._first_bytes, self.text.spell(refused)
         tail, escapes = self.text.show(reply[-_TAIL_TOKENS:]), starts == ord("\\")
         if tail[-1:].isdigit() and allowed[starts == ord("\n")].any():  # So this is a number, and may end.
             plain = ~self.beginning_with(b"0123456789.eE")
         elif _FIRST_KEY.search(tail) and not allowed[escapes].any():  # A call's own keys have no escapes.
             plain = starts != ord("a")  # Its name comes before its arguments.
+        elif allowed[escapes].any() and (escaping := allowed & self._escaping(tail, wanted)).any():
+            plain = escaping
         elif (closing := allowed & self._keeping_to_quote(wanted)).any():
             plain = closing
         else:
-            plain = ~escapes | wanted.startswith((b"\n", b"\t"))  # These have no other spelling.
+            plain = ~escapes
         # White space is the only way to a digit in some vocabularies, and to a bracket for some models.
         if len(reply) >= _BLANK_TOKENS and self._blanks[reply[-_BLANK_TOKENS:]].all():
             plain = plain & ~self._blanks
@@ -98,6 +103,17 @@ class Vocabulary:
 
     def first_bytes(self, tokens: Allowed) -> set[int]:
         return set(np.flatnonzero(np.bincount(self._first_bytes[tokens])).tolist())
+
+    def _escaping(self, tail: str, wanted: bytes) -> Allowed:
+        """In a string: the longest token that begins to spell a raw line break, tab or backslash as JSON."""
+        written = b"\\" if _OPEN_ESCAPE.search(tail) else b""
+        longest = np.zeros(len(self._first_bytes), np.bool_)
+        if raw := _UP_TO_UNESCAPED.match(written + wanted):
+            right = (raw[1] + _ESCAPED[raw[2]]).removeprefix(written)
+            alike = np.flatnonzero(self._first_bytes == right[0]).tolist()
+            starts = [token for token in alike if right.startswith(self.text.spell(token))]
+            longest[sorted(starts, key=lambda token: len(self.text.spell(token)))[-1:]] = True
+        return longest
 
     def _keeping_to_quote(self, wanted: bytes) -> Allowed:
         """The tokens that agree with this one up to its first quote, if it has one."""

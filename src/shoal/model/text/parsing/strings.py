@@ -40,9 +40,11 @@ _DATE = (
     r"|(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)-02-29"
 )
 _CLOCK = r"([01]\d|2[0-3]):[0-5]\d"
+# A part that can't end the string is limited, or a model that wants to end there would be pushed on for ever.
+_DIGITS, _SCHEME, _LOCAL_PART = r"\d{1,20}", r"[a-zA-Z][a-zA-Z\d+.-]{0,39}", "^[^@]{1,64}@"
 # A leap second is the last of a day in UTC.
-_TIME = rf"({_CLOCK}:[0-5]\d(\.\d+)?([zZ]|[+-]{_CLOCK})|23:59:60(\.\d+)?([zZ]|[+-]00:00))"
-_HOURS = r"T(\d+H(\d+M)?(\d+S)?|\d+M(\d+S)?|\d+S)"
+_TIME = rf"({_CLOCK}:[0-5]\d(\.{_DIGITS})?([zZ]|[+-]{_CLOCK})|23:59:60(\.{_DIGITS})?([zZ]|[+-]00:00))"
+_HOURS = "T(#H(#M)?(#S)?|#M(#S)?|#S)"
 _LABEL = r"[a-zA-Z\d]([a-zA-Z\d-]{0,61}[a-zA-Z\d])?"
 _OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
 _IPV4 = rf"{_OCTET}(\.{_OCTET}){{3}}"
@@ -64,13 +66,13 @@ FORMATS = {
     "date": _DATE,
     "time": _TIME,
     "date-time": f"({_DATE})[tT]{_TIME}",
-    "duration": rf"P((\d+Y(\d+M)?(\d+D)?|\d+M(\d+D)?|\d+D)({_HOURS})?|{_HOURS}|\d+W)",
+    "duration": f"P((#Y(#M)?(#D)?|#M(#D)?|#D)({_HOURS})?|{_HOURS}|#W)".replace("#", _DIGITS),
     "hostname": rf"{_LABEL}(\.{_LABEL})*",
     "email": rf"{_MAIL_WORD}(\.{_MAIL_WORD})*@({_LABEL}(\.{_LABEL})*|\[{_IPV4}\])",
     "ipv4": _IPV4,
     "ipv6": _IPV6,
     "uuid": f"{_HEX}{{8}}(-{_HEX}{{4}}){{3}}-{_HEX}{{12}}",
-    "uri": rf"[a-zA-Z][a-zA-Z\d+.-]*:({_PATH})(\?{_QUERY})?(#{_QUERY})?",
+    "uri": rf"{_SCHEME}:({_PATH})(\?{_QUERY})?(#{_QUERY})?",
 }
 
 
@@ -93,6 +95,7 @@ class Strings:
         if name not in FORMATS:
             raise Unsupported(f"the format '{name}' is unknown")
         length = [self.of_length(0, _LONGEST_HOSTNAME)] if name == "hostname" else []
+        length += [self.matching(_LOCAL_PART)] if name == "email" else []
         return self._rules.both([self.matching(f"^({FORMATS[name]})$"), *length])
 
     def _matching(self, pattern: str) -> str:
