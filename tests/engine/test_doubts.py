@@ -17,6 +17,7 @@ from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 
 ONE_SHARE = Options(grammar=grammar_of(SHARE))
 ONE_INTEGER = Options(grammar=grammar_of(INTEGER))
+ONE_URI = Options(grammar=grammar_of({"format": "uri"}))
 SHARES = Options(
     grammar=grammar_of({"type": "array", "items": SHARE, "minItems": 60}),
     logit_bias=tuple((token, 9.0) for token in sorted(spelled("012358.,]"))),
@@ -109,8 +110,9 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
         (ONE_INTEGER, {"000": 160, "0": 140}, "0"),
         (ONE_INTEGER, {"2/5": 160, "2": 140, "0.4": 120}, "2"),
         (ONE_SHARE, {"1/2": 160, "0.5": 140}, "0.5"),
+        (ONE_URI, {'"a.b"': 160, '"http:a"': 140}, '"http:a"'),
     ],
-    ids=range(10),
+    ids=range(11),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected

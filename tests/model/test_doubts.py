@@ -83,12 +83,31 @@ def test_a_number_that_the_model_had_not_ended_is_not_just_cut(monkeypatch, sche
 
 
 @pytest.mark.parametrize(
+    ("first", "wishes", "expected"),
+    [
+        ("uri", {'["acme.com"]': 60, '["https://acme.com"]': 20}, '["https://acme.com"]'),
+        ("uri", {'["acme.com/a"]': 60, '["https://acme.com/a"]': 20}, '["https://acme.com/a"]'),
+        ("uri", {'["com.acme:a"]': 60, '["https://acme.com"]': 20}, '["com.acme:a"]'),
+        ("email", {'["ann.b"]': 60, '["https@b.c"]': 40, '["ann.b@c.d"]': 20}, '["ann.b@c.d"]'),
+    ],
+)
+def test_an_address_that_lacks_its_scheme_is_begun_anew(monkeypatch, first, wishes, expected):
+    script(monkeypatch, wishes)
+    schema = {"prefixItems": [{"format": first}, {"format": "uri"}]}
+    assert generate(Options(grammar=grammar_of(schema))).text == expected
+
+
+@pytest.mark.parametrize(
     ("wishes", "expected"),
     [
         ({"<html>": 60, "Low.": 40}, "<html>"),
         ({f"<tool_call>{CALL}": 60, "<tool_call >": 55, "<html>": 50, "Low.": 40}, "Low."),
         ({f"<tool_call>{CALL}": 60, "<html>": 59, "Low.": 40}, "<html>"),
         ({f"<tool_call>{CALL}": 60, CALL: 50, f" {CALL}": 45, " Low.": 40}, " Low."),
+        ({f"<tool_call>{CALL}": 60, f"tool_call>{CALL}": 50, f"[tool_call]{CALL}": 45, "Low.": 40}, "Low."),
+        ({"tool_call is a tag.": 60, "Low.": 40}, "tool_call is a tag."),
+        ({"<function>sum</function>": 60, "Low.": 40}, "<function>sum</function>"),
+        ({f"<function>{CALL}": 60, "Low.": 40}, "Low."),
         ({"<get_tide/>": 60, "Low.": 40}, "Low."),
         ({f"So. <tool_call>{CALL}": 60, "So. <tool_call >": 55, "So. Low.": 40}, "So. Low."),
     ],

@@ -30,6 +30,7 @@ _BOUND = re.compile(r'(?:inimum|aximum)":')
 _NUMBER = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9.]*(?:[eE][+-]?[0-9]*)?\Z")
 _WHOLE_NUMBER = re.compile(rb"(?<=[\s:,\[-])[0-9]+\Z")
 _ZERO = re.compile(rb"(?<=[\s:,\[-])0\.?\Z")
+_SCHEME = re.compile(rb'(?<=")[a-zA-Z][a-zA-Z0-9+.-]*\Z')
 _NEARLY_ONE_DIGIT = re.compile(rb"[1-9]\.|1[0-9]{2}")  # 5.5 may end as 5, and 100% as 1, but not 15%.
 _PERCENTAGE = re.compile(rb"[1-9][0-9](?![0-9])")  # Two digits can be stuck only under a bound below 10.
 _DIGITS = b"0123456789"
@@ -38,7 +39,9 @@ _IN_NUMBERS = _DIGITS + b".eE+-"
 
 # A `tool` has to be one that the model knows of. As a tag, a name of one word is more likely an answer.
 _FIRST_CALL = rb"""(?<=(?:\A|</think>)\s*)(?:
-    <[|/ ]?(?P<tag>(?:[a-z]+_)*(?:tool|function)(?:call|[^a-z]) | (?P<tool>\w+[_.-][\w.-]+)[\s/>(])
+    <[|/ ]?(?P<tag>(?:[a-z]+_)*(?:tool(?:call|[^a-z]) | function(?:call|[_=-]))
+        | (?P<tool>\w+[_.-][\w.-]+)[\s/>(])
+    | \[?tool_call[>\[\]]
     | (?:<\w+>\s*)? (?:\[\s*)? \{\s*"(?:
         (?:name|function|tool)"\s*:\s*"(?P<tool>[^"]+)"\s*,\s*"(?:arguments|parameters)
         | arguments"\s*:\s*\{.*?"name"\s*:\s*"(?P<tool>[^"]+)
@@ -53,7 +56,7 @@ class TakeBack(Exception):
     def __init__(self, position: int, start: bytes, wasted: int) -> None:
         self.position, self.start, self.wasted = position, start, wasted
         self.kept = 0  # So many tokens were out of doubt by then, and may have been shown.
-        self.wanted = b""  # It should be this, if that is allowed,
+        self.wanted = b""  # It should begin with this, if that is allowed,
         self.nearness = math.inf  # and its logit is no further below the best.
 
 
@@ -84,10 +87,11 @@ class Doubts:
         self.shown = reply_start  # So many tokens stay, even if going back makes them look doubtful again.
         self._vocabulary, self._reply_start = vocabulary, reply_start
         self._tools = {name.encode() for name in options.uncalled}
-        self._has_numbers = bool(options.grammar) and not self._tools
+        self._has_values = bool(options.grammar) and not self._tools
         self._has_bounds = bool(_BOUND.search(options.grammar))
-        numbers = _WHOLE_NUMBER, _ZERO, *[_NUMBER] * self._has_bounds
-        self._open_number = re.compile(b"|".join(each.pattern for each in numbers))
+        self._has_uris = '"format":"uri"' in options.grammar
+        values = _WHOLE_NUMBER, _ZERO, *[_NUMBER] * self._has_bounds, *[_SCHEME] * self._has_uris
+        self._open_value = re.compile(b"|".join(each.pattern for each in values))
         calls = _FIRST_CALL if vocabulary.text.can_think else _FIRST_CALL + b"|" + _LATER_CALL
         self._call = _compiled(calls) if self._tools else None
         # No text has this byte, so only a call's beginning matches it, in part.
@@ -97,7 +101,7 @@ class Doubts:
 
     def kept(self, tokens: Sequence[int], length: int) -> int:
         """How many of the first `length` tokens will stay, whatever follows."""
-        if length <= self.shown or not (self._has_numbers or self._tools):
+        if length <= self.shown or not (self._has_values or self._tools):
             return length
         return self._kept(self._tail(tokens, length))
 
@@ -116,6 +120,8 @@ class Doubts:
         starting, last = self._vocabulary.starting, tries[-1]
         left = allowed & ~starting([each.start for each in tries if each.start])
         wanted = left & starting([last.wanted] if last.wanted else [])
+        if not wanted.any() and len(last.wanted) > 1:  # This vocabulary has to spell it.
+            wanted = left & starting([last.wanted[:1]])
         if wanted.any() and float(logits.max() - logits[wanted].max()) <= last.nearness:
             return wanted
         if last.start and self._has_bounds and not _NUMBER.search(self._tail(tokens, position).text):
@@ -126,7 +132,7 @@ class Doubts:
         self, allowed: Allowed | None, tokens: Sequence[int], position: int, token: int
     ) -> bool:
         """Whether the model may write another leading zero, outside its grammar. They go once they end."""
-        if not (self._has_numbers and position) or self._vocabulary.spell(tokens[position - 1])[-1:] != b"0":
+        if not (self._has_values and position) or self._vocabulary.spell(tokens[position - 1])[-1:] != b"0":
             return False
         tail, digits = self._tail(tokens, position), self._vocabulary.spell(token)
         zeros = _WHOLE_NUMBER.search(tail.text)
@@ -135,7 +141,7 @@ class Doubts:
         if allowed is not None and not self._cut_number(allowed, tail, token):
             return False
         if digits.isdigit() and digits.strip(b"0"):
-            self._try_digit(digits.strip(b"0")[:1], zeros, tail)
+            self._begin_anew(digits.strip(b"0")[:1], zeros, tail)
         elif digits.isdigit() and len(zeros[0]) < MOST_ZEROS:
             return True
         if allowed is None and len(zeros[0]) > 1:  # It is a zero, so the first stays.
@@ -161,13 +167,15 @@ class Doubts:
         self, left: Allowed, tokens: Sequence[int], position: int, refused: int, token: int, shortfall: float
     ) -> None:
         """The model is to be pushed to `token`, whose logit is so far below the best."""
-        if self._has_numbers:
+        if self._has_values:
             tail, wish = self._tail(tokens, position), self._vocabulary.spell(refused)
             is_near_exponent = self._vocabulary.spell(token).startswith(b"e") and shortfall <= NEAR_EXPONENT
             if self._has_bounds and not is_near_exponent and (number := self._stuck_number(left, tail)):
                 self._take_number_back(number, tail, wish)
             elif (number := self._cut_number(left, tail, refused)) and (wish == b"/" or number[0] == b"1"):
-                self._try_digit(b"0", number, tail, math.inf if wish == b"/" else shortfall)
+                self._begin_anew(b"0", number, tail, math.inf if wish == b"/" else shortfall)
+            elif self._has_uris and wish[:1] in (b'"', b"/") and (host := self._open_scheme(left, tail)):
+                self._begin_anew(b"http", host, tail)
             else:
                 self._undo_fraction(tail)
         elif self._open_call and position in self._ruled_out and shortfall > NEAR_TAG:
@@ -178,7 +186,7 @@ class Doubts:
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
         """The model is to write this token."""
         is_decimal = self._vocabulary.spell(token)[:1] in (b".", *_EACH_DIGIT)
-        if self._has_numbers and self._ruled_out and not is_decimal:
+        if self._has_values and self._ruled_out and not is_decimal:
             self._undo_fraction(self._tail(tokens, position))
         if not self._call:
             return
@@ -206,12 +214,17 @@ class Doubts:
         may_end = ord("\n") in self._vocabulary.first_bytes(allowed)  # So it is not in a string.
         return _WHOLE_NUMBER.search(tail.text) if may_end else None
 
-    def _try_digit(
-        self, digit: bytes, number: re.Match[bytes], tail: _Tail, nearness: float = math.inf
+    def _open_scheme(self, allowed: Allowed, tail: _Tail) -> re.Match[bytes] | None:
+        """All of a string so far, if it needs a colon before it may end."""
+        following = self._vocabulary.first_bytes(allowed)
+        return _SCHEME.search(tail.text) if ord(":") in following and following.isdisjoint(b'"/') else None
+
+    def _begin_anew(
+        self, wanted: bytes, value: re.Match[bytes], tail: _Tail, nearness: float = math.inf
     ) -> None:
-        """Once. If the digit won't do, the model writes the same number again."""
-        taken = tail.taking_back(number.start())
-        taken.start, taken.wanted, taken.nearness = b"", digit, nearness
+        """Once. If what is wanted won't do, the model writes the same value again."""
+        taken = tail.taking_back(value.start())
+        taken.start, taken.wanted, taken.nearness = b"", wanted, nearness
         if taken.position not in self._ruled_out:
             self._try(taken, tail)
 
@@ -236,7 +249,7 @@ class Doubts:
         if self._open_call:
             found = self._open_call.search(tail.text, partial=True)
         else:
-            found = self._open_number.search(tail.text)
+            found = self._open_value.search(tail.text)
         return max(tail.position(found.start()), self.shown) if found and found[0] else tail.end
 
     def _try(self, taken: TakeBack, tail: _Tail) -> None:

@@ -1,0 +1,34 @@
+"""Only the prompt tells what the model meant by these, and a constraint does not read it."""
+
+import pytest
+
+from shoal.model.text.options import Options
+from tests.model.grammars import grammar_of, script
+from tests.model.test_doubts import CALL, NO_CALLS, SHARE, generate
+
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/what-a-constraint-cannot-tell.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("schema", "wishes", "expected"),
+    [
+        (SHARE, {"1.5": 60, "1": 30, "0.015": 40}, "0.015"),
+        ({"type": "integer", "maximum": 100}, {"150": 60, "15": 30, "100": 40}, "100"),
+    ],
+)
+def test_a_number_beyond_its_bound_is_not_cut_short(monkeypatch, schema, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
+
+
+def test_content_that_was_asked_to_quote_a_call_may_begin_with_it(monkeypatch):
+    script(monkeypatch, {CALL: 60, "Low.": 40})
+    assert generate(NO_CALLS).text == CALL
+
+
+@pytest.mark.parametrize("text", [f"So. {CALL}", f"<a>So. {CALL}</a>"])
+def test_a_call_that_may_not_be_made_does_not_come_after_other_text(monkeypatch, text):
+    script(monkeypatch, {text: 60, text.replace(CALL, "Low."): 40})
+    assert "get_tide" not in generate(NO_CALLS).text
