@@ -171,6 +171,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After a redial, a device's downloads counted for nothing](bugs/a-redial-brought-a-herd.md)
 - [After an upgrade, a stored call was replayed as thinking](bugs/stored-call-replayed-as-thinking.md)
 - [An empty store was founded by accident](bugs/an-empty-store-was-founded.md)
+- [A number that the model had not ended was cut](bugs/unfinished-numbers-were-cut.md)
+- [A push garbled backslashes and line breaks, and some formats never ended](bugs/pushes-garbled-strings.md)
 - [An XML reply took back tokens that had been sent, and ended its engine](bugs/shown-tokens-were-taken-back.md)
 - [An engine could send a dispatcher one job twice](bugs/job-sent-twice.md)
 - [An engine that reaches no dispatcher got chats](bugs/engine-without-dispatchers.md)
@@ -236,4 +238,5 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Four slips between a front and its clients](bugs/four-slips-of-the-clients.md)
 - [A large stream was cut while it was being read](bugs/steady-reader-cut.md)
 - [Short prompts passed long ones anew at every layer](bugs/long-prompts-passed-at-every-layer.md)
+- [What a constraint cannot tell (open)](bugs/what-a-constraint-cannot-tell.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)

@@ -45,3 +45,12 @@ pinned the words. `tests/model/test_doubts.py` has what is written in a call's p
 
 **Cost.** Content that is asked to begin with the JSON of a known tool's call, or with a tag such as `<function>`, can't. A call after other text is
 kept out only if it has the usual tag, misspelled or not. A tag that is a tool's name of one word counts as an answer.
+
+## A call without its bracket, and `<function>`
+
+**Found by** an independent test of clients (model-run). With the `<` taken back, 7 of 30 seeds began with `tool_call>[{…` or `[tool_call][{…`. Such a beginning is now taken back too.
+None of the 7 begins so now, but two have the call after an emoji, which [is open](what-a-constraint-cannot-tell.md).
+
+Asked to repeat `<function>sum</function>`, Granite answered `1 + 1 = 2`. That tag no longer counts as a call, unless a known tool's JSON follows it. In the 36 replies to the 18 prompts that tempt a call, it did not come.
+
+**Tests.** Rows of `test_a_call_that_may_not_be_made_leaves_no_trace` in `tests/model/test_doubts.py`.

@@ -2,11 +2,13 @@
 
 import re
 
+import numpy as np
 import pytest
 
 from shoal.model.text.doubts import Doubts
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved
+from shoal.model.text.sampler import Sampler
 from shoal.wire.chat_messages import Token
 from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet
@@ -73,16 +75,21 @@ def test_drafts_and_lies_change_nothing_that_is_taken_back(taken_back, seed):
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_a_reply_of_odd_numbers_is_valid_and_the_same_wherever_it_moves(seed):
-    item = [INTEGER, NUMBER, SHARE, CENTS][seed % 4]
-    biases = dict.fromkeys(spelled("0125/.,]"), 9.0) | dict.fromkeys(spelled("0"), 10.0)
-    grammar = grammar_of({"type": "array", "items": item, "minItems": 60})
-    options = Options(grammar=grammar, logit_bias=tuple(sorted(biases.items())))
+def test_a_reply_of_odd_numbers_is_valid_and_the_same_wherever_it_moves(monkeypatch, taken_back, seed):
+    def steer(sampler, logits, tokens, reply):
+        odd = np.full_like(logits, -100)
+        odd[liked] = logits[liked] % 2 + np.isin(liked, spelled("0,"))
+        return odd
+
+    liked, item = np.array(spelled("0125/.,[")), [INTEGER, NUMBER, SHARE, CENTS][seed % 4]
+    monkeypatch.setattr(Sampler, "_steer", steer)
+    options = Options(grammar=grammar_of({"type": "array", "items": item, "minItems": 60}))
     first, oracle = Held(options, seed=seed, max_tokens=24), Oracle(0.8)
     oracle.open = lambda request: KnowingGuesser(oracle, first.prompt + first.right.tokens)
     fleet = Fleet(seed, lies=0.1, lie=2**54, drafter=oracle)
     oracle.defer = fleet.deferred.append
     finish(fleet, first)
+    assert taken_back
     assert not re.search(r"/|(?<![\d.])(?<![eE][+-])(?<![eE])0\d", first.right.text.rstrip("0"))
     for count in range(1 + seed % 3, len(first.tokens), 3):
         moved = Held(options, seed=seed, max_tokens=24, prompt=first.prompt)

@@ -1,0 +1,28 @@
+# A number that the model had not ended was cut
+
+**Found by** an independent test of clients on Granite 3.1 1B (model-run).
+
+**How it showed.** "Cancel order 00457" called `cancel_order(order_id=0)`, and 09:05 became hour 0. "3/4 cup" became 3. Under bounds of 0 to 1 with
+`multipleOf: 0.01`, 15% became 1. Under a maximum of 120, 125 became 12.
+
+**Cause.** A pushed model's number was closed if it could end, whatever the model had wanted next. Only a number that an exponent could mend was taken back.
+
+**Fix.** A refused digit or `/` shows that the number was not over, so it is [taken back](../../docs/tools.md#tokens-that-are-taken-back) once, and begun with the digit that
+it should have had. To tell `007` from `00`, the model may write zeros outside its grammar while they are held. Where another digit is allowed, it gets one, and does not end.
+
+**Failed tries.** Choosing the likeliest other first digit, which would have made 007 into 1. Keeping the 0 that begins a fraction in any case, which made 2/5 into an integer 0.
+
+**Measured** on 30 model-written texts that were written before the fix, each as an extraction and as a call, at temperatures 0 and 1.
+
+| right | before | now |
+| --- | --- | --- |
+| 48 with leading zeros | 22 | 43 |
+| 24 fractions | 7 | 17 |
+| 24 such as 7/10, whose first number is wanted | 21 | 21 |
+| 16 percentages under `multipleOf` | 9 | 16 |
+| 8 just over a maximum, which should become it | 0 | 8 |
+
+**Tests.** `test_a_number_that_the_model_had_not_ended_is_not_just_cut` in `tests/model/test_doubts.py`. In `tests/engine/test_doubts.py`, replies of odd numbers under lies, drafts and moves.
+
+**Cost.** Under any grammar, a whole number is streamed once it has ended. A reply that `max_tokens` cuts may end in `00`. A ratio such as 3/5 under `number` becomes a decimal
+if the model begins to copy it. These requests have revision 2.

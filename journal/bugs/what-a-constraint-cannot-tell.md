@@ -1,0 +1,35 @@
+# What a constraint cannot tell (open)
+
+**Found by** reviews of [the tokens in doubt](small-numbers-were-changed.md) (model-run), and repeated on Granite 3.1 1B. Each reply meets its schema.
+
+## 150 under a maximum of 100 becomes 15
+
+The 0 is refused, and the 15 may end. No valid value is the model's own, but 100 would be nearer.
+
+**Failed try.** Taking the number back, and dictating the bound that it had passed. That gave the bound in 12 of 12 replies that had been cut to 15, 50 and -15.
+But it steers several tokens, and an engine that takes the reply over after the `1` of `100` can't know that. It wrote another reply than the reference, which a test of moves showed.
+It also turned "80 out of 100" under a maximum of 10 from 8 into 10.
+
+## 1.5% under a maximum of 1 becomes 1
+
+The model writes the same `1.5` as for an opacity that is a little too high, where 1 is the best value.
+
+**Failed tries.** Beginning anew with a 0 got 2 of 12 percentages right, and turned an opacity of 1.2 into 0.2 in all 4 replies. The logit of `%` after the number was 8.3 to 17.4 below the best for
+percentages, and 18.0 to 23.9 for other numbers. That gap is too narrow for a rule that would make 1.2 into 0.012 when it errs, on any model.
+
+"92 percent" becoming 1 is the model's own text. In one of three prompts Granite wants a string, then begins with 3, 2 and 1, and never with 92.
+
+## A call that is quoted, and one that comes late
+
+Where no tool may be called, the same tokens are a call if the model wants a tool, and content if the user asked to see one. Only the prompt tells, and
+[guessing from its words](markup-refused-after-calls.md) failed. So a call's JSON is kept from the beginning, where it is nearly always a call. After other text, where it may
+be an explanation, it is left alone, and so is a tag of one word. No call is made in either case.
+
+**Tests.** `tests/open/test_forced_values.py`.
+
+## Two leads that showed nothing
+
+- A reply can be steered to have tokens taken back at every number. The toy, under biases that ruled its logits, had 6 and 9 for each token that stayed. They are limited at each place, and a chat
+  computes them at its usual pace, so its deadline and its key's limit on chats hold. Tokens a minute do not count them.
+- Fuzzing patterns with nested anchors had timed out. In 665 further patterns of up to five levels, no grammar was refused or took over 3 s. The backtracking matcher that
+  judges them took over a second in 7, and agreed in all the others.
