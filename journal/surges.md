@@ -26,7 +26,9 @@
 
 The herd's deadline was raised after the first two runs, since its handshakes alone took a front with a part of a core longer than 12 s.
 That hid a fault, so [a review](changed-tests.md) set it back to 12 s.
-The late requests of the two runs before the last had deadlines of 0.5 and 1 s, at the herd's front. That is [open](../docs/known-issues.md), and the judge does not excuse it.
+The late requests of the two runs before the last had deadlines of 0.5 and 1 s, at the herd's front. Its cause is [mended in part](bugs/late-behind-a-herds-handshakes.md), and the judge does not excuse it.
+
+No run has been judged since. On four crowded cores, seeds 9201 (before that fix) and 9301 to 9303 broke off before their first fault, as the devices took over 30 s to get work.
 
 ## True errors
 
