@@ -96,6 +96,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A restore undid a rebind back to the earlier key](bugs/a-restore-undid-a-second-rebind.md)
 - [A folder from a restore drill made all delete the serving model](bugs/a-drills-map-deleted-the-model.md)
 - [A running coordinator wrote into the empty store that it refused](bugs/strays-spoiled-an-empty-store.md)
+- [Revoked keys worked for a moment after a forced start](bugs/keys-worked-just-after-a-forced-start.md)
 - [`shoal init` gave a new host a removed member's name](bugs/init-gave-away-a-members-name.md)
 - [The advice after a move that was given up did not start the store](bugs/advice-that-did-not-start-the-store.md)
 - [A fleet with room left a slice uncovered, and rollouts never ended](bugs/a-fleet-with-room-left-a-slice-uncovered.md)

@@ -13,13 +13,17 @@ import psutil
 import pytest
 from pymongo.errors import OperationFailure, PyMongoError
 
+from shoal.cluster import stores
 from shoal.cluster.ports import reserve_ports
+from shoal.cluster.settings import parse_settings
 from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.store import mongod, repairs
 from shoal.store.base import StoreAway
 from shoal.store.gate_http import Gates
-from shoal.store.member import MemberAddress, TlsFiles, connect, run_member
+from shoal.store.keys import reinstate, suspended_accounts
+from shoal.store.member import Member, MemberAddress, TlsFiles, connect, run_member
 from shoal.store.mongo import MongoStore
 from shoal.store.replica_set import OwnMember
 from tests.store.members import Members, founded, until
@@ -217,6 +221,36 @@ async def test_wiped_disks_found_no_new_store_and_force_starts_the_last_one(tmp_
         await assert_kept(members, keys)
         members.start(lost)
         await members.whole()
+
+
+async def test_no_client_takes_a_key_between_a_forced_start_and_its_members_word_of_it(tmp_path, monkeypatch):
+    async def never(self, start):
+        pass
+
+    monkeypatch.setattr(Member, "_tell_of_forced_start", never)
+    async with founded(tmp_path, "ab") as members:
+        monkeypatch.setattr(stores, "open_store", lambda settings: connect(members.settings()))
+        values = {"name": "z", "dir": "z", "secret_file": "secret", "store_uri": "mongodb://the-members"}
+        outsider = parse_settings(values, tmp_path)
+        write_private(outsider.secret_file, "z" * 32)
+        async with members.store() as store:
+            await until(lambda: store.put_if_absent("account/ada", b'{"key_hash": "revoked"}'))
+        members.kill("ab")
+        survivor = asyncio.create_task(run_member(members.settings("a")))
+        store = stores.open_guarded(outsider, may_name=True)
+        try:
+            await members.waiting("a")
+            await repairs.force_start(members.settings("a"))
+            await until(lambda: store.get("account/ada"))
+            assert await suspended_accounts(store) == ["ada"]
+            await reinstate(store, ["ada"])
+            await store.close()
+            store = stores.open_guarded(outsider, may_name=True)
+            assert await suspended_accounts(store) == []
+        finally:
+            await store.close()
+            survivor.cancel()
+            await asyncio.wait([survivor])
 
 
 async def test_a_member_is_replaced_by_one_at_another_address(tmp_path):

@@ -36,6 +36,7 @@ class Expectation:
     is_new: Callable[[], bool]  # This coordinator has never had a store.
     secret: Callable[[], str] = lambda: ""  # As a mark has it.
     is_forced: Callable[[], bool] = lambda: False  # Its member has yet to tell the store of a forced start.
+    forced_start: Callable[[], str | None] = lambda: None  # As the store's primary names it.
     tally: Tally | None = None
     place: str = ""  # As the witness has it.
 
@@ -138,6 +139,9 @@ class Guarded:
             raise Refused("the store is away until its forced start has suspended the keys")
         if (found := found or await self._name(seen, may_found)) is None:
             return
+        if (start := expected.forced_start()) and start not in (found.id, *found.past):
+            await mark.set_back(store, start)  # Its members do so too, but clients get in before that.
+            found = await mark.read(store) or found
         if seen and found.is_behind(seen) and expected.shared and not found.doubted:
             if not seen.may_accuse(found, expected.name, expected.place):
                 raise NotTheLatest(

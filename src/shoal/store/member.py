@@ -236,7 +236,8 @@ class Member:
             self._report.founding = True
         await self._start_mongod()
         members = {name: self._members[name] for name in (*self._settings.members, *reports)}
-        await self._once_started(lambda: self._own.impose(plan, members))
+        forced = forcing.owed(self._settings.dir)
+        await self._once_started(lambda: self._own.impose(plan, members, forced))
         self._report.phase, self._report.voters, self._outdated = Phase.RUNNING, plan.voters, False
 
     async def _start_behind_others(self) -> None:

@@ -28,6 +28,7 @@ WATCH_PRIMARY_S = 0.05
 READ_LANES, INSERT_LANES, OTHER_LANES = 8, 8, 16
 BATCH_RECORDS, BATCH_BYTES = 512, 1 << 20
 DUPLICATE_KEY = 11000
+FORCED_TAG = "shoal-forced-start"
 
 Q = TypeVar("Q")
 T = TypeVar("T")
@@ -147,6 +148,11 @@ class MongoStore:
     async def close(self) -> None:
         with pymongo.timeout(ATTEMPT_S):
             await self._client.close()
+
+    def forced_start(self) -> str | None:
+        """The name of the one that the primary was last started by, until its members change."""
+        servers = self._client.topology_description.server_descriptions().values()
+        return next((server.tags.get(FORCED_TAG) for server in servers if server.is_writable), None)
 
     async def _read(self, keys: list[str]) -> list[Record | None]:
         if len(keys) == 1:  # MongoDB's own linearizable read saves a round trip, but is for one document.

@@ -9,7 +9,7 @@ from pymongo.errors import OperationFailure
 
 from shoal.errors import BadInput
 from shoal.store.gate import Config, Disk, Plan
-from shoal.store.mongo import Document, follow_certificate
+from shoal.store.mongo import FORCED_TAG, Document, follow_certificate
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberAddress, MemberSettings
 
 COMMAND_S = 3.0
@@ -91,8 +91,11 @@ class OwnMember(MongoAdmin):
         position = (int(last.get("t", -1)), last["ts"].time, last["ts"].inc) if last else None
         return Disk(position, config["version"])
 
-    async def impose(self, plan: Plan, members: dict[str, MemberAddress]) -> None:
-        """Make the plan's voters the only ones. Forcing is safe here, as every other member is stopped."""
+    async def impose(self, plan: Plan, members: dict[str, MemberAddress], forced: str | None) -> None:
+        """Make the plan's voters the only ones. Forcing is safe here, as every other member is stopped.
+
+        `forced` names a forced start that the store has yet to be told of. Every client sees it as a tag.
+        """
         config = await self.config()
         if config is None:
             alone = _with_members({"_id": REPLICA_SET, "members": []}, {self._settings.address.mongod: True})
@@ -101,6 +104,8 @@ class OwnMember(MongoAdmin):
             assert config is not None
         votes = {address.mongod: name in plan.voters for name, address in members.items()}
         config = _with_members(config, votes) | {"version": max(plan.config_version, config["version"] + 1)}
+        if forced:
+            config["members"] = [member | {"tags": {FORCED_TAG: forced}} for member in config["members"]]
         await self._client.admin.command("replSetReconfig", config, force=True)
 
     async def standing(self) -> MemberStanding:
