@@ -22,7 +22,13 @@ it should have had. To tell `007` from `00`, the model may write zeros outside i
 | 16 percentages under `multipleOf` | 9 | 16 |
 | 8 just over a maximum, which should become it | 0 | 8 |
 
-**Tests.** `test_a_number_that_the_model_had_not_ended_is_not_just_cut` in `tests/model/test_doubts.py`. In `tests/engine/test_doubts.py`, replies of odd numbers under lies, drafts and moves.
+`python -m benchmarks.model.facts MODEL` had 149 and 150 of 153 right, as before.
+
+**The reverse.** Under a minimum of 100, 80 became 8000, and under one of 18, 17 became 172. Such a number is now taken back too. No valid value is the true one there. Of 36 replies, all had gained
+digits. Now 16 are the nearest valid value, and 9 still have more digits than that has.
+
+**Tests.** `test_a_number_that_cannot_stand_is_neither_just_cut_nor_padded` in `tests/model/test_doubts.py`. In `tests/engine/test_doubts.py`, replies of odd numbers under lies, drafts and moves.
+A row of the test of a push had pinned 5 becoming 50 under a minimum. It now has `multipleOf`, and no bounds.
 
 **Cost.** Under any grammar, a whole number is streamed once it has ended. A reply that `max_tokens` cuts may end in `00`. A ratio such as 3/5 under `number` becomes a decimal
 if the model begins to copy it. These requests have revision 2.

@@ -199,7 +199,7 @@ def pushed(vocabulary, schema, written, *wishes):
         ({"type": "integer"}, " 1.0", "50}", "}"),
         ({"type": "number"}, "", '" -', " "),
         ({"type": "number"}, "   ", '" 1', "1"),
-        ({"type": "integer", "minimum": 10}, " 5", "}0", "0"),
+        ({"type": "integer", "multipleOf": 50}, " 5", "}0", "0"),
         ({"pattern": r"^\d+$"}, ' "5', 'x0"', "0"),
         (TEXT, ' "one', '\n\\"', "\\"),
         (TEXT, ' "one', "\n *\\", "\\"),
