@@ -96,7 +96,7 @@ async def test_a_stand_in_grants_only_what_a_device_without_a_grant_has():
     cells = [Cell(0, ("0",)), Cell(0, ("0", "1"))]
     cluster_map = ClusterMap(7, 1, "gone", [], [], [process], cells, ["a"], "a")
     stand_in = StandIn(cluster_map, Offering([0, CELL_STRIDE], {"a": layers(1, 3)}, "a"), [process], SECURITY)
-    assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Lead(7)
+    assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Lead(7, stands_in=True)
     assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Grants(0, [], confirms_only=True)
     redialled, granted, empty = (volunteer(name, 3) for name in ("redialled", "granted", "empty"))
     redialled.cached, redialled.loading = ["retired", "a/0/0"], "a/0/1"

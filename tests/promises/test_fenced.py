@@ -151,6 +151,22 @@ def test_a_deposed_markets_grants_are_ignored():
     assert (lease_ids(device), rig.station.barred_s(device)) == (set(), 60)
 
 
+def test_a_stand_in_leads_only_where_no_market_of_its_epoch_does():
+    rig = Rig()
+    station = rig.station
+    copy, needed, returned, newer = (Link(lambda report: None) for _ in range(4))
+    rig.warm_up()
+    station.tell(copy, Lead(rig.epoch, stands_in=True))
+    assert (station.market.closed, copy.closed) == (False, True)
+    station.dispatcher.on_link_closed(station.market)
+    station.tell(needed, Lead(rig.epoch, stands_in=True))
+    assert not needed.closed
+    station.tell(returned, Lead(rig.epoch))
+    assert (needed.closed, returned.closed) == (True, False)
+    station.tell(newer, Lead(rig.epoch + 1, stands_in=True))
+    assert (returned.closed, newer.closed) == (True, False)
+
+
 def test_a_lease_ends_at_the_instant_of_its_term():
     leases = LeaseSet(30, now=0)
     leases.hold(["a"], now=0)

@@ -112,8 +112,8 @@ class Dispatcher:
             case Attach():
                 self._jobs.clients[link] = EngineClient(link)
                 link.send(self._strongest_pools())
-            case Lead(epoch):
-                self._reports.follow(link, epoch, now)
+            case Lead():
+                self._reports.follow(link, message, now)
             case Grants():
                 self._reports.take_grants(link, message, now)
 

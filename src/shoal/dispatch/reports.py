@@ -15,7 +15,7 @@ from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.gauge import waits_s
 from shoal.dispatch.planning.planner import Planner
 from shoal.dispatch.rules import Rules
-from shoal.wire.market_messages import DeviceReport, Grants, Report
+from shoal.wire.market_messages import DeviceReport, Grants, Lead, Report
 
 
 class Reports:
@@ -31,13 +31,14 @@ class Reports:
         """A dispatcher that has just started has met no market, but its map shows who was deposed."""
         return self._lessor.duties.epoch if self._lessor.duties else 0
 
-    def follow(self, market: Link, epoch: int, now: float) -> None:
-        if epoch < max(self.epoch, self._map_epoch):
+    def follow(self, market: Link, lead: Lead, now: float) -> None:
+        is_needless = lead.stands_in and self.market and lead.epoch == self.epoch
+        if is_needless or lead.epoch < max(self.epoch, self._map_epoch):
             market.close()
             return
         if self.market:
             self.market.close()
-        self.market, self.epoch, self._confirms_only = market, epoch, False
+        self.market, self.epoch, self._confirms_only = market, lead.epoch, False
         self._lessor.changed = set(self._lessor.devices)
         self.send(now)
 

@@ -38,7 +38,7 @@ class StandIn:
             dialer.close()
 
     def _greet(self, epoch: int, link: Link) -> None:
-        link.send(Lead(epoch))
+        link.send(Lead(epoch, stands_in=True))
         link.send(Grants(SERIAL, [], confirms_only=True))
 
     def _answer(self, dispatcher: str, link: Link, report: Report) -> None:

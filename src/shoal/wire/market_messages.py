@@ -44,6 +44,7 @@ class Lead(Message):
     """The market's first message. A dispatcher that knows a newer epoch closes the link."""
 
     epoch: int
+    stands_in: bool = False  # It displaces no other of its epoch: it may be a copy, or alone in its doubt.
 
 
 class Report(Message):
