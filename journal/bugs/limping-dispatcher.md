@@ -25,7 +25,7 @@ And every overdue call was hedged, as was every hedge, which filled the path tha
 | Half of the devices fall silent | The slowest row | 164 ms | 199 ms |
 
 **Cost.** Calm runs of `benchmarks.dispatch.one_layer --seconds 12`, one each, before and after. They have no ticker, so they show the hedging's cost alone.
-Under the ticker, a calm row took 12 ms both times. The CPU of one more look at the clock for each call was not measured, and nothing was run on real sockets.
+Under the ticker, a calm row took 12 ms both times. The CPU of one more look at the clock for each call was not measured.
 
 | Scenario | Tokens a second | p99 gap, ms |
 | --- | --- | --- |
@@ -51,4 +51,21 @@ If the promptest quarter of the pongs are late, late answers are blamed on the r
 
 **Tests.** `test_lateness_that_all_answers_share_is_not_learned_as_slow_experts` and the one after it, in `tests/dispatch/test_limping.py`.
 
-**Cost.** Those pings. Round trips are believed too long for some seconds after the path has mended. Nothing was run on real sockets.
+**Cost.** Those pings. Round trips are believed too long for some seconds after the path has mended.
+
+## On real sockets
+
+The study's scenario has 4,000 devices, 6 layers and 500 chats, and stops one coordinator of three for 60% of 24 s. It did not fit the three shared cores at hand.
+So `shoal bench` ran a cut of it once: 1,000 devices, 3 layers and 125 chats, under `shoal dilate` with a factor of 3. Times are the slower world's.
+
+| Tokens that arrived | Median gap, s | p99 gap, s | Tokens a second |
+| --- | --- | --- | --- |
+| In the 96 s before the limp | 0.24 | 0.61 | 426 |
+| In its 72 s | 0.35 | 0.77 | 308 |
+| In the 3 s after it | 0.33 | 0.57 | 348 |
+| In the next 3 s | 0.22 | 0.39 | 461 |
+| From 3 s after it to the end, 99 s later | 0.24 | 0.43 | 439 |
+
+It was back to its calm gap within 3 to 6 s. Hedges were 1.6% of the work, and every promise was kept. A cut of twice that size said nothing about recovery: other programs
+took its cores, and its p99 gap reached 7 to 9 s well before and after the limp. It kept the promises too, and hedged 1.7%.
+Neither the whole scenario nor the old code was run, nor a path that limps. The cut's dispatchers were far from full, so it does not show that the old code would have collapsed there.
