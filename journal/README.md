@@ -80,6 +80,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A coordinator that could not serve said that it could](bugs/health-that-was-not-true.md)
 - [A coordinator that missed a restore made all delete the serving model](bugs/a-stale-map-deleted-the-model.md)
 - [A copy of a coordinator's folder led the live dispatchers](bugs/a-copied-folder-led-the-live-dispatchers.md)
+- [A copy of the leader's folder fought the live market](bugs/a-copy-of-the-leader-fought-the-market.md)
 - [A copy of the store could not be restored from a read-only disk](bugs/a-copy-on-a-read-only-disk.md)
 - [A corrupt member voted again](bugs/a-corrupt-member-voted-again.md)
 - [A cut-off coordinator's dispatcher kept workers idle](bugs/a-cut-off-dispatcher-kept-workers-idle.md)
@@ -117,6 +118,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A prompt that moved counted as cached](bugs/a-moved-prompt-counted-as-cached.md)
 - [A proxy's refusal ended our client's failover, and `shoal chat` hid a cut](bugs/a-proxys-refusal-ended-the-failover.md)
 - [A publish ended with its origin](bugs/publish-ended-with-origin.md)
+- [A publish ignored the proxy, and a proxy's password was sent in Latin-1](bugs/publish-ignored-the-proxy.md)
 - [A publish opened gaps in a thin fleet of several cells](bugs/a-publish-opened-gaps.md)
 - [A publish or a backup took the store's room](bugs/the-stores-room-was-taken.md)
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)

@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from aiohttp.test_utils import TestServer as Server
 from click.testing import CliRunner
 
 from shoal.cli.main import main
+from shoal.model.toy import make_toy
 
 
 @pytest.mark.parametrize("command", [["status"], ["chat", "--deadline", "20", "hello"]])
@@ -26,3 +28,21 @@ async def test_a_command_follows_the_proxy(monkeypatch, command):
         monkeypatch.setenv("SHOAL_URL", "http://127.0.0.1:1")
         result = await asyncio.to_thread(CliRunner().invoke, main, command)
     assert "It came through." in result.output and set(hosts) == {"127.0.0.1:1"}
+
+
+async def test_a_publish_follows_the_proxy(monkeypatch, tmp_path):
+    coordinator = {"name": "c0", "url": "", "publish_url": "http://127.0.0.1:2/publish", "live": True}
+    status = {"coordinators": [coordinator | {"versions": []}], "joining": [], "versions": []}
+
+    async def answer(request):
+        if request.method == "GET":
+            return web.json_response(status | {"serving": None, "wanted": None})
+        return web.Response(text="It came through.", status=403)
+
+    toy = make_toy(tmp_path, layers=1).files.parent
+    command = ["model", "publish", str(toy), "--url", "http://127.0.0.1:1", "--admin-key", "key"]
+    monkeypatch.setenv("no_proxy", "")
+    async with RawTestServer(answer) as proxy:
+        for scheme, said in ("http", "It came through."), ("socks5", "a socks5 proxy is set"):
+            monkeypatch.setenv("http_proxy", f"{scheme}://127.0.0.1:{proxy.port}")
+            assert said in (await asyncio.to_thread(CliRunner().invoke, main, command)).output

@@ -54,7 +54,9 @@ async def test_a_worker_does_not_show_the_password_that_its_proxy_refused(
     assert "407" in shown and refuser.address in shown and "ter2" not in shown and "hun" not in shown
 
 
-@pytest.mark.parametrize("password", ["hunter2", "2/hunter2", "a b#hunter2", "[hunter2]", "a://hunter2"])
+@pytest.mark.parametrize(
+    "password", ["hunter2", "2/hunter2", "a b#hunter2", "[hunter2]", "a://hunter2", "hunter2ü€"]
+)
 @pytest.mark.parametrize("scheme", ["http://", ""])
 async def test_a_command_sends_its_proxy_any_password_and_shows_none(monkeypatch, refuser, scheme, password):
     monkeypatch.setenv("https_proxy", f"{scheme}127.0.0.1:{password}@{refuser.address}")
@@ -63,10 +65,11 @@ async def test_a_command_sends_its_proxy_any_password_and_shows_none(monkeypatch
     assert refuser.logins == [f"Basic {b64encode(f'127.0.0.1:{password}'.encode()).decode()}"]
 
 
-async def test_a_password_that_cannot_be_sent_is_named_as_the_trouble(monkeypatch, refuser):
-    monkeypatch.setenv("https_proxy", f"http://ada:hunter2€@{refuser.address}")
+async def test_a_proxy_that_is_no_url_is_named_as_the_trouble(monkeypatch):
+    monkeypatch.setenv("no_proxy", "")
+    monkeypatch.setenv("https_proxy", "http://ada:hunter2@[::1")
     output = (await shoal("status", "--url", "https://127.0.0.1:1")).output
-    assert "Latin-1" in output and "hunter2" not in output
+    assert "the proxy [::1" in output and "hunter2" not in output
 
 
 @pytest.mark.parametrize(

@@ -38,7 +38,7 @@ async def test_a_cluster_without_tls_is_dialled_through_a_tunnel(monkeypatch):
     with contextlib.closing(await sockets.serve("127.0.0.1", 0, None, echo)) as dispatcher:
         port = dispatcher.sockets[0].getsockname()[1]
         with contextlib.closing(await asyncio.start_server(squid, "127.0.0.1", 0)) as proxy:
-            monkeypatch.setenv("http_proxy", f"http://ada:pw@127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
+            monkeypatch.setenv("http_proxy", f"http://ada:pw€@127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
             monkeypatch.setenv("no_proxy", "")
             async with aiohttp.ClientSession() as session:
                 listener = SimpleNamespace(on_frame=heard.append, on_close=lambda: None)
@@ -49,4 +49,4 @@ async def test_a_cluster_without_tls_is_dialled_through_a_tunnel(monkeypatch):
                 await eventually(lambda: heard == [b"there and back"])
                 connection.close()
                 await eventually(ended.is_set)
-    assert b"Proxy-Authorization: Basic YWRhOnB3" in heads[-1]
+    assert b"Proxy-Authorization: Basic YWRhOnB34oKs" in heads[-1]

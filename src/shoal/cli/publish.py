@@ -10,6 +10,7 @@ from tqdm import tqdm
 
 from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_option
 from shoal.cluster.publishing import publish
+from shoal.worker.network import proxy_for
 
 LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
 
@@ -39,6 +40,14 @@ def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_w
                 said, said_at = stage, time.monotonic()
 
         version = asyncio.run(
-            publish(folder, url, admin_key, ca=ca, until_serving=not no_wait, on_progress=show)
+            publish(
+                folder,
+                url,
+                admin_key,
+                ca=ca,
+                until_serving=not no_wait,
+                on_progress=show,
+                proxy_for=proxy_for,
+            )
         )
     click.echo(f"Version {version} is {'rolling out' if no_wait else 'serving'}.")

@@ -96,6 +96,7 @@ async def publish(
     ca: Path | None = None,
     until_serving: bool = False,
     on_progress: Callable[[str, int, int], None] = lambda stage, done, total: None,
+    proxy_for: Callable[[str], str | None] = lambda url: None,
 ) -> str:
     """Returns the version once every live coordinator has it. The cluster then rolls it out by itself."""
     model = Model.open(folder)
@@ -104,7 +105,7 @@ async def publish(
         headers=bearer(admin_key),
         timeout=aiohttp.ClientTimeout(sock_connect=5),
     ) as session:
-        await _Publisher(model, url.rstrip("/"), session, on_progress).run(until_serving)
+        await _Publisher(model, url.rstrip("/"), session, on_progress, proxy_for).run(until_serving)
     return model.version
 
 
@@ -115,8 +116,10 @@ class _Publisher:
         url: str,
         session: aiohttp.ClientSession,
         on_progress: Callable[[str, int, int], None],
+        proxy_for: Callable[[str], str | None],
     ) -> None:
         self._model, self._session, self._on_progress = model, session, on_progress
+        self._proxy_for = proxy_for
         self._sizes = model.manifest.files()
         self._urls = [url]
         self._contacted = self._committed = self._acknowledged = False
@@ -132,7 +135,7 @@ class _Publisher:
                     return
                 self._progressed_at = time.monotonic()
                 await asyncio.sleep(POLL_S)
-            except (aiohttp.ClientError, TimeoutError, _Setback) as error:
+            except (aiohttp.ClientError, ConnectionError, TimeoutError, _Setback) as error:
                 if not self._contacted or time.monotonic() - self._progressed_at > PATIENCE_S:
                     hint = "; give its CA with --ca" if isinstance(error, aiohttp.ClientSSLError) else ""
                     raise BadInput(
@@ -182,7 +185,8 @@ class _Publisher:
     async def _status(self) -> _Status:
         self._urls.append(self._urls.pop(0))
         self._asked_at = time.monotonic()
-        async with self._session.get(f"{self._urls[0]}/v1/status", timeout=STATUS_TIMEOUT) as response:
+        url = f"{self._urls[0]}/v1/status"
+        async with self._session.get(url, timeout=STATUS_TIMEOUT, proxy=self._proxy_for(url)) as response:
             self._contacted |= response.status == 503  # A coordinator that has no leader yet.
             body = await _read(response)
         try:
@@ -249,7 +253,9 @@ class _Publisher:
 
     async def _put(self, url: str, data: bytes | AsyncIterator[bytes]) -> bytes:
         key = await self._local_key(url)
-        async with self._session.put(url, data=data, headers=bearer(key)) as response:
+        async with self._session.put(
+            url, data=data, headers=bearer(key), proxy=self._proxy_for(url)
+        ) as response:
             if response.status == 401 and await self._local_key(url) != key:
                 raise _Setback(f"the origin at {response.url.origin()} has restarted")
             return await _read(response)

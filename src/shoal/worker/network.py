@@ -1,8 +1,9 @@
 """The ways from a volunteer's network to a cluster: directly, by a proxy, or by a front's relay."""
 
 import ipaddress
+import os
 import re
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import quote, unquote_to_bytes, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
 
@@ -34,11 +35,11 @@ def _as_url(proxy: str) -> str:
     scheme, _, rest = (proxy if re.match(r"\w+://", proxy) else f"http://{proxy}").partition("://")
     login, at, address = rest.rpartition("@")
     try:
-        unquote(login).encode("latin-1")  # As aiohttp sends it.
         urlsplit(f"//{address}")
     except ValueError:
-        raise ConnectionError(f"the proxy {address} is no URL, or its login is not in Latin-1") from None
-    return f"{scheme}://{quote(login, safe=':%')}{at}{address}"
+        raise ConnectionError(f"the proxy {address} is no URL") from None
+    login = unquote_to_bytes(os.fsencode(login)).decode("latin-1")  # So aiohttp sends these very bytes.
+    return f"{scheme}://{quote(login, safe=':')}{at}{address}"
 
 
 def _is_loopback(url: str) -> bool:

@@ -26,7 +26,9 @@ class Tunnel(aiohttp.BaseConnector):
         """Raises OSError."""
         via, headers = self._via, {}
         if via.username:
-            login = base64.b64encode(unquote(f"{via.username}:{via.password or ''}").encode()).decode()
+            login = base64.b64encode(
+                unquote(f"{via.username}:{via.password or ''}").encode("latin-1")
+            ).decode()
             headers["Proxy-Authorization"] = f"Basic {login}"
         proxy = http.client.HTTPConnection(via.hostname or "", via.port, timeout=TIMEOUT_S)
         proxy.set_tunnel(host, port, headers)
