@@ -26,7 +26,7 @@ Where a row says *broken*, it also broke the product and saw the test fail. [Ear
 | Doctors | `?` can begin a real reply, and a run may lack a prying sample | Yes, but none reached another account's chat during a fault. `test_true_errors` does now (broken) |
 | `test_web` | Passed over the new `greed: ends` | It names all broken checks again |
 | Excuses | An error needs a cause, and a slow front does not excuse itself | Stricter |
-| The herd's deadline | Raised from 12 to 30 s after two runs had failed | **No, and the test was not wrong.** It is 12 s again. The late handshakes are [open](bugs/handshakes-blamed-on-store.md) |
+| The herd's deadline | Raised from 12 to 30 s after two runs had failed | **No, and the test was not wrong.** It is 12 s again. The late handshakes are [partly open](bugs/late-behind-a-herds-handshakes.md) |
 
 ## New tests that had not been seen to fail
 
