@@ -25,7 +25,7 @@ it should have had. To tell `007` from `00`, the model may write zeros outside i
 `python -m benchmarks.model.facts MODEL` had 149 and 150 of 153 right, as before.
 
 **The reverse.** Under a minimum of 100, 80 became 8000, and under one of 18, 17 became 172. Such a number is now taken back too. No valid value is the true one there. Of 36 replies, all had gained
-digits. Now 16 are the nearest valid value, and 9 still have more digits than that has.
+digits. Now 16 are the nearest valid value, and 7 still have more digits than that has.
 
 **Tests.** `test_a_number_that_cannot_stand_is_neither_just_cut_nor_padded` in `tests/model/test_doubts.py`. In `tests/engine/test_doubts.py`, replies of odd numbers under lies, drafts and moves.
 A row of the test of a push had pinned 5 becoming 50 under a minimum. It now has `multipleOf`, and no bounds.

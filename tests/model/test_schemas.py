@@ -231,6 +231,16 @@ def test_a_string_ends_where_a_refused_token_would_have_ended_it(tmp_path, monke
     assert pushed(vocabulary, {"items": TEXT, "maxItems": 1}, '["Ann', *'~e"') == '"'
 
 
+def test_a_refused_token_with_a_lone_backslash_gives_way_to_its_escaped_self(tmp_path, monkeypatch):
+    vocabulary = Vocabulary(make_toy(tmp_path, layers=1))
+    joined, spell = dict(zip(spelled("\0ab"), [rb"\.", rb"\\", rb"\\."], strict=True)), vocabulary.text.spell
+    allowed = Follower(vocabulary, Options(grammar=grammar_of(TEXT))).allowed_after(spelled('"x'))
+    monkeypatch.setattr(vocabulary.text, "spell", lambda token: joined.get(token) or spell(token))
+    assert np.flatnonzero(vocabulary.plainest(allowed, spelled('"x'), *spelled("\0"))).tolist() == spelled(
+        "b"
+    )
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_anchors_hold_wherever_they_stand(vocabulary, seed):
     rng = random.Random(seed)

@@ -29,7 +29,7 @@ _TAIL_TOKENS = 8
 _BLANK_TOKENS = 3  # In a row: a line break, indentation and a space. More would be padding.
 _FIRST_KEY = re.compile(r'\{\s*"\Z')
 _OPEN_ESCAPE = re.compile(r"(?<!\\)(?:\\\\)*\\\Z")
-_UP_TO_UNESCAPED = re.compile(rb'((?:[^"\\\n\t]|\\["\\/bfnrtu])*)(\n|\t|\\(?=[^"\\/bfnrtu]))')
+_UP_TO_UNESCAPED = re.compile(rb'((?:[^"\\\n\t]|\\["\\/bfnrtu])*)(\n|\t|\\(?=[^"\\/bfnrtu]))([^"\\]*)')
 _ESCAPED = {b"\n": rb"\n", b"\t": rb"\t", b"\\": rb"\\"}
 
 
@@ -109,7 +109,7 @@ class Vocabulary:
         written = b"\\" if _OPEN_ESCAPE.search(tail) else b""
         longest = np.zeros(len(self._first_bytes), np.bool_)
         if raw := _UP_TO_UNESCAPED.match(written + wanted):
-            right = (raw[1] + _ESCAPED[raw[2]]).removeprefix(written)
+            right = (raw[1] + _ESCAPED[raw[2]] + raw[3]).removeprefix(written)
             alike = np.flatnonzero(self._first_bytes == right[0]).tolist()
             starts = [token for token in alike if right.startswith(self.text.spell(token))]
             longest[sorted(starts, key=lambda token: len(self.text.spell(token)))[-1:]] = True
