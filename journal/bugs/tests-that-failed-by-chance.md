@@ -24,10 +24,10 @@ The review forced seven of the causes, and read the rest from the code. No mend 
 | A publish ended when its origin was killed at one moment | A bug of the product: [its page](publish-ended-with-origin.md) |
 | A publish said that it was replaced | A bug of the product: [its page](publish-said-replaced.md) |
 
-**Tried and failed.** `test_a_busy_dispatcher` can still fail on a crowded machine. Running its dispatcher as on a core a tenth as fast
-failed in three of three runs. The dispatcher was then 84 to 95% busy, but about half of the statuses did not name it: the two that
-were printed whole had no figure for any dispatcher. So the status seems to lose a dispatcher whose reports come late, and may then
-say "Nothing is full". That would be a bug of the product, and has to be mended first.
+`test_a_busy_dispatcher` had two causes. One was [a bug of the product](busy-dispatcher-unnamed.md). In the other, the emulated devices lacked cores, so the dispatcher
+was only 41% busy, and the status was right not to name it. The test now runs with no other beside it, and its limits are the same.
+
+To look for races at the start, the tests with real processes ran once with each role started 0, 1 or 4 s late, at random. Of 174, only that one failed.
 
 **Left as they are.**
 

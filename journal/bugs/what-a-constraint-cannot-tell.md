@@ -24,6 +24,11 @@ percentages, and 18.0 to 23.9 for other numbers. That gap is too narrow for a ru
 Where no tool may be called, the same tokens are a call if the model wants a tool, and content if the user asked to see one. Only the prompt tells, and
 [guessing from its words](markup-refused-after-calls.md) failed. So a call's JSON is kept from the beginning, where it is nearly always a call. After other text, where it may
 be an explanation, it is left alone, and so is a tag of one word. No call is made in either case.
+A tag that is named as a call goes too, even in XML that the user asked for, since it is also how Granite begins a call that it may not make.
+
+## A number below its minimum can still gain digits
+
+It is taken back, and the model chooses again among what is valid. In 7 of 36 replies Granite then chose a number with too many digits.
 
 **Tests.** `tests/open/test_forced_values.py`.
 

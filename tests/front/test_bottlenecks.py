@@ -100,6 +100,7 @@ async def test_full_uplinks(tmp_path):
         await until_it_says(url, "^The devices' uplinks are the limit")
 
 
+@pytest.mark.alone  # Emulated devices that lack cores would be the limit themselves.
 async def test_a_busy_dispatcher(tmp_path):
     quick = {"rtt_ms": [1, 2], "up_mbit": 100_000, "down_mbit": 100_000, "expert_ms": 0.001, "count": 64}
     many_picks = {

@@ -32,3 +32,14 @@ def test_content_that_was_asked_to_quote_a_call_may_begin_with_it(monkeypatch):
 def test_a_call_that_may_not_be_made_does_not_come_after_other_text(monkeypatch, text):
     script(monkeypatch, {text: 60, text.replace(CALL, "Low."): 40})
     assert "get_tide" not in generate(NO_CALLS).text
+
+
+def test_xml_that_was_asked_for_may_have_an_element_named_as_a_call(monkeypatch):
+    text = "<stats><tool_calls>3</tool_calls></stats>"
+    script(monkeypatch, {text: 60, "<stats><calls>3</calls></stats>": 40})
+    assert generate(NO_CALLS).text == text
+
+
+def test_a_number_below_its_minimum_gains_no_digits_on_a_second_try(monkeypatch):
+    script(monkeypatch, {"80": 60, "8000": 55, "1000": 50, "100": 40})
+    assert generate(Options(grammar=grammar_of({"type": "integer", "minimum": 100}))).text.strip() == "100"
