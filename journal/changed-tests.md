@@ -46,3 +46,24 @@ Seventy-seven cases of new tests that use real time ran five times on two crowde
 | A member that meets a bad block | Its one read could fail before it met the block | The member answers its status first. A read of another record is no probe: opening the table meets the block |
 | The versions that a front needs | The reply can arrive before its handler ends | It waits for that |
 | A `store serve` that is killed at each step | It took 230 s on crowded cores, and each step may take 400 s, but pytest ends a test at 600 s | pytest gives it 1,800 s |
+
+## Later changes
+
+A second independent review (model-run) read those from `111b93d` to `b48a2bb`, which include the first one's own.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| The carrier's phones | They dial again on 503, since a starved dispatcher outlasted the relay's 5 s | **It was not.** A relay that refused 30% of dials passed. Now a 503 in the first 2.5 s fails it (broken). Later ones pass, as from a dispatcher that stalls for 6 s |
+| The same, and `test_rebinding` | Wait until the dispatcher listens | Yes |
+| `test_mark`: a drill | Its store has an address of its own. At the live one, one case made the same calls as a real restore | **Not quite.** The other two cases were right, and run at both addresses again |
+| `open/test_restores` | One test moved. The drill in a live folder has another address, and the others beat meanwhile | The first is stricter. The second asks for less, since the old one could not be told from a real restore: [the cost](bugs/what-a-restore-still-gets-wrong.md) |
+| `open/test_unseen_setbacks` | Became a case of `test_tally` | Stricter: it wants the refusal by name |
+| `test_herds`: a port that is behind | 17 steps wait in place of one, since one handshake is no crowd | Yes, for the new rule. Its other side has a test |
+| `test_keys`: a scored prompt | The scripted engine said `Started` twice, which now means a move | Yes. The assertions are the same |
+| `test_schemas`: a push | One row wanted 5 padded to 50 for a minimum of 10, which is a wrong answer | Yes. The row keeps its push with `multipleOf`, and `test_doubts` wants 10 |
+| `test_slow_readers`; the killed `store serve` | Wait for the handler's end; 1,800 s from pytest | Yes. A version that is never let go fails, and each step keeps its limit |
+| `test_streams`, `test_service`, `test_tunnel`, `test_renewal`, `test_restores`, `test_tools`, `test_web`, the page's claim | More routes, fields, cases or assertions, and shared helpers | The same or stricter |
+| `open/test_handshake_herd`, `open/test_lone_answers` | The fixed cases moved to passing tests. What is left of each bug took their places | Yes |
+
+Fifty-five cases in or beside the new tests ran five times on two crowded cores, and none failed. One test was changed after reading:
+after a forced start, a new client's first call had only the store's 7 s to connect. It now waits as the other calls do.

@@ -20,7 +20,7 @@ The review forced seven of the causes, and read the rest from the code. No mend 
 | A day ended during a test | Those tests run at noon |
 | A stand-in for `Credit.refuse` lacked a new argument. Each wrong proof raised, the run stalled, and only 0 to 11 wrong answers were left to notice | It takes the argument, and four runs had 127 to 174. The test fails on any `TypeError` in the log |
 | A scripted device dialled a dispatcher that had not begun to listen. Starting that role 5 s late showed it | It waits until the status calls every role fit |
-| On starved cores, 500 dials through the relay took more than its 5 s, and got 503 | The phones dial again, as workers do. Any other status, and any refusal, still fails. A thirtieth of a core fails it even so: greetings then take over 15 s |
+| On starved cores, 500 dials through the relay took more than its 5 s, and got 503 | The phones dial again, as workers do. Any other status, a 503 in the first 2.5 s, and any refusal still fail. A thirtieth of a core fails it even so: greetings then take over 15 s |
 | A publish ended when its origin was killed at one moment | A bug of the product: [its page](publish-ended-with-origin.md) |
 | A publish said that it was replaced | A bug of the product: [its page](publish-said-replaced.md) |
 

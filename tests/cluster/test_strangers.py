@@ -14,7 +14,7 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from shoal.cluster import hello, public_port, strangers
+from shoal.cluster import hello, public_port, relay, strangers
 from shoal.cluster.bans import Bans
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin import slice_routes
@@ -305,15 +305,15 @@ async def test_a_carriers_phones_all_get_through_the_relay(up):
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0, local_addr=(GREEDY, 0))
     ) as session:
-        dispatcher = await working_dispatcher(cluster.url)
+        dispatcher, began_s = await working_dispatcher(cluster.url), time.monotonic()
 
         async def dial():
-            """503 says that the dispatcher was slow to answer the relay. A limit would say 429."""
+            """Again only once the relay may have given up on a slow dispatcher. A limit refuses sooner."""
             while True:
                 try:
                     return await session.ws_connect(relay_url(cluster.url, dispatcher))
                 except aiohttp.WSServerHandshakeError as refusal:
-                    assert refusal.status == 503
+                    assert refusal.status == 503 and time.monotonic() - began_s > relay.DIAL_TIMEOUT.total / 2
 
         async def join(index):
             socket, phone = await dial(), Credentials(f"{index:064}")

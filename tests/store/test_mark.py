@@ -145,13 +145,16 @@ async def test_a_restored_store_succeeds_the_old_one_and_gets_its_later_bans_and
         await Coordinator(tmp_path, "a", store).serve()
 
 
-@pytest.mark.parametrize(("drilled_as", "joins_as"), [("drill", "b"), ("b", "b"), ("drill", "a")])
-async def test_a_folder_from_a_restore_drill_stops_no_other_coordinator(tmp_path, drilled_as, joins_as):
+@pytest.mark.parametrize(
+    ("drilled_as", "joins_as", "host"),
+    [("b", "b", "spare"), *(("drill", name, host) for name in "ab" for host in ("spare", "shared"))],
+)
+async def test_a_folder_from_a_restore_drill_stops_no_other_coordinator(tmp_path, drilled_as, joins_as, host):
     live, first = await used_store(tmp_path)
     await back_up(live, tmp_path / "backup", "credit/", "credit/head")
     await restore(copy := MemoryStore(), tmp_path / "backup")
     (spare := tmp_path / "spare").mkdir()
-    await Coordinator(spare, drilled_as, copy, host="spare").serve()
+    await Coordinator(spare, drilled_as, copy, host=host).serve()
     (spare / drilled_as).rename(spare / joins_as)
     with pytest.raises(StoreAway) as refusal:
         await Coordinator(spare, joins_as, live).serve()

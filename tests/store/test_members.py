@@ -246,6 +246,7 @@ async def test_no_client_takes_a_key_between_a_forced_start_and_its_members_word
             await reinstate(store, ["ada"])
             await store.close()
             store = stores.open_guarded(outsider, may_name=True)
+            await until(lambda: store.get("account/ada"))
             assert await suspended_accounts(store) == []
         finally:
             await store.close()
