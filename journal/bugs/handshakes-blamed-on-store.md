@@ -20,6 +20,9 @@ Nor was counting only the port's turns: 226 of a herd then got `store_away` whil
 
 **Tests.** The two `test_nor_is_the_time_in_which…` in `tests/front/test_herds.py`, `test_another_addresss_handshake_passes_a_herds`, and `python -m checks local --faults surges`.
 
-**Cost.** If the store is away while a herd comes in, requests hear it 5 s after the herd is through, or get their deadline's error.
+**The fix hid a store that was away.** One crowded turn began the 5 s anew, so 32 connections every 2 s kept a request waiting for good, as an independent test (model-run) found.
+Such a turn now excuses only its own half second (`test_a_crowd_now_and_then_does_not_hide_that_the_store_is_away`).
+
+**Cost.** If the store is away while a herd comes in, requests hear it up to 5 s after the herd is through, or get their deadline's error.
 
 Other requests were still [late behind a herd's handshakes](late-behind-a-herds-handshakes.md).

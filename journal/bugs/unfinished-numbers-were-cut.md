@@ -24,10 +24,12 @@ it should have had. To tell `007` from `00`, the model may write zeros outside i
 
 `python -m benchmarks.model.facts MODEL` had 149 and 150 of 153 right, as before.
 
-**The reverse.** Under a minimum of 100, 80 became 8000, and under one of 18, 17 became 172. Such a number is now taken back too. No valid value is the true one there. Of 36 replies, all had gained
-digits. Now 16 are the nearest valid value, and 7 still have more digits than that has.
+**The fix hung a reply.** A later test (model-run) asked for `1.5e-0000`. The fourth zero left the grammar, the zeros were taken back to the second, which the grammar allows, and so on until
+the deadline. Now only a second zero may leave the grammar. The same test saw `4/5` end as `0.0`, which now counts as having no decimals, so the 4 returns.
 
-**Tests.** `test_a_number_that_cannot_stand_is_neither_just_cut_nor_padded` in `tests/model/test_doubts.py`. In `tests/engine/test_doubts.py`, replies of odd numbers under lies, drafts and moves.
+**The reverse,** a number below its minimum, is [still open](what-a-constraint-cannot-tell.md).
+
+**Tests.** `test_a_number_that_cannot_stand_as_it_is_keeps_its_meaning` in `tests/model/test_doubts.py`. In `tests/engine/test_doubts.py`, replies of odd numbers under lies, drafts and moves.
 A row of the test of a push had pinned 5 becoming 50 under a minimum. It now has `multipleOf`, and no bounds.
 
 **Cost.** Under any grammar, a whole number is streamed once it has ended. A reply that `max_tokens` cuts may end in `00`. A ratio such as 3/5 under `number` becomes a decimal

@@ -26,9 +26,12 @@ Where no tool may be called, the same tokens are a call if the model wants a too
 be an explanation, it is left alone, and so is a tag of one word. No call is made in either case.
 A tag that is named as a call goes too, even in XML that the user asked for, since it is also how Granite begins a call that it may not make.
 
-## A number below its minimum can still gain digits
+## 80 under a minimum of 100 becomes 8000
 
-It is taken back, and the model chooses again among what is valid. In 7 of 36 replies Granite then chose a number with too many digits.
+No valid value is the true one there. But the model writes the same tokens for a fact in a larger unit, such as 5 seconds under a minimum of 100 ms, where more digits are right.
+
+**Failed try.** Taking such a number back. Of 36 replies that had all gained digits, 16 became the nearest valid value. But an independent test (model-run) then found six right answers
+made wrong: 5 seconds became 60000, and 1.85 m became 72. The change was undone, since it traded answers that can be right for ones that can't.
 
 **Tests.** `tests/open/test_forced_values.py`.
 

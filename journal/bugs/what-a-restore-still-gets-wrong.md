@@ -15,6 +15,9 @@ Found by independent tests of the store and its fixes (model-run).
 run at the live store's addresses, so a restore there is real. One elsewhere is a drill if the others went on with the old store for at least half as long
 as this coordinator served the copy. In doubt it is real, since that stops the cluster and loses nothing. [The rules](../../docs/store.md#a-trial-of-a-restore).
 
+**A second drill** at the same place still stopped the cluster, as an independent test (model-run) found: the first drill had become the store that the folder left. The folder now keeps
+the store that it left at another place (`test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else`). Two drills in a row at different places still count as real.
+
 **Tests.** In `tests/store/test_restores.py`, the coordinator that joined after a restore, and the restore in a live coordinator's folder. The earlier tests of drills gave the
 copy the live store's URI, and let no other coordinator beat meanwhile. So each had a twin that made the same calls and demanded the opposite. Their drills now have an address of their own.
 

@@ -26,3 +26,9 @@ def test_a_shared_page_stays_reserved_after_its_first_holder_lets_go(monkeypatch
         monkeypatch.setattr(ports, "SEARCHED_PORTS", range(page, page + ports.PAGE_PORTS))
         with pytest.raises(BadInput, match="found no 4 free ports"):
             ports.reserve_ports(4)
+
+
+def test_no_port_is_given_that_browsers_refuse(monkeypatch):
+    """The highest of those is 10080."""
+    monkeypatch.setattr(ports.random, "shuffle", list.sort)
+    assert ports.reserve_ports(1) > 10080

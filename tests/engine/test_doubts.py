@@ -17,10 +17,8 @@ from tests.model.grammars import grammar_of, script, spelled
 from tests.model.test_doubts import CALL, CENTS, INTEGER, NO_CALLS, NUMBER, SHARE
 from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 
-ADULT = INTEGER | {"minimum": 18}
 ONE_SHARE = Options(grammar=grammar_of(SHARE))
 ONE_INTEGER = Options(grammar=grammar_of(INTEGER))
-ONE_ADULT = Options(grammar=grammar_of(ADULT))
 ONE_URI = Options(grammar=grammar_of({"format": "uri"}))
 SHARES = Options(
     grammar=grammar_of({"type": "array", "items": SHARE, "minItems": 60}),
@@ -76,14 +74,14 @@ def test_drafts_and_lies_change_nothing_that_is_taken_back(taken_back, seed):
     assert fleet.metric("rollbacks_total") and fleet.metric("drafts_kept_total")
 
 
-@pytest.mark.parametrize("seed", range(15))
+@pytest.mark.parametrize("seed", range(12))
 def test_a_reply_of_odd_numbers_is_valid_and_the_same_wherever_it_moves(monkeypatch, taken_back, seed):
     def steer(sampler, logits, tokens, reply):
         odd = np.full_like(logits, -100)
         odd[liked] = logits[liked] % 2 + np.isin(liked, spelled("0,"))
         return odd
 
-    liked, item = np.array(spelled("0125/.,[")), [INTEGER, NUMBER, SHARE, CENTS, ADULT][seed % 5]
+    liked, item = np.array(spelled("0125/.,[")), [INTEGER, NUMBER, SHARE, CENTS][seed % 4]
     monkeypatch.setattr(Sampler, "_steer", steer)
     options = Options(grammar=grammar_of({"type": "array", "items": item, "minItems": 60}))
     first, oracle = Held(options, seed=seed, max_tokens=24), Oracle(0.8)
@@ -120,9 +118,8 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
         (ONE_INTEGER, {"2/5": 160, "2": 140, "0.4": 120}, "2"),
         (ONE_SHARE, {"1/2": 160, "0.5": 140}, "0.5"),
         (ONE_URI, {'"a.b"': 160, '"http:a"': 140}, '"http:a"'),
-        (ONE_ADULT, {"17": 160, "15": 150, "21": 140}, "21"),
     ],
-    ids=range(12),
+    ids=range(11),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import time
 from collections import Counter
@@ -96,6 +97,15 @@ async def test_nor_is_the_time_in_which_its_port_is_behind(rig: Rig, monkeypatch
     for _ in range(public_port.HANDSHAKES_A_TURN + 1):
         come_again()
     assert port.is_crowded and await call == "answer"
+
+
+async def test_a_crowd_now_and_then_does_not_hide_that_the_store_is_away(monkeypatch):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.05)
+    looks = itertools.count()
+    monkeypatch.setattr(records.store_queue(), "count_crowded_turns", lambda: min(next(looks), 400) // 5)
+    with pytest.raises(ApiError, match="store"):
+        await records.patiently(asyncio.Event().wait)
+    assert next(looks) < 40
 
 
 async def test_nor_is_the_time_in_which_a_herd_leaves_its_line(rig: Rig, monkeypatch):

@@ -71,17 +71,19 @@ INTEGER, NUMBER, CENTS = {"type": "integer"}, {"type": "number"}, SHARE | {"mult
         (SHARE, {"3/4": 60, "1": 50, "0.75": 20}, "0.75"),
         (INTEGER, {"2/5": 60, "2": 50, "0.4": 20}, "2"),
         (INTEGER, {"2/5": 60, "2": 50, "0": 20}, "2"),
+        (INTEGER, {"4/5": 60, "4": 50, "0.0": 20}, "4"),
+        (NUMBER, {"1/20": 60, "1": 50, "0.05": 20}, "0.05"),
         (CENTS, {"15": 60, "1": 40, "0.15": 50}, "0.15"),
         (CENTS, {"100": 60, "1": 50, "0.1": 40}, "1"),
         (INTEGER | {"maximum": 120}, {"125": 60, "12": 50, "120": 20}, "120"),
-        (INTEGER | {"minimum": 18}, {"17": 60, "170": 50, "18": 20}, "18"),
-        (NUMBER | {"minimum": 100}, {"80": 60, "8000": 50, "85": 30, "100": 20}, "100"),
-        (INTEGER | {"minimum": 10}, {"5": 60, "50": 50, "10": 20}, "10"),
+        (INTEGER | {"minimum": 100}, {"5": 60, "60000": 55, "5000": 50}, "5000"),
+        (INTEGER | {"minimum": 50, "maximum": 250}, {"1.85": 60, "72": 55, "185": 50}, "185"),
+        (NUMBER, {"1.5e-0000": 60, "1.5e-000": 40}, "1.5e-000"),
         ({"minimum": 0, "pattern": r"^a-\d{3}$"}, {'"a-17"': 60, '"a-170"': 20, '"a-180"': 40}, '"a-170"'),
         ({"maxLength": 3}, {'"a 07"': 60, '"a 0"': 20, '"a 7"': 40}, '"a 0"'),
     ],
 )
-def test_a_number_that_cannot_stand_is_neither_just_cut_nor_padded(monkeypatch, schema, wishes, expected):
+def test_a_number_that_cannot_stand_as_it_is_keeps_its_meaning(monkeypatch, schema, wishes, expected):
     script(monkeypatch, wishes)
     assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
 

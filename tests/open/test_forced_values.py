@@ -40,6 +40,6 @@ def test_xml_that_was_asked_for_may_have_an_element_named_as_a_call(monkeypatch)
     assert generate(NO_CALLS).text == text
 
 
-def test_a_number_below_its_minimum_gains_no_digits_on_a_second_try(monkeypatch):
-    script(monkeypatch, {"80": 60, "8000": 55, "1000": 50, "100": 40})
+def test_a_number_below_its_minimum_and_in_the_right_unit_gains_no_digits(monkeypatch):
+    script(monkeypatch, {"80": 60, "8000": 50, "100": 20})
     assert generate(Options(grammar=grammar_of({"type": "integer", "minimum": 100}))).text.strip() == "100"

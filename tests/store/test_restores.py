@@ -147,6 +147,21 @@ async def test_a_restore_in_a_live_coordinators_folder_is_a_drill_only_if_the_ot
     assert await is_served(other) == is_a_drill
 
 
+async def test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else(tmp_path):
+    live, first = await used_store(tmp_path)
+    other = Coordinator(tmp_path, "b", live)
+    await back_up(live, tmp_path / "backup", "credit/", "credit/head")
+    for each in other, first:
+        await each.serve()
+    for _ in range(2):
+        await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+        for _ in range(5):
+            await Coordinator(tmp_path, "a", copy, host="spare").serve()
+            await other.serve()
+    assert not await is_served(Coordinator(tmp_path, "a", live))
+    assert await is_served(other)
+
+
 def test_a_stores_place_is_its_hosts_and_database_alone(tmp_path):
     def place(uri):
         return place_mark(

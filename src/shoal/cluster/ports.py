@@ -9,8 +9,8 @@ from shoal.addresses import EVERY_ADDRESS
 from shoal.errors import BadInput
 
 # Below Linux's ephemeral range, so that no outgoing connection takes a stopped server's port.
-# Above the ports of the recorded clusters in tests/upgrade.
-SEARCHED_PORTS = range(9216, 32768)
+# Above the ports of the recorded clusters in tests/upgrade, and those that browsers refuse.
+SEARCHED_PORTS = range(10096, 32768)
 PAGE_PORTS = 16
 
 # A UDP socket on the first port of each page tells other processes that search that the page is

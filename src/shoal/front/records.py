@@ -63,10 +63,10 @@ async def patiently(call: Callable[[], Awaitable[T]]) -> T:
     at_failure: list[int] = []
 
     def progress() -> int:
-        return (at_failure[0] if at_failure else queue.served) + queue.count_crowded_turns()
+        return at_failure[0] if at_failure else queue.served
 
     try:
-        async with patience(STORE_PATIENCE_S, progress):
+        async with patience(STORE_PATIENCE_S, progress, queue.count_crowded_turns):
             while True:
                 try:
                     return await call()

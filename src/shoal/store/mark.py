@@ -49,7 +49,7 @@ class Seen(Mark, frozen=True):
     """A mark as one coordinator's folder has it."""
 
     place: str = ""  # Stands for the store's addresses. Empty for SQLite.
-    left: Mark | None = None  # The store before this one, as this coordinator last saw it.
+    left: Mark | None = None  # The store before this one or its place, as this coordinator last saw it.
 
     def may_accuse(self, found: Mark, name: str, place: str) -> bool:
         """Not if the folder of the coordinator `name` has it from a clone, or from a trial of a restore.
@@ -74,7 +74,9 @@ class Seen(Mark, frozen=True):
 
 
 def seen_at(place: str, mark: Mark, last: Seen | None) -> Seen:
-    left = last and (last.left if last.id == mark.id else Mark(last.id, beats=last.beats))
+    """A second trial in the first one's place has left the same live store."""
+    has_stayed = last and (last.id == mark.id or (last.left and last.place == place))
+    left = last and (last.left if has_stayed else Mark(last.id, beats=last.beats))
     return Seen(**asdict(mark), place=place, left=left)
 
 

@@ -29,8 +29,7 @@ NEAR_EXPONENT, NEAR_TAG = 9.0, 2.5
 _BOUND = re.compile(r'(?:inimum|aximum)":')
 _NUMBER = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9.]*(?:[eE][+-]?[0-9]*)?\Z")
 _WHOLE_NUMBER = re.compile(rb"(?<=[\s:,\[-])[0-9]+\Z")
-_WHOLE_VALUE = re.compile(rb'(?:\A|":|[,\[])\s*-?([1-9][0-9]*)\Z')  # And so hardly in a string.
-_ZERO = re.compile(rb"(?<=[\s:,\[-])0\.?\Z")
+_ZERO = re.compile(rb"(?<=[\s:,\[-])0(?:\.0*)?\Z")
 _SCHEME = re.compile(rb'(?<=")[a-zA-Z][a-zA-Z0-9+.-]*\Z')
 _NEARLY_ONE_DIGIT = re.compile(rb"[1-9]\.|1[0-9]{2}")  # 5.5 may end as 5, and 100% as 1, but not 15%.
 _PERCENTAGE = re.compile(rb"[1-9][0-9](?![0-9])")  # Two digits can be stuck only under a bound below 10.
@@ -139,8 +138,8 @@ class Doubts:
         zeros = _WHOLE_NUMBER.search(tail.text)
         if not zeros or zeros[0].strip(b"0"):
             return False
-        if allowed is not None and not self._cut_number(allowed, tail, token):
-            return False
+        if allowed is not None and (len(zeros[0]) > 1 or not self._cut_number(allowed, tail, token)):
+            return False  # Zeros that the grammar took, as in an exponent, would only be written again.
         if digits.isdigit() and digits.strip(b"0"):
             self._begin_anew(digits.strip(b"0")[:1], zeros, tail)
         elif digits.isdigit() and len(zeros[0]) < MOST_ZEROS:
@@ -173,8 +172,6 @@ class Doubts:
             is_near_exponent = self._vocabulary.spell(token).startswith(b"e") and shortfall <= NEAR_EXPONENT
             if self._has_bounds and not is_near_exponent and (number := self._stuck_number(left, tail)):
                 self._take_number_back(number, tail, wish)
-            elif self._has_bounds and (number := self._short_number(left, tail, wish)):
-                self._take_digit_back(number, tail)
             elif (number := self._cut_number(left, tail, refused)) and (wish == b"/" or number[0] == b"1"):
                 self._begin_anew(b"0", number, tail, math.inf if wish == b"/" else shortfall)
             elif self._has_uris and wish[:1] in (b'"', b"/") and (host := self._open_scheme(left, tail)):
@@ -208,11 +205,6 @@ class Doubts:
             if following.issubset(_IN_NUMBERS) and ord("e") in following.union(number[0].lower()):
                 return number
         return None
-
-    def _short_number(self, allowed: Allowed, tail: _Tail, wish: bytes) -> re.Match[bytes] | None:
-        """One that the model has ended, though it needs more digits."""
-        number = None if wish[:1].isdigit() else _WHOLE_VALUE.search(tail.text)
-        return number if number and self._vocabulary.first_bytes(allowed).issubset(_DIGITS) else None
 
     def _cut_number(self, allowed: Allowed, tail: _Tail, token: int) -> re.Match[bytes] | None:
         """A whole number that may end here, but not go on with this digit or as a fraction."""
@@ -251,13 +243,6 @@ class Doubts:
         for offset in reversed(offsets) if is_own else offsets:
             taken = tail.taking_back(number.start() + offset)
             taken.wanted = b"0" if _PERCENTAGE.match(number[0]) or wish == b"/" else b""
-            self._try(taken, tail)
-
-    def _take_digit_back(self, number: re.Match[bytes], tail: _Tail) -> None:
-        """Its last once, which may make 17 into 18, and then its first."""
-        tries = [tail.taking_back(number.start(1)), tail.taking_back(number.end(1) - 1)]
-        is_own = all(taken.position not in self._ruled_out for taken in tries)
-        for taken in reversed(tries) if is_own else tries:
             self._try(taken, tail)
 
     def _kept(self, tail: _Tail) -> int:
