@@ -60,7 +60,7 @@ A second independent review (model-run) read those from `111b93d` to `b48a2bb`, 
 | `open/test_unseen_setbacks` | Became a case of `test_tally` | Stricter: it wants the refusal by name |
 | `test_herds`: a port that is behind | 17 steps wait in place of one, since one handshake is no crowd | Yes, for the new rule. Its other side has a test |
 | `test_keys`: a scored prompt | The scripted engine said `Started` twice, which now means a move | Yes. The assertions are the same |
-| `test_schemas`: a push | One row wanted 5 padded to 50 for a minimum of 10, which is a wrong answer | Yes. The row keeps its push with `multipleOf`, and `test_doubts` wants 10 |
+| `test_schemas`: a push | One row wanted 5 padded to 50 for a minimum of 10, which is a wrong answer | Yes. The row keeps its push with `multipleOf`, and `test_doubts` wanted 10 until that fix was undone |
 | `test_slow_readers`; the killed `store serve` | Wait for the handler's end; 1,800 s from pytest | Yes. A version that is never let go fails, and each step keeps its limit |
 | `test_streams`, `test_service`, `test_tunnel`, `test_renewal`, `test_restores`, `test_tools`, `test_web`, the page's claim | More routes, fields, cases or assertions, and shared helpers | The same or stricter |
 | `open/test_handshake_herd`, `open/test_lone_answers` | The fixed cases moved to passing tests. What is left of each bug took their places | Yes |

@@ -22,6 +22,7 @@ Nor was counting only the port's turns: 226 of a herd then got `store_away` whil
 
 **The fix hid a store that was away.** One crowded turn began the 5 s anew, so 32 connections every 2 s kept a request waiting for good, as an independent test (model-run) found.
 Such a turn now excuses only its own half second (`test_a_crowd_now_and_then_does_not_hide_that_the_store_is_away`).
+Two bursts a second still hide it (`tests/open/test_steady_crowds.py`). Excusing only the time that such turns take has not been tried.
 
 **Cost.** If the store is away while a herd comes in, requests hear it up to 5 s after the herd is through, or get their deadline's error.
 

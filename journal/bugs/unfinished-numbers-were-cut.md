@@ -25,7 +25,7 @@ it should have had. To tell `007` from `00`, the model may write zeros outside i
 `python -m benchmarks.model.facts MODEL` had 149 and 150 of 153 right, as before.
 
 **The fix hung a reply.** A later test (model-run) asked for `1.5e-0000`. The fourth zero left the grammar, the zeros were taken back to the second, which the grammar allows, and so on until
-the deadline. Now only a second zero may leave the grammar. The same test saw `4/5` end as `0.0`, which now counts as having no decimals, so the 4 returns.
+the deadline. Now only a second zero may leave the grammar. A first form of that also made `1.5e-0005` into `1.5e-000`. The same test saw `4/5` end as `0.0`, which now counts as having no decimals, so the 4 returns.
 
 **The reverse,** a number below its minimum, is [still open](what-a-constraint-cannot-tell.md).
 

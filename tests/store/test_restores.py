@@ -162,6 +162,20 @@ async def test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else(tm
     assert await is_served(other)
 
 
+async def test_a_second_real_restore_does_not_make_the_first_pass_for_a_drill(tmp_path):
+    old, _ = await used_store(tmp_path)
+    absent = Coordinator(tmp_path, "b", old)
+    await back_up(old, tmp_path / "backup", "credit/", "credit/head")
+    for _ in range(5):
+        await absent.serve()
+    for beats in 40, 2:
+        await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+        for _ in range(beats):
+            await Coordinator(tmp_path, "a", copy, host="new").serve()
+    assert not await is_served(Coordinator(tmp_path, "a", old))
+    assert not await is_served(absent)
+
+
 def test_a_stores_place_is_its_hosts_and_database_alone(tmp_path):
     def place(uri):
         return place_mark(

@@ -8,6 +8,7 @@ import asyncio
 import os
 import secrets
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -50,6 +51,7 @@ class Seen(Mark, frozen=True):
 
     place: str = ""  # Stands for the store's addresses. Empty for SQLite.
     left: Mark | None = None  # The store before this one or its place, as this coordinator last saw it.
+    beats_between: dict[str, int] = {}  # In the stores after `left` and before this one.
 
     def may_accuse(self, found: Mark, name: str, place: str) -> bool:
         """Not if the folder of the coordinator `name` has it from a clone, or from a trial of a restore.
@@ -70,14 +72,18 @@ class Seen(Mark, frozen=True):
         since = (
             count - self.left.beats.get(other, 0) for other, count in found.beats.items() if other != name
         )
-        return 2 * max(since, default=0) >= self.beats[name]
+        return 2 * max(since, default=0) >= self.beats[name] + self.beats_between.get(name, 0)
 
 
 def seen_at(place: str, mark: Mark, last: Seen | None) -> Seen:
     """A second trial in the first one's place has left the same live store."""
-    has_stayed = last and (last.id == mark.id or (last.left and last.place == place))
-    left = last and (last.left if has_stayed else Mark(last.id, beats=last.beats))
-    return Seen(**asdict(mark), place=place, left=left)
+    if last and last.id == mark.id:
+        left, between = last.left, last.beats_between
+    elif last and last.left and last.place == place:
+        left, between = last.left, dict(Counter(last.beats_between) + Counter(last.beats))
+    else:
+        left, between = last and Mark(last.id, beats=last.beats), {}
+    return Seen(**asdict(mark), place=place, left=left, beats_between=between)
 
 
 def new_id() -> str:

@@ -138,12 +138,13 @@ class Doubts:
         zeros = _WHOLE_NUMBER.search(tail.text)
         if not zeros or zeros[0].strip(b"0"):
             return False
-        if allowed is not None and (len(zeros[0]) > 1 or not self._cut_number(allowed, tail, token)):
-            return False  # Zeros that the grammar took, as in an exponent, would only be written again.
+        if allowed is not None and not self._cut_number(allowed, tail, token):
+            return False
         if digits.isdigit() and digits.strip(b"0"):
             self._begin_anew(digits.strip(b"0")[:1], zeros, tail)
         elif digits.isdigit() and len(zeros[0]) < MOST_ZEROS:
-            return True
+            # Zeros that the grammar took, as in an exponent, would only be written again.
+            return allowed is None or len(zeros[0]) == 1
         if allowed is None and len(zeros[0]) > 1:  # It is a zero, so the first stays.
             second = tail.taking_back(zeros.start() + 1)
             second.start, second.wanted = b"", b"." if digits.startswith(b".") else b""
