@@ -2,6 +2,7 @@
 
     PYTHONPATH=RELEASE/src python tests/upgrade/record.py COORDINATORS FIRST_PORT OUT.tar.xz
 
+That release's backup of the store goes beside it, as OUT.backup.
 It imports nothing of Shoal, so that it runs against any release.
 """
 
@@ -65,6 +66,9 @@ def main(coordinators, first_port, out):
                 while up.poll() is None and not (folder / "cluster.json").exists():
                     time.sleep(0.1)
                 (folder / "recorded.json").write_text(json.dumps(use(folder)))
+                backup = "store", "backup", out.replace(".tar.xz", ".backup")
+                config = "--config", folder / "c0" / "shoal.toml"
+                subprocess.run([sys.executable, "-m", "shoal", *backup, *config], check=True)
             finally:
                 up.terminate()
         with tarfile.open(out, "w:xz") as archive:

@@ -1,14 +1,16 @@
-"""A folder that an earlier release's `shoal up` used goes on with its answers, ids, keys and credit.
+"""An earlier release's folder from `shoal up`, or its backup, goes on with its answers, ids, keys and credit.
 
 The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` have protocol 2,
-and `0.2.0-*` are from commit faaec0d.
+`0.2.0-*` are from commit faaec0d, and `fd5caab-*` from the first build of 0.2.1 that was shipped.
 """
 
 import asyncio
+import contextlib
 import errno
 import json
 import shutil
 import socket
+import subprocess
 import tarfile
 import tomllib
 from pathlib import Path
@@ -16,6 +18,7 @@ from pathlib import Path
 import aiohttp
 import pytest
 
+from shoal.cluster.local import SHOAL
 from shoal.cluster.ports import PAGE_PORTS, SEARCHED_PORTS
 from shoal.model.toy import make_toy
 from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually
@@ -65,22 +68,57 @@ async def read_credits(url):
         return (await response.json())["credits"]
 
 
+async def until_replayed(url):
+    """A reply that was computed again would be the same."""
+    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as session:
+        while True:
+            async with session.get(f"{url}/metrics") as response:
+                if "replayed" in await response.text():
+                    return
+            await asyncio.sleep(0.2)
+
+
 @pytest.mark.parametrize("path", ARCHIVES, ids=lambda path: path.name)
 def test_no_search_for_free_ports_finds_its_ports(path):
     assert max(first_ports(path)) + PAGE_PORTS <= SEARCHED_PORTS.start
 
 
 async def test_it_resumes(tmp_path, archive):
+    await assert_goes_on(tmp_path, unpack(archive, tmp_path))
+
+
+async def test_its_backup_is_restored(tmp_path, archive):
     recorded = unpack(archive, tmp_path)
-    with Cluster(tmp_path) as cluster:
+    backup = shutil.copy(archive.with_name(archive.name.replace(".tar.xz", ".backup")), tmp_path)
+    await asyncio.to_thread(restore, backup, tmp_path)
+    await assert_goes_on(tmp_path, recorded)
+
+
+def restore(backup, folder):
+    """By the steps of docs/store.md."""
+    for file in folder.glob("c*/data/store.sqlite*"):
+        file.unlink()
+    with contextlib.ExitStack() as members:
+        for data in sorted(folder.glob("c*/data/store")):
+            shutil.rmtree(data)
+            serve = [*SHOAL, "store", "serve", "--bootstrap", "--config", data.parents[1] / "shoal.toml"]
+            members.callback(members.enter_context(subprocess.Popen(serve)).terminate)
+        wait = [("status", "--wait", str(PATIENCE_S))] if (folder / "c1").exists() else []
+        for step in *wait, ("restore", backup, "--yes"), ("reinstate", "ada"):
+            subprocess.run([*SHOAL, "store", *step, "--config", folder / "c0" / "shoal.toml"], check=True)
+
+
+async def assert_goes_on(folder, recorded):
+    with Cluster(folder) as cluster:
         assert [worker["id"] for worker in cluster.workers] == recorded["workers"]
         credits = await read_credits(cluster.url)
         assert recorded["credits"] and credits.keys() <= set(recorded["workers"])
         assert all(credits[device] >= pieces for device, pieces in recorded["credits"].items())
         for url in cluster.urls:
-            assert list(await chat(url, recorded["body"], recorded["headers"])) == recorded["reply"]
-            with pytest.raises(AssertionError, match="id_reused"):
+            with pytest.raises(AssertionError, match="id_reused"):  # First, since a retry would bind it anew.
                 await chat(url, chat_body(1), recorded["headers"])
+            assert list(await chat(url, recorded["body"], recorded["headers"])) == recorded["reply"]
+            await until_replayed(url)
             assert await chat(url, chat_body(1)) == cluster.expected(chat_body(1))
         async with asyncio.timeout(PATIENCE_S):  # The same ids go on earning.
             while sum((now := await read_credits(cluster.url)).values()) == sum(credits.values()):
