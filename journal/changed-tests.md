@@ -67,3 +67,21 @@ A second independent review (model-run) read those from `111b93d` to `b48a2bb`, 
 
 Fifty-five cases in or beside the new tests ran five times on two crowded cores, and none failed. One test was changed after reading:
 after a forced start, a new client's first call had only the store's 7 s to connect. It now waits as the other calls do.
+
+## A third reading
+
+A third independent review (model-run) read these two, and held the tests against what the round's fixes were asked to show.
+
+| Test | Question | Verdict |
+| --- | --- | --- |
+| `formats.json` | `fd5caab` changed the store's digest for 0.2.1, before that was shipped | Harmless. The new field, `beats_between`, has a default and is only in `last-mark`, which 0.2.0 and earlier never wrote. Each side of that commit reads the other's, and the store's own mark has the same bytes |
+| The two tests of drills that `e9bcd21` added to `test_restores` | Do they fail with its source undone? | Yes: the coordinator that joined after a restore, and both cases that are drills. The three cases that are real restores pass, since the old code took every such restore for real |
+
+It added these tests, and made one stricter. Nobody else has read them yet.
+
+| Test | What was missing | Seen to fail |
+| --- | --- | --- |
+| `test_resume`: backups, and folders of `fd5caab` | No test restored an earlier release's backup. Each release made its own, with one coordinator and with three | When a restore leaves out the ids, or the answers |
+| `test_resume`: ids and answers | **It was too lax.** With 0.2.0's id lost, the retry bound it anew and computed the same reply. Other content is now sent first, and the reply must be a stored one | The same |
+| `test_killed_commands` | `rebind` and `reinstate --all` were killed at no step | When `rebind` bans last, and when `reinstate` takes two writes for a key |
+| `test_lost_messages` | No simulation lost or delayed each message in turn. This one does so only between the market and dispatchers | When a new link's report lacks devices, when a lost link's devices are kept, and when a grant is not sent again |
