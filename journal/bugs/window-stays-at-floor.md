@@ -13,7 +13,7 @@ drained. The test for that had been loosened.
 
 **Cost.** Where replies alone overload the fleet, prompts may now slow them by a further quarter. That was not measured on real programs.
 
-**Not fixed.** Long prompts that wait over 100 s where short ones fill the fleet ([notes](../prompt-window.md)). A dispatcher counts their
+**Not fixed here, but [later](long-prompts-passed-at-every-layer.md).** Long prompts that wait over 100 s where short ones fill the fleet ([notes](../prompt-window.md)). A dispatcher counts their
 jobs as 240 units late at every layer. Tries to show it in virtual time, with two layers, throttled devices and up to 60 short chats, did
 not: a long prompt still had 24% of the work at worst. It probably needs many layers. The order was not changed without a case to measure it
 on.
