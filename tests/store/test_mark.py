@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+from dataclasses import replace
 
 import msgspec
 import pytest
@@ -13,7 +14,7 @@ from shoal.cluster.steward import testimony
 from shoal.cluster.stores import place_mark, secret_mark
 from shoal.durable import write_private
 from shoal.store import election, guard, keys, mark
-from shoal.store.backup import back_up, restore
+from shoal.store.backup import NotEmpty, back_up, restore
 from shoal.store.base import StoreAway, upsert
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.moving_in import move_in
@@ -299,3 +300,49 @@ async def test_a_move_in_that_is_killed_at_any_step_can_be_run_again_and_loses_n
         if not was_killed:
             break
     assert count > len(values)
+
+
+@pytest.mark.parametrize("lost_calls", [1, 2, 5, 1000])
+async def test_a_restore_whose_store_goes_back_at_any_step_ends_whole_or_is_not_served(
+    tmp_path, monkeypatch, lost_calls
+):
+    async def network(call, key, effect):
+        before.append(dict(restored.records))
+        if len(before) == count and (call, key) != ("delete", mark.RESTORING):
+            restored.records.clear()
+            restored.records.update(before[max(count - 1 - lost_calls, 0)])
+        return effect()
+
+    monkeypatch.setattr("shoal.store.backup.RESTORED_AT_ONCE", 1)
+    store, _ = await used_store(tmp_path)
+    for name in "abc":
+        await store.put_if_absent(f"request/{name}", b"answer")
+    await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+    for count in itertools.count(1):
+        restored, before = MemoryStore(), []
+        try:
+            await restore(restored.client(network), tmp_path / "backup")
+        except (StoreAway, NotEmpty):
+            if restored.records and mark.RESTORING not in restored.records:
+                assert len(restored.records) == 1  # The write that was under way as the claim was lost.
+                continue
+            await restore(restored, tmp_path / "backup")
+        assert restored.records.keys() == store.records.keys()
+        if len(before) < count:
+            break
+
+
+async def test_a_restore_that_is_run_again_after_a_forced_start_is_the_last_to_suspend_the_keys(tmp_path):
+    store, first = await used_store(tmp_path)
+    await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+    for count in itertools.count():
+        restored = MemoryStore()
+        with contextlib.suppress(Killed):
+            await restore(restored.client(killed_after(count)), tmp_path / "backup")
+            break
+        await mark.set_back(restored, "forced")
+        restored.forced_start = lambda: "forced"
+        await restore(restored, tmp_path / "backup")
+        expected = Expectation("a", first.witness, True, lambda: False, lambda: first.witness.read().secret)
+        served = Guarded(restored, replace(expected, forced_start=restored.forced_start), may_name=False)
+        assert await keys.suspended_accounts(served, await mark.latest_setback(served)) == ["ada"]

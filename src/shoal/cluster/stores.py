@@ -48,7 +48,7 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         is_new=lambda: _is_new(settings),
         secret=lambda: secret_mark(settings),
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
-        forced_start=getattr(store, "forced_start", lambda: None),
+        forced_start=lambda: forcing.named_by(store),
         tally=None if is_embedded(settings) else Tally(store, settings.dir, settings.name, process, BEATS),
         place=place_mark(settings),
     )

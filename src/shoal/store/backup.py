@@ -3,16 +3,17 @@
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import shutil
 import sqlite3
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.store import checksums, election, holds, keys, mark
-from shoal.store.base import Record, Store, StoreAway, prefix_end, scan_large
+from shoal.store import checksums, election, forcing, holds, keys, mark
+from shoal.store.base import Record, Store, StoreAway, prefix_end, scan_large, update
 from shoal.store.drafts import drafting
 from shoal.store.mark import RESTORING, Mark
 from shoal.store.sqlite_file import has_table
@@ -22,6 +23,7 @@ RESTORED_AT_ONCE, RESTORED_BYTES_AT_ONCE = 32, 4 << 20
 _EVERY_RECORD = "SELECT key, value FROM records"
 
 Change = Callable[[str, bytes], bytes | None]  # Of a key and its value. None leaves the record out.
+Batch = dict[str, bytes]
 
 
 class NotEmpty(BadInput):
@@ -52,12 +54,12 @@ async def back_up(
             await _copy(store, write, "", prefix)
             await _copy(store, write, prefix_end(prefix), prefix_end(""))
             await _copy_guarded(store, db, write, prefix, guard, last or prefix)
-            (count,) = db.execute("SELECT count(*) FROM records WHERE key != ?", [mark.KEY]).fetchone()
+            count = _count(db)
             db.execute("CREATE TABLE digest AS SELECT ? AS sha256", [_digest(db)])
             db.commit()
     except (sqlite3.Error, OSError) as error:
         raise BadInput(f"cannot write {path}: {error}") from None
-    return int(count)
+    return count
 
 
 def _unchanged(key: str, value: bytes) -> bytes:
@@ -92,23 +94,32 @@ async def restore(
     change: Change = _unchanged,
     later: Callable[[], dict[str, bytes]] = dict,
 ) -> int:
-    """`seen` is the last mark of the store that this one succeeds. `later` records replace the backup's."""
+    """`seen` is the last mark of the store that this one succeeds. `later` records replace the backup's.
+
+    Each try begins an identity of its own, since an earlier one may have served before the store went back.
+    """
     await _claim_empty(store, path)
-    own = read(path, mark.KEY)
-    new = mark.successor(mark.new_id(), mark.decode(own) if own else None, seen)
+    own, replaced = read(path, mark.KEY), later()
+    new = mark.successor(mark.new_id(), mark.decode(own) if own else None, seen, await mark.read(store))
     if seen and seen.founded and not own:  # The backup is older than that store, and its secret may be too.
         new = msgspec.structs.replace(new, secret="")
-    name = mark.decode((await store.put_if_absent(mark.KEY, mark.encode(new))).value).id
 
     def after_setback(key: str, value: bytes) -> bytes | None:
+        if key == mark.KEY:
+            return None
         if key == election.KEY:
             return election.leapt(value)
-        return keys.suspended(value, name) if key.startswith(keys.PREFIX) else change(key, value)
+        return keys.suspended(value, new.id) if key.startswith(keys.PREFIX) else change(key, value)
 
-    for key, value in later().items():
-        if (changed := after_setback(key, value)) is not None:
-            await store.put_if_absent(key, changed)
-    return await _fill(store, path, after_setback)
+    def batches() -> Iterator[Batch]:
+        for some in itertools.chain([replaced], _batches(path)):
+            yield _changed(some, after_setback)
+        start = forcing.named_by(store)  # It owes nothing that this restore has not done.
+        past = new.past | {start} if start else new.past
+        yield {mark.KEY: mark.encode(msgspec.structs.replace(new, past=past))}
+
+    await _fill(store, batches, renewed=(keys.PREFIX, election.KEY, mark.KEY))
+    return _count_in(path)
 
 
 def verify(path: Path) -> str:
@@ -165,7 +176,8 @@ def _reading(path: Path) -> Iterator[sqlite3.Connection]:
 async def copy_into(store: Store, path: Path, change: Change = _unchanged) -> int:
     """Fill an empty store, and return how many records it got. An interrupted copy may be repeated."""
     await _claim_empty(store, path)
-    return await _fill(store, path, change)
+    await _fill(store, lambda: (_changed(some, change) for some in _batches(path)))
+    return _count_in(path)
 
 
 async def is_held(store: Store, path: Path) -> bool:
@@ -177,18 +189,48 @@ async def is_held(store: Store, path: Path) -> bool:
     return True
 
 
-async def _fill(store: Store, path: Path, change: Change) -> int:
-    count = 0
-    for some in _batches(path):
-        changed = {key: new for key, value in some.items() if (new := change(key, value)) is not None}
-        await asyncio.gather(*(store.put_if_absent(key, value) for key, value in changed.items()))
-        count += len(some.keys() - {mark.KEY})
+async def _fill(store: Store, batches: Callable[[], Iterable[Batch]], renewed: tuple[str, ...] = ()) -> None:
+    """What an earlier try wrote stays, but for keys that begin with one of `renewed`.
+
+    A forced start may lose writes at any time. Reading them back shows a loss from before the claim's first
+    renewal, and its second renewal shows a later one.
+    """
+
+    async def put(key: str, value: bytes) -> None:
+        if (await store.put_if_absent(key, value)).value != value and key.startswith(renewed):
+            await update(store, key, lambda _: value)
+
+    def check(holds: object) -> None:
+        if not holds:
+            raise StoreAway("the store lost writes while it was being filled: run the restore again")
+
+    for some in batches():
+        check(await store.get(RESTORING))  # Without it, these records would pass for a whole store.
+        await asyncio.gather(*(put(key, value) for key, value in some.items()))
+    check(claim := await store.get(RESTORING))
+    assert claim
+    check(await store.cas(RESTORING, claim.revision, claim.value))
+    for some in batches():
+        check(all(await asyncio.gather(*map(store.get, some))))
+    check(await store.cas(RESTORING, claim.revision + 1, claim.value))
     await store.delete(RESTORING)
-    return count
 
 
-def _batches(path: Path) -> Iterator[dict[str, bytes]]:
-    some: dict[str, bytes] = {}
+def _changed(some: Batch, change: Change) -> Batch:
+    return {key: new for key, value in some.items() if (new := change(key, value)) is not None}
+
+
+def _count(db: sqlite3.Connection) -> int:
+    return int(db.execute("SELECT count(*) FROM records WHERE key != ?", [mark.KEY]).fetchone()[0])
+
+
+def _count_in(path: Path) -> int:
+    with _reading(path) as db:
+        return _count(db)
+
+
+def _batches(path: Path) -> Iterator[Batch]:
+    some: Batch = {}
     with _reading(path) as db:
         for key, value in db.execute(_EVERY_RECORD):
             some[key] = value

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from shoal.durable import sync, write_private
+from shoal.store.base import Store
 
 NOTE = "forced"
 
@@ -22,3 +23,8 @@ def owed(folder: Path) -> str | None:
 
 def end(folder: Path) -> None:
     (folder / NOTE).unlink(missing_ok=True)
+
+
+def named_by(store: Store) -> str | None:
+    """The forced start that a replica set's primary shows to its clients."""
+    return store.forced_start() if hasattr(store, "forced_start") else None
