@@ -12,7 +12,9 @@ from shoal.cli.main import main
 from shoal.cluster.bans import Bans
 from shoal.cluster.secrets import admin_key
 from shoal.front import accounts
-from shoal.front.shares import ShareTerms
+from shoal.front.shares import ACCOUNT_PREFIX, ShareTerms
+from shoal.store import keys as suspension
+from shoal.store.base import update
 from shoal.worker.deed import move_id
 from shoal.worker.identity import FILE_NAME, Identity, load_identity, save_identity
 from tests.browser.phone import open_phone, shows
@@ -78,6 +80,17 @@ async def test_keys_that_were_ended_stay_so_when_volunteers_may_ask_again(rig, t
         False,
     ]
     assert await works(rig, (await ask(rig, tmp_path)).stdout.strip())
+
+
+async def test_new_terms_leave_a_suspended_volunteer_among_those_that_all_reinstates(rig, tmp_path):
+    await earn(rig, device := load_identity(tmp_path).id, 1)
+    await keys(rig, "volunteers", "--credit", 1)
+    ended, account = (await ask(rig, tmp_path)).stdout.strip(), ACCOUNT_PREFIX + device
+    await update(rig.store, suspension.PREFIX + account, lambda value: suspension.suspended(value, "restore"))
+    await keys(rig, "volunteers", "--off")
+    await keys(rig, "volunteers", "--credit", 1)
+    await suspension.reinstate(rig.store, await suspension.suspended_accounts(rig.store, "restore"))
+    assert not await works(rig, ended) and (await ask(rig, tmp_path)).exit_code == 0
 
 
 async def test_a_head_request_leaves_the_terms(rig):

@@ -56,6 +56,7 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     account: Account
     key_hash: str | None  # None once revoked. The account stays, and so do its request ids.
     suspended_key_hash: str | None = None  # After a restore: see `shoal.store.keys`.
+    suspended_in: str = ""
     credit: int | None = None  # A volunteer's, when it got its key. Its limits follow the operator's terms.
 
     def under(self, terms: ShareTerms | None) -> Account | None:
