@@ -94,6 +94,18 @@ async def test_a_restore_does_not_offer_volunteers_keys_that_were_ended_since(tm
     assert (await again.get(shares.KEY)).value == terms
 
 
+async def test_ended_terms_outlast_a_store_that_had_none(tmp_path):
+    store, first = await used_store(tmp_path)
+    await store.put_if_absent(shares.KEY, msgspec.json.encode(shares.ShareTerms(credit=1)))
+    await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+    await upsert(store, shares.KEY, lambda _: b"")
+    await first.serve()
+    await Coordinator(tmp_path, "a", MemoryStore(), bootstrap=True).serve()
+    await restore(restored := MemoryStore(), tmp_path / "backup", first.witness.read())
+    await Coordinator(tmp_path, "a", restored).serve()
+    assert (await restored.get(shares.KEY)).value == b""
+
+
 @pytest.mark.parametrize("leapt_s", [-3600, 86_400])
 async def test_a_store_without_a_mark_that_was_restored_earlier_or_by_a_wrong_clock_is_refused(
     tmp_path, leapt_s

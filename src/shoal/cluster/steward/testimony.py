@@ -42,7 +42,8 @@ class Testimony:
         if found is None or (seen and not found.follows(seen, shared, self._witness.may_found)):
             raise StoreAway("another store has taken its place")
         if seen and found.id == seen.id:
-            self._note_terms(ended=terms is not None and not terms.value)
+            if terms:
+                self._note_terms(ended=not terms.value)
             return True
         await self._greet(found, saved_bans)
         return False
