@@ -93,6 +93,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A doubt never ended once a device's link had changed](bugs/a-doubt-never-ended.md)
 - [A draining front kept its clients](bugs/drain-keeps-pooled-clients.md)
 - [A drill was taken for a real restore, and a real one for a drill](bugs/what-a-restore-still-gets-wrong.md)
+- [A restore that outlasted a forced start ended with holes](bugs/a-restore-ended-with-holes.md)
+- [New terms for volunteers kept `reinstate --all` from their accounts](bugs/new-terms-lost-a-suspension.md)
+- [A store without terms made a folder forget that they were ended](bugs/a-detour-forgot-ended-terms.md)
 - [A second restore served nothing](bugs/a-second-restore-served-nothing.md)
 - [A restore undid a rebind back to the earlier key](bugs/a-restore-undid-a-second-rebind.md)
 - [A folder from a restore drill made all delete the serving model](bugs/a-drills-map-deleted-the-model.md)
@@ -123,6 +126,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A publish or a backup took the store's room](bugs/the-stores-room-was-taken.md)
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)
 - [A renewal after half a new authority locked users out](bugs/half-a-new-authority.md)
+- [`shoal init` after half a rotation left two secrets or authorities](bugs/init-after-half-a-rotation.md)
+- [A replaced secret came back from an old copy of the site](bugs/a-replaced-secret-came-back.md)
+- [A role that crashed came back with a certificate that the others had refused](bugs/a-crashed-role-took-a-wrong-certificate.md)
 - [A running coordinator gave up its good certificate for one that nobody trusts](bugs/foreign-certificate.md)
 - [A store member took another host's certificate](bugs/a-member-took-another-hosts-certificate.md)
 - [A coordinator whose `name` was edited broke every rotation of certificates](bugs/a-renamed-coordinator-broke-a-rotation.md)

@@ -12,4 +12,4 @@ did not trust before may be replaced by any. A store member asks the same before
 
 **Tests.** `tests/cluster/test_renewal.py`.
 
-**Cost.** One handshake for each context at a start. A role that starts while the wrong file is there still takes it, since it has no other.
+**Cost.** One handshake for each context at a start. That a role which started while the wrong file was there still took it was [mended later](a-crashed-role-took-a-wrong-certificate.md).

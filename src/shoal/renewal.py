@@ -11,6 +11,7 @@ log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
 NO_CHECK_TIME = 0x200000  # OpenSSL's flag. Expiry has its own alarm, and a clock may be wrong.
+UNUSABLE = "%s has changed and is unusable, so the old certificate stays: %s"
 
 _Pair = tuple[Path, Path]  # A certificate and its key, which may be one file.
 _Looks = tuple[tuple[int, int], ...]
@@ -84,4 +85,4 @@ def _renew(context: ssl.SSLContext, examiner: Examiner) -> None:
         examiner.examine()
         _load(context, pair)
     except OSError as error:
-        log.error("%s has changed and is unusable, so the old certificate stays: %s", pair[0], error)
+        log.error(UNUSABLE, pair[0], error)

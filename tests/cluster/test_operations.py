@@ -260,3 +260,37 @@ async def test_no_bootstrap_file_outlives_its_start_and_a_lost_store_stays_shut(
         return
     again = [site.run(f"again-{at}", "coordinator", "--config", each) for at, each in enumerate(site.configs)]
     await eventually(lambda: "every member is empty" in again[0].log.read_text())
+
+
+async def test_what_starts_again_keeps_its_certificate_over_files_that_no_peer_trusts(site):
+    site.init(*HOSTS)
+    key = await site.found()
+    good = served_certificate(HOSTS[0], site.port)
+    shoal("init", other := site.root / "other", HOSTS[0])
+    for name in "ca.pem", "coordinator.pem":
+        write_private(site.folder / "c0" / name, (other / "c0" / name).read_bytes())
+    await eventually(lambda: "the old certificate stays" in site.coordinators[0].log.read_text())
+    crashed = roles_of({"pgid": site.coordinators[0].pgid}, "front", "engine", "dispatcher", "store")
+    for process in crashed:
+        process.kill()
+    await eventually(lambda: not any(process.is_running() for process in crashed))
+    await readiness_when(site.url, 200, site.ca)
+    assert served_certificate(HOSTS[0], site.port) == good
+    shoal("store", "status", "--wait", PATIENCE_S, "--config", site.configs[1])
+    await site.check_new_chat(key, 1)
+
+
+async def test_a_secret_that_was_replaced_does_not_come_back_from_an_old_copy_of_the_site(site):
+    site.init(HOSTS[0])
+    old = shutil.copytree(site.folder, site.root / "old")
+    shoal("rotate", "secret", site.folder)
+    await site.start("--bootstrap")
+    shoal("rotate", "admin-key", old)
+    shutil.copy(old / "c0" / "secret", site.folder / "c0")
+    assert "has been replaced" in site.admin("keys", "list", key=(old / "admin.key").read_text(), check=False)
+    await site.stop()
+    assert "has been replaced" in shoal("coordinator", "--config", site.configs[0], check=False)
+    shoal("rotate", "secret", old)
+    shutil.copy(old / "c0" / "secret", site.folder / "c0")
+    await site.start()
+    site.admin("keys", "list", key=(old / "admin.key").read_text())

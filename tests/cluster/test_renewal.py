@@ -5,10 +5,12 @@ import contextlib
 import ssl
 
 import pytest
+from msgspec.structs import replace
 
 from shoal import renewal
 from shoal.cluster import tls
-from shoal.cluster.site.certificates import make_certificate
+from shoal.cluster.process import certificates
+from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.cluster.site.deployment import add_coordinators
 from shoal.cluster.site.rotation import renew_certificates
 from shoal.cluster.stores import member_settings
@@ -98,3 +100,36 @@ async def test_after_a_restart_it_follows_the_new_authority(tmp_path, monkeypatc
     renew_certificates(tmp_path, new_authority=False)
     await look_once()
     assert security and renewal.in_use[ours.cert_file] == ours.cert_file.read_bytes()
+
+
+@every_slip
+def test_the_roles_copy_follows_a_renewal_and_no_slip(tmp_path, slip):
+    site = Site(tmp_path)
+    good, trusted = site.ours.cert_file.read_bytes(), site.ours.ca_file.read_bytes()
+    with certificates.copied(replace(site.ours, dir=tmp_path / "data")) as (roles, [copy]):
+        site.slip(slip)
+        copy.follow()
+        assert (roles.cert_file.read_bytes(), roles.ca_file.read_bytes()) == (good, trusted)
+        renewed = site.renew()
+        copy.follow()
+        assert roles.cert_file.read_bytes() == renewed
+    assert not list((tmp_path / "data").iterdir())
+
+
+def test_the_roles_copy_of_a_public_certificate_waits_for_its_key(tmp_path):
+    files = {"public_cert_file": tmp_path / "public.pem", "public_key_file": tmp_path / "public.key"}
+    for path, text in zip(files.values(), first := make_authority(), strict=True):
+        write_private(path, text)
+    with certificates.copied(replace(Site(tmp_path).ours, dir=tmp_path / "data", **files)) as (roles, copies):
+        second = make_authority()
+        for path, text, served in zip(files.values(), second, (first, second), strict=True):
+            write_private(path, text)
+            for copy in copies:
+                copy.follow()
+            assert tls.public_tls(roles) and served[0] in roles.public_cert_file.read_text()
+
+
+def test_roles_read_the_files_themselves_if_no_copy_can_be_made(tmp_path):
+    (tmp_path / certificates.FOLDER).touch()
+    with certificates.copied(settings := replace(Site(tmp_path).ours, dir=tmp_path)) as made:
+        assert made == (settings, [])

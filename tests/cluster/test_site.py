@@ -124,3 +124,38 @@ def test_a_further_host_gets_the_settings_that_all_must_share(tmp_path):
     (added,) = add_coordinators(tmp_path, ["b.example"], {})
     assert (added.uses_tls, added.cells_per_layer) == (False, 2)
     assert "cores" not in (tmp_path / "c1" / "shoal.toml").read_text()
+
+
+@pytest.mark.parametrize("rotation", ["secret", "admin-key", "certificates"])
+def test_no_host_is_added_until_an_interrupted_rotation_has_been_run_to_its_end(tmp_path, rotation):
+    run = {
+        "secret": lambda: rotate(tmp_path, Secrets.rotated),
+        "admin-key": lambda: rotate(tmp_path, Secrets.with_new_admin_key),
+        "certificates": lambda: renew_certificates(tmp_path, new_authority=True),
+    }[rotation]
+    add_coordinators(tmp_path, ["a.example", "b.example"], {})
+    name = "coordinator.pem" if rotation == "certificates" else "secret"
+    (obstacle := tmp_path / "c1" / f"{name}.partial").mkdir()
+    with pytest.raises(OSError, match="partial"):
+        run()
+    obstacle.rmdir()
+    before = contents(tmp_path)
+    with pytest.raises(BadInput, match=f"shoal rotate {rotation}"):
+        add_coordinators(tmp_path, ["c.example"], {})
+    assert contents(tmp_path) == before
+    run()
+    add_coordinators(tmp_path, ["c.example"], {})
+    for name in "secret", "ca.pem":
+        assert len({path.read_text() for path in tmp_path.rglob(name)}) == 1
+
+
+def test_a_sites_secret_from_a_backup_replaces_no_later_one(tmp_path):
+    add_coordinators(tmp_path, ["a.example"], {})
+    backed_up = (tmp_path / "secret").read_text()
+    rotate(tmp_path, Secrets.rotated)
+    in_use = read_secrets(tmp_path / "secret")
+    write_private(tmp_path / "secret", backed_up)
+    with pytest.raises(BadInput, match="shoal rotate secret"):
+        rotate(tmp_path, Secrets.with_new_admin_key)
+    rotate(tmp_path, Secrets.rotated)
+    assert in_use.derive("content") in read_secrets(tmp_path / "c0" / "secret").derive_all("content")

@@ -3,6 +3,7 @@
 The file is one random text until its first rotation, and a JSON `Secrets` afterwards.
 """
 
+import contextlib
 import hmac
 import math
 import os
@@ -15,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.cluster.settings import Settings
+from shoal.durable import write_whole
 from shoal.errors import BadInput
 
 MIN_SECRET_CHARS = 32
@@ -23,6 +25,8 @@ MIN_SECRET_CHARS = 32
 # The third tells a store from another cluster's.
 LASTING_PURPOSES = {"seeds", "api keys", "store mark"}
 GRACE_S = 2 * 86_400  # Devices may claim work for a day.
+RETIRED_NAME = "retired-secrets"
+_RETIRED = "has been replaced: copy it from the latest site folder, or run `shoal rotate secret` again"
 
 
 class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -61,6 +65,10 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     def cluster_name(self) -> str:
         """A device forgets its tickets when this changes, so it is never barred for ones that have ended."""
         return self.name or hmac.digest(_derive(self.founding, "cluster id"), b"name", "sha256").hex()[:32]
+
+    @property
+    def retired_traces(self) -> set[str]:
+        return {_trace(secret) for secret, _ in self.retired}
 
     def unrotated(self) -> "Secrets":
         return Secrets.unchanged(self.founding)
@@ -122,7 +130,22 @@ def keep(secret_file: Path, secrets: Secrets) -> None:
 
 
 def admin_key(settings: Settings) -> str:
-    return read_secrets(settings.secret_file).admin_key
+    secrets, kept = read_secrets(settings.secret_file), _kept.get(settings.secret_file)
+    if kept and _trace(secrets.current) in kept.retired_traces:
+        raise BadInput(f"the secret {settings.secret_file} {_RETIRED}")
+    return secrets.admin_key
+
+
+def refuse_retired(settings: Settings, secrets: Secrets) -> None:
+    """At a start. The folder remembers which secrets were replaced, since a thief may have one of those."""
+    note, known = settings.dir / RETIRED_NAME, set()
+    with contextlib.suppress(OSError):
+        known = set(note.read_text(errors="replace").split())
+    if _trace(secrets.current) in known:
+        raise BadInput(f"the secret {settings.secret_file} {_RETIRED}. To undo that rotation, remove {note}")
+    if secrets.retired_traces - known:
+        with contextlib.suppress(OSError):  # A coordinator starts on a full disk too.
+            write_whole(note, "\n".join(sorted(known | secrets.retired_traces)).encode())
 
 
 def read_private(path: Path) -> str:
@@ -134,6 +157,10 @@ def read_private(path: Path) -> str:
         raise BadInput(f"cannot read the secret {path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise BadInput(f"the secret {path} must be text, in UTF-8") from None
+
+
+def _trace(secret: str) -> str:
+    return _derive(secret, "trace").hex()
 
 
 def _derive(secret: str, purpose: str) -> bytes:

@@ -18,7 +18,7 @@ from typing import IO
 from shoal.cluster import secrets, tls
 from shoal.cluster.library import Library
 from shoal.cluster.ports import check_free
-from shoal.cluster.process import handover
+from shoal.cluster.process import certificates, handover
 from shoal.cluster.process.logs import start_logging
 from shoal.cluster.process.vigil import until_hung
 from shoal.cluster.process.watchdog import pulse_to_systemd
@@ -142,6 +142,7 @@ def supervise(config: Path, bootstrap: bool) -> None:
         start_logging(f"{settings.name}/supervisor", settings.log_level)
         _raise_file_limit()
         os.umask(0o077)  # The data includes the check keys and the answers.
+        secrets.refuse_retired(settings, secret)
         take_bootstrap(settings, bootstrap)
         # The disk may have changed while nothing ran, so the origin checks each version again.
         first_check_secret = secret.unrotated().derive("check")
@@ -150,11 +151,12 @@ def supervise(config: Path, bootstrap: bool) -> None:
         for version in library.ready_versions():
             library.unmark(version)
         tidy_embedded(settings)
-        asyncio.run(_run(config.absolute(), settings, handover.pack(settings, secret)))
+        with certificates.copied(settings) as (for_roles, copies):
+            asyncio.run(_run(config.absolute(), settings, handover.pack(for_roles, secret), copies))
         tidy_embedded(settings)
 
 
-async def _run(config: Path, settings: Settings, briefing: bytes) -> None:
+async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[certificates.Copy]) -> None:
     asked_to_stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, asked_to_stop.set)
@@ -164,6 +166,7 @@ async def _run(config: Path, settings: Settings, briefing: bytes) -> None:
         for index in range(settings.count(kind))
     ]
     pulse = asyncio.create_task(pulse_to_systemd())
+    renewals = asyncio.create_task(certificates.follow_forever(copies))
     log.info("started %d processes; the API is at %s", len(children), settings.url)
     await asked_to_stop.wait()
 
@@ -179,6 +182,7 @@ async def _run(config: Path, settings: Settings, briefing: bytes) -> None:
     for kinds in STOP_ORDER:
         await stop(kinds, STOP_GRACE_S)
     pulse.cancel()
+    renewals.cancel()
     log.info("stopped")
 
 

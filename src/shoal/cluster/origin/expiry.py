@@ -25,5 +25,5 @@ async def warn_forever(settings: Settings) -> None:
             if left_s < EXPIRY_WARNING_S and news != warned:
                 warned = news
                 fate = "has expired" if left_s < 0 else f"expires in {left_s / 86_400:.1f} days"
-                log.error("the certificate %s %s: see `shoal rotate certificates`", path, fate)
+                log.error("the certificate %s %s: see `shoal rotate certificates`", path.name, fate)
         await asyncio.sleep(EXPIRY_LOOK_S)

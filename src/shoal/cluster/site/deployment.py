@@ -4,9 +4,9 @@ import ipaddress
 import itertools
 import re
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import tomli_w
@@ -60,8 +60,9 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
         if existing:
             raise BadInput(f"{folder / 'secret'} is gone: copy it back from {next(iter(homes))}")
         _found(folder)
-    secret_copies(folder, homes)
+    check_same(secret_copies(folder, homes), "current", "admin")
     _read_authority(folder)
+    check_one_authority(folder, homes)
     members = store.get("store_members", {})
     if existing and existing[0].store_members.keys() != members.keys():
         for config in folder.glob("*/shoal.toml"):
@@ -79,6 +80,15 @@ def secret_copies(folder: Path, homes: dict[Path, Settings]) -> list[Path]:
     if others := [path for path, founding in found.items() if founding != found[paths[0]]]:
         raise BadInput(f"{paths[0]} and {others[0]} are of different clusters: keep the one that is in use")
     return paths
+
+
+def check_same(copies: Sequence[Path], *fields: Literal["current", "admin"]) -> None:
+    """They differ after an interrupted rotation, or if one of them comes from a backup."""
+    found = {path: secrets.read_secrets(path) for path in copies if path.exists()}
+    for field, (path, each) in itertools.product(fields, found.items()):
+        if getattr(each, field) != getattr(found[copies[0]], field):
+            rotation = "secret" if field == "current" else "admin-key"
+            raise BadInput(f"{copies[0]} and {path} differ: run `shoal rotate {rotation}` to its end")
 
 
 def _draft(name: str, hosts: str) -> dict[str, Any]:
@@ -137,9 +147,10 @@ def write_authority(folder: Path) -> None:
     write_whole(folder / "ca.pem", certificate.encode())
 
 
-def has_other_authority(folder: Path, home: Path) -> bool:
-    copy = home / "ca.pem"
-    return copy.exists() and copy.read_text() != (folder / "ca.pem").read_text()
+def check_one_authority(folder: Path, homes: Iterable[Path]) -> None:
+    for copy in (home / "ca.pem" for home in homes):
+        if copy.exists() and copy.read_text() != (folder / "ca.pem").read_text():
+            raise BadInput(f"the coordinators in {folder} have another ca.pem than its own: {UNFINISHED}")
 
 
 def _read_authority(folder: Path) -> tuple[str, str]:
@@ -153,8 +164,8 @@ def write_certificate(folder: Path, home: Path, settings: Settings) -> None:
     authority, key = _read_authority(folder)
     hosts = [settings.peer_host, settings.public_host, settings.local_host, "localhost"]
     certificate = make_certificate(settings.name, hosts, authority, key)
-    write_whole(home / "ca.pem", authority.encode())
     write_private(home / "coordinator.pem", certificate)
+    write_whole(home / "ca.pem", authority.encode())  # Last, since it shows that this folder is done.
 
 
 def _found(folder: Path) -> None:

@@ -6,8 +6,8 @@ from pathlib import Path
 from shoal.cluster.secrets import Secrets, read_secrets
 from shoal.cluster.settings import Settings
 from shoal.cluster.site.deployment import (
-    UNFINISHED,
-    has_other_authority,
+    check_one_authority,
+    check_same,
     homes_in,
     secret_copies,
     write_authority,
@@ -20,7 +20,9 @@ from shoal.errors import BadInput
 def rotate(folder: Path, change: Callable[[Secrets], Secrets]) -> None:
     """An interrupted rotation may be run again."""
     paths = secret_copies(folder, _coordinators(folder))
-    changed = change(read_secrets(paths[0]))
+    latest = max((read_secrets(path) for path in paths if path.exists()), key=lambda each: len(each.retired))
+    if (changed := change(latest)).current == latest.current:
+        check_same(paths, "current")  # Otherwise it would hand out a secret that needs all to stop.
     for path in paths:
         write_private(path, changed.text())
     write_private(folder / "admin.key", changed.derive("admin").hex())
@@ -32,8 +34,8 @@ def renew_certificates(folder: Path, new_authority: bool) -> None:
         raise BadInput(f"{folder} has no ca.key: give the folder that `shoal init` made")
     if new_authority:
         write_authority(folder)
-    elif any(has_other_authority(folder, home) for home in coordinators):
-        raise BadInput(f"the coordinators in {folder} have another ca.pem than its own: {UNFINISHED}")
+    else:
+        check_one_authority(folder, coordinators)
     for home, settings in coordinators.items():
         write_certificate(folder, home, settings)
 
