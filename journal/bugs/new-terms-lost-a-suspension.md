@@ -6,7 +6,7 @@
 
 **Cause.** New terms rewrite those accounts through a type that lacked `suspended_in`, the name of the restore that suspended them.
 
-**Fix.** The type has that field. The other writers of an account end its suspension on purpose.
+**Fix.** They keep the fields that they don't know. The other writers of an account end its suspension on purpose.
 
 **Tests.** `test_new_terms_leave_a_suspended_volunteer_among_those_that_all_reinstates` in `tests/front/test_volunteer_keys.py`.
 

@@ -56,7 +56,6 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     account: Account
     key_hash: str | None  # None once revoked. The account stays, and so do its request ids.
     suspended_key_hash: str | None = None  # After a restore: see `shoal.store.keys`.
-    suspended_in: str = ""
     credit: int | None = None  # A volunteer's, when it got its key. Its limits follow the operator's terms.
 
     def under(self, terms: ShareTerms | None) -> Account | None:
@@ -84,7 +83,8 @@ def _with_volunteers_key_ended(value: bytes) -> bytes:
     if stored.credit is not None:
         stored.key_hash = stored.key_hash and _ENDED
         stored.suspended_key_hash = stored.suspended_key_hash and _ENDED
-    return msgspec.json.encode(stored)
+    # It may have fields of `shoal.store.keys` too.
+    return msgspec.json.encode(msgspec.json.decode(value) | msgspec.to_builtins(stored))
 
 
 def _nonce(record: Record | None) -> str:
