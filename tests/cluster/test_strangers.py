@@ -16,6 +16,7 @@ from aiohttp import web
 
 from shoal.cluster import hello, public_port, relay, strangers
 from shoal.cluster.bans import Bans
+from shoal.cluster.crowded_time import crowded_time
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin import slice_routes
 from shoal.cluster.ports import reserve_ports
@@ -296,7 +297,7 @@ async def test_a_few_handshakes_that_wait_are_no_crowd():
     for _ in range(3):
         port._handshakes.let(lambda: passed.append(port.is_crowded))
     await eventually(lambda: len(passed) == 3)
-    assert not any(passed) and not port.crowded_turns
+    assert not any(passed) and not crowded_time().total_s()
 
 
 @pytest.mark.cluster

@@ -6,10 +6,13 @@ import itertools
 import json
 import time
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
+from shoal import patience
 from shoal.cluster import public_port
+from shoal.cluster.crowded_time import crowded_time
 from shoal.front import completions, endings, http, intake, records, store_queue
 from shoal.front.errors import ApiError
 from shoal.store.base import Record, StoreAway
@@ -82,7 +85,7 @@ async def test_a_fronts_own_pause_is_not_the_stores_absence(rig: Rig, monkeypatc
 @pytest.mark.parametrize("gate", ["_visits", "_handshakes"])
 async def test_nor_is_the_time_in_which_its_port_is_behind(rig: Rig, monkeypatch, gate):
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.05)
-    port, until_s = rig.fronts[-1]._port, time.monotonic() + 0.5  # The last to start has the loop's queue.
+    port, until_s = rig.fronts[-1]._port, time.monotonic() + 0.5
 
     def come_again():
         if not call.done():
@@ -99,13 +102,29 @@ async def test_nor_is_the_time_in_which_its_port_is_behind(rig: Rig, monkeypatch
     assert port.is_crowded and await call == "answer"
 
 
-async def test_a_crowd_now_and_then_does_not_hide_that_the_store_is_away(monkeypatch):
+@pytest.mark.parametrize("gate", ["_visits", "_handshakes"])
+async def test_a_brief_crowd_in_every_step_does_not_hide_that_the_store_is_away(rig: Rig, monkeypatch, gate):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
+    turnstile = getattr(rig.fronts[-1]._port, gate)
+    call = asyncio.create_task(records.patiently(asyncio.Event().wait))
+    for _ in range(200):
+        await asyncio.gather(*(turnstile.wait() for _ in range(turnstile._a_turn)))
+        await asyncio.wait([call], timeout=records.STORE_PATIENCE_S / patience.STEPS / 2)
+    assert call.done()
+    with pytest.raises(ApiError, match="store"):
+        await call
+
+
+@pytest.mark.parametrize(("crowded_s", "steps"), [(0, 10), (0.25, 14), (0.5, 20), (0.75, 40)])
+async def test_a_crowd_excuses_only_its_share_of_each_step(monkeypatch, crowded_s, steps):
+    """Each step seems to take a second."""
+    clock, looks = itertools.count(), itertools.count()
+    monkeypatch.setattr(patience, "time", SimpleNamespace(monotonic=clock.__next__))
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.05)
-    looks = itertools.count()
-    monkeypatch.setattr(records.store_queue(), "count_crowded_turns", lambda: min(next(looks), 400) // 5)
+    monkeypatch.setattr(crowded_time(), "total_s", lambda: crowded_s * next(looks))
     with pytest.raises(ApiError, match="store"):
         await records.patiently(asyncio.Event().wait)
-    assert next(looks) < 40
+    assert next(looks) == 1 + steps
 
 
 async def test_nor_is_the_time_in_which_a_herd_leaves_its_line(rig: Rig, monkeypatch):

@@ -54,10 +54,6 @@ class PublicPort:
         return self._visits.is_crowded or self._handshakes.is_crowded
 
     @property
-    def crowded_turns(self) -> int:
-        return self._visits.crowded_turns + self._handshakes.crowded_turns
-
-    @property
     def full_turns(self) -> int:
         return self._visits.full_turns + self._handshakes.full_turns
 

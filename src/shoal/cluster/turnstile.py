@@ -5,6 +5,8 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable
 
+from shoal.cluster.crowded_time import crowded_time
+
 
 class Turnstile:
     def __init__(self, a_turn: int, each_cpu_s: float | None = None) -> None:
@@ -16,7 +18,6 @@ class Turnstile:
         self._places = self._count_places(0.0)
         self._taken = self._waiting = self._passed = 0
         self._began_cpu_s = 0.0
-        self.crowded_turns = 0  # Those in which half of `a_turn` wanted to pass.
         self._lines: OrderedDict[Hashable, deque[Callable[[], object]]] = OrderedDict()
 
     @property
@@ -54,7 +55,8 @@ class Turnstile:
         return min(1 + int(last_cpu_s / self._each_cpu_s), self._a_turn) if self._each_cpu_s else self._a_turn
 
     def _next_turn(self) -> None:
-        self.crowded_turns += 2 * (self._taken + self._waiting) >= self._a_turn
+        if 2 * (self._taken + self._waiting) >= self._a_turn:
+            crowded_time().note_turn()
         last_cpu_s = time.thread_time() - self._began_cpu_s if self._waiting else 0.0
         self._places, self._taken = self._count_places(last_cpu_s), 0
         while self._waiting and self._taken < self._places:

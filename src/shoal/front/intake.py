@@ -11,6 +11,7 @@ import time
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 
+from shoal.cluster.crowded_time import crowded_time
 from shoal.cluster.strangers import has_room
 from shoal.cluster.turnstile import Turnstile
 from shoal.front import errors
@@ -54,7 +55,6 @@ class Intake:
         self._bytes_of = Counter[str]()
         self._gaps_s: deque[float] = deque(maxlen=PACE_GAPS)  # Between entries, since it was last empty.
         self._entered_s = 0.0
-        self.crowded_turns = 0  # Those in which it let in all that it may, and others still waited.
         self._left: int | None = None  # Of this turn's places. None if no turn has begun.
         self.arrivals = Turnstile(ARRIVALS_A_TURN)  # Thousands may have waited for one key's look-up.
         self._refused: tuple[str, float, float] = ("", 0.0, 0.0)  # The last: its key, its deadline, and when.
@@ -138,7 +138,8 @@ class Intake:
             self._gaps_s.append(min(now_s - self._entered_s, LONGEST_GAP_S))
             self._entered_s = now_s
             place.set()
-            self.crowded_turns += bool(self._waiting and not self._left)
+            if self._waiting and not self._left:
+                crowded_time().note_turn()
 
     def _end_turn(self) -> None:
         if self._waiting:

@@ -14,6 +14,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from shoal.cluster.crowded_time import crowded_time
 from shoal.front import errors
 from shoal.front.store_queue import store_queue
 from shoal.front.unwanted import Unwanted
@@ -66,7 +67,7 @@ async def patiently(call: Callable[[], Awaitable[T]]) -> T:
         return at_failure[0] if at_failure else queue.served
 
     try:
-        async with patience(STORE_PATIENCE_S, progress, queue.count_crowded_turns):
+        async with patience(STORE_PATIENCE_S, progress, crowded_time().total_s):
             while True:
                 try:
                     return await call()

@@ -34,7 +34,7 @@ from shoal.front.quotas import Quotas
 from shoal.front.records import Records
 from shoal.front.reports import ReadRoutes
 from shoal.front.sites import Sites
-from shoal.front.store_queue import QueuedStore, store_queue
+from shoal.front.store_queue import QueuedStore
 from shoal.front.traffic import Traffic
 from shoal.front.usage import Usage
 from shoal.front.volunteer_keys import VolunteerKeys
@@ -106,7 +106,6 @@ class Front:
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
         role.busy_versions = self._completions.busy_versions
-        store_queue().count_crowded_turns = lambda: self._port.crowded_turns + self._intake.crowded_turns
         self._answers.resume()
         await self._runner.setup()
         listen = role.settings.listen, role.public_port, role.public_tls

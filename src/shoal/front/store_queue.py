@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable
 from functools import lru_cache
 from typing import TypeVar
 
@@ -22,7 +22,6 @@ T = TypeVar("T")
 class StoreQueue:
     def __init__(self) -> None:
         self.served = 0  # Calls that stood in it, and were answered.
-        self.count_crowded_turns: Callable[[], int] = lambda: 0  # Of the front's port and line.
         self._calls = 0
         self._answered_s: deque[float] = deque(maxlen=FULL_CALLS)
         self._quiet_since_s = 0.0
