@@ -1,12 +1,13 @@
 """Promise 2: a request ends before its deadline, and its id never has a second answer."""
 
 import asyncio
+import threading
 import time
 
 import msgspec
 import pytest
 
-from shoal.front import errors, records
+from shoal.front import errors, records, unwanted
 from shoal.front.answers import ANSWER_KEPT_S, CLOCK_LAG_S, Answers
 from shoal.front.prompts import Prompts
 from shoal.front.server import Front
@@ -302,6 +303,7 @@ async def refuse_as_the_store_goes(rig: Rig, monkeypatch) -> None:
         raise errors.store_away()
 
     monkeypatch.setattr(rig.fronts[0]._records, "_swap", stay_away)
+    monkeypatch.setattr(unwanted, "WRITE_WAIT_S", PATIENCE_S)
     rig.script(busy_for_s=1000)
     assert (await rig.ask(chat(), "id"))[0] == 429
     rig.script(busy_for_s=None)
@@ -320,17 +322,37 @@ async def test_an_id_that_waits_to_be_freed_outlasts_its_fronts_process(rig: Rig
     assert (await rig.ask(chat(), "id", front=1))[0] == 200
 
 
-async def test_ids_that_wait_to_be_freed_outlast_a_torn_write_and_a_disk_that_fails(tmp_path):
+async def test_ids_that_wait_to_be_freed_outlast_a_torn_write_and_a_disk_that_fails(tmp_path, monkeypatch):
+    monkeypatch.setattr(unwanted, "WRITE_WAIT_S", PATIENCE_S)
     binding = b"binding"
-    Unwanted(tmp_path / "ids").add("first", binding)
+    await Unwanted(tmp_path / "ids").add("first", binding)
     with (tmp_path / "ids").open("ab") as file:
         file.write(b"\ntorn 92a")
-    Unwanted(tmp_path / "ids").add("second", binding)
+    await Unwanted(tmp_path / "ids").add("second", binding)
     assert Unwanted(tmp_path / "ids").oldest(9) == [("first", binding), ("second", binding)]
     diskless = Unwanted(tmp_path / "ids" / "no folder")
-    diskless.add("third", binding)
+    await diskless.add("third", binding)
     await diskless.settle()
     assert diskless.oldest(9) == [("third", binding)]
+
+
+async def test_a_slow_disk_holds_up_no_deadline_that_comes_while_an_id_is_bound(rig: Rig, monkeypatch):
+    await until_fronts_have_met(rig)
+    may_go, was_quick, make_folder = threading.Event(), [], unwanted.make_folder
+
+    def make_slowly(folder):
+        was_quick.append(may_go.wait(PATIENCE_S))
+        make_folder(folder)
+
+    async def never(key, value):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(unwanted, "make_folder", make_slowly)
+    monkeypatch.setattr(rig.store, "put_if_absent", never)
+    status, _ = await rig.ask(chat(), "id", X_Deadline_Seconds="3")
+    may_go.set()
+    await until(lambda: was_quick)
+    assert status == 504 and was_quick == [True]
 
 
 @pytest.mark.parametrize("how", ["bind", "hang up", "void"])

@@ -1,5 +1,6 @@
 """From a valid request to its binding, and to chats or stored answers. Or to a refusal."""
 
+import asyncio
 import contextlib
 import functools
 import hashlib
@@ -219,9 +220,9 @@ class Admission:
         engine.reserve(unread_tokens)
         try:
             binding = await self._records.bind(asked.key, proposal)
-        except BaseException:  # The write may yet take effect, though no engine will get the request.
-            if self._may_free(asked):
-                self._records.void_later(asked.key, proposal)
+        except (Exception, asyncio.CancelledError):
+            if self._may_free(asked):  # The write may yet take effect, though no engine will get the request.
+                await self._records.void_later(asked.key, proposal)
             raise
         finally:
             engine.release(unread_tokens)

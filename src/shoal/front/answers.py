@@ -225,7 +225,7 @@ class Answers:
         safe.set()
         await writing
         if path:
-            path.unlink(missing_ok=True)
+            await asyncio.to_thread(path.unlink, missing_ok=True)
 
     async def _hand_on(self, unsaved: _Unsaved, most_s: float, writing: asyncio.Task[None]) -> None:
         """One record at a time, since tokens share the links. The head goes only once its parts are safe."""

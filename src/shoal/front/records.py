@@ -110,13 +110,13 @@ class Records:
         """For the attempt that made it. It stays if a retry has confirmed it."""
         try:
             await self._void(key, binding)
-        except BaseException:
-            self.void_later(key, binding)
+        except (Exception, asyncio.CancelledError):
+            await self.void_later(key, binding)
             raise
 
-    def void_later(self, key: str, binding: Binding) -> None:
+    async def void_later(self, key: str, binding: Binding) -> None:
         """The same once the store is back, for a binding that it may or may not have."""
-        self._unwanted.add(key, msgspec.msgpack.encode(binding))
+        await self._unwanted.add(key, msgspec.msgpack.encode(binding))
 
     async def write_forever(self) -> None:
         async def free(key: str, value: bytes) -> None:
