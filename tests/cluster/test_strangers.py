@@ -345,7 +345,8 @@ async def test_a_burst_with_keys_loses_no_request_however_long_a_turn_takes(serv
 async def test_the_wait_for_a_handshake_is_not_idling(monkeypatch):
     monkeypatch.setattr(strangers, "MAX_IDLE_CONNECTIONS", 0)
     monkeypatch.setattr(strangers, "IDLE_S", 20)
-    stranger, visit = strangers.Stranger(), Visit(asyncio.Protocol(), ip_address(GREEDY), 0.0, Turnstile(1))
+    stranger = strangers.Stranger()
+    visit = Visit(asyncio.Protocol(), ip_address(GREEDY), 0.0, Turnstile(1), Turnstile(1))
     visit.count_for(stranger)
     visit.active_s -= 100
     visit.connection_made(SimpleNamespace(abort=lambda: None))

@@ -11,6 +11,7 @@ FIRST_FLIGHT_STEPS = 2  # The loop tries a handshake once with no bytes, and the
 class Meter(Protocol):
     """Each call may raise an `OSError`, which ends the connection."""
 
+    def may_decrypt(self) -> bool: ...
     def on_decrypted(self, cpu_s: float, size_bytes: int) -> None: ...
     def before_second_flight(self) -> None: ...
     def on_second_hello(self, cpu_s: float) -> None: ...
@@ -42,6 +43,8 @@ class MeteredTls(ssl.SSLObject):
             raise
 
     def read(self, most: int = 1024, buffer: Any = None, /) -> Any:
+        if not self._meter.may_decrypt():
+            raise ssl.SSLWantReadError(ssl.SSL_ERROR_WANT_READ, "it waits for its turn")
         began_s, got = time.thread_time(), b""
         try:
             got = super().read(most, buffer)

@@ -18,7 +18,7 @@ from shoal.cluster.arrival import dialled_s
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.hello import until_hello
 from shoal.cluster.metered_tls import METER, MeteredTls
-from shoal.cluster.strangers import MAX_CONNECTIONS, Stranger, Visit
+from shoal.cluster.strangers import MAX_CONNECTIONS, ORDINARY_REQUEST_BYTES, Stranger, Visit
 from shoal.cluster.turnstile import Turnstile
 
 log = logging.getLogger(__name__)
@@ -35,7 +35,7 @@ VISITS_A_TURN, HANDSHAKES_A_TURN = (
 # What the process spends outside the code that is timed.
 HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.003, 0.00005, 0.00005
 HANDSHAKES_SHARE = 1 / 5  # The least of the process's time that waiting handshakes get.
-ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
+RECORDS_A_TURN = 64  # Of TLS, in strangers' large messages. Each has up to 16 KiB.
 
 
 class PublicPort:
@@ -47,6 +47,7 @@ class PublicPort:
         self._greetings: set[asyncio.Task[None]] = set()
         self._opening_cpu_s = CONNECTION_CPU_S
         self._visits = Turnstile(VISITS_A_TURN)
+        self._records = Turnstile(RECORDS_A_TURN)
         self._handshakes = Turnstile(HANDSHAKES_A_TURN, HANDSHAKE_CPU_S / HANDSHAKES_SHARE)
 
     @property
@@ -152,7 +153,7 @@ class PublicPort:
             if stranger and len(stranger.visits) >= MAX_CONNECTIONS:
                 accepted.close()
                 continue
-            visit = Visit(runner.server(), address, dialled_s(accepted), self._visits)
+            visit = Visit(runner.server(), address, dialled_s(accepted), self._visits, self._records)
             visit.count_for(stranger)
             greeting = asyncio.create_task(self._greet(accepted, visit, tls))
             self._greetings.add(greeting)

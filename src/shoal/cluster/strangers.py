@@ -28,6 +28,7 @@ MAX_SECOND_HELLOS_S = 0.1  # Owed for those alone. They can't be made to wait, s
 FAIR_CPU_S_PER_BYTE, MAX_WASTED_S = 20e-9, 0.003  # In decrypting. Tiny or empty records cost far more.
 FIRST_REQUEST_S = 30.0
 MAX_UNFINISHED_BYTES = 16 << 20
+ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
 TURNS_TO_SHOW_A_KEY = 4  # Of the event loop. A request reaches its middleware two turns after it is read.
 
 T = TypeVar("T")
@@ -136,7 +137,12 @@ class Visit(asyncio.Protocol):
     """One connection. It stands before aiohttp's protocol, to count and to pace what that is given."""
 
     def __init__(
-        self, inner: asyncio.Protocol, address: Address, dialled_s: float, turnstile: Turnstile
+        self,
+        inner: asyncio.Protocol,
+        address: Address,
+        dialled_s: float,
+        turnstile: Turnstile,
+        records: Turnstile,
     ) -> None:
         self.address = address  # Behind a proxy, that of its last request.
         self.stranger: Stranger | None = None  # None for one with a key, and for a proxy before its request.
@@ -144,7 +150,9 @@ class Visit(asyncio.Protocol):
         self.active_s = time.monotonic()
         self.is_new = True
         self.asked_s = self._opened_s = dialled_s  # When its client began to wait for its last request.
-        self._inner, self._turnstile = inner, turnstile
+        self._inner, self._turnstile, self._records = inner, turnstile, records
+        self._decrypted_bytes = 0  # Since its last whole message.
+        self._has_record = self._awaits_record = False  # A place at that turnstile.
         self._held: bytes | None = None  # Read between requests, and waiting at the turnstile.
         self._is_answering = self._is_paused = False
         self._is_between = True  # The next bytes are a request's first.
@@ -184,11 +192,28 @@ class Visit(asyncio.Protocol):
         """A message of at most this size has been dealt with."""
         size_bytes = min(size_bytes, self.unfinished_bytes)
         self.unfinished_bytes -= size_bytes
-        self.active_s, self._wasted_s = time.monotonic(), 0.0
+        self.active_s, self._wasted_s, self._decrypted_bytes = time.monotonic(), 0.0, 0
         if self.stranger:
             self.stranger.hold(-size_bytes)
 
+    def may_decrypt(self) -> bool:
+        """The loop would decrypt all that all connections have in one turn. So large messages take turns."""
+        if not self.stranger or self._decrypted_bytes <= ORDINARY_REQUEST_BYTES:
+            return True
+        if not (self._has_record or self._awaits_record):
+            self._awaits_record = not self._records.let(self._decrypt_on, self.stranger)
+        may, self._has_record = self._has_record, False
+        return may
+
+    def _decrypt_on(self) -> None:
+        transport = self._transport
+        if self._awaits_record and transport and not transport.is_closing() and transport.is_reading():
+            transport.pause_reading()  # Only resuming makes the loop look at what it has read already.
+            transport.resume_reading()
+        self._has_record, self._awaits_record = True, False
+
     def on_decrypted(self, cpu_s: float, size_bytes: int) -> None:
+        self._decrypted_bytes += size_bytes
         if self.stranger:
             self.stranger.charge(cpu_s)
             # One dear read may only have met a collection.
