@@ -9,22 +9,32 @@ import time
 from types import SimpleNamespace
 
 import pytest
+import uvloop
 from aiohttp import web
 from aiohttp.http import StreamWriter
 
 from shoal.cluster import public_port, strangers
 from shoal.cluster.bans import Bans
 from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.metered_tls import METER
 from shoal.cluster.origin import slice_routes
 from shoal.cluster.ports import reserve_ports
 from shoal.cluster.site.certificates import make_authority, make_certificate
-from tests.cluster.test_strangers import GREEDY, OTHER
+from tests.cluster.test_strangers import GREEDY, OTHER, client_hello
+from tests.clusters import eventually
+from tests.turns import Turns, counting_turns
 
 KEY_SHARE = 51
 
 
 @pytest.fixture
 async def served(tmp_path):
+    async with serving(tmp_path) as served:
+        yield served
+
+
+@contextlib.asynccontextmanager
+async def serving(tmp_path):
     (authority, key), server_tls = make_authority(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     served = SimpleNamespace(port=reserve_ports(1), trust=ssl.create_default_context(cadata=authority))
     (tmp_path / "own.pem").write_text(make_certificate("own", ["127.0.0.1"], authority, key))
@@ -81,6 +91,49 @@ async def test_only_a_keyless_upload_in_tiny_records_is_dropped(
     monkeypatch.setattr(strangers.Stranger, "turn", lambda stranger: asyncio.sleep(0))
     parts = [bytes(part_bytes)] * (50_000 // part_bytes)
     assert await asyncio.to_thread(is_answered, connection, *parts) == is_served
+
+
+@pytest.mark.parametrize("run", [uvloop.run, asyncio.run], ids=["uvloop", "asyncio"])
+def test_keyless_uploads_that_come_together_are_decrypted_over_many_turns(tmp_path, monkeypatch, run):
+    monkeypatch.setattr(public_port, "RECORDS_A_TURN", 4)
+    monkeypatch.setattr(strangers, "MAX_WASTED_S", 1000)
+    count, size_bytes, records = 20, 3 << 14, Turns()
+    head = b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % (2 * size_bytes)
+
+    async def upload():
+        def note(visit, cpu_s, size_bytes, on_decrypted=strangers.Visit.on_decrypted):
+            records.calls[turns.number] += size_bytes > 0
+            on_decrypted(visit, cpu_s, size_bytes)
+
+        async with serving(tmp_path) as served:
+            with contextlib.ExitStack() as stack:
+                herd = [
+                    stack.enter_context(await asyncio.to_thread(served.greet, GREEDY)) for _ in range(count)
+                ]
+                turns = stack.enter_context(counting_turns())
+                monkeypatch.setattr(strangers.Visit, "on_decrypted", note)
+                for connection in herd:
+                    connection.sendall(head + bytes(size_bytes))
+                await eventually(lambda: records.calls.total() >= 4 * count)
+                for connection in herd:
+                    assert await asyncio.to_thread(is_answered, connection, bytes(size_bytes))
+
+    run(upload())
+    assert records.most <= count + 2 * public_port.RECORDS_A_TURN
+
+
+async def test_clients_that_gave_up_in_line_cost_no_handshake(served, monkeypatch):
+    greeted, charged = [], []
+    monkeypatch.setattr(
+        public_port, "METER", SimpleNamespace(set=lambda visit: greeted.append(METER.set(visit)))
+    )
+    monkeypatch.setattr(strangers.Stranger, "charge", lambda stranger, cpu_s: charged.append(cpu_s))
+    for _ in range(50):
+        with served.dial(GREEDY) as connection:
+            connection.sendall(client_hello(1))
+    head = b"POST / HTTP/1.1\r\nHost: a\r\n\r\n"
+    assert await asyncio.to_thread(lambda: is_answered(served.greet(GREEDY), head))
+    assert len(greeted) == charged.count(public_port.HANDSHAKE_CPU_S) == 1
 
 
 def two_hellos(trust):

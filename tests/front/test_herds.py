@@ -14,6 +14,7 @@ from shoal import patience
 from shoal.cluster import public_port
 from shoal.cluster.crowded_time import crowded_time
 from shoal.front import completions, endings, http, intake, records, store_queue
+from shoal.front.accounts import Accounts
 from shoal.front.errors import ApiError
 from shoal.store.base import Record, StoreAway
 from tests.front.scripted import Rig, chat, until
@@ -325,3 +326,19 @@ async def test_a_request_is_ended_early_only_while_others_hold_its_moment(monkey
 async def test_a_front_refuses_a_deadline_that_it_has_no_moment_for(rig: Rig, monkeypatch):
     monkeypatch.setattr(endings, "A_SLOT", 0)
     assert await codes([rig.ask(chat())]) == {"overloaded": 1}
+
+
+@pytest.mark.parametrize(("is_crowded", "code"), [(True, "overloaded"), (False, "unavailable")])
+async def test_a_deadline_that_a_crowd_used_up_is_not_blamed_on_the_keys_look_up(
+    rig: Rig, monkeypatch, is_crowded, code
+):
+    monkeypatch.setattr(Accounts, "authenticate", lambda accounts, key: asyncio.Event().wait())
+    reply = asyncio.create_task(rig.ask(chat(), X_Deadline_Seconds="0.5"))
+
+    def come_again():
+        if not reply.done():
+            rig.fronts[0]._port._handshakes.let(come_again)
+
+    for _ in range(public_port.HANDSHAKES_A_TURN * is_crowded):
+        come_again()
+    assert await codes([reply]) == {code: 1}

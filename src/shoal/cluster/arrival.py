@@ -15,6 +15,7 @@ _TCP_INFO = struct.Struct(
     "52xI92xI"
 )  # Milliseconds since the last data; the least round trip, in microseconds.
 _ACKNOWLEDGED = struct.Struct("120xQ")
+_CLOSED, _CLOSE_WAIT = b"\x07", b"\x08"  # States of a connection.
 _UNMEASURED_US = 2**32 - 1
 
 
@@ -36,6 +37,15 @@ def taken_bytes(connection: socket.socket) -> int:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACKNOWLEDGED.size)
         return int(_ACKNOWLEDGED.unpack(info)[0])
     return 0
+
+
+def check_open(connection: socket.socket) -> None:
+    """Raises if the other end has hung up, though what it sent before is still unread."""
+    state = b""
+    with contextlib.suppress(AttributeError, OSError):
+        state = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+    if state in (_CLOSED, _CLOSE_WAIT):
+        raise ConnectionResetError
 
 
 def _read(connection: socket.socket) -> tuple[float, float]:

@@ -14,7 +14,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from shoal.addresses import EVERY_ADDRESS, Address, block_of
-from shoal.cluster.arrival import dialled_s
+from shoal.cluster.arrival import check_open, dialled_s
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.hello import until_hello
 from shoal.cluster.metered_tls import METER, MeteredTls
@@ -165,9 +165,10 @@ class PublicPort:
                 async with asyncio.timeout(HANDSHAKE_S):
                     await until_hello(accepted)  # Or handshakes that began in turn could all come at once.
                 if visit.stranger:
-                    await visit.stranger.pay_for_handshake(HANDSHAKE_CPU_S, self._handshakes)
+                    await visit.stranger.pay_for_handshake(accepted, HANDSHAKE_CPU_S, self._handshakes)
                 else:
                     await self._handshakes.wait(visit)  # A proxy's may each be another client's.
+                check_open(accepted)  # Or a line that is longer than its clients wait would serve nobody.
                 METER.set(visit)
             elif visit.stranger:
                 visit.stranger.charge(CONNECTION_CPU_S)

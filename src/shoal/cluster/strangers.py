@@ -7,6 +7,7 @@ share of the core an address waits. Past its share of memory it loses the connec
 import asyncio
 import math
 import random
+import socket
 import time
 import types
 from collections.abc import Awaitable, Callable, Generator
@@ -15,7 +16,7 @@ from typing import Any, TypeVar, cast
 from aiohttp import web
 
 from shoal.addresses import Address
-from shoal.cluster.arrival import sent_s
+from shoal.cluster.arrival import check_open, sent_s
 from shoal.cluster.turnstile import Turnstile
 
 CORE_SHARE, BURST_S = 1 / 3, 0.06
@@ -69,9 +70,10 @@ class Stranger(Debt):
         finally:
             self._waiting -= 1
 
-    async def pay_for_handshake(self, cpu_s: float, turnstile: Turnstile) -> None:
+    async def pay_for_handshake(self, connection: socket.socket, cpu_s: float, turnstile: Turnstile) -> None:
         """On a crowded core the time that a turn takes would pay for ever more of them."""
         async with self._greeting:
+            check_open(connection)
             await self.turn()
             self.charge(cpu_s)
             await asyncio.sleep(0)

@@ -12,6 +12,7 @@ from functools import partial
 from aiohttp import web
 
 from shoal.client import DEFAULT_DEADLINE_S, EARLY_HEADER, MAX_DEADLINE_S
+from shoal.cluster.crowded_time import crowded_time
 from shoal.cluster.strangers import Visit
 from shoal.front import errors
 from shoal.front.admission import Admitted
@@ -144,6 +145,7 @@ class Exchange:
         self._format: Format | None = None
         self._is_large = False
         self._asked_s = Visit.of(request).asked_s
+        self._read_s, self._crowded_before_s = time.monotonic(), crowded_time().total_s()
         self._ends_s = self._asked_s + allowed_s(self.deadline_s)
         # Without a deadline of the client's, the default one begins anew whenever a chat makes progress.
         self._progressed_s = math.inf if "X-Deadline-Seconds" in request.headers else self._asked_s
@@ -337,6 +339,8 @@ class Exchange:
 
     def _overdue(self) -> ApiError:
         if not self.is_authenticated:
+            if 2 * (crowded_time().total_s() - self._crowded_before_s) > time.monotonic() - self._read_s:
+                return no_turn()  # A crowd took its time, and not the store.
             return errors.unavailable("the API key could not be looked up in time")
         if self.is_in_line:
             return no_turn()
