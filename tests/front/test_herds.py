@@ -17,7 +17,7 @@ from shoal.front import completions, endings, http, intake, records, store_queue
 from shoal.front.accounts import Accounts
 from shoal.front.errors import ApiError
 from shoal.store.base import Record, StoreAway
-from tests.front.scripted import Rig, chat, until
+from tests.front.scripted import PATIENCE_S, Rig, chat, until
 from tests.front.test_deadlines import connect, receive
 from tests.turns import counting_turns
 
@@ -124,7 +124,7 @@ async def test_a_crowd_excuses_only_its_share_of_each_step(monkeypatch, crowded_
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.05)
     monkeypatch.setattr(crowded_time(), "total_s", lambda: crowded_s * next(looks))
     with pytest.raises(ApiError, match="store"):
-        await records.patiently(asyncio.Event().wait)
+        await asyncio.wait_for(records.patiently(asyncio.Event().wait), PATIENCE_S)
     assert next(looks) == 1 + steps
 
 
