@@ -85,3 +85,11 @@ It added these tests, and made one stricter. Nobody else has read them yet.
 | `test_resume`: ids and answers | **It was too lax.** With 0.2.0's id lost, the retry bound it anew and computed the same reply. Other content is now sent first, and the reply must be a stored one | The same |
 | `test_killed_commands` | `rebind` and `reinstate --all` were killed at no step | When `rebind` bans last, and when `reinstate` takes two writes for a key |
 | `test_lost_messages` | No simulation lost or delayed each message in turn. This one does so only between the market and dispatchers | When a new link's report lacks devices, when a lost link's devices are kept, and when a grant is not sent again |
+
+## After that review: crowds and the front's disk
+
+| Test | Change, and why |
+| --- | --- |
+| `test_herds`: a crowd now and then; `open/test_steady_crowds` | They stood in for a count of crowded turns, which is gone. One test now sends real crowds through the port in every step, and one wants the exact number of steps for each share of crowded time |
+| `test_strangers`: a few handshakes are no crowd | It wants no crowded time, in place of no crowded turns |
+| `test_request_ids`: ids that wait to be freed | They await the write, which is now a thread's, and give it the tests' patience in place of 50 ms. The assertions are the same |

@@ -21,8 +21,12 @@ Nor was counting only the port's turns: 226 of a herd then got `store_away` whil
 **Tests.** The two `test_nor_is_the_time_in_which…` in `tests/front/test_herds.py`, `test_another_addresss_handshake_passes_a_herds`, and `python -m checks local --faults surges`.
 
 **The fix hid a store that was away.** One crowded turn began the 5 s anew, so 32 connections every 2 s kept a request waiting for good, as an independent test (model-run) found.
-Such a turn now excuses only its own half second (`test_a_crowd_now_and_then_does_not_hide_that_the_store_is_away`).
-Two bursts a second still hide it (`tests/open/test_steady_crowds.py`). Excusing only the time that such turns take has not been tried.
+Then such a turn excused its own half second, and two bursts a second still hid it. Now only the time that crowded turns take is excused, with the three turns after them.
+With the store frozen and 200 requests together every 0.4 s, a real front gave `store_away` after 6.05 s. Before, it gave none in the 13 s until the store was back.
+The tests are `test_a_brief_crowd_in_every_step_does_not_hide_that_the_store_is_away` and the next.
+
+**The key's look-up was blamed too.** A request whose deadline had gone in the line for handshakes got 503, "the API key could not be looked up in time", if a look-up was under way:
+12 to 341 of each herd. If crowded turns took most of its time at the front, it now gets 429 (`test_a_deadline_that_a_crowd_used_up_is_not_blamed_on_the_keys_look_up`).
 
 **Cost.** If the store is away while a herd comes in, requests hear it up to 5 s after the herd is through, or get their deadline's error.
 

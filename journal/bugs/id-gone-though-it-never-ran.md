@@ -21,7 +21,7 @@ A front now remembers each binding whose write or voiding failed or was abandone
 the race with that binds the id anew, in place of a 429. The tests are `test_an_id_that_no_engine_got_is_freed_once_the_store_is_back` and the next.
 
 A reading of that fix (model-run) found that the front forgot them when it stopped or died. Each is now also a line in `<dir>/unsaved/unwanted` before its client hears
-of the refusal, and the next process goes on from there. That costs one append to a file.
+of the refusal, and the next process goes on from there. That costs one append to a file, for which the refusal [waits at most 50 ms](what-held-a-fronts-loop.md).
 With the store's members paused and the front then killed, six ids of six had stayed bound, and now all are free. The tests are `test_an_id_that_waits_to_be_freed_outlasts_its_fronts_process` and the next.
 
 **What is left.** An id that was refused at the door by an earlier release, or beside one, stays bound. It gets 410 once its version has retired, or the upgrade has changed its kind of reply.
