@@ -124,6 +124,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A proxy's refusal ended our client's failover, and `shoal chat` hid a cut](bugs/a-proxys-refusal-ended-the-failover.md)
 - [A publish ended with its origin](bugs/publish-ended-with-origin.md)
 - [A publish ignored the proxy, and a proxy's password was sent in Latin-1](bugs/publish-ignored-the-proxy.md)
+- [A publish gave its key to a proxy, and failed behind one](bugs/a-publish-gave-its-key-to-a-proxy.md)
 - [A publish opened gaps in a thin fleet of several cells](bugs/a-publish-opened-gaps.md)
 - [A publish or a backup took the store's room](bugs/the-stores-room-was-taken.md)
 - [A publish said that it was replaced, though nobody else published](bugs/publish-said-replaced.md)

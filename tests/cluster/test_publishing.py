@@ -147,10 +147,12 @@ async def lacks_nothing(request):
 
 
 async def publish_while_told(folder, answers, take=lacks_nothing):
-    """Each status says the next of these: which version is wanted, and which serves."""
+    """Each status says the next of these: which version is wanted and which serves, or a proxy's response."""
 
     async def status(request):
-        wanted, serving = next(answers)
+        if isinstance(answer := next(answers), web.Response):
+            return answer
+        wanted, serving = answer
         versions = {"versions": [wanted, serving], "serving": serving}
         coordinator = {"name": "c0", "url": url, "publish_url": url, "live": True} | versions
         return web.json_response({"coordinators": [coordinator], "joining": [], "wanted": wanted} | versions)
@@ -204,3 +206,30 @@ async def test_a_coordinator_that_never_answers_is_said_to(tmp_path, monkeypatch
     make_toy(tmp_path / "toy", layers=1, experts=8)
     with socket.create_server(("127.0.0.1", 0)) as deaf, pytest.raises(BadInput, match="no answer"):
         await publish(tmp_path / "toy", f"http://127.0.0.1:{deaf.getsockname()[1]}")
+
+
+@pytest.mark.parametrize("status", [500, 502, 504])
+async def test_a_proxys_word_for_a_dead_coordinator_is_tried_again(tmp_path, status):
+    new, statuses = make_toy(tmp_path, layers=1, experts=8).version, iter([status])
+
+    def answers():
+        yield "old", "old"
+        yield web.Response(status=status)
+        yield from itertools.repeat((new, new))
+
+    async def take(request):
+        return web.json_response({}, status=next(statuses, 200))
+
+    assert await publish_while_told(tmp_path, answers(), take) == new
+
+
+async def test_a_file_that_is_sent_and_never_arrives_is_no_progress(tmp_path, monkeypatch):
+    monkeypatch.setattr(publishing, "PATIENCE_S", 1.0)
+    name = make_toy(tmp_path, layers=1, experts=8).manifest.ends.hash
+
+    async def take(request):
+        await request.read()
+        return web.json_response({name: 0}, status=503 if request.query else 200)
+
+    with pytest.raises(BadInput, match="answered 503"):
+        await publish_while_told(tmp_path, itertools.repeat(("old", "old")), take)

@@ -23,6 +23,7 @@ STATUS_TIMEOUT = aiohttp.ClientTimeout(5)
 WATCH_S = 2.0
 STALE_S = 1.0  # Longer than a front keeps a status that it has given out.
 REPORTED_WITHIN_S = 5.0  # A repair shows in the status by then.
+PASSING_STATUSES = frozenset({500, 502, 503, 504})  # Proxies say each of these for a dead coordinator.
 
 
 class _Coordinator(msgspec.Struct):
@@ -100,12 +101,17 @@ async def publish(
 ) -> str:
     """Returns the version once every live coordinator has it. The cluster then rolls it out by itself."""
     model = Model.open(folder)
+    try:
+        proxy = proxy_for(url)
+    except ConnectionError as error:
+        raise BadInput(str(error)) from None
+    # A proxy may close a connection unannounced, and a streamed file can't be sent again on another.
+    connector = aiohttp.TCPConnector(ssl=client_context(ca), force_close=proxy is not None)
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=client_context(ca)),
-        headers=bearer(admin_key),
-        timeout=aiohttp.ClientTimeout(sock_connect=5),
+        connector=connector, timeout=aiohttp.ClientTimeout(sock_connect=5)
     ) as session:
-        await _Publisher(model, url.rstrip("/"), session, on_progress, proxy_for).run(until_serving)
+        publisher = _Publisher(model, url.rstrip("/"), admin_key, session, on_progress, proxy_for)
+        await publisher.run(until_serving)
     return model.version
 
 
@@ -114,12 +120,14 @@ class _Publisher:
         self,
         model: Model,
         url: str,
+        admin_key: str | None,
         session: aiohttp.ClientSession,
         on_progress: Callable[[str, int, int], None],
         proxy_for: Callable[[str], str | None],
     ) -> None:
         self._model, self._session, self._on_progress = model, session, on_progress
         self._proxy_for = proxy_for
+        self._admin_key = admin_key  # Not among the session's headers, which a proxy's CONNECT gets too.
         self._sizes = model.manifest.files()
         self._urls = [url]
         self._contacted = self._committed = self._acknowledged = False
@@ -127,6 +135,8 @@ class _Publisher:
         self._contradicted_at: dict[str, float] = {}  # By front: since when it wants another version.
         self._sent_bytes = 0
         self._source = ""  # The coordinator that the files go to.
+        self._began = ("", 0)  # The source and the bytes that it had, at the last try.
+        self._farthest_bytes = 0  # Of the tries that began so. To send the same again is no progress.
 
     async def run(self, until_serving: bool) -> None:
         while True:
@@ -224,6 +234,8 @@ class _Publisher:
             )
         lacking_bytes, self._source, url, offsets = min(offers)
         self._sent_bytes = sum(self._sizes.values()) - lacking_bytes
+        if self._began != (self._source, self._sent_bytes):
+            self._began, self._farthest_bytes = (self._source, self._sent_bytes), self._sent_bytes
         self._on_progress("sending", self._sent_bytes, sum(self._sizes.values()))
         for name, offset in offsets.items():
             await self._send_file(url, name, offset)
@@ -248,27 +260,26 @@ class _Publisher:
             while chunk := await asyncio.to_thread(file.read, CHUNK_BYTES):
                 yield chunk
                 self._sent_bytes += len(chunk)
-                self._progressed_at = time.monotonic()
+                if self._sent_bytes > self._farthest_bytes:
+                    self._farthest_bytes, self._progressed_at = self._sent_bytes, time.monotonic()
                 self._on_progress("sending", self._sent_bytes, total_bytes)
 
     async def _put(self, url: str, data: bytes | AsyncIterator[bytes]) -> bytes:
-        key = await self._local_key(url)
+        key = await self._key(url)
         async with self._session.put(
             url, data=data, headers=bearer(key), proxy=self._proxy_for(url)
         ) as response:
-            if response.status == 401 and await self._local_key(url) != key:
+            if response.status == 401 and await self._key(url) != key:
                 raise _Setback(f"the origin at {response.url.origin()} has restarted")
             return await _read(response)
 
-    async def _local_key(self, url: str) -> str | None:
-        if "Authorization" in self._session.headers:
-            return None
-        return await local_key.ask_for(url.partition(f"/{self._model.version}")[0])
+    async def _key(self, url: str) -> str | None:
+        return self._admin_key or await local_key.ask_for(url.partition(f"/{self._model.version}")[0])
 
 
 async def _read(response: aiohttp.ClientResponse) -> bytes:
     body = await response.read()
     if response.ok:
         return body
-    error = _Setback if response.status == 503 else BadInput
+    error = _Setback if response.status in PASSING_STATUSES else BadInput
     raise error(f"{response.url.origin()} answered {response.status}: {body[:500].decode(errors='replace')}")
