@@ -250,5 +250,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Four slips between a front and its clients](bugs/four-slips-of-the-clients.md)
 - [A large stream was cut while it was being read](bugs/steady-reader-cut.md)
 - [Short prompts passed long ones anew at every layer](bugs/long-prompts-passed-at-every-layer.md)
+- [1/1000 became 1, a listed number got 30 zeros, and XML lost an element](bugs/steps-lists-and-an-element.md)
+- [Tokens that were taken back were free](bugs/taken-back-tokens-were-free.md)
 - [What a constraint cannot tell (open)](bugs/what-a-constraint-cannot-tell.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)

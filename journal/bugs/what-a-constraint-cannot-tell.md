@@ -10,6 +10,17 @@ The 0 is refused, and the 15 may end. No valid value is the model's own, but 100
 But it steers several tokens, and an engine that takes the reply over after the `1` of `100` can't know that. It wrote another reply than the reference, which a test of moves showed.
 It also turned "80 out of 100" under a maximum of 10 from 8 into 10.
 
+**A second failed try** steered only one token at a time, so it survived a move. The model could write one digit beyond the grammar. If its number ended there, with as many digits as the bound,
+the first digit that differed from the bound's was replaced. A maximum of 10 was left alone, and so was 5000 ms under one of 30 s. On Granite, with model-written texts, each as an extraction and as a call, at temperatures 0 and 1:
+
+| replies | before | with it |
+| --- | --- | --- |
+| 168 over their maximum, that end at it | 0 | 95 |
+| Of those, further from it than before, as 1 for 250 under 100, where it had been 25 | | 29 |
+| 20 in a unit ten times the text's, such as `length_cm` for "150 mm", that are right | 20 | 0 |
+
+Granite copies the 150 of "150 mm" just as it does that of "volume 150". So any rule that mends the one spoils the other, and only the 15 can be a true answer. The code was left alone.
+
 ## 1.5% under a maximum of 1 becomes 1
 
 The model writes the same `1.5` as for an opacity that is a little too high, where 1 is the best value.
@@ -25,6 +36,7 @@ Where no tool may be called, the same tokens are a call if the model wants a too
 [guessing from its words](markup-refused-after-calls.md) failed. So a call's JSON is kept from the beginning, where it is nearly always a call. After other text, where it may
 be an explanation, it is left alone, and so is a tag of one word. No call is made in either case.
 A tag that is named as a call goes too, even in XML that the user asked for, since it is also how Granite begins a call that it may not make.
+[`<tool_calls>` after other text](steps-lists-and-an-element.md) now stays.
 
 ## 80 under a minimum of 100 becomes 8000
 
@@ -33,11 +45,17 @@ No valid value is the true one there. But the model writes the same tokens for a
 **Failed try.** Taking such a number back. Of 36 replies that had all gained digits, 16 became the nearest valid value. But an independent test (model-run) then found six right answers
 made wrong: 5 seconds became 60000, and 1.85 m became 72. The change was undone, since it traded answers that can be right for ones that can't.
 
+## 2 / 3 becomes 2
+
+A refused `/` begins a fraction anew, but a token that is a space and a `/` does not. Granite wants that one after some numerators, also where the text has `2/3`.
+
+**Failed try.** Treating both alike. Of 40 fractions, 16 were then right in place of 6. But of 28 scores, which were all right, three became wrong: 18 / 20 points gave 0.8 and 0.9.
+
 **Tests.** `tests/open/test_forced_values.py`.
 
 ## Two leads that showed nothing
 
 - A reply can be steered to have tokens taken back at every number. The toy, under biases that ruled its logits, had 6 and 9 for each token that stayed. They are limited at each place, and a chat
-  computes them at its usual pace, so its deadline and its key's limit on chats hold. Tokens a minute do not count them.
+  computes them at its usual pace, so its deadline and its key's limit on chats hold. Tokens a minute did not count them, [and now do](taken-back-tokens-were-free.md).
 - Fuzzing patterns with nested anchors had timed out. In 665 further patterns of up to five levels, no grammar was refused or took over 3 s. The backtracking matcher that
   judges them took over a second in 7, and agreed in all the others.

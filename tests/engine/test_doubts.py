@@ -14,11 +14,12 @@ from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet
 from tests.engine.test_memory import pages_bytes
 from tests.model.grammars import grammar_of, script, spelled
-from tests.model.test_doubts import CALL, CENTS, INTEGER, NO_CALLS, NUMBER, SHARE
+from tests.model.test_doubts import CALL, CENTS, INTEGER, NO_CALLS, NUMBER, RATES, SHARE, STEPS
 from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 
 ONE_SHARE = Options(grammar=grammar_of(SHARE))
 ONE_INTEGER = Options(grammar=grammar_of(INTEGER))
+ONE_STEP, ONE_RATE = Options(grammar=grammar_of(STEPS)), Options(grammar=grammar_of(RATES))
 ONE_URI = Options(grammar=grammar_of({"format": "uri"}))
 SHARES = Options(
     grammar=grammar_of({"type": "array", "items": SHARE, "minItems": 60}),
@@ -29,7 +30,7 @@ SHARES = Options(
 class Held(Reply):
     def __init__(self, options, **more):
         super().__init__(**{"max_tokens": 70} | more)
-        self.options, self.digests = options.pack(), []
+        self.options, self.digests, self.taken_back = options.pack(), [], 0
         resolved = Resolved(self.prompt, TEMPERATURE, TOP_P, self.max_tokens, [], self.seed, options)
         self.right = reference(toy()).generate(resolved)
 
@@ -39,7 +40,9 @@ class Held(Reply):
 
     def send(self, message):
         super().send(message)
-        self.digests += [self.digest] * isinstance(message, Token)
+        if isinstance(message, Token):
+            self.digests.append(self.digest)
+            self.taken_back += message.taken_back
 
     def assert_exact(self):
         assert (self.tokens, self.digest) == (self.right.tokens, self.right.digest)
@@ -118,8 +121,10 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
         (ONE_INTEGER, {"2/5": 160, "2": 140, "0.4": 120}, "2"),
         (ONE_SHARE, {"1/2": 160, "0.5": 140}, "0.5"),
         (ONE_URI, {'"a.b"': 160, '"http:a"': 140}, '"http:a"'),
+        (ONE_STEP, {"1/1000": 180, "1": 160, "0.001": 140, "0.00": 120}, "0.00"),
+        (ONE_RATE, {"20": 180, "20.0": 160, "20.00": 140, "20.0e-2": 120}, "20.0e-2"),
     ],
-    ids=range(11),
+    ids=range(13),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected
@@ -132,6 +137,13 @@ def test_a_reply_is_the_same_after_whichever_token_it_moves(
         moved = Held(options, prompt=first.prompt)
         moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
         finish(Fleet(), moved)
+
+
+def test_a_front_hears_once_how_many_tokens_were_taken_back(monkeypatch):
+    script(monkeypatch, {"[0.5, 80, 35]": 180, "[0.5, 0.8, 35]": 160, "[0.5, 0.8, 0.35]": 140})
+    reply = Held(Options(grammar=grammar_of({"items": SHARE})))
+    finish(Fleet(), reply)
+    assert reply.taken_back == len(" 80") + len(" 35")
 
 
 def test_a_reply_that_is_cut_in_doubt_has_all_its_tokens(monkeypatch):

@@ -7,7 +7,9 @@ import pytest
 from shoal.model.text.body import REVISION
 from shoal.wire.chat_messages import FOREIGN, Load
 from tests.engine.fleet import Fleet
+from tests.engine.test_doubts import ONE_RATE, ONE_SHARE, ONE_STEP
 from tests.engine.test_options import OPTIONS, Recorded
+from tests.model.test_doubts import NO_CALLS
 from tests.promises.toys import Reply
 
 
@@ -24,6 +26,16 @@ from tests.promises.toys import Reply
 def test_only_what_is_sampled_alike_is_taken(name, revision, patience_s, failure):
     reply = Recorded(OPTIONS[name])
     reply.revision, reply.patience_s = revision, patience_s
+    assert Fleet().start(reply).failure == failure
+
+
+@pytest.mark.parametrize(
+    ("options", "failure"),
+    [(ONE_SHARE, None), (ONE_STEP, "version"), (ONE_RATE, "version"), (NO_CALLS, "version")],
+)
+def test_a_grammar_of_revision_2_is_taken_unless_it_has_changed(options, failure):
+    reply = Recorded(options)
+    reply.revision = 2
     assert Fleet().start(reply).failure == failure
 
 

@@ -99,6 +99,16 @@ async def test_an_answer_outlives_a_front_that_dies_before_the_store_is_back(rig
     assert first[0] == 200 and len(on_second_disk) == 1 and not on_second_disk[0].exists()
 
 
+async def test_so_does_one_whose_only_heir_is_not_yet_upgraded(rig: Rig, monkeypatch):
+    class OfRevision2(dict):
+        def __setitem__(self, front, revision):
+            super().__setitem__(front, 2)
+
+    rig.fronts[0]._bulletins.revisions = OfRevision2(rig.fronts[0]._bulletins.revisions)
+    first, on_second_disk = await answer_as_its_front_is_lost(rig, monkeypatch)
+    assert first[0] == 200 and len(on_second_disk) == 1
+
+
 async def test_so_does_an_answer_in_parts_which_go_one_at_a_time(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
     monkeypatch.setattr(answers, "PART_BYTES", 32)

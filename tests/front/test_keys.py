@@ -218,6 +218,22 @@ async def test_an_attempt_pays_for_nothing_that_another_does(rig: Rig):
     assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 1
 
 
+async def test_a_key_pays_for_tokens_that_were_taken_back_though_its_reply_shows_none(rig: Rig):
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
+    rig.script(automatic=False)
+    asking = asyncio.create_task(rig.ask({"prompt": [5], "max_tokens": 2}, **ada))
+    stream = await rig.next_stream()
+    for taken_back in 4000, 60:
+        stream.link.send(
+            Token(stream.start.stream, stream.engine.words[0], stream.digest, taken_back=taken_back)
+        )
+    assert (await asking)[1]["usage"]["total_tokens"] == 3
+    await rig.until_metric("open_requests", 0)
+    assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 4063
+    rig.script(automatic=True)
+    assert (await rig.ask(chat(), **ada))[0] == 429
+
+
 async def test_a_request_that_joins_a_keys_look_up_gets_all_of_its_own_wait(rig: Rig, monkeypatch):
     key = await bearer(rig, "create", "ada")
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 2.0)

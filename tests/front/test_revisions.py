@@ -8,7 +8,10 @@ import pytest
 
 from shoal.front import admission
 from shoal.model.text.body import Defaults, parse_request
+from shoal.model.text.options import Options
+from shoal.model.text.request import samples_as_before
 from tests.front.scripted import Rig, chat
+from tests.promises.toys import reference, toy
 
 TOOLS = [{"type": "function", "function": {"name": "f"}}]
 HELLO = {"role": "user", "content": "hi"}
@@ -71,6 +74,45 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
     again_status, again = await rig.ask(chat(**more), "old", front=1)
     assert again_status == status
     assert again == first if status == 200 else again["error"]["code"] == "version_gone"
+
+
+def under(**value):
+    schema = {"name": "a", "schema": {"properties": {"a": value}}}
+    return {"response_format": {"type": "json_schema", "json_schema": schema}}
+
+
+STEPPED = {"name": "f", "parameters": {"properties": {"a": {"multipleOf": 0.5}}}}
+
+
+@pytest.mark.parametrize(
+    ("more", "revision"),
+    [
+        ({"tools": TOOLS}, 2),
+        ({"tools": TOOLS, "messages": calling("{}")}, 2),
+        (under(enum=["1.5", True, 2], maximum=2.5), 2),
+        (under(multipleOf=5, description='"const":0.5'), 2),
+        (under(enum=["auto", 0.5]), 3),
+        (under(const=1e-9), 3),
+        (under(multipleOf=0.01), 3),
+        ({"tools": [{"type": "function", "function": STEPPED}]}, 3),
+        ({"tools": TOOLS, "tool_choice": "none"}, 3),
+        ({"messages": calling("{}")}, 3),
+    ],
+)
+async def test_an_id_of_revision_2_is_computed_again_unless_revision_3_has_changed_it(
+    rig: Rig, monkeypatch, more, revision
+):
+    assert (await rig.ask(chat(**more), "new"))[0] == 200
+    start = (await rig.next_stream()).start
+    text, options = reference(toy()).text, Options.unpack(start.options)
+    assert start.revision == revision and samples_as_before(options, text, 2) == (revision == 2)
+    with monkeypatch.context() as older:
+        older.setattr(admission, "lowest_revision", lambda request, text: 2)
+        await rig.ask(chat(**more), "old")
+    await rig.until_answers_kept(2)
+    for key in dict(await rig.store.real.scan("answer/")):
+        await rig.store.real.delete(key)
+    assert (await rig.ask(chat(**more), "old", front=1))[0] == (200 if revision == 2 else 410)
 
 
 async def test_another_spelling_of_a_call_is_another_request(rig: Rig):

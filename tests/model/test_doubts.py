@@ -2,7 +2,10 @@
 
 import json
 import random
+from decimal import Decimal
 
+import jsonschema
+import numpy as np
 import pytest
 
 from shoal.model.reference import Reference
@@ -89,6 +92,44 @@ def test_a_number_that_cannot_stand_as_it_is_keeps_its_meaning(monkeypatch, sche
     assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
 
 
+STEPS, RATES = NUMBER | {"multipleOf": 0.01}, {"enum": [0.05, 0.1, 0.2]}
+COUNT_AND_STEPS = {"prefixItems": [INTEGER, STEPS]}
+
+
+@pytest.mark.parametrize(
+    ("schema", "wishes", "expected"),
+    [
+        (STEPS, {"1/1000": 60, "1": 50, "0.001": 40, "0.00": 20}, "0.00"),
+        (NUMBER | {"multipleOf": 0.5}, {"2/5": 60, "2": 50, "0.4": 40, "0.5": 20}, "0.5"),
+        (STEPS, {"4/5": 60, "4": 50, "0.0": 20}, "4"),
+        (COUNT_AND_STEPS, {"[1/20]": 60, "[1]": 50, "[0.05]": 40, "[0.0]": 20}, "[1]"),
+        (COUNT_AND_STEPS, {"[2/5]": 60, "[2]": 50, "[04]": 40, "[0]": 20}, "[2]"),
+    ],
+)
+def test_a_fraction_that_is_finer_than_its_step_stays_a_fraction(monkeypatch, schema, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
+
+
+@pytest.mark.parametrize(
+    ("schema", "wishes", "expected"),
+    [
+        (RATES, {"0.2000": 60}, "0.2000"),
+        ({"enum": [0.1, 1.05]}, {"1": 60, "1.0": 50, "1.05": 40, "1.0e-1": 20}, "1.05"),
+    ],
+)
+def test_a_listed_number_keeps_the_digits_that_it_may_need(monkeypatch, schema, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
+
+
+@pytest.mark.parametrize("schema", [RATES, {"const": 0.2}, {"enum": ["auto", 1, True, 0.2]}])
+def test_a_listed_number_that_needs_an_exponent_is_not_padded_with_zeros(monkeypatch, schema):
+    ended = {f"20.{'0' * zeros}": 90 - zeros for zeros in range(1, 30)}
+    script(monkeypatch, {"20": 100, **ended, "20.0e-2": 20})
+    assert generate(Options(grammar=grammar_of(schema))).text.strip() == "20.0e-2"
+
+
 @pytest.mark.parametrize(
     ("first", "wishes", "expected"),
     [
@@ -122,6 +163,24 @@ def test_an_address_that_lacks_its_scheme_is_begun_anew(monkeypatch, first, wish
 def test_a_call_that_may_not_be_made_leaves_no_trace(monkeypatch, wishes, expected):
     script(monkeypatch, wishes)
     assert generate(NO_CALLS).text == expected
+
+
+@pytest.mark.parametrize(
+    ("ending", "is_content"),
+    [(">3</a>", True), ("/>", True), (' n="3">', True), (">\n<b>", True), (">\n[", False), ("|>", False)],
+)
+def test_an_element_for_several_calls_is_content_unless_json_follows(monkeypatch, ending, is_content):
+    vocabulary = reference(toy()).vocabulary
+    spell = vocabulary.spell
+    monkeypatch.setattr(vocabulary, "spell", lambda token: spell(token) if token else b"calls")
+    tokens, doubts = [*spelled("<a><tool_"), 0, *spelled(ending)], Doubts(vocabulary, NO_CALLS, 0)
+    try:
+        for at, token in enumerate(tokens):
+            doubts.check(tokens, at, token)
+    except TakeBack as taken:
+        assert not is_content and taken.position == doubts.kept(tokens, at) == len("<a>")
+    else:
+        assert is_content
 
 
 def test_the_digest_and_the_scores_are_those_of_the_tokens_that_stay(monkeypatch):
@@ -188,3 +247,33 @@ def test_a_reply_is_the_tokens_that_the_model_went_on_from(monkeypatch, seed):
     wishes = {start + "".join(rng.choices(ends, k=2)): rng.randrange(40, 60) for _ in range(2)}
     script(monkeypatch, wishes | {f"{start}<tool_call>": 60, "Low.": 30})
     generate(NO_CALLS, max_tokens=40)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_reply_of_steps_and_listed_numbers_ends_is_valid_and_keeps_what_was_shown(monkeypatch, seed):
+    def steer(sampler, logits, tokens, reply):
+        assert reply[: len(shown)] == shown
+        odd = np.full_like(logits, -100)
+        odd[liked] = logits[liked] * 100 % 2 + np.isin(liked, spelled("0,]"))
+        odd[sampler._end_tokens] = -50
+        return odd
+
+    def push(transcript, token, scores):
+        shown.append(token)
+        real_push(transcript, token, scores)
+
+    rng, liked, shown, real_push = random.Random(seed), np.array(spelled("0125/.,[]")), [], Transcript.push
+    monkeypatch.setattr(Sampler, "_steer", steer)
+    monkeypatch.setattr(Transcript, "push", push)
+    items = [rng.choice([STEPS, RATES]), *rng.choices([STEPS, RATES, INTEGER, CENTS, {"const": 1.05}], k=3)]
+    schema = {"type": "array", "prefixItems": items, "items": False, "minItems": len(items)}
+    resolved = Resolved([seed], 1.0, 1.0, 200, [], seed, Options(grammar=grammar_of(schema)))
+    generated = reference(toy()).generate(resolved)
+    assert generated.finish_reason == "stop"
+    exact = json.loads(json.dumps(schema), parse_float=Decimal)
+    jsonschema.validate(json.loads(generated.text, parse_float=as_written), exact)
+
+
+def as_written(text):
+    """Floats would round it, and to a schema 5.0 is an integer."""
+    return int(value) if (value := Decimal(text)) == int(value) else value

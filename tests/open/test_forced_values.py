@@ -1,10 +1,16 @@
 """Only the prompt tells what the model meant by these, and a constraint does not read it."""
 
+import contextlib
+
+import numpy as np
 import pytest
 
+from shoal.model.text.doubts import TakeBack
 from shoal.model.text.options import Options
-from tests.model.grammars import grammar_of, script
-from tests.model.test_doubts import CALL, NO_CALLS, SHARE, generate
+from shoal.model.text.sampler import Sampler
+from tests.model.grammars import grammar_of, script, spelled
+from tests.model.test_doubts import CALL, NO_CALLS, NUMBER, SHARE, generate
+from tests.promises.toys import reference, toy
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/what-a-constraint-cannot-tell.md"
@@ -43,3 +49,12 @@ def test_xml_that_was_asked_for_may_have_an_element_named_as_a_call(monkeypatch)
 def test_a_number_below_its_minimum_and_in_the_right_unit_gains_no_digits(monkeypatch):
     script(monkeypatch, {"80": 60, "8000": 50, "100": 20})
     assert generate(Options(grammar=grammar_of({"type": "integer", "minimum": 100}))).text.strip() == "100"
+
+
+def test_a_fraction_with_spaces_does_not_end_as_its_numerator(monkeypatch):
+    vocabulary, logits = reference(toy()).vocabulary, np.zeros(toy().manifest.architecture.vocab, "f4")
+    spell, logits[0] = vocabulary.spell, 50
+    monkeypatch.setattr(vocabulary, "spell", lambda token: spell(token) if token else b" /")
+    sampler = Sampler(vocabulary, 0, 0, 0.0, 1.0, Options(grammar=grammar_of(NUMBER)).pack())
+    with contextlib.suppress(TakeBack):
+        assert not sampler.pick(logits, spelled("2"), 1, b""), "the 2 stays"

@@ -63,6 +63,7 @@ class Chat:
         )
         self.sampler.doubts.shown = sequence.known
         self.listeners: dict[Recipient, int] = {}  # Each with the number of reply tokens that it has.
+        self.untold_taken_back = 0  # Tokens.
         self.unheard_since: float | None = None
 
         self.turn = Turn()
@@ -138,8 +139,9 @@ class Chat:
         picks, released = self.tape.picks, self.tape.released - self.tape.prompt_tokens
         for listener, has in self.listeners.items():
             for at in range(has, released):
-                listener.link.send(Token(listener.stream, *picks[at], at < sequence.told))
-                sequence.told = max(sequence.told, at + 1)
+                is_repeat = at < sequence.told
+                listener.link.send(Token(listener.stream, *picks[at], is_repeat, self.untold_taken_back))
+                sequence.told, self.untold_taken_back = max(sequence.told, at + 1), 0
             self.listeners[listener] = max(has, released)
             if self.waiting_for:
                 listener.link.send(Waiting(listener.stream, self.waiting_for))

@@ -188,7 +188,9 @@ class Engine:
     def _on_start(self, link: Link, start: Start, now: float) -> None:
         """Beside a foreign coordinator, whose dispatchers it can't use, a chat would wait for ever."""
         is_stranded = any(load.revision == FOREIGN for load in self._others.values())
-        if samples_as_before(Options.unpack(start.options), start.revision) and not is_stranded:
+        version, options = self._chats.versions.get(start.version), Options.unpack(start.options)
+        is_alike = not version or samples_as_before(options, version.vocabulary.text, start.revision)
+        if is_alike and not is_stranded:
             self._chats.start(link, start, now)
         else:
             # An older front refuses a new chat that nobody takes only if they were busy. Otherwise it waits.

@@ -79,9 +79,8 @@ class Bulletins:
 
     async def bequeath(self, unsaved: bytes, patience_s: float) -> bool:
         """Gives an answer's record to the front that was heard last. Returns whether that has it safe."""
-        heard = {
-            name: end_s for name, (end_s, _) in self._windows.items() if self.revisions[name] == REVISION
-        }
+        # Every front that says its revision takes bequests.
+        heard = {name: end_s for name, (end_s, _) in self._windows.items() if self.revisions[name]}
         if not heard or max(heard.values()) < time.monotonic():
             return False
         bequest = _Bequest(uuid.uuid4().bytes, max(heard, key=heard.__getitem__), unsaved)

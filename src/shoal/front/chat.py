@@ -69,6 +69,7 @@ class RemoteChat:
             transcript.push(token, b"")
         self._digest = progress.digest
         self._new_tokens, self._is_shared = 0, False  # What no other attempt pays for.
+        self._taken_back = 0  # Tokens.
         self._copies = [progress.engine, progress.mirror]  # The engines that may have this chat's state.
         self._passed: set[RemoteEngine] = set()
         self._busy_for_s: list[float] = []  # What each engine that was too busy has said.
@@ -117,7 +118,7 @@ class RemoteChat:
             return 0
         uncached = self.prompt_tokens - self.cached_tokens
         read = 0 if self._is_shared else max(uncached, 0)
-        return read + max(min(self._new_tokens, uncached + len(self.tokens)), 0)
+        return read + max(min(self._new_tokens, uncached + len(self.tokens)), 0) + self._taken_back
 
     @property
     def homeless(self) -> bool:
@@ -186,6 +187,7 @@ class RemoteChat:
         self._traffic.tokens += 1
         self.heard_s, self._digest = now_s, token.digest
         self._new_tokens += not token.is_repeat
+        self._taken_back += token.taken_back
         self.tokens.append(token.token)
         self.on_piece(*self.transcript.push(token.token, token.scores))
         if self.transcript.finish_reason:

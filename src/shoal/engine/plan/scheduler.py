@@ -213,6 +213,7 @@ class Scheduler:
         while passes and passes[0].finished_at is not None and not passes[0].jobs:
             if passes[0].failed and (taken := passes[0].taken_back):
                 chat.sampler.doubts.take_back(taken)
+                chat.untold_taken_back += taken.wasted + 1  # The token before them is read again too.
                 self._cut_back(chat, taken.position - 1, taken.position)
                 self.moved.add(chat)
             elif passes[0].failed:

@@ -17,6 +17,7 @@ from collections.abc import Sequence
 import regex
 
 from shoal.model.arithmetic import Floats
+from shoal.model.text.constraints import lists_decimals
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.options import Options
 
@@ -47,7 +48,8 @@ _FIRST_CALL = rb"""(?<=(?:\A|</think>)\s*)(?:
         | arguments"\s*:\s*\{.*?"name"\s*:\s*"(?P<tool>[^"]+)
     )"
 )"""
-_LATER_CALL = rb"<\|?tool[ _-]?call"  # A thought may draft one.
+# A thought may draft one. A token `calls` names an element, unless JSON follows.
+_LATER_CALL = rb"<\|?tool[ _-]?call(?: (?!s) | s[^>/\s] | s>?\s*[\[{] )"
 
 
 class TakeBack(Exception):
@@ -89,6 +91,7 @@ class Doubts:
         self._tools = {name.encode() for name in options.uncalled}
         self._has_values = bool(options.grammar) and not self._tools
         self._has_bounds = bool(_BOUND.search(options.grammar))
+        self._lists_decimals = lists_decimals(options.grammar)
         self._has_uris = '"format":"uri"' in options.grammar
         values = _WHOLE_NUMBER, _ZERO, *[_NUMBER] * self._has_bounds, *[_SCHEME] * self._has_uris
         self._open_value = re.compile(b"|".join(each.pattern for each in values))
@@ -153,7 +156,7 @@ class Doubts:
 
     def for_push(self, left: Allowed, tokens: Sequence[int], position: int, refused: int) -> Allowed:
         """A number that is out of bounds gets an exponent or goes. It neither gains nor loses a digit."""
-        if not self._has_bounds:
+        if not (self._has_bounds or self._is_padded(left)):
             return left
         tail = self._tail(tokens, position)
         if self._stuck_number(left, tail):
@@ -177,18 +180,28 @@ class Doubts:
                 self._begin_anew(b"0", number, tail, math.inf if wish == b"/" else shortfall)
             elif self._has_uris and wish[:1] in (b'"', b"/") and (host := self._open_scheme(left, tail)):
                 self._begin_anew(b"http", host, tail)
-            else:
+            elif not self._is_rounded(tail, refused):
                 self._undo_fraction(tail)
         elif self._open_call and position in self._ruled_out and shortfall > NEAR_TAG:
             tail = self._tail(tokens, position)  # It has no other tag in mind, so the `<` goes too.
             if (found := self._open_call.search(tail.text, partial=True)) and found[0]:
                 self._try(tail.taking_back(found.start()), tail)
 
+    def check_fraction(
+        self, allowed: Allowed, tokens: Sequence[int], position: int, wished: int, token: int
+    ) -> None:
+        """The model is to write `token`, which is the one that it wished for unless it was pushed."""
+        if not (self._has_values and self._ruled_out):
+            return
+        tail = self._tail(tokens, position)
+        # Only at its point can an integer be told from a number that will be rounded.
+        is_whole = self._lists_decimals and tail.text.endswith(b".") and self._next_bytes(allowed) == b"0"
+        is_decimal = self._vocabulary.spell(token)[:1] in (b".", *_EACH_DIGIT)
+        if is_whole or not (is_decimal or self._is_rounded(tail, wished)):
+            self._undo_fraction(tail)
+
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
         """The model is to write this token."""
-        is_decimal = self._vocabulary.spell(token)[:1] in (b".", *_EACH_DIGIT)
-        if self._has_values and self._ruled_out and not is_decimal:
-            self._undo_fraction(self._tail(tokens, position))
         if not self._call:
             return
         tail = self._tail(tokens, position)
@@ -198,6 +211,18 @@ class Doubts:
                 if call["tag"] and call.start("tag") < len(tail.text):
                     self._try(tail.taking_back(call.start("tag"), is_whole=True), tail)
                 self._try(tail.taking_back(call.start()), tail)
+
+    def _next_bytes(self, allowed: Allowed) -> bytes:
+        return bytes(sorted(self._vocabulary.first_bytes(allowed)))
+
+    def _is_padded(self, allowed: Allowed) -> bool:
+        """Whether zeros would only put off an exponent, as after 20.0 where 0.2 is listed."""
+        return self._lists_decimals and self._next_bytes(allowed) == b"0Ee"
+
+    def _is_rounded(self, tail: _Tail, wished: int) -> bool:
+        """Whether a fraction has decimals that its step has no room for, as 0.001 under one of 0.01."""
+        has_point = tail.text.rstrip(b"0").endswith(b".")
+        return self._lists_decimals and has_point and self._vocabulary.spell(wished)[:1].isdigit()
 
     def _stuck_number(self, allowed: Allowed, tail: _Tail) -> re.Match[bytes] | None:
         """One that can't end here, and has or may get an exponent."""

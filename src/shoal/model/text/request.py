@@ -2,12 +2,13 @@
 
 from typing import Literal, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_request
-from shoal.model.text.constraints import Constraint, Shape, key_order
+from shoal.model.text.constraints import Constraint, Shape, key_order, lists_decimals
 from shoal.model.text.continuing import thought_of
 from shoal.model.text.conversation import encode_conversation
 from shoal.model.text.dialect import dialect_of
@@ -63,13 +64,10 @@ def resolve(
         default = max(model.manifest.default_max_tokens, 0 if markup.thinking == "no" else THINKING_TOKENS)
         max_tokens = min(default, shape.context - len(prompt))
     options, echo = extras.options, None
-    # A model that has seen tools or calls writes one even if it may not, and that would come as content.
-    has_seen_calls = extras.tools or any("tool_calls" in message for message in request.messages)
-    if content or (has_seen_calls and not options.ignore_eos):
+    if content or _watches_calls(request):
         is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
         constraint = Constraint(content, tools, is_parallel, order, dialect, markup)
-        uncalled = () if content or tools or extras.continues else _tool_names(request)
-        options = replace(options, grammar=constraint.pack(), uncalled=uncalled)
+        options = replace(options, grammar=constraint.pack(), uncalled=_uncalled(request))
     characters = 0
     if not request.messages and (extras.echo or options.logprobs is not None):
         shown = given if isinstance(given, str) else text.show(prompt)
@@ -108,6 +106,8 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
 def lowest_revision(request: Request, text: Text) -> int:
     """The first that gives this request the answer that it gets now. Its id is bound under that one."""
     extras = request.extras
+    if _has_changed_in_3(msgspec.json.encode(_shapes(extras)).decode(), _uncalled(request), text):
+        return 3
     has_used_tools = any("tool_calls" in each or each["role"] == "tool" for each in request.messages)
     if request.offers_tools or has_used_tools or extras.schema is not None or extras.continues:
         return 2
@@ -124,9 +124,14 @@ def is_as_before(request: Request, text: Text, revision: int) -> bool:
     return lowest_revision(request, text) <= revision <= REVISION
 
 
-def samples_as_before(options: Options, revision: int) -> bool:
+def samples_as_before(options: Options, text: Text, revision: int) -> bool:
     """Whether an engine here picks the tokens that one of this revision would, after the same prompt."""
-    return (2 if options.grammar else 0) <= revision <= REVISION
+    lowest = 3 if _has_changed_in_3(options.grammar, options.uncalled, text) else 2 if options.grammar else 0
+    return lowest <= revision <= REVISION
+
+
+def _has_changed_in_3(schemas: str, uncalled: tuple[str, ...], text: Text) -> bool:
+    return lists_decimals(schemas) or bool(uncalled and not text.can_think)
 
 
 def _shapes(extras: Extras) -> tuple[Shape | None, dict[str, Shape]]:
@@ -137,9 +142,18 @@ def _shapes(extras: Extras) -> tuple[Shape | None, dict[str, Shape]]:
     return content, {function.name: Shape.of(function) for function in functions}
 
 
-def _tool_names(request: Request) -> tuple[str, ...]:
-    """All that the model has seen."""
-    functions = request.extras.tools.functions if request.extras.tools else []
+def _watches_calls(request: Request) -> bool:
+    """A model that has seen tools or calls writes one even if it may not, and that would come as content."""
+    has_seen_calls = request.extras.tools or any("tool_calls" in message for message in request.messages)
+    return bool(has_seen_calls) and not request.extras.options.ignore_eos
+
+
+def _uncalled(request: Request) -> tuple[str, ...]:
+    """All the tools that the model has seen, if its reply is free text."""
+    extras = request.extras
+    if any(_shapes(extras)) or extras.continues or not _watches_calls(request):
+        return ()
+    functions = extras.tools.functions if extras.tools else []
     calls = [call for message in request.messages for call in message.get("tool_calls", [])]
     return tuple(sorted({each.name for each in functions} | {call["function"]["name"] for call in calls}))
 

@@ -93,13 +93,14 @@ class Sampler:
         allowed = self._follower.allowed_after(reply) if self._options.grammar else None
         if self.doubts.follows_zeros(allowed, tokens, position, token) or allowed is None:
             return token
-        left = self.doubts.left(allowed, logits, tokens, position)
-        if not left[token]:
-            refused, best = token, logits.max()
-            left = self.doubts.for_push(left, tokens, position, refused)
-            logits[~self._vocabulary.plainest(left, reply, refused)] = -np.inf
+        left, wished = self.doubts.left(allowed, logits, tokens, position), token
+        if not left[wished]:
+            best = logits.max()
+            left = self.doubts.for_push(left, tokens, position, wished)
+            logits[~self._vocabulary.plainest(left, reply, wished)] = -np.inf
             token = self._draw_from_best(logits, ~self._seed, position)  # The same seed would bias it.
-            self.doubts.check_push(left, tokens, position, refused, token, float(best - logits[token]))
+            self.doubts.check_push(left, tokens, position, wished, token, float(best - logits[token]))
+        self.doubts.check_fraction(allowed, tokens, position, wished, token)
         self.doubts.check(tokens, position, token)
         return token
 
