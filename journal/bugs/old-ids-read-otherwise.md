@@ -15,3 +15,12 @@ A response that uses a chat's names is bound under revision 2.
 **Tests.** The last three in `tests/front/test_revisions.py`.
 
 **Cost.** A binding gains a field, which older releases ignore. A refused body with an id is parsed twice, and may cost a read of the store.
+
+## The first two releases
+
+An independent test of upgrades (model-run) retried 129 kinds of body. Of the 63 that `2974171` had answered, 12 were refused, and 1 of 110 from `e50028a`.
+The first release took a value that asks for nothing in any type, such as `"n": 1.0` or `"tool_calls": {}`, and the second did not read a function's `namespace`.
+Both are now read as they were then. The same tests have their rows, and the script now gets 59 of 63, and all 110.
+
+**Open.** The other four have a `model` of twelve hex digits, which was a mere name in 0.1.0. Its binding can't be told from one of `e50028a`, where such a retry asks for another
+version than the one that answered. So it gets 409, and not an answer that may be from the wrong version.

@@ -11,3 +11,5 @@
 **Tests.** `test_a_publish_follows_the_proxy` in `tests/cli/test_commands_behind_proxy.py`, and the passwords with a `€` in `tests/cli/test_secrets_unsaid.py` and `tests/worker/test_tunnel.py`.
 
 **Cost.** A model goes through the proxy, unless `no_proxy` lists the cluster. A proxy that wants Latin-1 needs such a letter written as its byte, such as `%FC`.
+
+A later test read that `no_proxy` did not match a URL with a login. The login is now left out of that comparison (`test_the_proxy_follows_the_environment`).

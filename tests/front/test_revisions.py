@@ -23,8 +23,10 @@ def calling(*arguments):
     return [{"role": "assistant", "tool_calls": calls}, {"role": "tool", "content": "x"}]
 
 
-def test_calls_hash_as_they_did_under_protocol_2():
-    body = {"messages": calling(r'{"a":"\u00fc"}', '{"cut', ""), "tools": TOOLS, "reasoning_effort": "none"}
+@pytest.mark.parametrize("unread", [{}, {"namespace": "q"}])
+def test_calls_hash_as_they_did_under_protocol_2(unread):
+    tools = [{"type": "function", "function": {"name": "f"} | unread}]
+    body = {"messages": calling(r'{"a":"\u00fc"}', '{"cut', ""), "tools": tools, "reasoning_effort": "none"}
     request = parse_request(json.dumps(body).encode(), "chat").with_defaults(Defaults({}, True))
     assert hashlib.sha256(msgspec.json.encode(request.content())).hexdigest()[:16] == "928bd4a28408f8ec"
 
@@ -140,6 +142,8 @@ RESPONSE, TEXT = {"input": "hi", "max_output_tokens": 6}, {"type": "text"}
 PASSED_OVER = [
     (chat(), {"response_format": TEXT | {"schema": {}}}, 400),
     (chat(), {"messages": [{"role": "user", "content": "hello", "prefix": True}]}, 200),
+    (chat(), {"n": 1.0, "frequency_penalty": False, "presence_penalty": False, "top_logprobs": 0.0}, 400),
+    (chat(), {"messages": [{"role": "user", "content": "hello", "tool_calls": {}}]}, 400),
     (RESPONSE, {"text": {"verbosity": "low"}}, 400),
     (RESPONSE, {"text": {"format": TEXT, "more": 1}}, 400),
     (RESPONSE, {"text": {"format": TEXT}, "response_format": {"type": "json_object"}}, 400),

@@ -76,6 +76,7 @@ def test_it_serves_where_batteries_cannot_be_read(monkeypatch):
         ("wss://shoal.example:1", "http://secure.example:3128"),
         ("https://shoal.example/x", "http://secure.example:3128"),
         ("https://near.example:1", None),
+        ("https://ada:sesame@near.example:1", None),
         ("http://127.0.0.1:8600", None),
     ],
 )

@@ -15,7 +15,7 @@ def proxy_for(url: str) -> str | None:
     """
     target = urlsplit(url)
     proxy = getproxies().get(target.scheme.replace("ws", "http"))
-    if not proxy or proxy_bypass(target.netloc):
+    if not proxy or proxy_bypass(target.netloc.rpartition("@")[2]):
         return None
     proxy = _as_url(proxy)
     # Another machine's loopback is not this one's.

@@ -44,6 +44,7 @@ _Logprobs = Annotated[int, Meta(ge=0, le=MAX_LOGPROBS)]
 _Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
 _TokenId = Annotated[str, Meta(pattern=r"\A[0-9]{1,7}\Z")]
 _VERSION = re.compile(r"[0-9a-f]{12,64}")
+_IDLE_VALUES = {"n": 1, "frequency_penalty": 0, "presence_penalty": 0, "top_logprobs": 0, "echo": False}
 _OUR_VARIABLES = {"messages", "tools", "add_generation_prompt"}
 
 
@@ -194,6 +195,9 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         shown = (
             self.extras if self.revision >= 2 or self.extras.may_call else replace(self.extras, tools=None)
         )
+        if shown.tools and not self.revision:  # Nor was a function's namespace read before revision 1.
+            functions = [replace(function, namespace=None) for function in shown.tools.functions]
+            shown = replace(shown, tools=replace(shown.tools, functions=functions))
         extras = [] if shown == Extras() else [shown]
         return [
             messages,
@@ -232,8 +236,17 @@ def parse_request(body: bytes, kind: Kind) -> Request:
 def parse_as_before(body: bytes, kind: Kind) -> Request:
     """As releases before revision 2 read it, which passed over some keys that are now heeded or refused."""
     given = decode_body(body)
-    given = as_chat_body(heeded_before(given)) if kind == "response" else given
+    given = as_chat_body(heeded_before(given)) if kind == "response" else _retyped(given)
     return replace(_parse(given, kind, is_strict=False), has_prefix=False)
+
+
+def _retyped(given: Json) -> Json:
+    """The first release took a value that asks for nothing in any type, such as `"n": 1.0`."""
+    given = given | {name: idle for name, idle in _IDLE_VALUES.items() if given.get(name) == idle}
+    for message in messages if isinstance(messages := given.get("messages"), list) else ():
+        if isinstance(message, dict) and not message.get("tool_calls"):
+            message.pop("tool_calls", None)
+    return given
 
 
 def _parse(given: Json, kind: Kind, is_strict: bool = True) -> Request:
