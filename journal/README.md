@@ -63,6 +63,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [What a row costs an engine](engine-cost.md)
 - [What the emulator costs, and where a layer's time goes](emulator.md)
 - [What the fixes of 0.2.1 cost](cost-of-0.2.1.md)
+- [Where the documents contradicted each other](contradictions.md)
 - [Where dispatchers sit, and how they choose](dispatchers.md)
 - [Which drafters, and how their chances are set](drafters.md)
 
