@@ -77,7 +77,7 @@ A third independent review (model-run) read these two, and held the tests agains
 | `formats.json` | `fd5caab` changed the store's digest for 0.2.1, before that was shipped | Harmless. The new field, `beats_between`, has a default and is only in `last-mark`, which 0.2.0 and earlier never wrote. Each side of that commit reads the other's, and the store's own mark has the same bytes |
 | The two tests of drills that `e9bcd21` added to `test_restores` | Do they fail with its source undone? | Yes: the coordinator that joined after a restore, and both cases that are drills. The three cases that are real restores pass, since the old code took every such restore for real |
 
-It added these tests, and made one stricter. Nobody else has read them yet.
+It added these tests, and made one stricter. Nobody else has read the added ones yet.
 
 | Test | What was missing | Seen to fail |
 | --- | --- | --- |
@@ -85,6 +85,10 @@ It added these tests, and made one stricter. Nobody else has read them yet.
 | `test_resume`: ids and answers | **It was too lax.** With 0.2.0's id lost, the retry bound it anew and computed the same reply. Other content is now sent first, and the reply must be a stored one | The same |
 | `test_killed_commands` | `rebind` and `reinstate --all` were killed at no step | When `rebind` bans last, and when `reinstate` takes two writes for a key |
 | `test_lost_messages` | No simulation lost or delayed each message in turn. This one does so only between the market and dispatchers | When a new link's report lacks devices, when a lost link's devices are kept, and when a grant is not sent again |
+
+A fourth independent review (model-run) read the change to `test_resume`, and found it stricter. Every earlier assertion is still made at every front. The refusal of other content now comes
+before the retry, which could bind a lost id anew, and each front must count a replay. The fixtures' answers can't expire under it, since that takes a day of the cluster's own running.
+It no longer sends other content after the retry, which says nothing about an old folder.
 
 ## After that review: crowds and the front's disk
 
