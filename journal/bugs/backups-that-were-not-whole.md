@@ -18,3 +18,14 @@ stopped store's file in `tests/cluster/test_operations.py`.
 
 **Cost.** A restore reads its file up to three more times. A restore that 0.2.0 began must be begun again. A copy of the main
 file alone, made after a crash, is still an older snapshot, and restores as one.
+
+## A backup's name might not have outlasted a loss of power
+
+**Found by** reading (model-run). No loss of power was tried. A draft was renamed, and its folder was not synced. Once that was mended, a folder that the backup
+had made for itself still was not synced into its parent.
+
+**Fix.** The draft is synced before its rename, and its folder after. New folders are made with `durable.make_folder`.
+
+**Test.** `test_a_backup_and_then_its_name_and_new_folders_outlast_a_loss_of_power` in `tests/store/test_backup.py`. It fails without either step.
+
+**Cost.** One sync for each new folder.

@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import os
 import shutil
 
 import msgspec
@@ -60,6 +61,15 @@ def test_the_commands_copy_a_store_and_warn_before_restoring(tmp_path):
     assert "Restored 3 records" in shoal_store("restore", file, "--config", new, "--yes").output
     assert "only into an empty store" in shoal_store("restore", file, "--config", new, "--yes").output
     assert "no `store_members`" in shoal_store("force-start", "--config", new).output
+
+
+async def test_a_backup_and_then_its_name_and_new_folders_outlast_a_loss_of_power(tmp_path, monkeypatch):
+    store, file, synced = MemoryStore(), tmp_path / "new" / "nightly" / "backup", set()
+    await store.put_if_absent("request/1", b"1")
+    monkeypatch.setattr(os, "fsync", lambda each: synced.add((os.fstat(each).st_ino, file.exists())))
+    await back_up(store, file, records.PREFIX, records.HEAD)
+    assert {(file.stat().st_ino, False), (file.parent.stat().st_ino, True)} <= synced
+    assert {folder.stat().st_ino for folder in file.parents[1:3]} <= {inode for inode, _ in synced}
 
 
 async def test_a_fold_during_a_backup_neither_loses_nor_doubles_credit(tmp_path):

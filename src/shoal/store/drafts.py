@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from shoal.durable import sync
+from shoal.durable import make_folder, sync
 from shoal.errors import BadInput
 
 SUFFIX = ".shoal-draft"
@@ -16,7 +16,7 @@ SUFFIX = ".shoal-draft"
 @contextlib.contextmanager
 def drafting(path: Path) -> Iterator[Path]:
     _refuse_existing(path)
-    path.parent.mkdir(parents=True, exist_ok=True)
+    make_folder(path.parent)
     for left in path.parent.glob(f"*{SUFFIX}"):
         with contextlib.suppress(OSError), left.open("rb") as file:
             if left.stat().st_size:  # An empty one may be about to be locked.
