@@ -18,27 +18,32 @@ from shoal.store.mongod import Mongod
 CHANGES = ("replSetInitiate", "replSetReconfig", "createUser")
 
 
-def die_after(owner, name, step_of=None):
+def follow(owner, name, then):
+    """Passes each call's arguments to `then`, once the call has returned."""
     call = getattr(owner, name)
 
-    def die(arguments):
+    def plain(*arguments, **options):
+        result = call(*arguments, **options)
+        then(*arguments)
+        return result
+
+    async def awaited(*arguments, **options):
+        result = await call(*arguments, **options)
+        then(*arguments)
+        return result
+
+    setattr(owner, name, functools.wraps(call)(awaited if inspect.iscoroutinefunction(call) else plain))
+
+
+def die_after(owner, name, step_of=None):
+    def die(*arguments):
         step, steps = step_of(*arguments) if step_of else name, Path(sys.argv[1])
         if step and step not in steps.read_text().splitlines():
             with steps.open("a") as file:
                 print(step, file=file)
             os.killpg(0, signal.SIGKILL)
 
-    def plain(*arguments, **options):
-        result = call(*arguments, **options)
-        die(arguments)
-        return result
-
-    async def awaited(*arguments, **options):
-        result = await call(*arguments, **options)
-        die(arguments)
-        return result
-
-    setattr(owner, name, functools.wraps(call)(awaited if inspect.iscoroutinefunction(call) else plain))
+    follow(owner, name, die)
 
 
 if __name__ == "__main__":

@@ -72,6 +72,7 @@ class Members:
             for index, name in enumerate(names)
         }
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.program = [str(Path(__file__).with_name("member_process.py"))]
         self._ends = {name: self._end(name) for name in names if proxied}
         self.switchboard = Switchboard(self._ends)
 
@@ -95,7 +96,7 @@ class Members:
     def start(self, names: str, **changes: Any) -> None:
         for name in names:
             settings = msgspec.json.encode(replace(self.settings(name), **changes), enc_hook=str)
-            command = [sys.executable, str(Path(__file__).with_name("member_process.py")), settings.decode()]
+            command = [sys.executable, *self.program, settings.decode()]
             with (self.folder / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen(command, stderr=log, process_group=0)
 
