@@ -79,3 +79,10 @@ def test_commands_and_their_options_exist(page):
     signed_text = "device"  # The protocol's, which is no command.
     wrong = {command: unknown_words(command.split()) for command in commands if command != signed_text}
     assert {command: words for command, words in wrong.items() if words} == {}
+
+
+@each(MANUAL)
+def test_nothing_is_installed_into_a_system_python(page):
+    """Debian's and Ubuntu's refuse it."""
+    for block in FENCED.findall(page.read_text()):
+        assert not re.search(r"(?<!/bin/)\bpip3? install", block.partition("/bin/activate")[0]), block

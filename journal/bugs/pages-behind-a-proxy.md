@@ -13,3 +13,8 @@ credit on a reload, told a banned device "Connecting" and that its key was wrong
 **Tests.** `tests/browser/test_protocol.py`, `tests/browser/test_join_page.py` and `tests/front/test_volunteer_keys.py`.
 
 **Cost.** None.
+
+## The docs' `pip install` failed
+
+The same tests followed the docs on a system Python, where `pip install` failed. The steps for a worker and for a coordinator now make a virtual environment first.
+`test_nothing_is_installed_into_a_system_python` in `tests/test_docs.py` holds every block of commands in the manual to that.

@@ -307,6 +307,26 @@ async def test_a_claim_that_waits_outlasts_a_reload_and_is_not_counted_twice(pho
     assert await page.inner_text("#total") == "103"
 
 
+@pytest.mark.parametrize("cause", ["hang", "ban"])
+async def test_a_call_that_the_ledger_has_is_not_counted_twice_after_a_lost_line(phone, script, rng, cause):
+    script.total, files = 100, make_files(rng, 1)
+    page, peer = await serving(phone, script, files)
+    await shows(page, "#total", "100")
+    peer.call(1, [0], encode_work(random_work(rng, load(files), 1, 3)), pieces=3)
+    await peer.result()
+    script.total = 103
+    if cause == "hang":
+        peer.renewal_delay_s = PATIENCE_S
+    else:
+        peer.say(messages.Refusal("this device is banned", 1.0))
+    peer = await script.welcome()
+    claim = await peer.hear(frames.Claim)
+    await shows(page, "#total", "103")
+    peer.say(messages.Fates(claims_credited=[claim.id]))
+    await shows(page, "#credit", "3")
+    assert await page.inner_text("#total") == "103"
+
+
 async def test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on(phone, script, rng):
     files = make_files(rng, 1, 256, 2048)
     _, peer = await serving(phone, script, files)
