@@ -9,10 +9,10 @@ The command went on, said "Restored 60001 records" and exited 0. The store had 5
 **Cause.** A restore trusted that what it had written stayed. And a forced start is passed over during a restore, but the primary went on showing it, so the first client
 took it for a later setback than the restore.
 
-**Fix.** A restore, and the move of a `store.sqlite`, read every record back before they end, between two renewals of their claim. Reading shows a loss from before the first renewal, and
-the second shows a later one. No batch is written once the claim is gone. Each try begins an identity of its own, whose mark is written last and names the forced start as past.
+**Fix.** A restore, and the move of a `store.sqlite`, renew their claim before each batch, which fails if the store has gone back. At the end they read every record back,
+between two more renewals. Each try begins an identity of its own, whose mark is written last and names the forced start as past.
 
 **Tests.** In `tests/store/test_mark.py`, the restore whose store goes back at any step, and the one that is run again after a forced start.
 
-**Cost.** A restore reads each record once more. A loss goes unseen if a whole forced start fits between the last renewal and the next call. One that loses the claim too, while a batch is under way,
+**Cost.** A restore of 15,000 records of 2 kB into three members took 15 s in place of 7 s, in one run each on crowded cores. A loss goes unseen if a whole forced start fits between the last renewal and the next call. One that loses the claim too, while a batch is under way,
 leaves that batch in the store, and the command fails: remove the store then.

@@ -21,6 +21,7 @@ from shoal.store.sqlite_file import has_table
 MAX_ATTEMPTS = 5
 RESTORED_AT_ONCE, RESTORED_BYTES_AT_ONCE = 32, 4 << 20
 _EVERY_RECORD = "SELECT key, value FROM records"
+_LOST = "the store lost writes while it was being filled: run the restore again"
 
 Change = Callable[[str, bytes], bytes | None]  # Of a key and its value. None leaves the record out.
 Batch = dict[str, bytes]
@@ -118,7 +119,7 @@ async def restore(
         past = new.past | {start} if start else new.past
         yield {mark.KEY: mark.encode(msgspec.structs.replace(new, past=past))}
 
-    await _fill(store, batches, renewed=(keys.PREFIX, election.KEY, mark.KEY))
+    await _fill(store, batches, rewritten=(keys.PREFIX, election.KEY, mark.KEY))
     return _count_in(path)
 
 
@@ -189,30 +190,33 @@ async def is_held(store: Store, path: Path) -> bool:
     return True
 
 
-async def _fill(store: Store, batches: Callable[[], Iterable[Batch]], renewed: tuple[str, ...] = ()) -> None:
-    """What an earlier try wrote stays, but for keys that begin with one of `renewed`.
+async def _fill(
+    store: Store, batches: Callable[[], Iterable[Batch]], rewritten: tuple[str, ...] = ()
+) -> None:
+    """What an earlier try wrote stays, but for keys that begin with one of `rewritten`.
 
-    A forced start may lose writes at any time. Reading them back shows a loss from before the claim's first
-    renewal, and its second renewal shows a later one.
+    A forced start may lose writes at any time. Reading them back shows an earlier loss, and the claim's
+    last renewal a later one.
     """
 
     async def put(key: str, value: bytes) -> None:
-        if (await store.put_if_absent(key, value)).value != value and key.startswith(renewed):
+        if (await store.put_if_absent(key, value)).value != value and key.startswith(rewritten):
             await update(store, key, lambda _: value)
 
-    def check(holds: object) -> None:
-        if not holds:
-            raise StoreAway("the store lost writes while it was being filled: run the restore again")
+    async def renewed_claim(claim: Record | None) -> Record:
+        if not (claim and await store.cas(RESTORING, claim.revision, claim.value)):
+            raise StoreAway(_LOST)
+        return Record(claim.value, claim.revision + 1)
 
+    claim = await store.get(RESTORING)
     for some in batches():
-        check(await store.get(RESTORING))  # Without it, these records would pass for a whole store.
-        await asyncio.gather(*(put(key, value) for key, value in some.items()))
-    check(claim := await store.get(RESTORING))
-    assert claim
-    check(await store.cas(RESTORING, claim.revision, claim.value))
+        claim = await renewed_claim(claim)  # Without one, these records would pass for a whole store.
+        await asyncio.gather(*itertools.starmap(put, some.items()))
+    claim = await renewed_claim(claim)
     for some in batches():
-        check(all(await asyncio.gather(*map(store.get, some))))
-    check(await store.cas(RESTORING, claim.revision + 1, claim.value))
+        if not all(await asyncio.gather(*map(store.get, some))):
+            raise StoreAway(_LOST)
+    await renewed_claim(claim)
     await store.delete(RESTORING)
 
 
