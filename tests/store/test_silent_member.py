@@ -1,3 +1,5 @@
+"""A mongod behind NAT dials the members in search of itself."""
+
 import asyncio
 import contextlib
 import signal
@@ -13,7 +15,6 @@ pytestmark = pytest.mark.cluster
 PATIENCE_S = 20  # mongod waits 30 s for the silent member, however quick the machine is.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/silent-member-behind-nat.md")
 async def test_writes_go_on_soon_after_a_mongod_behind_nat_restarts_beside_a_silent_member(tmp_path):
     async with founded(tmp_path, proxied=True) as members, members.store() as store:
         await members.stop("b")

@@ -16,6 +16,7 @@ import psutil
 
 from shoal.addresses import EVERY_ADDRESS
 from shoal.errors import BadInput
+from shoal.store import self_search
 from shoal.store.settings import REPLICA_SET, MemberSettings
 
 log = logging.getLogger(__name__)
@@ -28,6 +29,7 @@ LOOK_S, MAX_STOPPED_LOOKS = 0.5, 10
 # Exits that say nothing about the data: asked to stop, killed, a CPU without AVX, bad options, port in use.
 BLAMELESS_EXITS = {0, -signal.SIGTERM, -signal.SIGINT, -signal.SIGKILL, -signal.SIGILL, 1, 2, 48}
 CORRUPTION = b"potential hardware corruption"  # WiredTiger's words for a block that fails its checksum.
+CONFIGURED = b"New replica set config in use"  # Its words once it has found itself among the members.
 # On these kernels the per-CPU caches of MongoDB 8's allocator crash it, and its later builds refuse to start.
 FIRST_BAD_KERNEL, FIRST_MENDED_KERNEL = (6, 19), (7, 0, 14)
 PARAMETERS = {
@@ -111,6 +113,7 @@ class Mongod:
         self._corrupt_note = self._data / "corrupt"  # It goes wherever the data goes.
         self._logged_before = 0  # Bytes of the log that are of earlier runs.
         self._process: asyncio.subprocess.Process | None = None
+        self._hastening: asyncio.Task[None] | None = None
         self._highest_offset_s = _clock_offset_s()
 
     @property
@@ -131,10 +134,18 @@ class Mongod:
 
     def note_corruption(self) -> None:
         """After a crash. A bad block that is seldom read would not crash it again soon."""
-        with contextlib.suppress(OSError), self.log_file.open("rb") as lines:
-            lines.seek(self._logged_before)
-            if any(CORRUPTION in line and b'"c":"WT"' in line for line in lines):
+        with contextlib.suppress(OSError):
+            if any(CORRUPTION in line and b'"c":"WT"' in line for line in self._logged()):
                 self._corrupt_note.touch()
+
+    def _logged(self) -> Iterator[bytes]:
+        """The lines of this run."""
+        with self.log_file.open("rb") as lines:
+            lines.seek(self._logged_before)
+            yield from lines
+
+    def _is_searching(self) -> bool:
+        return self.exit_code is None and not any(CONFIGURED in line for line in self._logged())
 
     def clock_went_back(self) -> bool:
         """Its timers go by the wall clock, so its heartbeats and elections then stop for as long."""
@@ -164,6 +175,7 @@ class Mongod:
                     await asyncio.sleep(0.05)
 
     async def start(self, port: int) -> None:
+        will_search = self.has_data and port == self._settings.address.mongod_port
         self._data.mkdir(mode=0o700, exist_ok=True)
         self._key_file.touch()
         self._key_file.chmod(0o600)
@@ -174,8 +186,13 @@ class Mongod:
             self._process = await asyncio.create_subprocess_exec(
                 self._program, *self._options(port), stdout=output, stderr=output, env=environment()
             )
+        if will_search:
+            hasten = self_search.hasten(self._process.pid, self._settings, self._is_searching)
+            self._hastening = asyncio.create_task(hasten)
 
     async def stop(self) -> None:
+        if self._hastening:
+            self._hastening.cancel()
         if self._process and self._process.returncode is None:
             self._process.terminate()
             try:
