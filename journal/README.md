@@ -94,6 +94,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A doubt never ended once a device's link had changed](bugs/a-doubt-never-ended.md)
 - [A draining front kept its clients](bugs/drain-keeps-pooled-clients.md)
 - [A drill was taken for a real restore, and a real one for a drill](bugs/what-a-restore-still-gets-wrong.md)
+- [Two drills at different places stopped the cluster](bugs/two-drills-stopped-the-cluster.md)
 - [A restore that outlasted a forced start ended with holes](bugs/a-restore-ended-with-holes.md)
 - [New terms for volunteers kept `reinstate --all` from their accounts](bugs/new-terms-lost-a-suspension.md)
 - [A store without terms made a folder forget that they were ended](bugs/a-detour-forgot-ended-terms.md)
@@ -159,7 +160,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A parser that crashed while refusing was started again](bugs/a-refusing-parser-was-forked-again.md)
 - [A scored prompt's cached prefix was charged again](bugs/scored-prefix-charged-again.md)
 - [A short reply got a final 400 for its length](bugs/short-replies-get-400.md)
-- [A silent member behind NAT pauses writes for 45 s (open)](bugs/silent-member-behind-nat.md)
+- [A silent member behind NAT paused writes for 45 s](bugs/silent-member-behind-nat.md)
 - [A stale log led the store](bugs/a-stale-log-led.md)
 - [A stolen identity from 0.1 outlasted `shoal store rebind`](bugs/stolen-identity-outlasts-rebind.md)
 - [A store that lost just its last writes was taken in silence](bugs/the-last-writes-were-lost-unseen.md)

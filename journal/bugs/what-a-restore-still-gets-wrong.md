@@ -17,7 +17,7 @@ as this coordinator served the copy. In doubt it is real, since that stops the c
 
 **A second drill** at the same place still stopped the cluster, as an independent test (model-run) found: the first drill had become the store that the folder left. The folder now keeps
 the store that it left at another place (`test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else`). A review (model-run) found that this
-forgot how long the first had served, so that a real restore could pass for a drill. The beats now add up (`test_a_second_real_restore_does_not_make_the_first_pass_for_a_drill`). Two drills in a row at different places still count as real.
+forgot how long the first had served, so that a real restore could pass for a drill. The beats now add up (`test_a_second_real_restore_does_not_make_the_first_pass_for_a_drill`). That two drills at different places counted as real was [mended later](two-drills-stopped-the-cluster.md).
 
 **Tests.** In `tests/store/test_restores.py`, the coordinator that joined after a restore, and the restore in a live coordinator's folder. The earlier tests of drills gave the
 copy the live store's URI, and let no other coordinator beat meanwhile. So each had a twin that made the same calls and demanded the opposite. Their drills now have an address of their own.

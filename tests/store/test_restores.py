@@ -174,6 +174,31 @@ async def test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else(tm
     assert await is_served(other)
 
 
+async def test_two_drills_at_different_places_stop_no_other_coordinator(tmp_path):
+    live, _ = await used_store(tmp_path)
+    other = await Coordinator(tmp_path, "b", live).serve()
+    await back_up(live, tmp_path / "backup", "credit/", "credit/head")
+    for host in "spare", "another":
+        await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+        for _ in range(5):
+            await Coordinator(tmp_path, "a", copy, host=host).serve()
+            await other.serve()
+    await is_served(Coordinator(tmp_path, "a", live))
+    assert await is_served(other)
+
+
+@pytest.mark.parametrize(("beats_meanwhile", "is_a_drill"), [(5, True), (4, False)])
+def test_a_folder_that_kept_only_one_store_from_before_is_judged_as_it_was(beats_meanwhile, is_a_drill):
+    seen = msgspec.json.decode(
+        """{"id": "copy", "past": ["live"], "beats": {"a": 4}, "place": "spare",
+        "left": {"id": "live", "beats": {"a": 1, "b": 1}}, "beats_between": {"a": 6}}""",
+        type=mark.Seen,
+    )
+    seen = mark.seen_at("spare", mark.Mark("copy", beats=seen.beats), seen)
+    live = mark.Mark("live", beats={"a": 1, "b": 1 + beats_meanwhile})
+    assert live.is_behind(seen) and seen.may_accuse(live, "a", "home") != is_a_drill
+
+
 async def test_a_second_real_restore_does_not_make_the_first_pass_for_a_drill(tmp_path):
     old, _ = await used_store(tmp_path)
     absent = Coordinator(tmp_path, "b", old)

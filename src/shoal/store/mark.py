@@ -2,13 +2,18 @@
 
 Each coordinator counts its own beats in it, so no other can bring a store that went back up to date.
 A bootstrap, a restore and a forced start each begin a new identity, which names those that it succeeds.
+
+These hold for any history of a shared store, as `tests/store/test_histories.py` checks:
+
+- A folder never serves a store that lacks a write which it confirmed there, or one that it has moved on from.
+- If it meets such a store, nobody serves that until it is forced, unless it only left it for trials.
+- Trials of a restore stop no other coordinator, and nothing else has a store refused that lost nothing.
 """
 
 import asyncio
 import os
 import secrets
 import time
-from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -46,44 +51,66 @@ class Mark(msgspec.Struct, frozen=True):
         return not self.is_behind(seen) and (is_known or is_meant)
 
 
+class Stay(msgspec.Struct, frozen=True):
+    """A store that a folder has served, as it last saw it."""
+
+    id: str
+    place: str | None  # None if it is not known.
+    beats: dict[str, int]
+    begun: int = 0
+
+
 class Seen(Mark, frozen=True):
     """A mark as one coordinator's folder has it."""
 
     place: str = ""  # Stands for the store's addresses. Empty for SQLite.
-    left: Mark | None = None  # The store before this one or its place, as this coordinator last saw it.
-    beats_between: dict[str, int] = {}  # In the stores after `left` and before this one.
+    stays: tuple[Stay, ...] = ()  # In the stores before this one, in order.
+    # In place of `stays`, the first build of 0.2.1 kept one store, and the beats in those after it.
+    left: Mark | None = None
+    beats_between: dict[str, int] = {}
 
     def may_accuse(self, found: Mark, name: str, place: str) -> bool:
-        """Not if the folder of the coordinator `name` has it from a clone, or from a trial of a restore.
+        """Not if the folder of the coordinator `name` has it from a clone, or from trials of a restore.
 
         A store was restored in earnest if that was in the old one's place, or else if one of the old one's
         coordinators has served it, unless the others went on with the old one meanwhile.
         """
         if name not in self.beats:
             return False
-        if self.id == found.id or self.place == place:
+        if self.id == found.id:
             return True
-        return not self.beats.keys().isdisjoint(found.beats) and not self._ran_beside(found, name)
-
-    def _ran_beside(self, found: Mark, name: str) -> bool:
-        """Beats stand for time, but a slower store has fewer of them."""
-        if self.left is None or self.left.id != found.id:
+        left, later = self._since(found)
+        if any(each.place == place or (left and each.place == left.place) for each in later):
+            return True
+        if all(each.beats.keys().isdisjoint(found.beats) for each in later):
             return False
-        since = (
-            count - self.left.beats.get(other, 0) for other, count in found.beats.items() if other != name
-        )
-        return 2 * max(since, default=0) >= self.beats[name] + self.beats_between.get(name, 0)
+        if left is None:
+            return True
+        others = (count - left.beats.get(other, 0) for other, count in found.beats.items() if other != name)
+        # Beats stand for time, but a slower store has fewer of them.
+        return 2 * max(others, default=0) < sum(each.beats.get(name, 0) for each in later)
+
+    def _since(self, found: Mark) -> tuple[Stay | None, list[Stay]]:
+        """This folder's stay in that store, if it had one, and those in the stores that came after it."""
+        stays = [*self.stays, Stay(self.id, self.place, self.beats)]
+        if self.left:
+            stays[:0] = Stay(self.left.id, None, self.left.beats), Stay("", self.place, self.beats_between)
+        for index, each in enumerate(stays):
+            if each.id == found.id:
+                return each, stays[index + 1 :]
+        return None, [*(each for each in self.stays if each.begun > found.begun), stays[-1]]
 
 
 def seen_at(place: str, mark: Mark, last: Seen | None) -> Seen:
-    """A second trial in the first one's place has left the same live store."""
-    if last and last.id == mark.id:
-        left, between = last.left, last.beats_between
-    elif last and last.left and last.place == place:
-        left, between = last.left, dict(Counter(last.beats_between) + Counter(last.beats))
-    else:
-        left, between = last and Mark(last.id, beats=last.beats), {}
-    return Seen(**asdict(mark), place=place, left=left, beats_between=between)
+    """For this folder, the store succeeds all that it has seen, even if the restore knew nothing of those."""
+    seen = Seen(**asdict(mark), place=place)
+    if last is None:
+        return seen
+    past = mark.past | last.past
+    if last.id == mark.id:
+        return replace(seen, past=past, stays=last.stays, left=last.left, beats_between=last.beats_between)
+    stay = Stay(last.id, last.place, last.beats, last.begun)
+    return replace(seen, past=past | {last.id}, stays=(*last.stays, stay))
 
 
 def new_id() -> str:
