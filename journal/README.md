@@ -95,6 +95,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A draining front kept its clients](bugs/drain-keeps-pooled-clients.md)
 - [A drill was taken for a real restore, and a real one for a drill](bugs/what-a-restore-still-gets-wrong.md)
 - [Two drills at different places stopped the cluster](bugs/two-drills-stopped-the-cluster.md)
+- [A member that crashed during `force-start` suspends every key again (open)](bugs/a-forced-start-had-two-names.md)
 - [A restore that outlasted a forced start ended with holes](bugs/a-restore-ended-with-holes.md)
 - [New terms for volunteers kept `reinstate --all` from their accounts](bugs/new-terms-lost-a-suspension.md)
 - [A store without terms made a folder forget that they were ended](bugs/a-detour-forgot-ended-terms.md)
