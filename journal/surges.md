@@ -30,6 +30,38 @@ The late requests of the two runs before the last had deadlines of 0.5 and 1 s, 
 
 No run has been judged since. On four crowded cores, seeds 9201 (before that fix) and 9301 to 9303 broke off before their first fault, as the devices took over 30 s to get work.
 
+### On six cores of its own
+
+**The check as it stands has still not passed.** These runs had a herd of 2,000 with its 12 s, and six cores that nothing else used, on a machine whose other cores were busy.
+In both whole runs of the unchanged check, only the herd's own requests failed a check. The restarts, the other users' deadlines and the errors' causes held.
+
+| Seed | Seconds | What differed | The herd was sent within | Late, of each herd | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 701 | 210 | Nothing | 3.7 s | 877 | Failed |
+| 701 | 85 | A profiler in the front | | 1,383 | Not judged |
+| 701 | 85 | A trial: four threads do the handshakes | | 1,148 | Not judged |
+| 702 | 85 | A profiler | | 1,292 | Not judged |
+| 702 | 85 | A trial: the other roles run at a lower priority, and handshakes get twice their share | | 748 | Not judged |
+| 703 | 210 | Nothing, after [three](bugs/handshakes-for-the-departed.md) [related](bugs/what-held-a-fronts-loop.md) [fixes](bugs/handshakes-blamed-on-store.md) | 3.5 s | 1,169 | Failed |
+| 702 | 85 | A trial of the check: the herd's front has one core to itself | | 0 | Not judged |
+| 711 | 210 | The same | 4.5 and 6.3 s | 0, 0 | Passed, but was laxer |
+| 712 | 210 | The same | 4.1 to 6.1 s | 0, 0, 0 | Passed, but was laxer |
+| 713 | 210 | The same | 5.1 and 10.1 s | 0, 0 | Passed, but was laxer |
+| 721 | 210 | The same, and each of the herd's recorders has a session's share of the cores | 4.0 s | 531 | Ended by hand |
+| 721 | 85 | That, with a profiler | 4.4 s | 489 | Not judged |
+
+**The three passes don't count.** The herd's recorders were starved on the five other cores. So the herd came more slowly, and up to 7 s of their stalls were excused.
+No trial was kept, neither of the product nor of the check.
+
+**Cause.** A front must open about 140 connections a second to keep those deadlines, and no status can be sent before a handshake.
+
+- A handshake took 2.7 ms of a core while the machine was quiet, and up to 4.8 ms while it was busy. This machine's OpenSSL settings put P-384 first.
+  By `openssl speed`, it agrees on 1,500 such keys a second, and on 29,000 of X25519, which is OpenSSL's usual choice. Those settings were left alone.
+- All six cores were full. The check's own load took 2.6 of them, and the herd's coordinator got 1.2. Its front ran for 0.45 of the time, and waited for a core in the rest. It did 30 to 115 handshakes a second.
+- With a whole core it did about 200 a second in one run, and about 110 in another, which had a profiler and a slow core.
+
+More cores, or the usual X25519, have not been tried.
+
 ## True errors
 
 Each fault now records what it hit, and an error needs a cause of its own kind. Costly requests are held to their deadline, their names and
