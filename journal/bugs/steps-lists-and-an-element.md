@@ -26,9 +26,9 @@ The 494 replies to the prompts of `benchmarks.model.facts` and `benchmarks.model
 Three coordinators of `fd5caab`, and then of `faaec0d`, were upgraded in turn. At each stage, clients hung up on changed and unchanged requests, and retried at every front.
 In each run none of 96 ids got a second answer, in 600 attempts. From `fd5caab`, only changed requests got 410, and only those that were still unfinished at the end.
 
-**Tests.** In `tests/model/test_doubts.py`, those of a fraction that is finer than its step, of a listed number, of an element for several calls, and of random replies of steps and listed numbers.
+**Tests.** In `tests/model/test_doubts.py`, those of a fraction that is finer than its step, of a listed number, of an element for several calls, and of odd numbers.
 Rows of the test of a move in `tests/engine/test_doubts.py`. Those of revision 2 in `tests/front/test_revisions.py` and `tests/engine/test_releases.py`.
 
-**Cost.** These requests have revision 3: those with decimals in a step or a constant, and those that show tools or calls, and allow none, to a model that does not think. All others keep theirs.
+**Cost.** With [the next fixes](numbers-begun-with-the-wrong-digit.md), all requests with a grammar have revision 3, but for those that allow no call to a model that thinks. All others keep theirs.
 During an upgrade from `fd5caab`, they are [served as any changed request is](upgrades-mix-releases.md), and fronts of the two releases adopt none of each other's abandoned replies.
 While the store is away, a new front leaves a copy of an answer with an old one, but an old front leaves none with a new one.

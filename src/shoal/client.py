@@ -295,7 +295,8 @@ class Client:
         if rest and error.status != 429:
             return self._rng.uniform(0, FIRST_BACKOFF_S)  # The next coordinator may well be fine.
         backoff_s = min(FIRST_BACKOFF_S * 2.0 ** min(rounds, 10), MAX_BACKOFF_S)
-        return max(error.retry_after_s, backoff_s) * self._rng.uniform(1, 1.5)
+        is_for_one = isinstance(error, _NotFromShoal) and len(self.urls) > 1  # Others may be back sooner.
+        return max(0.0 if is_for_one else error.retry_after_s, backoff_s) * self._rng.uniform(1, 1.5)
 
 
 class _Transcript:

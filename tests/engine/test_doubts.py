@@ -123,8 +123,10 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
         (ONE_URI, {'"a.b"': 160, '"http:a"': 140}, '"http:a"'),
         (ONE_STEP, {"1/1000": 180, "1": 160, "0.001": 140, "0.00": 120}, "0.00"),
         (ONE_RATE, {"20": 180, "20.0": 160, "20.00": 140, "20.0e-2": 120}, "20.0e-2"),
+        (ONE_STEP, {"25/2": 180, "25": 160, "0.5": 140, "12.5": 120}, "12.5"),
+        (ONE_INTEGER, {"25/2": 180, "25": 160, "12.5": 140, "12": 120}, "25"),
     ],
-    ids=range(13),
+    ids=range(15),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected

@@ -7,7 +7,6 @@ import pytest
 from shoal.model.text.body import REVISION
 from shoal.wire.chat_messages import FOREIGN, Load
 from tests.engine.fleet import Fleet
-from tests.engine.test_doubts import ONE_RATE, ONE_SHARE, ONE_STEP
 from tests.engine.test_options import OPTIONS, Recorded
 from tests.model.test_doubts import NO_CALLS
 from tests.promises.toys import Reply
@@ -18,6 +17,7 @@ from tests.promises.toys import Reply
     [
         ("penalties", 0, math.inf, None),
         ("grammar", REVISION, math.inf, None),
+        ("grammar", 2, math.inf, "version"),
         ("grammar", 0, math.inf, "version"),
         ("grammar", 0, 60.0, "busy"),
         ("penalties", REVISION + 1, math.inf, "version"),
@@ -29,14 +29,13 @@ def test_only_what_is_sampled_alike_is_taken(name, revision, patience_s, failure
     assert Fleet().start(reply).failure == failure
 
 
-@pytest.mark.parametrize(
-    ("options", "failure"),
-    [(ONE_SHARE, None), (ONE_STEP, "version"), (ONE_RATE, "version"), (NO_CALLS, "version")],
-)
-def test_a_grammar_of_revision_2_is_taken_unless_it_has_changed(options, failure):
-    reply = Recorded(options)
+@pytest.mark.parametrize(("can_think", "failure"), [(False, "version"), (True, None)])
+def test_free_text_of_revision_2_is_taken_only_for_a_model_that_thinks(monkeypatch, can_think, failure):
+    fleet, reply = Fleet(), Recorded(NO_CALLS)
+    for version in fleet.engine._chats.versions.values():
+        monkeypatch.setattr(version.vocabulary.text, "can_think", can_think)
     reply.revision = 2
-    assert Fleet().start(reply).failure == failure
+    assert fleet.start(reply).failure == failure
 
 
 def test_no_chat_is_taken_while_an_engine_of_the_first_release_is_heard():

@@ -78,25 +78,14 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
     assert again == first if status == 200 else again["error"]["code"] == "version_gone"
 
 
-def under(**value):
-    schema = {"name": "a", "schema": {"properties": {"a": value}}}
-    return {"response_format": {"type": "json_schema", "json_schema": schema}}
-
-
-STEPPED = {"name": "f", "parameters": {"properties": {"a": {"multipleOf": 0.5}}}}
-
-
 @pytest.mark.parametrize(
     ("more", "revision"),
     [
-        ({"tools": TOOLS}, 2),
-        ({"tools": TOOLS, "messages": calling("{}")}, 2),
-        (under(enum=["1.5", True, 2], maximum=2.5), 2),
-        (under(multipleOf=5, description='"const":0.5'), 2),
-        (under(enum=["auto", 0.5]), 3),
-        (under(const=1e-9), 3),
-        (under(multipleOf=0.01), 3),
-        ({"tools": [{"type": "function", "function": STEPPED}]}, 3),
+        ({"logprobs": True}, 2),
+        ({"messages": calling("{}"), "ignore_eos": True}, 2),
+        ({"messages": [HELLO, BEGUN | {"reasoning_content": None}], "continue_final_message": True}, 2),
+        ({"tools": TOOLS}, 3),
+        ({"response_format": {"type": "json_object"}}, 3),
         ({"tools": TOOLS, "tool_choice": "none"}, 3),
         ({"messages": calling("{}")}, 3),
     ],

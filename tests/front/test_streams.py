@@ -556,6 +556,19 @@ async def test_a_draining_front_still_opens_a_relay(rig: Rig):
             assert await relayed.receive_bytes() == b"hello"
 
 
+async def test_our_client_does_not_keep_from_other_fronts_for_as_long_as_a_proxy_asks(rig: Rig):
+    async def maintenance(request):
+        return web.Response(status=503, headers={"Retry-After": "3600"})
+
+    def on_attempt(attempt):
+        client.urls[0] = rig.urls[0]  # It is back for the second round.
+
+    async with stand_in(maintenance) as proxy:
+        client = Client(rig.session, [proxy, proxy])
+        async with asyncio.timeout(PATIENCE_S):
+            assert (await client.complete(chat(), on_attempt=on_attempt)).url == rig.urls[0]
+
+
 @pytest.mark.parametrize(("deadline_s", "cause"), [(600, "no coordinator finished"), (60, "the slice 'x'")])
 async def test_our_client_names_its_callers_deadline_and_what_used_it_up(
     rig: Rig, monkeypatch, deadline_s, cause

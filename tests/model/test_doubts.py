@@ -1,7 +1,10 @@
 """Tokens that were heading for an invalid number or for a call are taken back, and no others."""
 
+import functools
+import itertools
 import json
 import random
+import re
 from decimal import Decimal
 
 import jsonschema
@@ -90,6 +93,63 @@ INTEGER, NUMBER, CENTS = {"type": "integer"}, {"type": "number"}, SHARE | {"mult
 def test_a_number_that_cannot_stand_as_it_is_keeps_its_meaning(monkeypatch, schema, wishes, expected):
     script(monkeypatch, wishes)
     assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
+
+
+@pytest.mark.parametrize(
+    ("schema", "wishes", "expected"),
+    [
+        (NUMBER, {"7/2": 60, "7": 50, "0.75": 40, "3.5": 20}, "3.5"),
+        (NUMBER, {"-25/2": 60, "-25": 50, "-0.5": 40, "-12.5": 20}, "-12.5"),
+        (SHARE | {"maximum": 5}, {"7/2": 60, "0.75": 40, "3.5": 20}, "3.5"),
+        (NUMBER, {"95/60": 60, "95": 50, "0.95": 40, "195": 20}, "95"),
+        (NUMBER, {"120/60": 60, "120": 50, "0.2": 40, "2.5": 20}, "120"),
+        (INTEGER, {"7/2": 60, "7": 50, "3.5": 40, "3": 20}, "7"),
+        (NUMBER, {"5/": 60, "5": 50, "0.5": 40}, "5"),
+        (NUMBER, {"5/0": 60, "5": 50, "0.5": 40}, "5"),
+        (NUMBER, {"00/5": 60, "0": 50}, "0"),
+        (NUMBER, {"1/" + "3" * 70: 60, "1": 50, "0.03": 40}, "0.03"),
+    ],
+)
+def test_a_fraction_is_begun_anew_with_its_own_whole_part(monkeypatch, schema, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(schema))).text.strip() == expected
+
+
+GROUPS = ["".join(each) for count in (2, 3) for each in itertools.product("017", repeat=count)]
+
+
+def in_threes(text):
+    pieces = re.findall(r"\d{1,3}|.", text)
+    return [GROUPS.index(each) if len(each) > 1 else spelled(each)[0] for each in pieces]
+
+
+@functools.cache
+def grouping():
+    """The toy, with groups of digits in place of its first words, as DeepSeek's vocabulary has."""
+    changed = Reference(toy())
+    changed.text._spellings |= {token: group.encode() for token, group in enumerate(GROUPS)}
+    return changed
+
+
+@pytest.mark.parametrize(
+    ("schema", "wishes", "expected"),
+    [
+        (INTEGER, {"007": 60, "111": 50, "700": 40, "7": 20}, "7"),
+        (INTEGER, {"0071": 60, "111": 50, "7": 40, "71": 20}, "71"),
+        (INTEGER, {"-07710": 60, "-111": 50, "-77": 40, "-7710": 20}, "-7710"),
+        (INTEGER, {"000171": 60, "111": 50, "171": 20}, "171"),
+        (INTEGER, {"000": 60, "111": 50, "0": 20}, "0"),
+        (INTEGER, {"0" * 90: 60, "111": 50, "0": 20}, "0"),
+        (NUMBER, {"00.7": 60, "111": 50, "0.7": 20}, "0.7"),
+        (INTEGER | {"maximum": 5}, {"007": 60, "1": 20}, "1"),
+        (NUMBER, {"1.007": 60, "1.7": 20}, "1.007"),
+    ],
+)
+def test_leading_zeros_go_also_if_they_share_a_token_with_other_digits(monkeypatch, schema, wishes, expected):
+    monkeypatch.setattr("tests.model.grammars.spelled", in_threes)
+    script(monkeypatch, wishes)
+    resolved = Resolved([50, 60, 70], 0.0, 1.0, 80, [], 1, Options(grammar=grammar_of(schema)))
+    assert grouping().generate(resolved).text.strip() == expected
 
 
 STEPS, RATES = NUMBER | {"multipleOf": 0.01}, {"enum": [0.05, 0.1, 0.2]}
@@ -249,29 +309,37 @@ def test_a_reply_is_the_tokens_that_the_model_went_on_from(monkeypatch, seed):
     generate(NO_CALLS, max_tokens=40)
 
 
-@pytest.mark.parametrize("seed", range(40))
-def test_a_reply_of_steps_and_listed_numbers_ends_is_valid_and_keeps_what_was_shown(monkeypatch, seed):
+@pytest.mark.parametrize("seed", range(60))
+def test_odd_numbers_end_are_valid_keep_what_was_shown_and_are_the_same_after_a_move(monkeypatch, seed):
     def steer(sampler, logits, tokens, reply):
         assert reply[: len(shown)] == shown
         odd = np.full_like(logits, -100)
-        odd[liked] = logits[liked] * 100 % 2 + np.isin(liked, spelled("0,]"))
-        odd[sampler._end_tokens] = -50
+        odd[liked] = logits[liked] * 100 % 2 + np.isin(liked, spelled("0/,]")) - np.isin(liked, groups)
+        odd[sampler._end_tokens] = 0
         return odd
 
     def push(transcript, token, scores):
         shown.append(token)
         real_push(transcript, token, scores)
 
-    rng, liked, shown, real_push = random.Random(seed), np.array(spelled("0125/.,[]")), [], Transcript.push
+    rng, shown, real_push = random.Random(seed), [], Transcript.push
+    model, groups = (grouping(), in_threes("00-007-010-17")[::2]) if seed % 2 else (reference(toy()), [])
+    liked = np.array(spelled("0125/.,[]") + groups)
     monkeypatch.setattr(Sampler, "_steer", steer)
     monkeypatch.setattr(Transcript, "push", push)
-    items = [rng.choice([STEPS, RATES]), *rng.choices([STEPS, RATES, INTEGER, CENTS, {"const": 1.05}], k=3)]
+    items = rng.choices([STEPS, RATES, INTEGER, NUMBER, CENTS, SHARE | {"maximum": 3}, {"const": 1.05}], k=3)
     schema = {"type": "array", "prefixItems": items, "items": False, "minItems": len(items)}
     resolved = Resolved([seed], 1.0, 1.0, 200, [], seed, Options(grammar=grammar_of(schema)))
-    generated = reference(toy()).generate(resolved)
+    generated = model.generate(resolved)
     assert generated.finish_reason == "stop"
     exact = json.loads(json.dumps(schema), parse_float=Decimal)
     jsonschema.validate(json.loads(generated.text, parse_float=as_written), exact)
+    for count in range(1 + seed % 3, len(generated.tokens), 3):
+        shown[:] = generated.tokens[:count]
+        sampler = Sampler(model.vocabulary, 1, seed, 1.0, 1.0, resolved.options.pack())
+        sampler.doubts.shown = 1 + count
+        picks = model._picks(resolved._replace(prompt=[seed, *shown]), sampler)
+        assert all(next(picks).token == token for token in generated.tokens[count:])
 
 
 def as_written(text):

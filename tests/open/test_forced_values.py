@@ -58,3 +58,12 @@ def test_a_fraction_with_spaces_does_not_end_as_its_numerator(monkeypatch):
     sampler = Sampler(vocabulary, 0, 0, 0.0, 1.0, Options(grammar=grammar_of(NUMBER)).pack())
     with contextlib.suppress(TakeBack):
         assert not sampler.pick(logits, spelled("2"), 1, b""), "the 2 stays"
+
+
+@pytest.mark.parametrize(
+    ("wishes", "expected"),
+    [({"00457": 60, "4570": 40, "457": 20}, "457"), ({"7/2": 60, "7": 50, "3": 40, "3.5": 20}, "3.5")],
+)
+def test_a_number_that_is_begun_anew_ends_as_the_one_that_was_written(monkeypatch, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(NUMBER))).text.strip() == expected

@@ -1,6 +1,5 @@
 """What a reply is held to: its schema and its tools' parameters. `parsing` makes a grammar of it."""
 
-import re
 from collections.abc import Iterable
 from typing import Any
 
@@ -14,8 +13,6 @@ from shoal.model.text.markup import Markup
 TRACKED_KEYS = 64  # A grammar can remember so many of an object's keys.
 
 _NO_PARAMETERS = {"additionalProperties": False}
-# After the keyword, it passes over whole numbers, words and strings, but not over the next key.
-_DECIMAL = re.compile(r'"(?:multipleOf|enum|const)":(?:[^".e]++|(?<![0-9])e|"[^"]*+",)*+[.e]')
 
 
 class Shape(msgspec.Struct, frozen=True, array_like=True):
@@ -41,11 +38,6 @@ class Constraint(msgspec.Struct, frozen=True):
     @staticmethod
     def unpack(packed: str) -> "Constraint":
         return msgspec.json.decode(packed, type=Constraint)
-
-
-def lists_decimals(packed: str) -> bool:
-    """Whether these schemas, in JSON, have a step or a constant that is not written as an integer."""
-    return bool(_DECIMAL.search(packed))
 
 
 def key_order(shapes: Iterable[Shape]) -> list[str]:

@@ -17,12 +17,11 @@ from collections.abc import Sequence
 import regex
 
 from shoal.model.arithmetic import Floats
-from shoal.model.text.constraints import lists_decimals
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.options import Options
 
 MOST_TOKENS = 48  # In doubt at once.
-MOST_ZEROS = 24  # Before a number's first other digit.
+MOST_AHEAD = 24  # Characters of a number that has left its grammar.
 MOST_WASTED = 64  # Tokens, at one position. Then the model is pushed on with what it has.
 # How far a token's logit may be below the best, if the model could mean it.
 NEAR_EXPONENT, NEAR_TAG = 9.0, 2.5
@@ -30,7 +29,9 @@ NEAR_EXPONENT, NEAR_TAG = 9.0, 2.5
 _BOUND = re.compile(r'(?:inimum|aximum)":')
 _NUMBER = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9.]*(?:[eE][+-]?[0-9]*)?\Z")
 _WHOLE_NUMBER = re.compile(rb"(?<=[\s:,\[-])[0-9]+\Z")
-_ZERO = re.compile(rb"(?<=[\s:,\[-])0(?:\.0*)?\Z")
+_DECIMAL = re.compile(rb"(?<=[\s:,\[-])[0-9]+(?:\.[0-9]*)?\Z")
+_FRACTION = re.compile(rb"(?<=[\s:,\[-])(0|[1-9][0-9]*)/([0-9]*)\Z")
+_PADDED = re.compile(rb"0[0-9]")
 _SCHEME = re.compile(rb'(?<=")[a-zA-Z][a-zA-Z0-9+.-]*\Z')
 _NEARLY_ONE_DIGIT = re.compile(rb"[1-9]\.|1[0-9]{2}")  # 5.5 may end as 5, and 100% as 1, but not 15%.
 _PERCENTAGE = re.compile(rb"[1-9][0-9](?![0-9])")  # Two digits can be stuck only under a bound below 10.
@@ -60,6 +61,7 @@ class TakeBack(Exception):
         self.kept = 0  # So many tokens were out of doubt by then, and may have been shown.
         self.wanted = b""  # It should begin with this, if that is allowed,
         self.nearness = math.inf  # and its logit is no further below the best.
+        self.whole = b""  # The old number returns unless the new one is this, with decimals.
 
 
 class _Tail:
@@ -91,9 +93,8 @@ class Doubts:
         self._tools = {name.encode() for name in options.uncalled}
         self._has_values = bool(options.grammar) and not self._tools
         self._has_bounds = bool(_BOUND.search(options.grammar))
-        self._lists_decimals = lists_decimals(options.grammar)
         self._has_uris = '"format":"uri"' in options.grammar
-        values = _WHOLE_NUMBER, _ZERO, *[_NUMBER] * self._has_bounds, *[_SCHEME] * self._has_uris
+        values = _DECIMAL, _FRACTION, *[_NUMBER] * self._has_bounds, *[_SCHEME] * self._has_uris
         self._open_value = re.compile(b"|".join(each.pattern for each in values))
         calls = _FIRST_CALL if vocabulary.text.can_think else _FIRST_CALL + b"|" + _LATER_CALL
         self._call = _compiled(calls) if self._tools else None
@@ -123,6 +124,8 @@ class Doubts:
         starting, last = self._vocabulary.starting, tries[-1]
         left = allowed & ~starting([each.start for each in tries if each.start])
         wanted = left & starting([last.wanted] if last.wanted else [])
+        if last.wanted.isdigit():
+            wanted &= ~starting([last.wanted + digit for digit in _EACH_DIGIT])
         if not wanted.any() and len(last.wanted) > 1:  # This vocabulary has to spell it.
             wanted = left & starting([last.wanted[:1]])
         if wanted.any() and float(logits.max() - logits[wanted].max()) <= last.nearness:
@@ -131,21 +134,58 @@ class Doubts:
             left &= starting(_EACH_DIGIT)
         return left if left.any() else allowed
 
-    def follows_zeros(
-        self, allowed: Allowed | None, tokens: Sequence[int], position: int, token: int
-    ) -> bool:
-        """Whether the model may write another leading zero, outside its grammar. They go once they end."""
-        if not (self._has_values and position) or self._vocabulary.spell(tokens[position - 1])[-1:] != b"0":
+    def looks_ahead(self, allowed: Allowed | None, tokens: Sequence[int], position: int, token: int) -> bool:
+        """Whether the model may write this outside its grammar, to show a number that will then go."""
+        if not self._has_values or (allowed is not None and allowed[token]):
             return False
-        tail, digits = self._tail(tokens, position), self._vocabulary.spell(token)
-        zeros = _WHOLE_NUMBER.search(tail.text)
+        tail = self._tail(tokens, position)
+        ways = self._follows_fraction, self._follows_padding, self._follows_zeros
+        return any(follows(allowed, tail, token) for follows in ways)
+
+    def _follows_fraction(self, allowed: Allowed | None, tail: _Tail, token: int) -> bool:
+        """Only its denominator tells how its decimals begin."""
+        wish = self._vocabulary.spell(token)
+        if allowed is not None:
+            number = self._cut_number(allowed, tail, token) or self._stuck_number(allowed, tail)
+            if not (number and wish == b"/" and len(number[0]) < MOST_AHEAD):
+                return False
+            fraction = _FRACTION.search(tail.text + wish)
+            start = tail.position(fraction.start()) if fraction else -1
+            return start >= self.shown and start not in self._ruled_out
+        if fraction := _FRACTION.search(tail.text):
+            if wish.isdigit() and len(fraction[0]) < MOST_AHEAD:
+                return True
+            whole, rest = divmod(int(fraction[1]), int(fraction[2] or 0) or 1)
+            wanted = b"%d" % whole if rest else b""  # 120/60 is more likely a pair than a way to write 2.
+            self._begin_anew(wanted, fraction, tail, whole=wanted)
+        return False
+
+    def _follows_padding(self, allowed: Allowed | None, tail: _Tail, token: int) -> bool:
+        """A number whose first token is such as 007, where a vocabulary has those."""
+        wish = self._vocabulary.spell(token)
+        if allowed is not None:
+            number = _WHOLE_NUMBER.search(tail.text + wish)
+            return (
+                bool(number and number[0] == wish and _PADDED.match(wish)) and tail.end not in self._ruled_out
+            )
+        if number := _WHOLE_NUMBER.search(tail.text):
+            first = tail.taking_back(number.start(), is_whole=True).start
+            if _PADDED.match(first):
+                if wish.isdigit() and len(number[0]) < MOST_AHEAD:
+                    return True
+                self._begin_anew(number[0].lstrip(b"0")[: len(first)] or b"0", number, tail)
+        return False
+
+    def _follows_zeros(self, allowed: Allowed | None, tail: _Tail, token: int) -> bool:
+        """Leading zeros that are a token each."""
+        zeros, digits = _WHOLE_NUMBER.search(tail.text), self._vocabulary.spell(token)
         if not zeros or zeros[0].strip(b"0"):
             return False
         if allowed is not None and not self._cut_number(allowed, tail, token):
             return False
         if digits.isdigit() and digits.strip(b"0"):
-            self._begin_anew(digits.strip(b"0")[:1], zeros, tail)
-        elif digits.isdigit() and len(zeros[0]) < MOST_ZEROS:
+            self._begin_anew(digits.lstrip(b"0"), zeros, tail)
+        elif digits.isdigit() and len(zeros[0]) < MOST_AHEAD:
             # Zeros that the grammar took, as in an exponent, would only be written again.
             return allowed is None or len(zeros[0]) == 1
         if allowed is None and len(zeros[0]) > 1:  # It is a zero, so the first stays.
@@ -176,8 +216,8 @@ class Doubts:
             is_near_exponent = self._vocabulary.spell(token).startswith(b"e") and shortfall <= NEAR_EXPONENT
             if self._has_bounds and not is_near_exponent and (number := self._stuck_number(left, tail)):
                 self._take_number_back(number, tail, wish)
-            elif (number := self._cut_number(left, tail, refused)) and (wish == b"/" or number[0] == b"1"):
-                self._begin_anew(b"0", number, tail, math.inf if wish == b"/" else shortfall)
+            elif (number := self._cut_number(left, tail, refused)) and number[0] == b"1" and wish != b"/":
+                self._begin_anew(b"0", number, tail, shortfall, whole=b"0")
             elif self._has_uris and wish[:1] in (b'"', b"/") and (host := self._open_scheme(left, tail)):
                 self._begin_anew(b"http", host, tail)
             elif not self._is_rounded(tail, refused):
@@ -195,7 +235,7 @@ class Doubts:
             return
         tail = self._tail(tokens, position)
         # Only at its point can an integer be told from a number that will be rounded.
-        is_whole = self._lists_decimals and tail.text.endswith(b".") and self._next_bytes(allowed) == b"0"
+        is_whole = tail.text.endswith(b".") and self._next_bytes(allowed) == b"0"
         is_decimal = self._vocabulary.spell(token)[:1] in (b".", *_EACH_DIGIT)
         if is_whole or not (is_decimal or self._is_rounded(tail, wished)):
             self._undo_fraction(tail)
@@ -217,12 +257,12 @@ class Doubts:
 
     def _is_padded(self, allowed: Allowed) -> bool:
         """Whether zeros would only put off an exponent, as after 20.0 where 0.2 is listed."""
-        return self._lists_decimals and self._next_bytes(allowed) == b"0Ee"
+        return self._has_values and self._next_bytes(allowed) == b"0Ee"
 
     def _is_rounded(self, tail: _Tail, wished: int) -> bool:
         """Whether a fraction has decimals that its step has no room for, as 0.001 under one of 0.01."""
         has_point = tail.text.rstrip(b"0").endswith(b".")
-        return self._lists_decimals and has_point and self._vocabulary.spell(wished)[:1].isdigit()
+        return has_point and self._vocabulary.spell(wished)[:1].isdigit()
 
     def _stuck_number(self, allowed: Allowed, tail: _Tail) -> re.Match[bytes] | None:
         """One that can't end here, and has or may get an exponent."""
@@ -246,20 +286,26 @@ class Doubts:
         return _SCHEME.search(tail.text) if ord(":") in following and following.isdisjoint(b'"/') else None
 
     def _begin_anew(
-        self, wanted: bytes, value: re.Match[bytes], tail: _Tail, nearness: float = math.inf
+        self,
+        wanted: bytes,
+        value: re.Match[bytes],
+        tail: _Tail,
+        nearness: float = math.inf,
+        whole: bytes = b"",
     ) -> None:
         """Once. If what is wanted won't do, the model writes the same value again."""
         taken = tail.taking_back(value.start())
-        taken.start, taken.wanted, taken.nearness = b"", wanted, nearness
+        taken.start, taken.wanted, taken.nearness, taken.whole = b"", wanted, nearness, whole
         if taken.position not in self._ruled_out:
             self._try(taken, tail)
 
     def _undo_fraction(self, tail: _Tail) -> None:
-        """A number was begun anew with a 0, and gets no decimals, as in an integer. The old one returns."""
-        if zero := _ZERO.search(tail.text):
-            taken = tail.taking_back(zero.start())
+        """A fraction was begun anew, and gets no decimals, as in an integer. The old number returns."""
+        if number := _DECIMAL.search(tail.text):
+            taken = tail.taking_back(number.start())
             tries = self._ruled_out.get(taken.position, [])
-            if [(each.start, each.wanted) for each in tries] == [(b"", b"0")]:
+            whole, _, decimals = number[0].partition(b".")
+            if len(tries) == 1 and tries[0].whole and not (whole == tries[0].whole and decimals.strip(b"0")):
                 taken.start = b""
                 self._try(taken, tail)
 

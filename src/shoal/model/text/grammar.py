@@ -182,7 +182,7 @@ class Follower:
             self._lock.release()
 
     def allowed_after(self, reply: list[int]) -> Allowed | None:
-        """None if the reply has left the grammar, as only a wrong draft or a leading zero can."""
+        """None if the reply has left the grammar, as only a wrong draft or a number in doubt can."""
         if not self._ends.isdisjoint(reply):
             return None
         with self._lock:

@@ -2,13 +2,12 @@
 
 from typing import Literal, NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_request
-from shoal.model.text.constraints import Constraint, Shape, key_order, lists_decimals
+from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.continuing import thought_of
 from shoal.model.text.conversation import encode_conversation
 from shoal.model.text.dialect import dialect_of
@@ -106,8 +105,8 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
 def lowest_revision(request: Request, text: Text) -> int:
     """The first that gives this request the answer that it gets now. Its id is bound under that one."""
     extras = request.extras
-    if _has_changed_in_3(msgspec.json.encode(_shapes(extras)).decode(), _uncalled(request), text):
-        return 3
+    if _shapes(extras)[0] or _watches_calls(request):
+        return _revision_of_grammar(_uncalled(request), text)
     has_used_tools = any("tool_calls" in each or each["role"] == "tool" for each in request.messages)
     if request.offers_tools or has_used_tools or extras.schema is not None or extras.continues:
         return 2
@@ -126,12 +125,12 @@ def is_as_before(request: Request, text: Text, revision: int) -> bool:
 
 def samples_as_before(options: Options, text: Text, revision: int) -> bool:
     """Whether an engine here picks the tokens that one of this revision would, after the same prompt."""
-    lowest = 3 if _has_changed_in_3(options.grammar, options.uncalled, text) else 2 if options.grammar else 0
-    return lowest <= revision <= REVISION
+    return (_revision_of_grammar(options.uncalled, text) if options.grammar else 0) <= revision <= REVISION
 
 
-def _has_changed_in_3(schemas: str, uncalled: tuple[str, ...], text: Text) -> bool:
-    return lists_decimals(schemas) or bool(uncalled and not text.can_think)
+def _revision_of_grammar(uncalled: tuple[str, ...], text: Text) -> int:
+    """Revision 3 changed numbers, and tags in the free text of a model that does not think."""
+    return 2 if uncalled and text.can_think else 3
 
 
 def _shapes(extras: Extras) -> tuple[Shape | None, dict[str, Shape]]:

@@ -91,7 +91,7 @@ class Sampler:
         logits = self._steer(logits, tokens, reply)
         token = self._draw_from_best(logits.copy(), self._seed, position)
         allowed = self._follower.allowed_after(reply) if self._options.grammar else None
-        if self.doubts.follows_zeros(allowed, tokens, position, token) or allowed is None:
+        if self.doubts.looks_ahead(allowed, tokens, position, token) or allowed is None:
             return token
         left, wished = self.doubts.left(allowed, logits, tokens, position), token
         if not left[wished]:
