@@ -7,7 +7,7 @@
 **Cause.** Only that front's `unsaved` folder had the answer.
 
 **Fix.** The sealed record also goes to the front that was heard last, through an engine. That one puts it on its own disk, says so, and then writes it to the store as its own.
-The reply's end waits up to a second for that word.
+The reply's end waits up to a second for that word, and then [asks the next](second-copies-that-failed.md).
 
 An answer of over 15 MiB would hold up the tokens on every front's link, so it goes a part of 1 MiB at a time, each once the last is safe. Its head goes last,
 since a head without its parts would keep a later attempt's answer out of the store.

@@ -1,14 +1,18 @@
 """A client that saw a reply end gets that answer again: at any size, after a kill, under a wrong clock."""
 
 import asyncio
+import itertools
 import time
 
+import msgspec
 import pytest
 
 from shoal.front import answers, bulletins
 from shoal.front.answers import ANSWER_KEPT_S, Answers
 from shoal.front.records import Binding
 from shoal.front.sealing import Seal
+from shoal.front.traffic import Traffic
+from shoal.model.text.body import REVISION
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import MAX_VALUE_BYTES
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
@@ -134,8 +138,64 @@ async def test_no_heir_gets_the_head_of_an_answer_unless_all_its_parts_are_safe(
         offered.append(unsaved)
         return False
 
-    await Answers(rig.store, tmp_path / "unsaved", bequeath).keep("key", BINDING, SEAL, HELLO, 3600)
+    kept = Answers(rig.store, tmp_path / "unsaved", lambda: [bequeath])
+    await kept.keep("key", BINDING, SEAL, HELLO, 3600)
     assert len(offered) == 1
+
+
+async def test_an_heir_stores_no_head_before_its_parts(rig: Rig, tmp_path, monkeypatch):
+    monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
+    monkeypatch.setattr(answers, "STORE_RETRY_S", 0)
+    failures, put, stored = iter(range(100)), rig.store.real.put_if_absent, []
+
+    async def fail_the_part_at_first(key, value):
+        if not key.startswith(f"{head}/"):
+            return await put(key, value)
+        if next(failures, None) is not None:
+            raise answers.StoreAway
+        stored.append(await rig.store.real.get(head))
+        return await put(key, value)
+
+    records = answers._close(head := answers._answer_key("key", BINDING), SEAL, HELLO)
+    monkeypatch.setattr(rig.store.real, "put_if_absent", fail_the_part_at_first)
+    heir = Answers(rig.store, tmp_path / "unsaved")
+    for record in records:
+        heir.inherit(msgspec.msgpack.encode([record]), lambda: None)
+    await heir.finish_saving(PATIENCE_S)
+    assert stored == [None] and await heir.find("key", BINDING, SEAL) == HELLO
+
+
+async def test_if_an_heir_falls_silent_the_next_gets_the_whole_answer(rig: Rig, tmp_path, monkeypatch):
+    monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
+    monkeypatch.setattr(answers, "PART_BYTES", 8)
+    monkeypatch.setattr(answers, "WAIT_S", 0.0)
+    healthy, offers = Answers(rig.store, tmp_path / "healthy"), itertools.count()
+
+    async def to_frozen(unsaved, patience_s):
+        return next(offers) == 0
+
+    async def to_healthy(unsaved, patience_s):
+        healthy.inherit(unsaved, lambda: None)
+        return True
+
+    kept = Answers(rig.store, tmp_path / "unsaved", lambda: [to_frozen, to_healthy])
+    monkeypatch.setattr(kept, "_write", lambda unsaved: asyncio.Event().wait())
+    await kept.keep("key", BINDING, SEAL, HELLO, 3600)
+    await healthy.finish_saving(PATIENCE_S)
+    assert await healthy.find("key", BINDING, SEAL) == HELLO
+
+
+async def test_each_front_is_asked_in_turn_through_its_own_engine(rig: Rig, monkeypatch):
+    monkeypatch.setattr(bulletins, "WINDOW_KEPT_S", 600.0)
+    news, sent = bulletins.Bulletins("own", rig.fronts[0]._engines), []
+    for engine in rig.fronts[0]._engines.reached:
+        monkeypatch.setattr(engine, "send", lambda message, engine=engine: sent.append(engine.coordinator))
+    monkeypatch.setattr(rig.fronts[0]._bulletins, "tick", lambda window, now_s: None)
+    for name, revision in ("c0", 2), ("c1", REVISION), ("c2", REVISION), ("c3", None):
+        heard = bulletins._News(name, window=Traffic().window(), revision=revision)
+        news._hear(msgspec.msgpack.encode(heard))
+    assert [await heir(b"", 0.0) for heir in news.heirs()] == [False] * 3
+    assert sent == ["c2", "c1", "c0"]
 
 
 async def test_a_reply_ends_though_the_other_front_never_confirms(rig: Rig, monkeypatch):

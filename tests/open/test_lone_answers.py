@@ -1,6 +1,6 @@
 import pytest
 
-from shoal.front import admission, answers
+from shoal.front import admission
 from tests.front.conftest import rig, settings, two_versions  # noqa: F401
 from tests.front.scripted import Rig, chat
 from tests.front.test_answers import answer_as_its_front_is_lost
@@ -13,7 +13,7 @@ async def test_an_answer_outlives_a_front_that_reached_neither_the_store_nor_ano
     rig: Rig,  # noqa: F811
     monkeypatch,
 ):
-    monkeypatch.setattr(rig.fronts[0]._answers, "_bequeath", answers._to_nobody)
+    monkeypatch.setattr(rig.fronts[0]._answers, "_heirs", list)
     first, _ = await answer_as_its_front_is_lost(rig, monkeypatch)
     assert await rig.ask(chat(), "id", front=1) == first
 

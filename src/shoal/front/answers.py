@@ -5,10 +5,11 @@ on another front's.
 """
 
 import asyncio
+import itertools
 import logging
 import time
 import uuid
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
 import msgspec
@@ -29,6 +30,7 @@ ANSWER_KEPT_S = 86_400
 MAX_UNSAVED, MAX_UNSAVED_BYTES = 10_000, 1 << 30  # Past these, no request is accepted.
 WAIT_S, WAIT_S_PER_BYTE = 1.0, 0.25 / (1 << 20)  # Of a reply's end, for the store.
 HEIR_WAIT_S = 1.0  # And then for another front, for each of its records.
+MOST_HEIRS = 3  # That are asked, one after another.
 WHOLE_BYTES, PART_BYTES = MAX_VALUE_BYTES - 1024, 1 << 20
 # How long the cluster has been sweeping. Unlike a wall clock, it never jumps.
 CLOCK_KEY = "clock/answers"
@@ -52,6 +54,7 @@ class _Large(msgspec.Struct, frozen=True, array_like=True):
 
 
 _Unsaved = list[tuple[str, _Kept]]  # By key, in the order of writing.
+Heir = Callable[[bytes, float], Awaitable[bool]]  # Whether it has a record safe, within so many seconds.
 
 
 def _answer_key(key: str, binding: Binding) -> str:
@@ -81,10 +84,6 @@ def _size_bytes(unsaved: _Unsaved) -> int:
     return sum(len(kept.sealed or b"") for _, kept in unsaved)
 
 
-async def _to_nobody(unsaved: bytes, patience_s: float) -> bool:
-    return False
-
-
 def _open_large(plain: bytes) -> list[ChoiceAnswer]:
     large = msgspec.msgpack.decode(plain, type=_Large)
     for at in large.repeats:
@@ -93,13 +92,8 @@ def _open_large(plain: bytes) -> list[ChoiceAnswer]:
 
 
 class Answers:
-    def __init__(
-        self,
-        store: Store,
-        unsaved_dir: Path,
-        bequeath: Callable[[bytes, float], Awaitable[bool]] = _to_nobody,
-    ) -> None:
-        self._store, self._unsaved_dir, self._bequeath = store, unsaved_dir, bequeath
+    def __init__(self, store: Store, unsaved_dir: Path, heirs: Callable[[], Iterable[Heir]] = list) -> None:
+        self._store, self._unsaved_dir, self._heirs = store, unsaved_dir, heirs
         self._confirming: set[asyncio.Task[None]] = set()
         self._saving: dict[asyncio.Task[None], int] = {}  # Each with its size in bytes.
         self._safe: dict[str, asyncio.Event] = {}  # Of those, by key.
@@ -220,7 +214,7 @@ class Answers:
         writing = asyncio.create_task(self._write(unsaved))
         await asyncio.wait([writing], timeout=patience_s)
         if path is None and (not writing.done() or writing.exception()):
-            copying = self._hand_on([] if heir_s is None else unsaved, heir_s or 0.0, writing)
+            copying = asyncio.sleep(0) if heir_s is None else self._hand_on(unsaved, heir_s, writing)
             path, _ = await asyncio.gather(self._set_aside(_encode(unsaved)), copying)
         safe.set()
         await writing
@@ -228,12 +222,19 @@ class Answers:
             await asyncio.to_thread(path.unlink, missing_ok=True)
 
     async def _hand_on(self, unsaved: _Unsaved, most_s: float, writing: asyncio.Task[None]) -> None:
-        """One record at a time, since tokens share the links. The head goes only once its parts are safe."""
+        """One record at a time, since tokens share the links. An heir gets the head only after all parts."""
         ends_s = time.monotonic() + most_s
-        for record in unsaved:
-            if writing.done() and not writing.exception():
-                return
-            if not await self._bequeath(_encode([record]), min(HEIR_WAIT_S, ends_s - time.monotonic())):
+
+        async def is_safe_with(heir: Heir) -> bool:
+            for record in unsaved:
+                if writing.done() and not writing.exception():
+                    break
+                if not await heir(_encode([record]), min(HEIR_WAIT_S, ends_s - time.monotonic())):
+                    return False
+            return True
+
+        for heir in itertools.islice(self._heirs(), MOST_HEIRS):
+            if await is_safe_with(heir) or time.monotonic() >= ends_s:
                 return
 
     async def _set_aside(self, data: bytes) -> Path | None:
@@ -246,8 +247,10 @@ class Answers:
         return path
 
     async def _write(self, unsaved: _Unsaved) -> None:
+        """An heir saves each record by itself. A head without its parts would keep other attempts out."""
         for store_key, kept in unsaved:
-            while not await self._put(store_key, kept):
+            parts = [store_key + name for name in kept.parts]
+            while any(part in self._safe for part in parts) or not await self._put(store_key, kept):
                 await asyncio.sleep(STORE_RETRY_S)
 
     async def _put(self, store_key: str, kept: _Kept) -> bool:

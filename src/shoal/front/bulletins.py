@@ -7,10 +7,12 @@ import asyncio
 import contextlib
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from functools import partial
 
 import msgspec
 
+from shoal.front.answers import Heir
 from shoal.front.choice import Wish
 from shoal.front.engines import Engines
 from shoal.front.homes import Homes, Marks, Placed
@@ -77,13 +79,18 @@ class Bulletins:
             self._tell(_News(self._front, adopted=orphan))
         return orphan
 
-    async def bequeath(self, unsaved: bytes, patience_s: float) -> bool:
-        """Gives an answer's record to the front that was heard last. Returns whether that has it safe."""
-        # Every front that says its revision takes bequests.
-        heard = {name: end_s for name, (end_s, _) in self._windows.items() if self.revisions[name]}
-        if not heard or max(heard.values()) < time.monotonic():
-            return False
-        bequest = _Bequest(uuid.uuid4().bytes, max(heard, key=heard.__getitem__), unsaved)
+    def heirs(self) -> Iterator[Heir]:
+        """The other fronts, each once. The next is always the one that was heard last."""
+        left = {name for name in self._windows if self.revisions[name]}  # Older ones take no bequest.
+        while left:
+            name = max(left, key=lambda each: self._windows[each][0])
+            if self._windows[name][0] < time.monotonic():
+                return
+            left.remove(name)
+            yield partial(self._bequeath, name)
+
+    async def _bequeath(self, heir: str, unsaved: bytes, patience_s: float) -> bool:
+        bequest = _Bequest(uuid.uuid4().bytes, heir, unsaved)
         inherited = self._bequests[bequest.id] = asyncio.Event()
         try:
             self._tell(_News(self._front, bequest=bequest))
@@ -104,9 +111,11 @@ class Bulletins:
         self._tell(_News(self._front, placed))
 
     def _tell(self, news: _News) -> None:
+        """A bequest goes by its heir's own engine, so that no third coordinator's freeze can lose it."""
         if ranked := self._engines.ranked(self._front.encode()):
-            news.revision = REVISION
-            ranked[0].send(Bulletin(msgspec.msgpack.encode(news)))
+            news.revision, heir = REVISION, news.bequest and news.bequest.heir
+            engine = next((each for each in ranked if each.coordinator == heir), ranked[0])
+            engine.send(Bulletin(msgspec.msgpack.encode(news)))
 
     def _hear(self, data: bytes) -> None:
         news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()

@@ -45,7 +45,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 1.0
 SWEEP_PERIOD_S = 60.0
-STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients, before the supervisor kills us.
+STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients and for the last writes.
 LAST_WRITES_S = 1.0
 # A thread asks for Python's lock after waiting this long, and starts to wait anew at each of the loop's calls
 # to the kernel. So it must be shorter than a busy loop's turn, or the store's thread never gets to run.
@@ -60,7 +60,7 @@ class Front:
         self._engines = engines = Engines(role.settings.name, role.security)
         self._bulletins = Bulletins(role.settings.name, engines)
         unsaved_dir = role.settings.dir / "unsaved"
-        self._answers = answers = Answers(store, unsaved_dir, self._bulletins.bequeath)
+        self._answers = answers = Answers(store, unsaved_dir, self._bulletins.heirs)
         self._bulletins.on_bequest = answers.inherit
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
         accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"), lambda: role.bans)
