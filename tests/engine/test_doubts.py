@@ -1,15 +1,17 @@
 """Nobody hears of a token that is taken back, and a reply is the reference's wherever it is taken over."""
 
+import itertools
 import re
 
 import numpy as np
 import pytest
 
+from shoal.engine.plan.scheduler import Scheduler
 from shoal.model.text.doubts import Doubts
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved
 from shoal.model.text.sampler import Sampler
-from shoal.wire.chat_messages import Token
+from shoal.wire.chat_messages import Started, Token
 from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet
 from tests.engine.test_memory import pages_bytes
@@ -146,6 +148,19 @@ def test_a_front_hears_once_how_many_tokens_were_taken_back(monkeypatch):
     reply = Held(Options(grammar=grammar_of({"items": SHARE})))
     finish(Fleet(), reply)
     assert reply.taken_back == len(" 80") + len(" 35")
+
+
+def test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back(monkeypatch, taken_back):
+    script(monkeypatch, {"888888": 160, "777777": 150, "0.5": 140})
+    reply, heard = Held(ONE_SHARE), []
+    wasted = sum(taken.wasted for taken in taken_back)
+    settle = Scheduler._settle
+    monkeypatch.setattr(Scheduler, "_settle", lambda *step: (settle(*step), step[1].say_progress()))
+    monkeypatch.setattr(reply, "send", lambda message: (heard.append(message), Held.send(reply, message)))
+    finish(Fleet(), reply)
+    before = itertools.takewhile(lambda message: not isinstance(message, Token), heard)
+    reached = [each.read_tokens - len(reply.prompt) for each in before if isinstance(each, Started)]
+    assert reached[1:] == list(range(1, len(reached))) and reached[-1] > wasted > 0
 
 
 def test_a_reply_that_is_cut_in_doubt_has_all_its_tokens(monkeypatch):

@@ -7,7 +7,7 @@ import pytest
 from shoal.front import losses
 from shoal.front.losses import Losses
 from shoal.wire.chat_messages import Started, Waiting
-from tests.front.scripted import Rig, Stream, chat
+from tests.front.scripted import Rig, Stream, chat, until
 
 
 @pytest.fixture(autouse=True)
@@ -71,6 +71,21 @@ def test_a_chat_that_always_kills_at_one_place_is_stopped_though_it_reads_up_to_
         slow.on_progress(500 + turn)
         slow.add()
     assert deadly.is_proven and not slow.is_proven
+
+
+async def test_new_tokens_are_new_ground_though_held_ones_had_reached_further(rig: Rig):
+    rig.script(automatic=False)
+    asked = asyncio.create_task(rig.ask(chat(max_tokens=20)))
+    for turn in range(losses.SUSPECT_SETBACKS + 2):
+        stream = await rig.next_stream()
+        if not turn:
+            stream.link.send(Started(stream.start.stream, 0, read_tokens=len(stream.start.prompt) + 100))
+        stream.send(1)
+        await restart(stream)
+        await until(lambda: asked.done() or not rig.started.empty())
+        assert not asked.done()
+    (await rig.next_stream()).send()
+    assert (await asked)[0] == 200
 
 
 async def test_a_past_wait_for_a_slice_does_not_excuse_later_losses(rig: Rig):

@@ -72,6 +72,8 @@ class Chat:
         self.lacks_memory = False  # It has been first in its lane, and did not fit.
         self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.
         self.said_read = 0  # How far its listeners know it to be read.
+        self.made = 0  # How many tokens have passed their check, with those that its constraint holds.
+        self.wasted = 0  # Those that were taken back since one was last kept.
         self.waiting_for = ""  # A slice without a holder.
         self.fed = 0  # How many tokens have KV or a pass.
         self.passes: deque[Pass] = deque()  # In order, until they are checked.
@@ -123,8 +125,10 @@ class Chat:
             link.send(Started(stream, self.cached_tokens, place > 0, read_tokens))
 
     def say_progress(self) -> None:
-        """So that a front can tell a slow prompt from one that stops its engines."""
-        if (read_tokens := min(self.sequence.settled, self.read_until)) > self.said_read:
+        """So that a front can tell a slow prompt, or a reply in doubt, from one that stops its engines."""
+        reached = self.made + self.wasted
+        read_tokens = reached if reached > self.tape.checked else min(self.sequence.settled, self.read_until)
+        if read_tokens > self.said_read:
             self.said_read = read_tokens
             self.say_started(read_tokens)
 

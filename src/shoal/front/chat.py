@@ -130,7 +130,9 @@ class RemoteChat:
             self._attach()
 
     def replace_lost_mirror(self, reached: set[str]) -> None:
-        if self._engine is None or self._copies[1] in reached or not self._can_resume:
+        if self._engine is None or self._engine.name not in reached:  # One that is unmapped closes later.
+            return
+        if self._copies[1] in reached or not self._can_resume:
             return
         if mirror := mirror_of(self._engine, self._candidates(self._engine)):
             self._copies[1] = mirror
@@ -181,7 +183,8 @@ class RemoteChat:
             self._repeats -= 1
             self._progress(0)
             return
-        self._progress(self.prompt_tokens + len(self.tokens) + 1)
+        self._progress(0)
+        self._losses.on_token(self.prompt_tokens + len(self.tokens) + 1)
         now_s = self.progressed_s
         (self._traffic.gaps if self.tokens else self._traffic.first_tokens).add(now_s - self.heard_s)
         self._traffic.tokens += 1

@@ -29,7 +29,11 @@ class Losses:
         """An engine has read or made so many tokens, from the prompt's start."""
         self.in_a_row = 0
         if position > self._furthest:
-            self._furthest, self._setbacks = position, 0
+            self.on_token(position)
+
+    def on_token(self, position: int) -> None:
+        """A new token is new ground, even if tokens that were taken back had reached further."""
+        self._furthest, self._setbacks = position, 0
 
     @property
     def _is_suspect(self) -> bool:

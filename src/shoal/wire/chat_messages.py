@@ -104,12 +104,12 @@ class Queued(Message):
 
 
 class Started(Message):
-    """The chat is let in. This is repeated, with `read_tokens`, as its prompt or its past is read."""
+    """The chat is let in. This is repeated, with `read_tokens`, as it is read or its tokens are held."""
 
     stream: int
     cached_tokens: int
     is_shared: bool = False  # Another attempt pays for the prompt.
-    read_tokens: int = 0  # From the prompt's start.
+    read_tokens: int = 0  # From the prompt's start. Those taken back since the last kept one count too.
 
 
 class Token(Message):

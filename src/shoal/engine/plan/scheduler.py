@@ -214,13 +214,14 @@ class Scheduler:
             if passes[0].failed and (taken := passes[0].taken_back):
                 chat.sampler.doubts.take_back(taken)
                 chat.untold_taken_back += taken.wasted + 1  # The token before them is read again too.
+                chat.made, chat.wasted = taken.position, chat.wasted + passes[0].end - taken.position
                 self._cut_back(chat, taken.position - 1, taken.position)
                 self.moved.add(chat)
             elif passes[0].failed:
                 self._events.on_grammar_failed(chat, now)
                 return
             else:
-                kept = passes.popleft().end + 1
+                kept = chat.made = passes.popleft().end + 1
                 if passes or not chat.is_over:
                     kept = chat.sampler.doubts.kept(tape.tokens, kept)
                 sequence.settled, tape.checked = max(sequence.settled, kept - 1), max(tape.checked, kept)
@@ -231,6 +232,7 @@ class Scheduler:
             self._pages.prefixes.publish(sequence)
         self._reply(chat, now)
         if tape.checked > was_checked:
+            chat.wasted, chat.said_read = 0, min(chat.said_read, tape.checked)
             self._time_checks(chat, tape.checked - max(was_checked, len(sequence.given)), now)
             self._events.on_checked(chat, now)
         if tape.checked < tape.sampled and not passes and chat.sampled_all:
