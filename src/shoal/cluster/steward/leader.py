@@ -60,7 +60,7 @@ class Leader:
     def status(self) -> dict[str, Any] | None:
         """None until the market knows the map, unless that waits for a manifest, which publishing brings."""
         behind = self._followed != self._state.map
-        if self._planner is None or (behind and not self._lacks_manifest):
+        if self._planner is None or self._state is FIRST_STATE or (behind and not self._lacks_manifest):
             return None
         state, roster = self._state, self._planner.roster
         coordinators = {
