@@ -29,11 +29,16 @@ def events(coordinator, kind):
 
 
 @pytest.fixture
-async def coordinator(tmp_path, monkeypatch):
+def settings():
+    return {}
+
+
+@pytest.fixture
+async def coordinator(tmp_path, monkeypatch, settings):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     modules = dict.fromkeys(KINDS, "tests.cluster.idle_role") | {"front": FRONT}
-    [settings] = plan_cluster(tmp_path, [{"modules": modules}])
-    coordinator = LocalCoordinator(settings, new_secret())
+    [planned] = plan_cluster(tmp_path, [{"modules": modules} | settings])
+    coordinator = LocalCoordinator(planned, new_secret())
     coordinator.start()
     try:
         await eventually(lambda: len(events(coordinator, "started")) == len(KINDS))
@@ -86,6 +91,13 @@ async def test_the_front_stops_first_even_when_the_whole_group_is_interrupted(co
     await eventually(lambda: not coordinator.running)
     stopped = events(coordinator, "stopped")
     assert (stopped[0], len(stopped)) == (front.pid, len(KINDS))
+
+
+@pytest.mark.parametrize("settings", [{"drain_s": 0}])
+async def test_a_front_without_time_to_drain_still_gets_to_its_end(coordinator):
+    coordinator.signal(signal.SIGINT)
+    await eventually(lambda: not coordinator.running)
+    assert len(events(coordinator, "stopped")) == len(KINDS)
 
 
 def test_a_coordinator_without_its_kernels_refuses_to_start(tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import json
+import math
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -245,6 +246,10 @@ class Rig:
             role.map = cluster_map
             follow(cluster_map)
 
+    def map(self, engine: Process) -> None:
+        self._processes = [*self._processes, engine]
+        self.serve(self.models[0])
+
     def unmap(self, engine: ScriptedEngine) -> None:
         self._processes = [process for process in self._processes if process.name != engine.name]
         self.serve(self.models[0])
@@ -310,6 +315,7 @@ class Rig:
             public_tls=None,
             map=None,
             uncovered=[],
+            confirmed_at=-math.inf,
             bans=Bans(),
             library=SimpleNamespace(model=self.library.__getitem__),
             secret=lambda purpose: secrets.derive(settings.secret_file, purpose),

@@ -84,3 +84,15 @@ async def test_other_clients_get_a_refusals_own_status(rig: Rig, line):
 async def test_only_a_stream_can_open_early(rig: Rig, monkeypatch):
     monkeypatch.setattr(exchange, "LINE_SILENT_S", 600)
     assert (await rig.ask(chat(), **{EARLY_HEADER: "1"}))[0] == 400
+
+
+@pytest.mark.parametrize("settings", [{"drain_s": 0}])
+async def test_a_front_that_stops_tells_those_in_line(rig: Rig, line):
+    attempt, streamed = await heard_in_line(rig, chat())
+    whole = asyncio.create_task(rig.ask(chat()))
+    await until(lambda: len(rig.fronts[0]._completions.open) == 2)
+    rig.tasks[0].cancel()
+    await streamed
+    status, body = await whole
+    assert attempt.error.status == status == 503
+    assert "it is stopping" in str(attempt.error) and "it is stopping" in body["error"]["message"]

@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import json
+import math
 import socket
 import subprocess
 import time
+from functools import partial
+from typing import Any
 
 import pytest
 from aiohttp import web
@@ -17,9 +20,9 @@ from shoal.front import admission, completions, errors, server
 from shoal.front import events as event_stream
 from shoal.front.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.front.exchange import Exchange
-from shoal.wire.chat_messages import Failed, Load, Started
+from shoal.wire.chat_messages import Failed, Load, Queued, Started, Waiting
 from shoal.wire.cluster_map import Process
-from tests.front.scripted import PATIENCE_S, Rig, chat, events, text_of, until
+from tests.front.scripted import PATIENCE_S, Rig, ScriptedEngine, Stream, chat, events, text_of, until
 
 
 def loads(count: int, per_coordinator: int = 2) -> list[EngineLoad]:
@@ -243,6 +246,65 @@ async def test_a_front_that_is_cut_off_sends_a_stalled_client_elsewhere(rig: Rig
         (await rig.next_stream()).send(1)
         error = [chunk async for chunk in events(response)][-1]["error"]
     assert error["status"] == 503 and "cut off" in error["message"]
+
+
+async def stall_without_peers(rig: Rig, news) -> tuple[asyncio.Task[Any], Stream]:
+    """The first front reaches only its own engine, which has made a token and then sent this news."""
+    rig.script(automatic=False)
+    rig.engines[1].die()
+    rig.engines[2].die()
+    await rig.until_metric("engines_reached", 1)
+    asked = asyncio.create_task(rig.ask(chat()))
+    stream = await rig.next_stream()
+    stream.send(1)
+    stream.link.send(news(stream.start.stream))
+    (exchange,) = rig.fronts[0]._completions.open
+    await until(lambda: exchange._note() != "keep-alive" or exchange.waiting_for)
+    return asked, stream
+
+
+@pytest.mark.parametrize("is_in_line", [False, True])
+async def test_a_reply_that_has_a_cause_to_wait_outlasts_the_other_coordinators(rig: Rig, is_in_line):
+    news = partial(Queued, wait_s=1.0) if is_in_line else partial(Waiting, slice_name="a slice")
+    rig.roles[0].confirmed_at = -math.inf if is_in_line else math.inf
+    asked, stream = await stall_without_peers(rig, news)
+    for later_s in (0, 2 * completions.CUT_OFF_STALL_S):
+        rig.fronts[0]._completions.tick(time.monotonic() + later_s)
+    stream.send()
+    assert (await asked)[0] == 200
+
+
+async def test_a_front_that_reaches_only_the_store_gives_a_stalled_chat_up_in_the_end(rig: Rig):
+    rig.roles[0].confirmed_at = math.inf
+    asked, _ = await stall_without_peers(rig, partial(Waiting, slice_name="a slice"))
+    for later_s in (0, 2 * rig.roles[0].settings.away_s):
+        rig.fronts[0]._completions.tick(time.monotonic() + later_s)
+    assert "cut off" in (await asked)[1]["error"]["message"]
+
+
+@pytest.mark.parametrize(("store_answers", "code"), [(False, "unavailable"), (True, "slice_uncovered")])
+async def test_a_front_that_is_cut_off_blames_no_slice(rig: Rig, monkeypatch, store_answers, code):
+    monkeypatch.setattr(completions, "CUT_OFF_STALL_S", 600.0)
+    rig.roles[0].confirmed_at = math.inf if store_answers else -math.inf
+    asked, _ = await stall_without_peers(rig, partial(Waiting, slice_name="a slice"))
+    monkeypatch.setattr("shoal.front.exchange.DEFAULT_DEADLINE_S", 0.0)
+    assert (await asked)[1]["error"]["code"] == code
+
+
+async def test_a_tick_may_come_just_after_a_chats_engine_and_its_mirror_have_left_the_map(rig: Rig):
+    rig.engines.append(ScriptedEngine("c3", rig.engines[0].words, rig.started))
+    rig.map(await rig.engines[-1].listen())
+    await rig.until_metric("engines_reached", 4)
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True)) as response:
+        stream = await rig.next_stream()
+        stream.send(1)
+        await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"])
+        rig.unmap(stream.engine)
+        rig.unmap(next(engine for engine in rig.engines if engine.name == stream.start.mirror))
+        rig.fronts[0]._completions.tick(time.monotonic())
+        (await rig.next_stream()).send()
+        assert "shoal" in [chunk async for chunk in events(response)][-1]
 
 
 async def test_a_stopping_front_refuses_new_requests_and_finishes_running_ones(rig: Rig):

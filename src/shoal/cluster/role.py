@@ -68,7 +68,7 @@ class Role:
         self._report_due = asyncio.Event()
         self._versions = Versions(self.library, self._report_due.set)
         self._unfit: list[str] = []
-        self._confirmed_at = -math.inf
+        self.confirmed_at = -math.inf  # When its steward last asked the store, and was answered.
         self._stuck_threads = ""
         self._metric_readers: list[Callable[[], dict[str, float]]] = []
         self._steward = self.dial_steward(Follow("view"), self._hear)
@@ -120,7 +120,7 @@ class Role:
 
     async def serving(self) -> str | None:
         """The version for a new request. A map that the steward has not confirmed may name a retired one."""
-        if time.monotonic() - self._confirmed_at < MAP_TRUSTED_S:
+        if time.monotonic() - self.confirmed_at < MAP_TRUSTED_S:
             return self.map.serving if self.map else None
         record = await self._store.get(STATE_KEY)
         serving = msgspec.msgpack.decode(record.value, type=State).map.serving if record else None
@@ -138,7 +138,7 @@ class Role:
             return f"its thread for {self._stuck_threads} does not answer"
         if not self._steward.open:
             return "its steward does not answer"
-        if time.monotonic() - self._confirmed_at > STORE_MISSED_S:
+        if time.monotonic() - self.confirmed_at > STORE_MISSED_S:
             return "it cannot reach the store"
         return cluster_obstacle(self.map, self._unfit)
 
@@ -194,7 +194,7 @@ class Role:
             self.bans = read_bans(news.stored)
             self.on_bans()
         elif isinstance(news, Confirmed):
-            self._confirmed_at = news.at_s
+            self.confirmed_at = news.at_s
         elif isinstance(news, View):
             self._unfit = news.unfit
             self._report_due.set()

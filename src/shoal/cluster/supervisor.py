@@ -41,6 +41,7 @@ MODULES: dict[Kind, str] = {
 # Dispatchers commit their last credit while the store is still up.
 STOP_ORDER: tuple[tuple[Kind, ...], ...] = (("engine", "dispatcher", "origin", "steward"), ("store",))
 STOP_GRACE_S = 20.0
+LAST_ERRORS_S = 10.0  # After `drain_s`, for a front that is still telling its clients.
 ORPHANS_PATIENCE_S = 60.0
 FIRST_BACKOFF_S, MAX_BACKOFF_S = 0.1, 10.0
 HEALTHY_AFTER_S = 30.0
@@ -175,7 +176,7 @@ async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[c
 
     log.info("finishing open replies, for up to %g s; a second signal cuts them off", settings.drain_s)
     asked_to_stop.clear()
-    draining = asyncio.create_task(stop(["front"], settings.drain_s))
+    draining = asyncio.create_task(stop(["front"], settings.drain_s + LAST_ERRORS_S))
     impatience = asyncio.create_task(asked_to_stop.wait())
     await asyncio.wait([draining, impatience], return_when=asyncio.FIRST_COMPLETED)
     draining.cancel()

@@ -33,6 +33,7 @@ MAX_OPEN_REQUESTS = 20_000
 MAX_LANES = 16  # How many of one request's choices run at once.
 CUT_OFF_STALL_S = 5.0
 CUT_OFF_PROMPT_S = 30.0
+UNMAPPING_S = 10.0  # After `away_s`, for a map without the coordinators that are gone.
 
 
 def _read(body: bytes, kind: Kind, may_be_retry: bool) -> tuple[Request, RequestError | None]:
@@ -78,16 +79,18 @@ class Completions:
         """Once a second, for all requests together: one timer, in place of thousands."""
         cut_off, reached = self._engines.cut_off, self._engines.reached
         self._cut_off_s = min(self._cut_off_s, now_s) if cut_off else math.inf
+        is_alone = cut_off and self._role.confirmed_at < self._cut_off_s  # Nor has the store answered since.
         names = {engine.name for engine in reached}
         can_mirror = len({engine.coordinator for engine in reached}) > 1
         self._traffic.stuck.clear()
         for exchange in self.open:
+            exchange.is_cut_off = is_alone
             exchange.tick()
             for chat in exchange.running:
-                if chat.waiting_for:
+                if chat.waiting_for and not is_alone:
                     self._traffic.stuck[chat.waiting_for] += 1
                 if cut_off or chat.homeless:
-                    self._rescue(chat, now_s)
+                    self._rescue(chat, is_alone, now_s)
                 elif can_mirror:
                     chat.replace_lost_mirror(names)
 
@@ -97,16 +100,24 @@ class Completions:
 
     def end_all(self) -> None:
         for exchange in self.open:
-            for chat in exchange.running:
-                chat.fail(errors.unavailable("it is stopping"))
+            exchange.end(errors.unavailable("it is stopping"))
 
-    def _rescue(self, chat: RemoteChat, now_s: float) -> None:
+    def _patience_s(self, chat: RemoteChat, is_alone: bool) -> float:
+        """For a chat that stands still, while no other coordinator's engine is reached."""
+        is_due = bool(chat.tokens or chat.waiting_for)
+        patience_s = CUT_OFF_STALL_S if is_due else CUT_OFF_PROMPT_S
+        if self._role.obstacle():
+            return patience_s
+        if not chat.homeless and (chat.expected_wait_s is not None or not is_due):
+            return math.inf  # A chat may wait in line, or be read, for long.
+        # If the store still answers, the others are more likely gone, and the map will say so.
+        return patience_s if is_alone else self._role.settings.away_s + UNMAPPING_S
+
+    def _rescue(self, chat: RemoteChat, is_alone: bool, now_s: float) -> None:
         """Keep-alives hold a client here, so a chat that would do better elsewhere must be ended."""
-        patience_s = CUT_OFF_STALL_S if chat.tokens or chat.waiting_for else CUT_OFF_PROMPT_S
-        is_stalled = now_s - max(chat.heard_s, chat.progressed_s, self._cut_off_s) > patience_s
-        # A prompt may wait or be read for long. If the store still answers, it is the others that are away.
-        if is_stalled and (chat.tokens or chat.waiting_for or chat.homeless or self._role.obstacle()):
-            chat.fail(errors.unavailable("it is cut off from the other coordinators"))
+        stalled_s = now_s - max(chat.heard_s, chat.progressed_s, self._cut_off_s)
+        if stalled_s > CUT_OFF_STALL_S and stalled_s > self._patience_s(chat, is_alone):
+            chat.fail(errors.cut_off())
         elif chat.homeless and self._role.map and chat.version not in self._role.map.versions:
             chat.fail(errors.unavailable(f"it no longer has version {chat.version}"))
         elif chat.homeless:

@@ -64,6 +64,10 @@ def unavailable(cause: str) -> ApiError:
     return ApiError(503, "unavailable", f"This coordinator can't serve the request: {cause}.")
 
 
+def cut_off() -> ApiError:
+    return unavailable("it is cut off from the other coordinators")
+
+
 def other_release(cause: str) -> ApiError:
     return unavailable(f"the cluster is being upgraded, and {cause}")
 

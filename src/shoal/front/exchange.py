@@ -137,6 +137,7 @@ class Exchange:
         self.computed: list[ChoiceAnswer] = []
         self.outlet: OpenResponse | None = None
         self.is_authenticated = self.is_in_line = False
+        self.is_cut_off = False  # Then its front can't know which slices have holders.
         self.has_begun = False  # An engine may have taken it.
         self.version: str | None = None  # While it has chats to run.
         self.outcome: str | None = None
@@ -149,7 +150,7 @@ class Exchange:
         self._ends_s = self._asked_s + allowed_s(self.deadline_s)
         # Without a deadline of the client's, the default one begins anew whenever a chat makes progress.
         self._progressed_s = math.inf if "X-Deadline-Seconds" in request.headers else self._asked_s
-        self._end: Callable[[], None] = lambda: None
+        self.end: Callable[[ApiError], None] = lambda error: None  # At once, whatever it waits for.
 
     @property
     def left_s(self) -> float:
@@ -166,7 +167,7 @@ class Exchange:
 
     def tick(self) -> None:
         if self._is_stuck:
-            self._end()
+            self.end(self._overdue())
             return
         if self.outlet:
             self.outlet.tick(self._note)
@@ -183,29 +184,34 @@ class Exchange:
         """
         error: ApiError | None = None
 
-        def end(is_early: bool) -> None:
+        def end(cause: ApiError) -> None:
             nonlocal error
-            if error:
+            if error or timeout.expired():
                 return
-            error = too_many_at_once() if is_early else self._overdue()
+            error = cause
             timeout.reschedule(0)
             if self.outlet:
                 self.fail(error)
 
+        def strike(is_early: bool) -> None:
+            end(too_many_at_once() if is_early else self._overdue())
+
         def book_end() -> None:
+            if error:
+                raise error
             spare_s = self.deadline_s - allowed_s(self.deadline_s)
-            booking.enter_context(endings.booked(bearer_key(self.request), self._ends_s, spare_s, end))
+            booking.enter_context(endings.booked(bearer_key(self.request), self._ends_s, spare_s, strike))
             timeout.reschedule(None)
-            self._end = partial(end, False)
 
         try:
             async with asyncio.timeout(self.left_s) as timeout:
+                self.end = end
                 with contextlib.ExitStack() as booking:
                     yield book_end
         except TimeoutError:
             raise error or self._overdue() from None
         finally:
-            self._end = lambda: None
+            self.end = lambda error: None
 
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
@@ -345,7 +351,7 @@ class Exchange:
         if self.is_in_line:
             return no_turn()
         if self.waiting_for:
-            return errors.uncovered(self.waiting_for)
+            return errors.cut_off() if self.is_cut_off else errors.uncovered(self.waiting_for)
         if self._is_stuck:
             return ApiError(504, "deadline", f"The reply has made no progress for {DEFAULT_DEADLINE_S:g} s.")
         message = f"The reply was not finished within its deadline of {self.deadline_s:g} s."
@@ -354,7 +360,7 @@ class Exchange:
     def _note(self) -> str:
         if self.is_in_line:
             return "waiting in line"
-        if self.waiting_for:
+        if self.waiting_for and not self.is_cut_off:
             return f"waiting for a device to hold {self.waiting_for}"
         waits_s = [chat.expected_wait_s for chat in self.running if chat.expected_wait_s is not None]
         return f"waiting in line, about {math.ceil(min(waits_s))} s" if waits_s else "keep-alive"
