@@ -217,6 +217,14 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Identities that computed nothing filled the ledger](bugs/idle-identities-filled-the-ledger.md)
 - [Idle devices cut the market off from a dispatcher](bugs/idle-devices-cut-the-market-off.md)
 - [Imports deleted the user's files](bugs/imports-deleted-users-files.md)
+- [An answer's second copy was missing, or kept the answer out](bugs/second-copies-that-failed.md)
+- [A reply whose tokens were held got the final 422](bugs/held-tokens-were-no-progress.md)
+- [A stopping front left streams without an error](bugs/a-stop-left-streams-without-an-error.md)
+- [A write that came late bound an id that had been freed](bugs/a-late-write-bound-a-freed-id.md)
+- [A new leader called the serving version gone](bugs/a-new-leader-called-versions-gone.md)
+- [A front named causes that were not true](bugs/untrue-causes-at-a-front.md)
+- [A front could end just after an engine left the map](bugs/a-tick-after-an-unmapping.md)
+- [A replayed response listed other tools than the first](bugs/a-replay-listed-other-tools.md)
 - [Innocent chats got the final 422](bugs/innocent-chats-get-422.md)
 - [`logprobs` listed more than the content](bugs/logprobs-listed-more-than-content.md)
 - [New addresses stopped a healthy store](bugs/new-addresses-stopped-the-store.md)

@@ -98,3 +98,13 @@ It no longer sends other content after the retry, which says nothing about an ol
 | `test_strangers`: a few handshakes are no crowd | It wants no crowded time, in place of no crowded turns |
 | `test_request_ids`: ids that wait to be freed | They await the write, which is now a thread's, and give it the tests' patience in place of 50 ms. The assertions are the same |
 | `test_upgrades`: an id's lowest revision; `test_logprobs`: a chat's tokens | They want revision 3 in place of 2 for a schema or tools, since those replies changed again |
+
+
+## Tests that follow the front's inner names
+
+Nobody else has read these changes yet. No assertion has changed.
+
+| Test | Change |
+| --- | --- |
+| `test_no_heir_gets_the_head_of_an_answer_unless_all_its_parts_are_safe`, and `test_lone_answers` | `Answers` takes a list of heirs in place of one call |
+| `test_request_ids`: `refuse_as_the_store_goes` | It fails `_void`, which no longer calls `_swap` |

@@ -131,6 +131,30 @@ async def test_a_retry_after_a_publish_runs_on_the_bound_version_until_that_is_g
     assert (await rig.ask(chat(), "new id"))[1]["system_fingerprint"] == new.version
 
 
+async def test_a_retry_that_cannot_run_here_is_told_the_true_cause(rig: Rig, monkeypatch):
+    old, new = rig.models
+    await rig.ask(chat(), "id")
+    await rig.until_answers_kept(1)
+    await sweep_after(rig, ANSWER_KEPT_S + 2)
+    rig.serve(new)
+    rig.status["versions"] = [new.version, old.version]
+    assert "copying or checking" in (await rig.ask(chat(), "id"))[1]["error"]["message"]
+
+    async def no_leader():
+        raise records.StoreAway
+
+    async def map_comes_meanwhile():
+        rig.serve(new, old)
+        raise records.StoreAway
+
+    monkeypatch.setattr(rig.roles[0], "status", no_leader)
+    assert "no leader" in (await rig.ask(chat(), "id"))[1]["error"]["message"]
+    rig.roles[0].map = None
+    assert "it is starting" in (await rig.ask(chat(), "id"))[1]["error"]["message"]
+    monkeypatch.setattr(rig.roles[0], "status", map_comes_meanwhile)
+    assert (await rig.ask(chat(), "id"))[0] == 200
+
+
 async def test_a_retry_is_tokenized_by_the_bound_version_even_if_the_new_one_refuses_it(rig: Rig):
     old, new = rig.models
     long = chat(max_tokens=new.manifest.architecture.context)
@@ -299,11 +323,11 @@ async def until_void(rig: Rig) -> None:
 async def refuse_as_the_store_goes(rig: Rig, monkeypatch) -> None:
     """The first front never reaches the store again to free the id."""
 
-    async def stay_away(key, old, new):
+    async def stay_away(key, binding):
         raise errors.store_away()
 
-    monkeypatch.setattr(rig.fronts[0]._records, "_swap", stay_away)
     monkeypatch.setattr(unwanted, "WRITE_WAIT_S", PATIENCE_S)
+    monkeypatch.setattr(rig.fronts[0]._records, "_void", stay_away)
     rig.script(busy_for_s=1000)
     assert (await rig.ask(chat(), "id"))[0] == 429
     rig.script(busy_for_s=None)
@@ -385,6 +409,33 @@ async def test_an_id_that_no_engine_got_is_freed_once_the_store_is_back(rig: Rig
     await until_void(rig)
     rig.script(busy_for_s=None)
     assert (await rig.ask(chat("other words"), "id", front=1))[0] == 200
+
+
+@pytest.mark.parametrize("was_freed_before", [False, True])
+async def test_a_bindings_write_that_arrives_after_its_id_was_freed_binds_nothing(
+    rig: Rig, monkeypatch, was_freed_before
+):
+    """The kernel goes on sending what a closed connection had been given."""
+    if was_freed_before:
+        rig.script(busy_for_s=1000)
+        assert (await rig.ask(chat(), "id"))[0] == 429
+        rig.script(busy_for_s=None)
+    name, under_way = "cas" if was_freed_before else "put_if_absent", []
+    write = getattr(rig.store.real, name)
+
+    async def delay(key, *more):
+        if not key.startswith("request/"):
+            return await write(key, *more)
+        under_way.append((key, *more))
+        raise records.StoreAway
+
+    with monkeypatch.context() as cut:
+        cut.setattr(rig.store.real, name, delay)
+        assert (await rig.ask(chat(), "id"))[1]["error"]["code"] == "store_away"
+    await until(lambda: not (rig.roles[0].settings.dir / "unsaved" / "unwanted").exists())
+    await write(*under_way[0])
+    rig.serve(rig.models[1])
+    assert (await rig.ask(chat(), "id"))[0] == 200
 
 
 async def test_a_retry_whose_id_is_freed_under_it_binds_it_anew(rig: Rig, monkeypatch):

@@ -142,6 +142,14 @@ PASSED_OVER = [
 ]
 
 
+async def test_an_old_response_that_could_call_no_tool_is_replayed_without_its_tools(rig: Rig):
+    first = await send(rig, RESPONSE)
+    await rig.until_answers_kept(1)
+    await unsign_binding(rig)
+    offered = {"tools": [{"type": "function", "name": "get_tide"}], "tool_choice": "none"}
+    assert await send(rig, RESPONSE | offered, front=1) == first
+
+
 @pytest.mark.parametrize(("heeded", "more", "status"), PASSED_OVER)
 async def test_an_old_id_keeps_its_answer_though_its_body_is_now_read_otherwise(
     rig: Rig, heeded, more, status

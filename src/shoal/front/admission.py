@@ -8,6 +8,7 @@ import time
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.allowance import Allowance
 from shoal.cluster.role import Role
@@ -74,6 +75,13 @@ class _Bid(NamedTuple):
 def _chat_key(asked: Asked, binding: Binding, index: int) -> bytes:
     bound = [asked.key, binding.content, binding.version, binding.seed]
     return hashlib.sha256(msgspec.json.encode([*bound, index] if index else bound)).digest()
+
+
+def _as_answered(request: Request, binding: Binding) -> Request:
+    """A response repeats its tools. Before 0.2.1, it had none if it could call none."""
+    if binding.read_as or request.extras.may_call:
+        return request
+    return replace(request, extras=replace(request.extras, tools=None))
 
 
 def _most_tokens(prompt: Prompt, resolved: Resolved) -> int:
@@ -152,7 +160,8 @@ class Admission:
         may_come = not self._fronts_are_alike()  # Another release may yet run it, or store its answer.
         if answers := await self._stored_answers(asked, binding, seal):
             self._quotas.settle(bill, 0, time.monotonic())
-            return Admitted(asked.request, binding, seal, None, answers, weigh_stored(answers))
+            answered = _as_answered(asked.request, binding)
+            return Admitted(answered, binding, seal, None, answers, weigh_stored(answers))
         self._refuse_beside_foreign()
         await self._check_runnable(binding.version)
         vocabulary = await self._prompts.load(binding.version)
@@ -294,15 +303,22 @@ class Admission:
         )
 
     async def _check_runnable(self, version: str) -> None:
-        if self._role.map and version in self._role.map.closing:
-            raise errors.unavailable(f"version {version} is about to retire")
-        if self._role.map and version in self._role.map.versions:
+        """This coordinator's map leaves out what is not ready here, so only the leader can say "gone"."""
+        if self._is_runnable(version):
             return
-        # This coordinator's map leaves out what it is still copying, so only the leader can say "gone".
-        with contextlib.suppress(StoreAway):
+        cause = f"it is still copying or checking version {version}"
+        try:
             if version not in msgspec.json.decode(await self._role.status())["versions"]:
                 raise errors.version_gone(version)
-        raise errors.unavailable(f"it does not have version {version} yet")
+        except StoreAway:
+            cause = f"no leader can be reached, to say whether version {version} may still run"
+        if not self._is_runnable(version):  # A map may have come meanwhile.
+            raise errors.unavailable(cause if self._role.map else "it is starting")
+
+    def _is_runnable(self, version: str) -> bool:
+        if self._role.map and version in self._role.map.closing:
+            raise errors.unavailable(f"version {version} is about to retire")
+        return self._role.map is not None and version in self._role.map.versions
 
     def _chats(
         self, asked: Asked, bill: Bill, binding: Binding, prompt: Prompt, found: dict[bytes, ReplyProgress]

@@ -132,7 +132,17 @@ class Records:
                     break
 
     async def _void(self, key: str, binding: Binding) -> None:
-        await patiently(lambda: self._swap(key, binding, replace(binding, version="")))
+        """The binding's write may still be on its way. So even a free id is written, which shuts that out."""
+        void = msgspec.msgpack.encode(replace(binding, version=""))
+
+        async def put() -> None:
+            while (record := await self._store.put_if_absent(f"request/{key}", void)).value != void:
+                if (found := _decode(record.value)) != binding and not found.is_void:
+                    return
+                if await self._store.cas(f"request/{key}", record.revision, void):
+                    return
+
+        await patiently(put)
 
     async def _swap(self, key: str, old: Binding, new: Binding) -> bool:
         while (record := await self._store.get(f"request/{key}")) and _decode(record.value) == old:
