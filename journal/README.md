@@ -48,6 +48,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [The browser's worker](browser-worker.md)
 - [The cost of a row at real width](rows-at-real-width.md)
 - [The dispatcher as tables and a tick](tables-and-tick.md)
+- [The dispatcher's C read, and the relay under faults](kernels-and-relay.md)
 - [The engine as one step](engine.md)
 - [The figures of `54de758`](figures-of-54de758.md)
 - [The figures of `e50028a`](figures-of-e50028a.md)

@@ -68,4 +68,21 @@ So `shoal bench` ran a cut of it once: 1,000 devices, 3 layers and 125 chats, un
 
 It was back to its calm gap within 3 to 6 s. Hedges were 1.6% of the work, and every promise was kept. A cut of twice that size said nothing about recovery: other programs
 took its cores, and its p99 gap reached 7 to 9 s well before and after the limp. It kept the promises too, and hedged 1.7%.
-Neither the whole scenario nor the old code was run, nor a path that limps. The cut's dispatchers were far from full, so it does not show that the old code would have collapsed there.
+No path that limps was run. The cut's dispatchers were far from full, so it does not show that the old code would have collapsed there.
+
+### The whole scenario, beside 0.2.0
+
+Later the whole scenario ran undilated on 18 cores of an AMD EPYC, once at `d2435a6` and once at `faaec0d`. Each cell has the median gap and the p99 gap in ms, and tokens a second.
+
+| Tokens that arrived | This code | 0.2.0 |
+| --- | --- | --- |
+| In the 32 s before the limp | 229; 322; 1,957 | 157; 194; 2,899 |
+| In its 24 s | 295; 535; 1,590 | 321; 529; 1,472 |
+| In the 2 s after it | 222; 483; 2,024 | 171; 458; 2,142 |
+| In the next 2 s | 131; 233; 3,254 | 186; 566; 2,364 |
+| From 4 s after it to the end | 199; 282; 2,320 | 122; 197; 3,435 |
+
+This code was back to its calm gap within 2 to 4 s, and 0.2.0 within 4 to 6 s. So the old collapse did not show here either. Both kept every promise, and hedged 1.6% and 1.4%.
+
+**This code's calm gap was 46% longer, and these runs can't say why.** The cores were shared, and other programs' use of them was not recorded. The emulator's p99 lateness was 15 ms against 7 ms.
+For each piece, dispatchers took 6% more CPU, fronts 74% more, and `mongod` 2.3 times as much.
