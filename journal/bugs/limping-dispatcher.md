@@ -86,3 +86,5 @@ This code was back to its calm gap within 2 to 4 s, and 0.2.0 within 4 to 6 s. S
 
 **This code's calm gap was 46% longer, and these runs can't say why.** The cores were shared, and other programs' use of them was not recorded. The emulator's p99 lateness was 15 ms against 7 ms.
 For each piece, dispatchers took 6% more CPU, fronts 74% more, and `mongod` 2.3 times as much.
+A second run of this code, while other programs took 3 to 6.5 of those cores, had median gaps of 246 ms before the limp, 460 in it, about 320 in the 6 s after it, and 237 from 10 s after it.
+It kept every promise too, and its fronts and `mongod` cost as much for each piece as in the first.
