@@ -27,5 +27,8 @@ Each reply's text and digest were then compared with `shoal reference`.
 | Faults | Relayed connections | Replies | Wrong | Slowest, with its retries | Attempts that failed |
 | --- | --- | --- | --- | --- | --- |
 | 17 | 57 | 1,037 | 0 | 6.8 s | 25, each a lost or refused connection during a front's fault |
+| 10 | 45 | 909 | 0 | 7.3 s | 27, each a lost or refused connection |
 
-Afterwards all four workers served, no slice was uncovered, and no front had a half-closed socket. Credit was not checked, and neither was TLS or a tab.
+A run between those two ran out of time before its replies were compared.
+
+After each run all four workers served, no slice was uncovered, and no front had a half-closed socket. Credit was not checked, and neither was TLS or a tab.
