@@ -4,8 +4,10 @@ A running process keeps its certificate over a wrong file, but one that starts a
 """
 
 import asyncio
+import codecs
 import contextlib
 import logging
+import re
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -20,6 +22,7 @@ log = logging.getLogger(__name__)
 
 FOLDER = "certificates-in-use"
 LOOK_S = 0.25
+PEM_SECTION = re.compile(rb"^-----BEGIN ([^-]+)-----.*?^-----END \1-----", re.MULTILINE | re.DOTALL)
 
 
 class Copy:
@@ -47,7 +50,10 @@ class Copy:
                 log.error(renewal.UNUSABLE, self._pair[0], error)
 
     def _read(self) -> bytes:
-        return b"\n".join(path.read_bytes() for path in dict.fromkeys(self._pair))
+        certificate, key = self._pair
+        if certificate == key:
+            return certificate.read_bytes()
+        return _sections(certificate, b"CERTIFICATE") + _sections(key, b"PRIVATE KEY")
 
 
 @contextlib.contextmanager
@@ -70,6 +76,12 @@ async def follow_forever(copies: list[Copy]) -> None:
         await asyncio.sleep(LOOK_S)
         for copy in copies:
             await asyncio.to_thread(copy.follow)
+
+
+def _sections(path: Path, kind: bytes) -> bytes:
+    """OpenSSL ignores the rest of the file, such as an earlier key, but would not once the two are joined."""
+    text = path.read_bytes().removeprefix(codecs.BOM_UTF8)
+    return b"".join(found[0] + b"\n" for found in PEM_SECTION.finditer(text) if found[1].endswith(kind))
 
 
 def _copy_all(settings: Settings, folder: Path) -> tuple[Settings, list[Copy]]:
