@@ -108,3 +108,12 @@ Nobody else has read these changes yet. No assertion has changed.
 | --- | --- |
 | `test_no_heir_gets_the_head_of_an_answer_unless_all_its_parts_are_safe`, and `test_lone_answers` | `Answers` takes a list of heirs in place of one call |
 | `test_request_ids`: `refuse_as_the_store_goes` | It fails `_void`, which no longer calls `_swap` |
+
+## Tests of restores and forced starts
+
+Nobody else has read these changes yet.
+
+| Test | Change |
+| --- | --- |
+| `test_a_restore_whose_store_goes_back_at_any_step_ends_whole_or_is_not_served` | Stricter: it excuses no step, and has one more length of loss |
+| `test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_loses_nothing` | `dying_serve` follows the calls by which a move now writes and ends. The steps that it demands are the same |

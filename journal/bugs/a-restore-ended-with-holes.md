@@ -14,5 +14,4 @@ between two more renewals. Each try begins an identity of its own, whose mark is
 
 **Tests.** In `tests/store/test_mark.py`, the restore whose store goes back at any step, and the one that is run again after a forced start.
 
-**Cost.** A restore of 15,000 records of 2 kB into three members took 15 s in place of 7 s, in one run each on crowded cores. A loss goes unseen if a whole forced start fits between the last renewal and the next call. One that loses the claim too, while a batch is under way,
-leaves that batch in the store, and the command fails: remove the store then.
+**Cost.** A restore of 15,000 records of 2 kB into three members took 15 s in place of 7 s, in one run each on crowded cores. A forced start between a renewal and the next call was [mended later](a-forced-start-between-two-calls-of-a-restore.md).

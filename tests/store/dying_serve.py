@@ -53,6 +53,7 @@ if __name__ == "__main__":
     die_after(Mongod, "start")
     die_after(AsyncDatabase, "command", lambda database, command, *_: command in CHANGES and command)
     die_after(MongoStore, "put_if_absent", lambda store, key, value: f"put {key}")
-    die_after(MongoStore, "delete")
+    die_after(MongoStore, "put_all_if", lambda store, key, revision, values: " ".join(["put", *values]))
+    die_after(MongoStore, "delete_if", lambda *_: "delete")
     die_after(Path, "rename")
     main(sys.argv[2:])

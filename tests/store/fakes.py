@@ -37,7 +37,7 @@ class MemoryStore:
 
     async def cas(self, key, revision, value):
         def swap():
-            matches = key in self.records and self.records[key].revision == revision
+            matches = self._has(key, revision)
             if matches:
                 self.records[key] = Record(value, revision + 1)
             return matches
@@ -60,6 +60,22 @@ class MemoryStore:
 
     async def delete(self, key):
         await self.network("delete", key, lambda: self.records.pop(key, None))
+
+    async def put_all_if(self, key, revision, values):
+        def put():
+            if self._has(key, revision):
+                for name, value in values.items():
+                    self.records.setdefault(name, Record(value, first_revision()))
+
+        await self.network("put", max(values, default=key), put)
+
+    async def delete_if(self, key, revision):
+        return await self.network(
+            "delete", key, lambda: self._has(key, revision) and bool(self.records.pop(key))
+        )
+
+    def _has(self, key, revision):
+        return key in self.records and self.records[key].revision == revision
 
     async def close(self):
         pass

@@ -161,3 +161,22 @@ async def test_an_sqlite_write_waits_for_another_process_s_turn_and_a_read_does_
         assert await store.get("key") is None
     assert (await store.put_if_absent("key", b"second")).value == b"second"
     await store.close()
+
+
+@pytest.mark.parametrize("size", [0, MAX_VALUE_BYTES])
+async def test_fenced_writes_happen_only_at_the_records_revision(store, key, size):
+    if isinstance(store, SqliteStore):
+        return  # It cannot go back under a running command.
+    _, revision = await store.put_if_absent(key, b"claim")
+    first = await store.put_if_absent(key + "old", b"first")
+    values = {key + "old": b"second", key + "$new": bytes(size)}
+    for fence in (key, revision + 1), (key + "absent", revision):
+        await store.put_all_if(*fence, values)
+        assert not await store.delete_if(*fence)
+    assert await store.get(key + "$new") is None
+    for some in {}, values:
+        await store.put_all_if(key, revision, some)
+    new = await store.get(key + "$new")
+    assert new.value == bytes(size) and await store.cas(key + "$new", new.revision, b"")
+    assert await store.get(key + "old") == first
+    assert await store.delete_if(key, revision) and await store.get(key) is None

@@ -302,13 +302,13 @@ async def test_a_move_in_that_is_killed_at_any_step_can_be_run_again_and_loses_n
     assert count > len(values)
 
 
-@pytest.mark.parametrize("lost_calls", [1, 2, 5, 1000])
+@pytest.mark.parametrize("lost_calls", [1, 2, 5, 10, 1000])
 async def test_a_restore_whose_store_goes_back_at_any_step_ends_whole_or_is_not_served(
     tmp_path, monkeypatch, lost_calls
 ):
     async def network(call, key, effect):
         before.append(dict(restored.records))
-        if len(before) == count and (call, key) != ("delete", mark.RESTORING):
+        if len(before) == count:
             restored.records.clear()
             restored.records.update(before[max(count - 1 - lost_calls, 0)])
         return effect()
@@ -323,9 +323,7 @@ async def test_a_restore_whose_store_goes_back_at_any_step_ends_whole_or_is_not_
         try:
             await restore(restored.client(network), tmp_path / "backup")
         except (StoreAway, NotEmpty):
-            if restored.records and mark.RESTORING not in restored.records:
-                assert len(restored.records) == 1  # The write that was under way as the claim was lost.
-                continue
+            assert not restored.records or mark.RESTORING in restored.records
             await restore(restored, tmp_path / "backup")
         assert restored.records.keys() == store.records.keys()
         if len(before) < count:

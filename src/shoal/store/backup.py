@@ -13,7 +13,7 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.store import checksums, election, forcing, holds, keys, mark
-from shoal.store.base import Record, Store, StoreAway, prefix_end, scan_large, update
+from shoal.store.base import Fenced, Record, Store, StoreAway, prefix_end, scan_large, update
 from shoal.store.drafts import drafting
 from shoal.store.mark import RESTORING, Mark
 from shoal.store.sqlite_file import has_table
@@ -195,12 +195,12 @@ async def _fill(
 ) -> None:
     """What an earlier try wrote stays, but for keys that begin with one of `rewritten`.
 
-    A forced start may lose writes at any time. Reading them back shows an earlier loss, and the claim's
-    last renewal a later one.
+    A forced start may lose writes at any time. So each batch, and the claim's end, depend on its last
+    renewal: records without a claim would pass for a whole store.
     """
 
-    async def put(key: str, value: bytes) -> None:
-        if (await store.put_if_absent(key, value)).value != value and key.startswith(rewritten):
+    async def rewrite(key: str, value: bytes) -> None:
+        if key.startswith(rewritten) and (record := await store.get(key)) and record.value != value:
             await update(store, key, lambda _: value)
 
     async def renewed_claim(claim: Record | None) -> Record:
@@ -210,14 +210,30 @@ async def _fill(
 
     claim = await store.get(RESTORING)
     for some in batches():
-        claim = await renewed_claim(claim)  # Without one, these records would pass for a whole store.
-        await asyncio.gather(*itertools.starmap(put, some.items()))
+        claim = await renewed_claim(claim)
+        await _put_under(claim, store, some)
+        await asyncio.gather(*itertools.starmap(rewrite, some.items()))
     claim = await renewed_claim(claim)
     for some in batches():
         if not all(await asyncio.gather(*map(store.get, some))):
             raise StoreAway(_LOST)
-    await renewed_claim(claim)
-    await store.delete(RESTORING)
+    await _end(await renewed_claim(claim), store)
+
+
+async def _put_under(claim: Record, store: Store, some: Batch) -> None:
+    if isinstance(store, Fenced):
+        await store.put_all_if(RESTORING, claim.revision, some)
+    else:
+        await asyncio.gather(*itertools.starmap(store.put_if_absent, some.items()))
+
+
+async def _end(claim: Record, store: Store) -> None:
+    if not isinstance(store, Fenced):
+        await store.delete(RESTORING)
+    elif not await store.delete_if(RESTORING, claim.revision) and (
+        await store.get(RESTORING) or not await store.scan("", limit=1)
+    ):
+        raise StoreAway(_LOST)
 
 
 def _changed(some: Batch, change: Change) -> Batch:
@@ -237,10 +253,11 @@ def _batches(path: Path) -> Iterator[Batch]:
     some: Batch = {}
     with _reading(path) as db:
         for key, value in db.execute(_EVERY_RECORD):
-            some[key] = value
-            if len(some) >= RESTORED_AT_ONCE or sum(map(len, some.values())) >= RESTORED_BYTES_AT_ONCE:
+            size = len(value) + sum(map(len, some.values()))
+            if some and (len(some) >= RESTORED_AT_ONCE or size > RESTORED_BYTES_AT_ONCE):
                 yield some
                 some = {}
+            some[key] = value
     yield some
 
 

@@ -6,7 +6,7 @@ After about 7 s a call raises `StoreAway`, and a write may then have happened, o
 
 import secrets
 from collections.abc import AsyncIterator, Callable
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from shoal.errors import BadInput
 
@@ -43,6 +43,17 @@ class Store(Protocol):
     async def delete(self, key: str) -> None: ...
 
     async def close(self) -> None: ...
+
+
+@runtime_checkable
+class Fenced(Protocol):
+    """A store that can go back in time between two calls has these too. Each checks and writes at once."""
+
+    async def put_all_if(self, key: str, revision: int, values: dict[str, bytes]) -> None:
+        """Adds those that are absent, if the record `key` has this revision. They must fit in one record."""
+
+    async def delete_if(self, key: str, revision: int) -> bool:
+        """It may say False although an attempt that timed out has deleted it."""
 
 
 async def scan_all(

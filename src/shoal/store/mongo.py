@@ -145,6 +145,27 @@ class MongoStore:
 
         await self._alone(attempt)
 
+    async def put_all_if(self, key: str, revision: int, values: dict[str, bytes]) -> None:
+        for each in values.items():
+            check_size(*each)
+        documents = [
+            {"_id": name, "value": value, "revision": first_revision()} for name, value in values.items()
+        ]
+        pipeline: list[Document] = [
+            {"$match": {"_id": key, "revision": revision}},
+            {"$project": {"each": {"$literal": documents}}},
+            {"$unwind": "$each"},
+            {"$replaceWith": "$each"},
+            {"$merge": {"into": self._records.name, "whenMatched": "keepExisting"}},
+        ]
+        # The record is then earlier in this very member's log, so no member has these without it.
+        own = self._records.with_options(read_concern=ReadConcern("local"))
+        await self._alone(lambda: own.aggregate(pipeline))
+
+    async def delete_if(self, key: str, revision: int) -> bool:
+        outcome = await self._alone(lambda: self._records.delete_one({"_id": key, "revision": revision}))
+        return bool(outcome.deleted_count)
+
     async def close(self) -> None:
         with pymongo.timeout(ATTEMPT_S):
             await self._client.close()
