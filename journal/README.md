@@ -95,6 +95,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A doubt never ended once a device's link had changed](bugs/a-doubt-never-ended.md)
 - [A draining front kept its clients](bugs/drain-keeps-pooled-clients.md)
 - [A drill was taken for a real restore, and a real one for a drill](bugs/what-a-restore-still-gets-wrong.md)
+- [A coordinator that was long away took a real restore for a drill](bugs/a-long-absence-made-a-restore-a-drill.md)
 - [Two drills at different places stopped the cluster](bugs/two-drills-stopped-the-cluster.md)
 - [A member that crashed during `force-start` suspends every key again (open)](bugs/a-forced-start-had-two-names.md)
 - [A restore that outlasted a forced start ended with holes](bugs/a-restore-ended-with-holes.md)

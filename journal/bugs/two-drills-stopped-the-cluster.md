@@ -16,4 +16,4 @@ that had served both refused it only for itself, so others could serve it withou
 It failed on the old rules, and on each of five slips made in the new ones. `tests/store/test_restores.py` has the two drills, and a `last-mark` of the earlier layout.
 
 **Cost.** `last-mark` has a new field, which grows by one entry for each restore or forced start. `fd5caab` passes over it, and then takes a drill for real. Its own `left` is still read, until the folder's next store.
-Beats are still no clock: a coordinator that was away for long, and then alone served a real restore elsewhere, takes that for a drill.
+That a long absence made a real restore pass for a drill was [mended later](a-long-absence-made-a-restore-a-drill.md).

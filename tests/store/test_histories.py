@@ -15,7 +15,7 @@ from unittest import mock
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from shoal.store import guard, mark
+from shoal.store import guard, mark, pace
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
 from tests.store.fakes import MemoryStore
@@ -41,7 +41,10 @@ class Disk:
     place: str
     store: MemoryStore = field(default_factory=MemoryStore)
     beats: Counter = field(default_factory=Counter)
-    earlier: list = field(default_factory=list)  # Its records and beats before each time that it served.
+    times: tuple = ()  # Of its beats, each with its name.
+    earlier: list = field(
+        default_factory=list
+    )  # Its records, beats and times before each time that it served.
     has_lost: bool = False
 
 
@@ -50,6 +53,7 @@ class World:
         self.folder, self.disks, self.backups = folder, [Disk("home")], []
         self.seen = defaultdict(dict)  # For each name, the disks that it served in turn, with their beats.
         self.confirmed = defaultdict(list)
+        self.clock, self.since = itertools.count(), {}  # When each name first served each disk.
         self.keys = (f"request/{number}" for number in itertools.count())
 
     def disk(self, which):
@@ -64,13 +68,18 @@ class World:
         later = [each for each in seen if self.disks.index(each) > self.disks.index(disk)]
         lacks_its_writes = any(key not in disk.store.records for key in self.confirmed[name, disk])
         is_stale = lacks_its_writes and not later
-        before, coordinator = (dict(disk.store.records), disk.beats.copy()), self.coordinator(name, disk)
+        before, coordinator = (
+            (dict(disk.store.records), disk.beats.copy(), disk.times),
+            self.coordinator(name, disk),
+        )
         try:
             for _ in range(beats):
                 await coordinator.serve()
                 await coordinator.store.put_if_absent(key := next(self.keys), b"")
                 self.confirmed[name, disk].append(key)
                 disk.beats[name] += 1
+                disk.times += ((now := next(self.clock), name),)
+                self.since.setdefault((name, disk), now)
                 seen[disk] = disk.beats.copy()
         except StoreAway:
             assert was_doubted or later or disk.has_lost, "a sound store was refused"
@@ -89,7 +98,9 @@ class World:
             return False
         if all(seen[each].keys().isdisjoint(disk.beats) for each in later):
             return True
-        meanwhile = max((disk.beats - seen[disk]).values(), default=0) if disk in seen else 0
+        since = min(self.since[name, each] for each in later)
+        beats = Counter(other for at, other in disk.times if at > since)
+        meanwhile = max((beats & (disk.beats - seen[disk])).values(), default=0) if disk in seen else 0
         return 2 * meanwhile >= sum(seen[each][name] for each in later)
 
     async def back_up(self, which):
@@ -111,7 +122,7 @@ class World:
 
     async def old_disk(self, which, back):
         if len((disk := self.disk(which)).earlier) > back:
-            disk.store.records, disk.beats = disk.earlier[-back]
+            disk.store.records, disk.beats, disk.times = disk.earlier[-back]
             disk.earlier, disk.has_lost = disk.earlier[:-back], True
 
 
@@ -132,8 +143,8 @@ async def live_through(folder, history):
 
 
 def restores_at(*places, meanwhile):
-    """`b` serves the first store, and then `a` one restore after another."""
-    return [("serve", "b", 0, meanwhile), *(("restore", "a", 0, place, True) for place in places)]
+    """`a` serves one restore after another, and `b` the first store before it returns."""
+    return [*(("restore", "a", 0, place, True) for place in places), ("serve", "b", len(places), meanwhile)]
 
 
 @settings(max_examples=150)
@@ -142,6 +153,7 @@ def restores_at(*places, meanwhile):
 @example(restores_at("spare", "another", "spare", meanwhile=1))
 @example(restores_at("home", "spare", meanwhile=5))
 @example(restores_at("spare", "home", "another", meanwhile=5))
+@example([("serve", "b", 0, 5), ("restore", "a", 0, "spare", True)])
 @example([("force", "a", 0), ("restore", "a", 0, "home", False)])
 @example(
     [
@@ -156,6 +168,7 @@ def test_no_history_has_a_store_served_that_lacks_writes_or_a_sound_one_stopped(
         tempfile.TemporaryDirectory() as folder,
         mock.patch.object(guard, "TRUSTED_S", 0),
         mock.patch.object(mark, "time", clock),
+        mock.patch.object(pace, "PAUSES_KEPT", 1000),  # By this clock each beat ends one.
         mock.patch("os.fsync"),
     ):
         asyncio.run(live_through(Path(folder), history))

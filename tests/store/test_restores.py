@@ -15,12 +15,13 @@ from shoal.cluster.origin.depot import Depot
 from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.settings import parse_settings
 from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, read_saved, without_hosts
+from shoal.cluster.steward import testimony
 from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.cluster.steward.service import Steward
 from shoal.cluster.stores import place_mark
 from shoal.front import shares
 from shoal.ledger import deeds
-from shoal.store import election, guard, keys, mark
+from shoal.store import election, guard, keys, mark, pace
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway, upsert
 from shoal.store.sqlite import SqliteStore
@@ -156,6 +157,33 @@ async def test_a_restore_in_a_live_coordinators_folder_is_a_drill_only_if_the_ot
     for _ in range(beats_meanwhile):
         await other.serve()
     assert not await is_served(Coordinator(tmp_path, "a", live))
+    assert await is_served(other) == is_a_drill
+
+
+@pytest.mark.parametrize("restarts", [0, 1, 2 * pace.PAUSES_KEPT])
+@pytest.mark.parametrize("is_a_drill", [False, True])
+async def test_what_others_served_while_a_coordinator_was_away_makes_no_drill_of_its_restore(
+    tmp_path, monkeypatch, is_a_drill, restarts
+):
+    async def serve(beats, *coordinators):
+        for _ in range(beats):
+            clock.now_s += testimony.BEAT_S
+            for each in coordinators:
+                await each.serve()
+
+    assert pace.MAX_BEATS_A_S * testimony.BEAT_S >= 1
+    clock = SimpleNamespace(now_s=2e9, time=lambda: clock.now_s)
+    monkeypatch.setattr(mark, "time", clock)
+    monkeypatch.setattr("os.fsync", lambda descriptor: None)
+    old, _ = await used_store(tmp_path)
+    await serve(200, other := Coordinator(tmp_path, "b", old))
+    clock.now_s += 60
+    restored = Coordinator(tmp_path, "a", await restored_copy(old, tmp_path), host="new")
+    await serve(200, restored, *[other] * is_a_drill)
+    for _ in range(restarts):
+        clock.now_s += 11
+        await serve(5, other)
+    assert not await is_served(Coordinator(tmp_path, "a", old))
     assert await is_served(other) == is_a_drill
 
 

@@ -24,6 +24,7 @@ from msgspec.structs import asdict, replace
 from shoal.durable import write_whole
 from shoal.store import election, keys, summed
 from shoal.store.base import Store, scan_all, update
+from shoal.store.pace import Pace
 
 KEY = "mark"
 RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
@@ -38,6 +39,7 @@ class Mark(msgspec.Struct, frozen=True):
     beats: dict[str, int] = {}
     owed: bool = False  # The keys must be suspended and the epoch raised before it serves.
     doubted: bool = False  # A coordinator has seen it further on.
+    paces: dict[str, Pace] = {}  # A beat of the first build of 0.2.1 drops them all.
 
     def is_behind(self, seen: "Mark") -> bool:
         if self.id != seen.id:
@@ -50,6 +52,11 @@ class Mark(msgspec.Struct, frozen=True):
         is_meant = shared and self.begun > seen.begun and (may_found or not self.founded)
         return not self.is_behind(seen) and (is_known or is_meant)
 
+    def beats_since(self, name: str, earlier: int, since_s: int) -> int:
+        """At most: those after that coordinator's `earlier` count which can also be after that time."""
+        count, pace = self.beats[name], self.paces.get(name)
+        return min(count - earlier, pace.most_beats_since(since_s, count) if pace else count)
+
 
 class Stay(msgspec.Struct, frozen=True):
     """A store that a folder has served, as it last saw it."""
@@ -58,16 +65,22 @@ class Stay(msgspec.Struct, frozen=True):
     place: str | None  # None if it is not known.
     beats: dict[str, int]
     begun: int = 0
+    since_s: int = 0  # When the folder first served it, if that is known.
 
 
 class Seen(Mark, frozen=True):
     """A mark as one coordinator's folder has it."""
 
     place: str = ""  # Stands for the store's addresses. Empty for SQLite.
+    since_s: int = 0  # As a stay has it.
     stays: tuple[Stay, ...] = ()  # In the stores before this one, in order.
     # In place of `stays`, the first build of 0.2.1 kept one store, and the beats in those after it.
     left: Mark | None = None
     beats_between: dict[str, int] = {}
+
+    @property
+    def stay(self) -> Stay:
+        return Stay(self.id, self.place, self.beats, self.begun, self.since_s)
 
     def may_accuse(self, found: Mark, name: str, place: str) -> bool:
         """Not if the folder of the coordinator `name` has it from a clone, or from trials of a restore.
@@ -86,13 +99,17 @@ class Seen(Mark, frozen=True):
             return False
         if left is None:
             return True
-        others = (count - left.beats.get(other, 0) for other, count in found.beats.items() if other != name)
+        # The folder may have been away for long before the restore, and their beats of that time say nothing.
+        others = (
+            found.beats_since(other, left.beats.get(other, 0), later[0].since_s)
+            for other in found.beats.keys() - {name}
+        )
         # Beats stand for time, but a slower store has fewer of them.
         return 2 * max(others, default=0) < sum(each.beats.get(name, 0) for each in later)
 
     def _since(self, found: Mark) -> tuple[Stay | None, list[Stay]]:
         """This folder's stay in that store, if it had one, and those in the stores that came after it."""
-        stays = [*self.stays, Stay(self.id, self.place, self.beats)]
+        stays = [*self.stays, self.stay]
         if self.left:
             stays[:0] = Stay(self.left.id, None, self.left.beats), Stay("", self.place, self.beats_between)
         for index, each in enumerate(stays):
@@ -103,14 +120,14 @@ class Seen(Mark, frozen=True):
 
 def seen_at(place: str, mark: Mark, last: Seen | None) -> Seen:
     """For this folder, the store succeeds all that it has seen, even if the restore knew nothing of those."""
-    seen = Seen(**asdict(mark), place=place)
+    seen = Seen(**asdict(mark), place=place, since_s=int(time.time()))
     if last is None:
         return seen
     past = mark.past | last.past
     if last.id == mark.id:
-        return replace(seen, past=past, stays=last.stays, left=last.left, beats_between=last.beats_between)
-    stay = Stay(last.id, last.place, last.beats, last.begun)
-    return replace(seen, past=past | {last.id}, stays=(*last.stays, stay))
+        seen = replace(seen, past=past, since_s=last.since_s, stays=last.stays)
+        return replace(seen, left=last.left, beats_between=last.beats_between)
+    return replace(seen, past=past | {last.id}, stays=(*last.stays, last.stay))
 
 
 def new_id() -> str:
@@ -148,8 +165,10 @@ async def beat(store: Store, name: str, of: Mark, secret: str) -> Mark | None:
     while (record := await store.get(KEY)) and (mark := decode(record.value)).id == of.id:
         if mark.is_behind(of):
             break
-        beats = mark.beats | {name: mark.beats.get(name, 0) + 1}
-        mark = replace(mark, beats=beats, secret=mark.secret or secret)  # An old backup names none.
+        count, now_s = mark.beats.get(name, 0), int(time.time())
+        pace = mark.paces.get(name, Pace(now_s)).after_beat(count, now_s)
+        mark = replace(mark, beats=mark.beats | {name: count + 1}, paces=mark.paces | {name: pace})
+        mark = replace(mark, secret=mark.secret or secret)  # An old backup names none.
         if await store.cas(KEY, record.revision, encode(mark)):
             return mark
     return None
