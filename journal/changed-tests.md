@@ -97,6 +97,7 @@ It no longer sends other content after the retry, which says nothing about an ol
 | `test_herds`: a crowd now and then; `open/test_steady_crowds` | They stood in for a count of crowded turns, which is gone. One test now sends real crowds through the port in every step, and one wants the exact number of steps for each share of crowded time |
 | `test_strangers`: a few handshakes are no crowd | It wants no crowded time, in place of no crowded turns |
 | `test_request_ids`: ids that wait to be freed | They await the write, which is now a thread's, and give it the tests' patience in place of 50 ms. The assertions are the same |
+| `test_operations`: a secret from an old copy of the site | It wanted a rotation in that copy to be accepted, which loses ids. It now wants that refused too |
 | `test_upgrades`: an id's lowest revision; `test_logprobs`: a chat's tokens | They want revision 3 in place of 2 for a schema or tools, since those replies changed again |
 
 

@@ -13,3 +13,14 @@ A rotation begins from the copy with the longest history.
 **Tests.** `test_a_secret_that_was_replaced_does_not_come_back_from_an_old_copy_of_the_site` in `tests/cluster/test_operations.py`, and the secret from a backup in `tests/cluster/test_site.py`.
 
 **Cost.** To undo a rotation on purpose, remove that file. A folder that never ran under the later secret can't tell.
+
+## Its advice lost ids and answers
+
+An independent test of the operator's tools (model-run) did as the refusal said, and rotated the secret in the old copy. The coordinator started, and five of five retries of ids from between the two rotations got 409.
+The new file's history lacked the secret that had sealed them, and the folder knew only secrets that were replaced.
+
+It now notes every secret that it has run under, in `known-secrets`, and refuses a file of its own cluster that lacks any. The advice is to copy the latest secret into the old site.
+The test had asked for the wrong advice to work. It now wants that file refused too, and then follows the right advice.
+The script's set-up fails at that refusal, so a copy of it follows the new advice, and all six retries get their answers.
+
+An operator who overwrites the last copy of the latest secret still loses the ids of its time. They get 409, and never a second answer.

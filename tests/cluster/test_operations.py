@@ -284,12 +284,20 @@ async def test_a_secret_that_was_replaced_does_not_come_back_from_an_old_copy_of
     site.init(HOSTS[0])
     old = shutil.copytree(site.folder, site.root / "old")
     shoal("rotate", "secret", site.folder)
+    latest = shutil.copy(site.folder / "c0" / "secret", site.root / "latest")
     await site.start("--bootstrap")
-    shoal("rotate", "admin-key", old)
-    shutil.copy(old / "c0" / "secret", site.folder / "c0")
-    assert "has been replaced" in site.admin("keys", "list", key=(old / "admin.key").read_text(), check=False)
+    strays = []
+    for what in "admin-key", "secret":  # The second is new, but can't open what the latest has sealed.
+        shoal("rotate", what, old)
+        strays.append(shutil.copy(old / "c0" / "secret", site.root / what))
+        shutil.copy(strays[-1], site.folder / "c0" / "secret")
+        assert "old copy" in site.admin("keys", "list", key=(old / "admin.key").read_text(), check=False)
     await site.stop()
-    assert "has been replaced" in shoal("coordinator", "--config", site.configs[0], check=False)
+    for stray in strays:
+        shutil.copy(stray, site.folder / "c0" / "secret")
+        assert "old copy" in shoal("coordinator", "--config", site.configs[0], check=False)
+    for path in old / "secret", old / "c0" / "secret":
+        shutil.copy(latest, path)
     shoal("rotate", "secret", old)
     shutil.copy(old / "c0" / "secret", site.folder / "c0")
     await site.start()

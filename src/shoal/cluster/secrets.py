@@ -25,8 +25,7 @@ MIN_SECRET_CHARS = 32
 # The third tells a store from another cluster's.
 LASTING_PURPOSES = {"seeds", "api keys", "store mark"}
 GRACE_S = 2 * 86_400  # Devices may claim work for a day.
-RETIRED_NAME = "retired-secrets"
-_RETIRED = "has been replaced: copy it from the latest site folder, or run `shoal rotate secret` again"
+KNOWN_NAME = "known-secrets"
 
 
 class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -67,8 +66,17 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         return self.name or hmac.digest(_derive(self.founding, "cluster id"), b"name", "sha256").hex()[:32]
 
     @property
-    def retired_traces(self) -> set[str]:
-        return {_trace(secret) for secret, _ in self.retired}
+    def traces(self) -> set[str]:
+        """One for each secret that it has had. Each names the cluster too, and gives neither away."""
+        return {f"{self._cluster_trace}-{trace.hex()}" for trace in self.derive_all("trace")}
+
+    def lacks_any(self, traces: set[str]) -> bool:
+        """Other clusters' traces don't count."""
+        return any(trace.startswith(self._cluster_trace) for trace in traces - self.traces)
+
+    @property
+    def _cluster_trace(self) -> str:
+        return _derive(self.founding, "trace").hex()
 
     def unrotated(self) -> "Secrets":
         return Secrets.unchanged(self.founding)
@@ -131,21 +139,24 @@ def keep(secret_file: Path, secrets: Secrets) -> None:
 
 def admin_key(settings: Settings) -> str:
     secrets, kept = read_secrets(settings.secret_file), _kept.get(settings.secret_file)
-    if kept and _trace(secrets.current) in kept.retired_traces:
-        raise BadInput(f"the secret {settings.secret_file} {_RETIRED}")
+    if kept and secrets.lacks_any(kept.traces):
+        raise BadInput(_outdated(settings))
     return secrets.admin_key
 
 
-def refuse_retired(settings: Settings, secrets: Secrets) -> None:
-    """At a start. The folder remembers which secrets were replaced, since a thief may have one of those."""
-    note, known = settings.dir / RETIRED_NAME, set()
+def refuse_outdated(settings: Settings, secrets: Secrets) -> None:
+    """At a start. A thief may have a secret that was replaced, and only the later ones open later ids."""
+    note, known = settings.dir / KNOWN_NAME, set()
     with contextlib.suppress(OSError):
         known = set(note.read_text(errors="replace").split())
-    if _trace(secrets.current) in known:
-        raise BadInput(f"the secret {settings.secret_file} {_RETIRED}. To undo that rotation, remove {note}")
-    if secrets.retired_traces - known:
+    if secrets.lacks_any(known):
+        raise BadInput(
+            f"{_outdated(settings)}. If every copy of that is lost, remove {note}: "
+            "the request ids that were used under it then get 409"
+        )
+    if secrets.traces - known:
         with contextlib.suppress(OSError):  # A coordinator starts on a full disk too.
-            write_whole(note, "\n".join(sorted(known | secrets.retired_traces)).encode())
+            write_whole(note, "\n".join(sorted(known | secrets.traces)).encode())
 
 
 def read_private(path: Path) -> str:
@@ -159,8 +170,11 @@ def read_private(path: Path) -> str:
         raise BadInput(f"the secret {path} must be text, in UTF-8") from None
 
 
-def _trace(secret: str) -> str:
-    return _derive(secret, "trace").hex()
+def _outdated(settings: Settings) -> str:
+    return (
+        f"the secret {settings.secret_file} is from an old copy of the site, which has missed a rotation: "
+        "copy the latest `secret`, from the site or from another coordinator, here and into that copy"
+    )
 
 
 def _derive(secret: str, purpose: str) -> bytes:

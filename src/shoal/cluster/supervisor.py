@@ -143,7 +143,7 @@ def supervise(config: Path, bootstrap: bool) -> None:
         start_logging(f"{settings.name}/supervisor", settings.log_level)
         _raise_file_limit()
         os.umask(0o077)  # The data includes the check keys and the answers.
-        secrets.refuse_retired(settings, secret)
+        secrets.refuse_outdated(settings, secret)
         take_bootstrap(settings, bootstrap)
         # The disk may have changed while nothing ran, so the origin checks each version again.
         first_check_secret = secret.unrotated().derive("check")
