@@ -21,6 +21,7 @@ from shoal.front.choice import choose, mirror_of
 from shoal.front.choice_chats import ChoiceChats
 from shoal.front.engines import FOREIGN_OBSTACLE
 from shoal.front.errors import ApiError
+from shoal.front.isolation import Isolation
 from shoal.front.prompts import Prompt, Prompts
 from shoal.front.quotas import Bill, Quotas
 from shoal.front.records import Binding, Records, patiently
@@ -112,10 +113,11 @@ class Admission:
         checkpoints: Checkpoints,
         prompts: Prompts,
         quotas: Quotas,
+        isolation: Isolation,
     ) -> None:
         self._role, self._around, self._engines, self._records = role, around, around.engines, records
         self._checkpoints, self._prompts, self._quotas = checkpoints, prompts, quotas
-        self._answers = answers
+        self._answers, self._isolation = answers, isolation
         self._sealing = Sealing(role.secrets.derive_all("content"), role.secret("seeds"))
         self._overload_lookups = Allowance(OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
         self._failover_lookups = Allowance(FAILOVER_LOOKUPS, OVERLOAD_LOOKUPS_PER_S, time.monotonic())
@@ -242,8 +244,12 @@ class Admission:
         version = await patiently(self._role.serving)
         has_room = self._engines.room > 0
         self._refuse_beside_foreign()
+        if self._isolation.is_stranded:
+            raise errors.cut_off()
         if self._role.uncovered and (not has_room or asked.deadline_s < MIN_WAIT_S):
-            raise errors.uncovered(self._role.uncovered[0])
+            raise (
+                errors.cut_off() if self._isolation.is_cut_off else errors.uncovered(self._role.uncovered[0])
+            )
         if version is None:
             raise errors.unavailable("it has no model to serve yet")
         if not version.startswith(asked.request.pinned_version or ""):

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ from shoal.front import errors
 from shoal.front.bulletins import Bulletins
 from shoal.front.checkpoints import ReplyProgress
 from shoal.front.choice import choose, mirror_of
-from shoal.front.engines import Engines, RemoteEngine
+from shoal.front.engines import STRANDED_S, Engines, RemoteEngine
 from shoal.front.homes import Marks
 from shoal.front.losses import Losses
 from shoal.front.traffic import Traffic
@@ -123,6 +123,20 @@ class RemoteChat:
     @property
     def homeless(self) -> bool:
         return self._engine is None and self._done is not None and not self._done.done()
+
+    def missing_slice(self, uncovered: Container[str]) -> str | None:
+        """An engine that reaches less than another is believed only if the leader agrees."""
+        is_doubted = self._engine is not None and self._engine.is_behind
+        return None if is_doubted and self.waiting_for not in uncovered else self.waiting_for
+
+    def leave_stranded_engine(self, now_s: float) -> None:
+        """An engine that hears no other can't know that its chats would run there."""
+        if self._engine is None or not self._engine.is_stranded or now_s - self.progressed_s < STRANDED_S:
+            return
+        if not all(engine.is_stranded for engine in self._candidates()):
+            self._engine.stop(self._stream)
+            self._leave()
+            self._attach()
 
     def try_all_again(self) -> None:
         if time.monotonic() >= max(self._lost_s + SETTLE_S, self._sits_out_until_s):
@@ -311,6 +325,7 @@ class RemoteChat:
 
     def _attach(self) -> None:
         candidates = self._candidates()
+        candidates = [engine for engine in candidates if not engine.is_stranded] or candidates
         untried = [engine for engine in candidates if engine not in self._passed]
         if not untried:
             self._refuse_if_hopeless()

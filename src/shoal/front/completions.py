@@ -22,6 +22,7 @@ from shoal.front.errors import ApiError
 from shoal.front.exchange import Exchange
 from shoal.front.http import as_api_error, bearer_key, read_body
 from shoal.front.intake import Intake
+from shoal.front.isolation import Isolation
 from shoal.front.orphans import Orphan, likeness
 from shoal.front.quotas import Bill, Quotas
 from shoal.front.records import request_key
@@ -58,15 +59,15 @@ class Completions:
         checkpoints: Checkpoints,
         quotas: Quotas,
         intake: Intake,
+        isolation: Isolation,
     ) -> None:
         self.open: set[Exchange] = set()
         self.closing = 0  # Replies that have ended, and are still being read.
         self.draining = False
-        self._cut_off_s = math.inf  # Since when.
         self._role, self._accounts, self._admission = role, accounts, admission
         self._engines, self._bulletins, self._traffic, _ = around
         self._answers, self._checkpoints, self._quotas = answers, checkpoints, quotas
-        self._intake, self._endings = intake, Endings()
+        self._intake, self._isolation, self._endings = intake, isolation, Endings()
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -77,20 +78,22 @@ class Completions:
 
     def tick(self, now_s: float) -> None:
         """Once a second, for all requests together: one timer, in place of thousands."""
-        cut_off, reached = self._engines.cut_off, self._engines.reached
-        self._cut_off_s = min(self._cut_off_s, now_s) if cut_off else math.inf
-        is_alone = cut_off and self._role.confirmed_at < self._cut_off_s  # Nor has the store answered since.
+        self._engines.tick(now_s)
+        self._isolation.tick(now_s)
+        reaches_none, reached = self._engines.cut_off, self._engines.reached
+        is_cut_off, uncovered = self._isolation.is_cut_off, set(self._role.uncovered)
         names = {engine.name for engine in reached}
         can_mirror = len({engine.coordinator for engine in reached}) > 1
         self._traffic.stuck.clear()
         for exchange in self.open:
-            exchange.is_cut_off = is_alone
+            exchange.is_cut_off, exchange.uncovered = is_cut_off, uncovered
             exchange.tick()
             for chat in exchange.running:
-                if chat.waiting_for and not is_alone:
-                    self._traffic.stuck[chat.waiting_for] += 1
-                if cut_off or chat.homeless:
-                    self._rescue(chat, is_alone, now_s)
+                chat.leave_stranded_engine(now_s)
+                if not is_cut_off and (missing := chat.missing_slice(uncovered)):
+                    self._traffic.stuck[missing] += 1
+                if reaches_none or chat.homeless:
+                    self._rescue(chat, now_s)
                 elif can_mirror:
                     chat.replace_lost_mirror(names)
 
@@ -102,8 +105,10 @@ class Completions:
         for exchange in self.open:
             exchange.end(errors.unavailable("it is stopping"))
 
-    def _patience_s(self, chat: RemoteChat, is_alone: bool) -> float:
+    def _patience_s(self, chat: RemoteChat) -> float:
         """For a chat that stands still, while no other coordinator's engine is reached."""
+        if self._isolation.is_stranded:
+            return CUT_OFF_STALL_S
         is_due = bool(chat.tokens or chat.waiting_for)
         patience_s = CUT_OFF_STALL_S if is_due else CUT_OFF_PROMPT_S
         if self._role.obstacle():
@@ -111,12 +116,12 @@ class Completions:
         if not chat.homeless and (chat.expected_wait_s is not None or not is_due):
             return math.inf  # A chat may wait in line, or be read, for long.
         # If the store still answers, the others are more likely gone, and the map will say so.
-        return patience_s if is_alone else self._role.settings.away_s + UNMAPPING_S
+        return patience_s if self._isolation.is_alone else self._role.settings.away_s + UNMAPPING_S
 
-    def _rescue(self, chat: RemoteChat, is_alone: bool, now_s: float) -> None:
+    def _rescue(self, chat: RemoteChat, now_s: float) -> None:
         """Keep-alives hold a client here, so a chat that would do better elsewhere must be ended."""
-        stalled_s = now_s - max(chat.heard_s, chat.progressed_s, self._cut_off_s)
-        if stalled_s > CUT_OFF_STALL_S and stalled_s > self._patience_s(chat, is_alone):
+        stalled_s = now_s - max(chat.heard_s, chat.progressed_s, self._isolation.since_s)
+        if stalled_s > CUT_OFF_STALL_S and stalled_s > self._patience_s(chat):
             chat.fail(errors.cut_off())
         elif chat.homeless and self._role.map and chat.version not in self._role.map.versions:
             chat.fail(errors.unavailable(f"it no longer has version {chat.version}"))

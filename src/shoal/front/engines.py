@@ -29,6 +29,7 @@ from shoal.wire.peers import Dialer, Link, Security
 log = logging.getLogger(__name__)
 
 FOREIGN_OBSTACLE = "some coordinators still run release 0.1.0, which this one can't work with"
+STRANDED_S = 5.0  # As long as an engine waits itself, so one that can still hand its chats over is first.
 
 
 class StreamListener(Protocol):
@@ -47,6 +48,9 @@ class RemoteEngine(EngineLoad):
         self.work_tokens = 0  # Since this front began to watch it.
         self.is_foreign = False  # It answers, but is never up.
         self.contexts: dict[str, int] = {}  # By version, also while it restarts and loads them again.
+        self.is_behind = False  # It lacks more layers than another does.
+        self.is_stranded = self.has_long_lacked = False  # It has for long been behind; or lacked any layer.
+        self._behind_s = self._lacking_s = math.inf  # Since when.
         self._on_bulletin = on_bulletin
         self._is_unmapped = False
         self._numbers = itertools.count()
@@ -62,6 +66,14 @@ class RemoteEngine(EngineLoad):
     def knows(self, revision: int) -> bool:
         """An engine of a later release refuses by itself what it would answer otherwise."""
         return revision <= self.load.revision
+
+    def review(self, fewest_lacking: float, now_s: float) -> None:
+        lacking = self.load.lacking_layers if self.up else 0
+        self.is_behind = lacking > fewest_lacking
+        self._behind_s = min(self._behind_s, now_s) if self.is_behind else math.inf
+        self._lacking_s = min(self._lacking_s, now_s) if lacking else math.inf
+        self.is_stranded = now_s - self._behind_s > STRANDED_S
+        self.has_long_lacked = now_s - self._lacking_s > STRANDED_S
 
     def new_stream(self) -> int:
         return next(self._numbers)
@@ -142,6 +154,12 @@ class Engines:
         for process in cluster_map.engines:
             if process not in self._engines:
                 self._engines[process] = RemoteEngine(process, self._security, self.on_bulletin)
+
+    def tick(self, now_s: float) -> None:
+        """Earlier releases don't say what they lack."""
+        said = [engine.load.lacking_layers for engine in self.reached if engine.load.revision >= 2]
+        for engine in self._engines.values():
+            engine.review(min(said, default=math.inf), now_s)
 
     def ranked(self, opening: bytes) -> list[RemoteEngine]:
         return rank(self._engines.values(), opening)

@@ -5,6 +5,7 @@ from typing import Any
 
 RETRY_AFTER_S = 2
 MAX_RETRY_AFTER_S = 86_400
+CUT_OFF = "it is cut off from the other coordinators"
 _TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 
 
@@ -65,7 +66,7 @@ def unavailable(cause: str) -> ApiError:
 
 
 def cut_off() -> ApiError:
-    return unavailable("it is cut off from the other coordinators")
+    return unavailable(CUT_OFF)
 
 
 def other_release(cause: str) -> ApiError:

@@ -6,7 +6,7 @@ import math
 import re
 import time
 import uuid
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Coroutine
 from functools import partial
 
 from aiohttp import web
@@ -138,6 +138,7 @@ class Exchange:
         self.outlet: OpenResponse | None = None
         self.is_authenticated = self.is_in_line = False
         self.is_cut_off = False  # Then its front can't know which slices have holders.
+        self.uncovered: Container[str] = ()  # The slices that have none, by the leader's word.
         self.has_begun = False  # An engine may have taken it.
         self.version: str | None = None  # While it has chats to run.
         self.outcome: str | None = None
@@ -158,7 +159,7 @@ class Exchange:
 
     @property
     def waiting_for(self) -> str | None:
-        return next((chat.waiting_for for chat in self.running if chat.waiting_for), None)
+        return next(filter(None, (chat.missing_slice(self.uncovered) for chat in self.running)), None)
 
     @property
     def _is_stuck(self) -> bool:

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -35,9 +36,11 @@ class ReadRoutes:
         accounts: Accounts,
         prompts: Prompts,
         completions: Completions,
+        obstacle: Callable[[], str | None],
     ) -> None:
         self._role, self._accounts, self._prompts, self._completions = role, accounts, prompts, completions
         self._engines, self._bulletins, self._traffic, _ = around
+        self._obstacle = obstacle
         self._statuses: Cache[bytes] = Cache(STATUS_FRESH_S)
 
     def routes(self) -> list[web.RouteDef]:
@@ -110,6 +113,6 @@ class ReadRoutes:
     async def _ready(self, request: web.Request) -> web.Response:
         if self._completions.draining:
             raise errors.unavailable("it is stopping")
-        if obstacle := self._role.obstacle() or self._engines.obstacle:
+        if obstacle := self._obstacle():
             raise errors.unavailable(obstacle)
         return web.Response(text="ok\n")

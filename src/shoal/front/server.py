@@ -29,6 +29,7 @@ from shoal.front.deeds import Deeds
 from shoal.front.engines import Engines
 from shoal.front.errors import ApiError
 from shoal.front.intake import Intake
+from shoal.front.isolation import Isolation
 from shoal.front.prompts import Prompts
 from shoal.front.quotas import Quotas
 from shoal.front.records import Records
@@ -70,10 +71,11 @@ class Front:
         role.load_versions(prompts.load)
         quotas = Quotas(self._usage.add)
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
-        admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas)
+        self._isolation = isolation = Isolation(role, engines, store)
+        admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas, isolation)
         intake = self._intake = Intake(lambda: self._port.is_crowded, lambda: self._port.full_turns)
         self._completions = Completions(
-            role, around, accounts, admission, answers, checkpoints, quotas, intake
+            role, around, accounts, admission, answers, checkpoints, quotas, intake, isolation
         )
         credits = Credits(store, lambda: role.bans)
         self._deeds = Deeds(store, credits, role.secret("cluster id"))
@@ -84,7 +86,9 @@ class Front:
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.extend([http.add_common_headers, self._close_if_draining])
         self._replying = set(app.add_routes(self._completions.routes()))
-        app.add_routes(ReadRoutes(role, around, accounts, prompts, self._completions).routes())
+        app.add_routes(
+            ReadRoutes(role, around, accounts, prompts, self._completions, self._obstacle).routes()
+        )
         app.add_routes(credits.routes())
         app.add_routes(self._deeds.routes())
         app.add_routes(AdminRoutes(store, accounts, self._usage, lambda: admin_key(role.settings)).routes())
@@ -125,9 +129,13 @@ class Front:
                 tasks.create_task(each.write_forever())
                 for each in (self._checkpoints, self._usage, self._records)
             ]
+            watcher = tasks.create_task(self._isolation.watch_forever())
             yield tasks
-            for writer in writers:
-                writer.cancel()
+            for task in (*writers, watcher):
+                task.cancel()
+
+    def _obstacle(self) -> str | None:
+        return self._role.obstacle() or self._engines.obstacle or self._isolation.obstacle
 
     def _has_key(self, request: web.Request) -> bool:
         """Such a request has its account's limits instead of its address's."""
@@ -187,7 +195,7 @@ class Front:
         return {
             "open_requests": len(self._completions.open),
             "engines_reached": len(self._engines.reached),
-            "ready": float(not (self._role.obstacle() or self._engines.obstacle)),
+            "ready": float(not self._obstacle()),
             "room": self._engines.room,
             "streamed_tokens_total": self._traffic.tokens,
             "moved_streams_total": self._traffic.moves,
