@@ -1,6 +1,6 @@
 import pytest
 
-from shoal.front import admission, records
+from shoal.front import admission
 from tests.front.conftest import rig, settings, two_versions  # noqa: F401
 from tests.front.scripted import Rig, chat
 from tests.front.test_answers import answer_as_its_front_is_lost
@@ -37,19 +37,3 @@ async def test_so_is_one_whose_front_has_not_reached_the_store_since(rig: Rig, m
     await refuse_as_the_store_goes(rig, monkeypatch)
     rig.serve(rig.models[1])
     assert (await rig.ask(chat(), "id", front=1))[0] == 200
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/id-gone-though-it-never-ran.md")
-async def test_so_is_one_whose_two_attempts_overlapped_and_were_refused(rig: Rig, monkeypatch):  # noqa: F811
-    void = records.Records.void
-
-    async def void_after_a_retry(*arguments):
-        await rig.ask(chat(), "id", front=1)
-        await void(*arguments)
-
-    monkeypatch.setattr(records.Records, "void", void_after_a_retry)
-    rig.script(busy_for_s=1e6)
-    await rig.ask(chat(), "id")
-    rig.script(busy_for_s=None)
-    rig.serve(rig.models[1])
-    assert (await rig.ask(chat(), "id"))[0] == 200

@@ -60,7 +60,7 @@ class Admitted(NamedTuple):
     chats: ChoiceChats | None
     answers: list[ChoiceAnswer]  # In their place, if they are stored.
     weight: Weight
-    is_new: bool = False
+    claim: Binding | None = None  # What this attempt gives up if no engine takes it.
 
 
 class _Bid(NamedTuple):
@@ -134,14 +134,14 @@ class Admission:
         chats = self._chats(asked, bill, bid.binding, bid.prompt, {})
         chats.open(0).unread_tokens = bid.unread_tokens
         return Admitted(
-            asked.request, bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt), is_new=True
+            asked.request, bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt), bid.binding
         )
 
-    async def withdraw(self, asked: Asked, admitted: Admitted) -> None:
-        """Frees the id of a request that no engine took."""
-        if admitted.is_new and self._may_free(asked):
+    async def withdraw(self, asked: Asked, claim: Binding | None) -> None:
+        """For an attempt that no engine took. The last to withdraw frees the id."""
+        if claim and self._may_free(asked):
             with contextlib.suppress(ApiError):
-                await self._records.void(asked.key, admitted.binding)
+                await self._records.void(asked.key, claim)
 
     def _may_free(self, asked: Asked) -> bool:
         """An older front may be running its retry, and would not have confirmed the binding."""
@@ -178,11 +178,16 @@ class Admission:
         count = len(prompt.batch) * asked.request.extras.n
         keys = [_chat_key(asked, binding, index) for index in range(count)]
         found = await patiently(lambda: self._checkpoints.find(keys, seal))
-        if not found and not await self._records.confirm(asked.key, binding):  # What has tokens stays bound.
+        claim = None if found else await self._records.confirm(asked.key, binding)  # With tokens, it stays.
+        if not (found or claim):
             return await self.admit(as_sent, bill)  # Its id has just been freed.
-        await self._check_runnable(binding.version)  # All that may have taken seconds.
+        try:
+            await self._check_runnable(binding.version)  # All that may have taken seconds.
+        except ApiError:
+            await self.withdraw(asked, claim)
+            raise
         chats = self._chats(asked, bill, binding, prompt, found)
-        return Admitted(asked.request, binding, seal, chats, [], _weigh(asked, prompt))
+        return Admitted(asked.request, binding, seal, chats, [], _weigh(asked, prompt), claim)
 
     async def _stored_answers(self, asked: Asked, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         extras = asked.request.extras
@@ -237,7 +242,8 @@ class Admission:
             raise
         finally:
             engine.release(unread_tokens)
-        return _Bid(binding, binding == proposal, content.seal, prompt, unread_tokens)
+        is_new = binding.is_same(proposal)  # If the write was repeated, a retry may have joined it.
+        return _Bid(proposal if is_new else binding, is_new, content.seal, prompt, unread_tokens)
 
     async def _version_to_bind(self, asked: Asked) -> str:
         """Refuses all that it can before any time goes into tokenizing."""

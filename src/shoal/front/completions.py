@@ -213,7 +213,7 @@ class Completions:
                     return await exchange.reply(admitted, lanes, keep)
             except ApiError:
                 if not exchange.has_begun:
-                    await self._admission.withdraw(asked, admitted)
+                    await self._admission.withdraw(asked, admitted.claim)
                 raise
         finally:
             self._quotas.settle(bill, chats.used_tokens if chats else 0, time.monotonic())

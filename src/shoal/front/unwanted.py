@@ -1,6 +1,6 @@
 """The bindings that a front is to make void once the store is back. A file keeps them for its next process.
 
-A line that is stale or damaged does no harm, since only the very binding that it has is made void.
+A line that is stale or damaged does no harm, since only the very claim that it has is given up.
 """
 
 import asyncio
