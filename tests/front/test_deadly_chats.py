@@ -1,6 +1,7 @@
 """A chat that kills its engines is stopped, and one that only meets their loss is not."""
 
 import asyncio
+from typing import Any
 
 import pytest
 
@@ -71,6 +72,51 @@ def test_a_chat_that_always_kills_at_one_place_is_stopped_though_it_reads_up_to_
         slow.on_progress(500 + turn)
         slow.add()
     assert deadly.is_proven and not slow.is_proven
+
+
+async def lose_engines(rig: Rig, places: list[int], scored: bool) -> tuple[int, dict[str, Any]]:
+    """Each has got so many tokens into the reply, which are held or have to be scored again."""
+    rig.script(automatic=False)
+    asked = asyncio.create_task(rig.ask(chat(max_tokens=600, logprobs=scored)))
+    for place in places:
+        stream = await rig.next_stream()
+        if scored:
+            stream.send(place)
+        for held in range(0 if scored else place):
+            stream.link.send(Started(stream.start.stream, 0, read_tokens=len(stream.start.prompt) + held + 1))
+        await restart(stream)
+        await until(lambda: asked.done() or not rig.started.empty())
+    if not asked.done():
+        (await rig.next_stream()).send()
+    return await asked
+
+
+@pytest.mark.parametrize(("scored", "scale"), [(False, 1), (True, 20)])
+@pytest.mark.parametrize(
+    ("places", "status"),
+    [
+        ([25, 6, 20, 11, 24, 3, 15], 200),
+        ([20, 20, 19, 20, 20, 8], 200),
+        ([20, 20, 19, 20, 19, 20], 422),
+        ([25, 10, 9, 10, 10, 9, 10], 422),
+        ([25, *[5, 15] * 5, 5], 503),
+    ],
+)
+async def test_only_losses_at_one_place_are_proof_and_others_end_an_attempt_at_last(
+    rig: Rig, monkeypatch, places, status, scored, scale
+):
+    monkeypatch.setattr(losses, "AHEAD_S", 600.0)  # However slowly this front takes the tokens.
+    assert (await lose_engines(rig, [place * scale for place in places], scored))[0] == status
+
+
+def test_the_places_of_a_slow_scored_reply_are_told_apart_within_a_few_tokens():
+    healthy = Losses()
+    healthy.on_token(30)
+    for turn, place in enumerate([30, 8, 20, 12, 25, 4, 16]):
+        for position in range(1, place + 1):
+            healthy.on_repeat(position, 100.0 * turn + position)
+        healthy.add()
+        assert not healthy.is_proven
 
 
 async def test_new_tokens_are_new_ground_though_held_ones_had_reached_further(rig: Rig):

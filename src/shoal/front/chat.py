@@ -166,7 +166,8 @@ class RemoteChat:
 
     def on_started(self, started: Started) -> None:
         if started.read_tokens:
-            self._progress(started.read_tokens)
+            self._progress()
+            self._losses.on_progress(started.read_tokens)
             return
         self._on_taken()
         self._is_suspect = True
@@ -193,12 +194,12 @@ class RemoteChat:
         return bool(self._unread)
 
     def _take(self, token: Token) -> None:
+        self._progress()
         if self._repeats:
             self._repeats -= 1
-            self._progress(0)
+            self._losses.on_repeat(self._position, self.progressed_s)
             return
-        self._progress(0)
-        self._losses.on_token(self.prompt_tokens + len(self.tokens) + 1)
+        self._losses.on_token(self._position + 1)
         now_s = self.progressed_s
         (self._traffic.gaps if self.tokens else self._traffic.first_tokens).add(now_s - self.heard_s)
         self._traffic.tokens += 1
@@ -215,9 +216,8 @@ class RemoteChat:
             self.stop()
             self._attach()
 
-    def _progress(self, position: int) -> None:
+    def _progress(self) -> None:
         self.progressed_s = time.monotonic()
-        self._losses.on_progress(position)
         self._passed.clear()  # One of those may be its mirror by its next move.
 
     def on_waiting(self, slice_name: str) -> None:
@@ -245,7 +245,8 @@ class RemoteChat:
     def on_lost(self) -> None:
         is_idle = self.waiting_for is not None or self.expected_wait_s is not None
         if self._unread:  # It has made progress, however far this front is behind.
-            self._progress(0)
+            self._progress()
+            self._losses.on_repeat(self._position + len(self._unread), self.progressed_s)
         self._leave()
         self._lost_s = time.monotonic()
         if self._losses.in_a_row and not self._is_suspect:
@@ -253,6 +254,8 @@ class RemoteChat:
         sit_out_s = 0.0 if is_idle else self._losses.add()
         if self._losses.is_proven:
             self.fail(errors.engines_lost())
+        elif self._losses.are_too_many:
+            self.fail(errors.unavailable("engine after engine was lost before the reply got further"))
         elif sit_out_s:
             self._sits_out_until_s = self._lost_s + sit_out_s
         else:
@@ -269,6 +272,11 @@ class RemoteChat:
         self._engine = self.waiting_for = None
         self._unread.clear()
         self._traffic.moves += 1
+
+    @property
+    def _position(self) -> int:
+        """Up to which its present engine's tokens have been taken."""
+        return self.prompt_tokens + len(self.tokens) - self._repeats
 
     @property
     def _length(self) -> int:
@@ -346,6 +354,7 @@ class RemoteChat:
         else:
             self._repeats = len(self.tokens)
         self._engine, self._stream, self._copies = engine, start.stream, [engine.name, start.mirror]
+        self._losses.on_moved()
         self._is_suspect = time.monotonic() - self._lost_s >= SETTLE_S
         self._bulletins.place(self._marks, engine.name, start.mirror)
         engine.start(start, max(wish.new_tokens(engine), self.unread_tokens), self)

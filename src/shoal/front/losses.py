@@ -2,13 +2,23 @@
 
 Two engines in a row may be lost by chance, or to another chat. So a suspect sits out for a random time, which
 parts it from the fault and from the other suspects, and is blamed only if its next engine is lost too.
+
+A chat that kills at one place makes progress too, while it reads its way back there. So does a healthy one
+whose held or scored tokens are in no mirror. Only the places of their losses tell them apart.
 """
 
+import math
 import random
+from collections import deque
 
 SUSPECT_LOSSES = 2  # With no progress between them.
-SUSPECT_SETBACKS = 5  # A chat that kills at one place makes progress too, while it reads its way back there.
+SUSPECT_ALIKE = 3  # At one place.
+SUSPECT_SETBACKS = 5  # Anywhere. If all those were at one place, the next one there is proof.
+MOST_SETBACKS = 12  # Then the attempt is given up, though nothing is known against the request.
 SIT_OUT_S = (3.0, 10.0)
+AHEAD_TOKENS, AHEAD_S = 64, 2.0  # The most that an engine may be beyond the last token that it sent.
+
+ANYWHERE = 0, math.inf
 
 
 class Losses:
@@ -17,24 +27,48 @@ class Losses:
         self.is_proven = False
         self._setbacks = 0  # Since it last got further than ever.
         self._furthest = 0
+        self._place: tuple[int, float] = ANYWHERE  # Between these positions is its present engine.
+        self._shared: tuple[int, float] = ANYWHERE  # And here were those of so many of the last setbacks:
+        self._alike = 0
+        self._repeated_s: deque[float] = deque(maxlen=AHEAD_TOKENS)
+
+    @property
+    def are_too_many(self) -> bool:
+        return self._setbacks >= MOST_SETBACKS
 
     def add(self) -> float:
         """Returns how long the chat must sit out."""
-        self.is_proven = self._is_suspect
+        first, last = max(self._place[0], self._shared[0]), min(self._place[1], self._shared[1])
+        if self._alike and first <= last:
+            self._shared, self._alike = (first, last), self._alike + 1
+        else:
+            self._shared, self._alike = self._place, 1
         self.in_a_row += 1
         self._setbacks += 1
-        return random.uniform(*SIT_OUT_S) if self._is_suspect else 0.0
+        self.is_proven = self.in_a_row > SUSPECT_LOSSES or self._alike > SUSPECT_SETBACKS
+        is_suspect = self.in_a_row >= SUSPECT_LOSSES or self._alike >= SUSPECT_ALIKE
+        return random.uniform(*SIT_OUT_S) if is_suspect or self._setbacks >= SUSPECT_SETBACKS else 0.0
+
+    def on_moved(self) -> None:
+        self._place = ANYWHERE
 
     def on_progress(self, position: int) -> None:
-        """An engine has read or made so many tokens, from the prompt's start."""
-        self.in_a_row = 0
-        if position > self._furthest:
-            self.on_token(position)
+        """An engine has read or held so many tokens, from the prompt's start. Its next step may be longer."""
+        step = position - self._place[0]
+        self._note(position, 2 * (step if step > 0 else position))
+
+    def on_repeat(self, position: int, now_s: float) -> None:
+        self._repeated_s.append(now_s)
+        while self._repeated_s[0] < now_s - AHEAD_S:
+            self._repeated_s.popleft()
+        self._note(position, len(self._repeated_s) + 1)
 
     def on_token(self, position: int) -> None:
         """A new token is new ground, even if tokens that were taken back had reached further."""
-        self._furthest, self._setbacks = position, 0
+        self._furthest = 0
+        self._note(position, AHEAD_TOKENS)
 
-    @property
-    def _is_suspect(self) -> bool:
-        return self.in_a_row >= SUSPECT_LOSSES or self._setbacks >= SUSPECT_SETBACKS
+    def _note(self, position: int, ahead: int) -> None:
+        self.in_a_row, self._place = 0, (position, position + ahead)
+        if position > self._furthest:
+            self._furthest, self._setbacks, self._alike = position, 0, 0
