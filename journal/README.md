@@ -226,6 +226,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A write that came late bound an id that had been freed](bugs/a-late-write-bound-a-freed-id.md)
 - [A new leader called the serving version gone](bugs/a-new-leader-called-versions-gone.md)
 - [A front named causes that were not true](bugs/untrue-causes-at-a-front.md)
+- [An engine that was cut off kept its chats](bugs/a-cut-off-engine-kept-its-chats.md)
+- [Two overlapping refusals left an id bound](bugs/overlapping-refusals-left-an-id-bound.md)
+- [Six lost engines were taken for proof](bugs/six-losses-were-taken-for-proof.md)
 - [A front could end just after an engine left the map](bugs/a-tick-after-an-unmapping.md)
 - [A replayed response listed other tools than the first](bugs/a-replay-listed-other-tools.md)
 - [Innocent chats got the final 422](bugs/innocent-chats-get-422.md)

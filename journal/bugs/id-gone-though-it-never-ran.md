@@ -31,5 +31,4 @@ The same holds, for the same reason, until a front that refused an id while the 
 
 A version could also [retire under a retry](version-retired-under-a-retry.md).
 
-**Also open.** An independent test of the core (model-run) sent each request twice at once, and both attempts got 429. One id of six stayed bound. A retry confirms the binding before any engine is asked,
-and nobody frees a confirmed one. A fix needs a count of attempts in the stored binding, and was not tried. The last test in `tests/open/test_lone_answers.py` shows it.
+Two [overlapping attempts](overlapping-refusals-left-an-id-bound.md) that were both refused left it bound too.

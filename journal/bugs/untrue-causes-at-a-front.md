@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_reply_that_has_a_cause_to_wait_outlasts_the_other_coordinators` and the next two, and `test_a_retry_that_cannot_run_here_is_told_the_true_cause`.
 
-**Cost.** A front that reaches the store but no other coordinator keeps a stalled stream for 40 s, in place of 5. It can still name a slice that only others' dispatchers reach.
+**Cost.** A front that reaches the store but no other coordinator keeps a stalled stream for 40 s, in place of 5. It could still name a slice that only others' dispatchers reach, until [it read their heartbeats](a-cut-off-engine-kept-its-chats.md).
