@@ -97,7 +97,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A drill was taken for a real restore, and a real one for a drill](bugs/what-a-restore-still-gets-wrong.md)
 - [A coordinator that was long away took a real restore for a drill](bugs/a-long-absence-made-a-restore-a-drill.md)
 - [Two drills at different places stopped the cluster](bugs/two-drills-stopped-the-cluster.md)
-- [A member that crashed during `force-start` suspends every key again (open)](bugs/a-forced-start-had-two-names.md)
+- [A member that crashed during `force-start` suspended every key again](bugs/a-forced-start-had-two-names.md)
 - [A restore that outlasted a forced start ended with holes](bugs/a-restore-ended-with-holes.md)
 - [A forced start between two calls of a restore left half a store that served](bugs/a-forced-start-between-two-calls-of-a-restore.md)
 - [New terms for volunteers kept `reinstate --all` from their accounts](bugs/new-terms-lost-a-suspension.md)

@@ -117,5 +117,6 @@ Nobody else has read these changes yet.
 | Test | Change |
 | --- | --- |
 | `test_a_restore_whose_store_goes_back_at_any_step_ends_whole_or_is_not_served` | Stricter: it excuses no step, and has one more length of loss |
+| `test_two_names_of_a_forced_start`, which was expected to fail | It scripted a member's inner calls. `test_forced_starts` now asks the same of real members |
 | `test_histories` | Its model took beats from before a restore for service meanwhile, as the code did. It now counts later ones, and its examples of drills have the others serve after the restore |
 | `test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_loses_nothing` | `dying_serve` follows the calls by which a move now writes and ends. The steps that it demands are the same |

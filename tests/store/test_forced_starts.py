@@ -1,5 +1,6 @@
 """A member is killed after each of its steps in a forced start, and a revoked key works at none."""
 
+import asyncio
 import contextlib
 import signal
 
@@ -12,7 +13,7 @@ from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.store import election, forcing, keys, mark, repairs
 from shoal.store.member import connect
-from tests.store.members import founded, until
+from tests.store.members import PATIENCE_S, founded, until
 from tests.store.test_mark import ACCOUNT
 from tests.store.test_members import assert_kept, write
 
@@ -96,3 +97,34 @@ async def test_the_members_finish_it_although_their_next_start_needs_no_force(tm
             await until(lambda: store.get(ADA))
             assert await keys.suspended_accounts(store) == ["ada"]
             assert msgspec.json.decode((await store.get(election.KEY)).value, type=election.Seat).epoch > 7
+
+
+@pytest.mark.parametrize(("dying", "other"), ["ab", "ba"])
+async def test_a_member_that_crashed_in_a_forced_start_suspends_no_key_when_it_returns(
+    tmp_path, dying, other
+):
+    def has_told(name):
+        async def condition():
+            return not forcing.owed(tmp_path / name)
+
+        return condition
+
+    async with founded(tmp_path) as members:
+        members.kill("c")
+        async with members.store() as store:
+            await until(lambda: store.put_if_absent(ADA, ACCOUNT))
+        members.kill("ab")
+        members.start(other)
+        whole, members.program = members.program, ["-m", "tests.store.dying_member", "note"]
+        members.start(dying)
+        members.program = whole
+        await members.waiting("ab")
+        await repairs.force_start(members.settings(other))
+        assert await asyncio.to_thread(members.processes.pop(dying).wait, PATIENCE_S) == -signal.SIGKILL
+        async with members.store() as store:
+            await until(lambda: keys.suspended_accounts(store))
+            await until(has_told(other))
+            await keys.reinstate(store, ["ada"])
+            members.start(dying)
+            await until(has_told(dying))
+            assert not await keys.suspended_accounts(store)

@@ -13,7 +13,7 @@ from shoal.cluster.settings import parse_settings
 from shoal.cluster.steward import testimony
 from shoal.cluster.stores import place_mark, secret_mark
 from shoal.durable import write_private
-from shoal.store import election, guard, keys, mark
+from shoal.store import election, forcing, guard, keys, mark
 from shoal.store.backup import NotEmpty, back_up, restore
 from shoal.store.base import StoreAway, upsert
 from shoal.store.guard import Expectation, Guarded
@@ -344,3 +344,24 @@ async def test_a_restore_that_is_run_again_after_a_forced_start_is_the_last_to_s
         expected = Expectation("a", first.witness, True, lambda: False, lambda: first.witness.read().secret)
         served = Guarded(restored, replace(expected, forced_start=restored.forced_start), may_name=False)
         assert await keys.suspended_accounts(served, await mark.latest_setback(served)) == ["ada"]
+
+
+@pytest.mark.parametrize("a_client_is_first", [False, True])
+async def test_a_forced_start_stands_for_its_earlier_tries_and_for_no_later_start(
+    tmp_path, a_client_is_first
+):
+    async def suspends(name, tries=()):
+        await mark.set_back(store, name, tries=tries)
+        await keys.reinstate(store, suspended := await keys.suspended_accounts(store))
+        return bool(suspended)
+
+    store, _ = await used_store(tmp_path)
+    forcing.note_stops(folder := tmp_path / "member", ["unheard"])
+    for name in "first", "second", "third":
+        forcing.note(folder, name)
+    if a_client_is_first:
+        assert await suspends("third")
+    assert await suspends(forcing.owed(folder), forcing.tries(folder)) != a_client_is_first
+    assert not any([await suspends(name) for name in ("unheard", "first", "second", "third")])
+    forcing.note(folder, "later")  # The last note has outlived its start.
+    assert await suspends(forcing.owed(folder), forcing.tries(folder))

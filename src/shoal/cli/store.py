@@ -6,7 +6,7 @@ import logging
 import re
 import signal
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
@@ -115,9 +115,9 @@ async def _is_not_the_latest(store: Store) -> bool:
     return False
 
 
-def _set_back(config: Settings, name: str, secret: str = "") -> None:
+def _set_back(config: Settings, name: str, secret: str = "", tries: Collection[str] = ()) -> None:
     seen = mark.Witness(config.dir).read()
-    _with_store(config, lambda store: mark.set_back(store, name, seen, secret), guarded=False)
+    _with_store(config, lambda store: mark.set_back(store, name, seen, secret, tries), guarded=False)
 
 
 def _force_members(config: Settings, yes: bool) -> None:
@@ -131,7 +131,8 @@ def _force_members(config: Settings, yes: bool) -> None:
     asyncio.run(repairs.force_start(settings))
     if not (found := _survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S)).serving:
         raise click.ClickException("the store did not start; the coordinator's log says why")
-    _set_back(config, found.start or mark.new_id())  # The members do it too, unless they run 0.2.0.
+    # The members do it too, unless they run 0.2.0.
+    _set_back(config, found.start or mark.new_id(), tries=forcing.tries(settings.dir))
     forcing.end(settings.dir)
     _tell_of_suspended_keys(config)
     click.echo("Now start the lost members, empty. Once all vote, restart the coordinators one at a time.")

@@ -189,6 +189,12 @@ def start_name(reports: Reports) -> str | None:
     return max((report.stop_id for report in reports.values() if report.plan), default=None)
 
 
+def possible_names(me: str, reports: Reports) -> list[str]:
+    """Of a start that another member may lead, while the store stands still."""
+    others = (report for name, report in reports.items() if name != me and report.disk)
+    return [] if may_commit(reports) else [report.stop_id for report in others]
+
+
 def _newest_config(reports: Reports) -> Config:
     configs = [report.config for report in reports.values() if report.config]
     return max(configs, key=lambda config: (config.store, config.version), default=Config("", 0, []))

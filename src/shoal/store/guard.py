@@ -139,7 +139,7 @@ class Guarded:
             raise Refused("the store is away until its forced start has suspended the keys")
         if (found := found or await self._name(seen, may_found)) is None:
             return
-        if (start := expected.forced_start()) and start not in (found.id, *found.past):
+        if (start := expected.forced_start()) and not found.has_had(start):
             await mark.set_back(store, start)  # Its members do so too, but clients get in before that.
             found = await mark.read(store) or found
         if seen and found.is_behind(seen) and expected.shared and not found.doubted:

@@ -14,7 +14,7 @@ import asyncio
 import os
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
 
@@ -28,6 +28,7 @@ from shoal.store.pace import Pace
 
 KEY = "mark"
 RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
+TRIED = "tried/"  # In `past`, before a name that a forced start stands for. No store need have had it.
 
 
 class Mark(msgspec.Struct, frozen=True):
@@ -51,6 +52,9 @@ class Mark(msgspec.Struct, frozen=True):
         is_known = self.id == seen.id or seen.id in self.past
         is_meant = shared and self.begun > seen.begun and (may_found or not self.founded)
         return not self.is_behind(seen) and (is_known or is_meant)
+
+    def has_had(self, setback: str) -> bool:
+        return setback == self.id or not self.past.isdisjoint((setback, TRIED + setback))
 
     def beats_since(self, name: str, earlier: int, since_s: int) -> int:
         """At most: those after that coordinator's `earlier` count which can also be after that time."""
@@ -184,8 +188,10 @@ async def doubt(store: Store, is_behind: Callable[[Mark], bool]) -> None:
     await update(store, KEY, doubted)
 
 
-async def set_back(store: Store, name: str, seen: Mark | None = None, secret: str = "") -> None:
-    """Goes on from a store that may have lost writes. For one `name`, it is done once."""
+async def set_back(
+    store: Store, name: str, seen: Mark | None = None, secret: str = "", tries: Collection[str] = ()
+) -> None:
+    """Goes on from a store that may have lost writes. It is done once for a `name` and its `tries`."""
 
     def owing(mark: Mark | None) -> bytes:
         new = successor(name, mark, seen)
@@ -193,8 +199,10 @@ async def set_back(store: Store, name: str, seen: Mark | None = None, secret: st
 
     def succeeded(value: bytes) -> bytes:
         mark = decode(value)
-        is_done = name in (mark.id, *mark.past)
-        return value if is_done else owing(mark)
+        if not mark.has_had(name):
+            mark = decode(value := owing(mark))
+        past = mark.past.union(TRIED + each for each in tries)
+        return value if past == mark.past else encode(replace(mark, past=past))
 
     if not await store.scan("", limit=1) or await store.get(RESTORING):
         return  # An empty store has lost nothing, and a restore takes these steps itself.

@@ -133,6 +133,7 @@ class Member:
         reports = await self._gates.reports(self._settings.members.keys() - {self._name})
         reports[self._name] = self._current_report()
         reports, self._members = await self._gates.with_strangers(reports)
+        forcing.note_stops(self._settings.dir, gate.possible_names(self._name, reports))
         try:
             if gate.is_superseded(self._name, reports):
                 log.warning("this member's data is from before the others' store was founded or restored")
@@ -352,7 +353,7 @@ class Member:
     async def _tell_of_forced_start(self, start: str) -> None:
         async with self._own_client() as store:
             if await self._set.is_open():
-                await mark.set_back(store, start)
+                await mark.set_back(store, start, tries=forcing.tries(self._settings.dir))
         forcing.end(self._settings.dir)
 
     @contextlib.asynccontextmanager
