@@ -11,3 +11,9 @@
 **Test.** `tests/dispatch/test_reports.py` and `tests/market/test_service.py`.
 
 **Cost.** While no leader can be elected at all, idle devices redial about every 15 s. `Grants` has one more field, which 0.2.0 ignores.
+
+## A volunteer that came back was still kept
+
+A later independent test of workers (model-run) stopped nine workers, published another version, cut a coordinator off and started them again. The three that dialled it were still idle after 120 s.
+The dispatcher remembered their old grants, and spared any device with a grant. But it sends no assignment for a remembered one, so those workers knew of no other dispatcher.
+It now spares only a device that has a lease there, or has been assigned slices. `test_a_grant_that_is_only_remembered_keeps_no_idle_device_from_the_market` shows it.

@@ -37,7 +37,8 @@ class Idler:
         self.session.on_frame(messages.encode(message), self.rig.now)
 
     def send(self, frame):
-        self.heard.append(messages.decode_to_device(frame))
+        if frame.startswith(b"{"):  # It leaves calls unanswered.
+            self.heard.append(messages.decode_to_device(frame))
 
     def close(self):
         self.closed = True
@@ -120,3 +121,14 @@ def test_a_dispatcher_without_a_market_sends_idle_devices_elsewhere_and_keeps_th
     rig.run(25)
     assert idler.closed == (market != "there")
     assert wire.open
+
+
+@pytest.mark.parametrize("kept_its_slices", [False, True])
+def test_a_grant_that_is_only_remembered_keeps_no_idle_device_from_the_market(rig, kept_its_slices):
+    Idler(rig, identity(1), REAL)
+    name = identity(1).id
+    rig.station.tell(rig.station.market, Grants(10**6, [Grant(name, [(0, REAL[0])])]))
+    rig.station.dispatcher.on_link_closed(rig.station.market)
+    returned = Idler(rig, identity(1), REAL * kept_its_slices)
+    rig.run(25)
+    assert returned.closed != kept_its_slices

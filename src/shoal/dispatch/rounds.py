@@ -111,11 +111,12 @@ class Rounds:
             self._seats.restless[device.seat] = bool(is_pending) or device.state is not State.SERVING
 
     def _is_stranded(self, device: ConnectedDevice, now: float) -> bool:
-        """A device looks for no other dispatcher while one keeps it. With slices, it dials its cells' too."""
+        """A device looks for no other dispatcher while one keeps it, unless it is told of its cells'."""
         waited_s = now - max(
             self._reports.led_at, self._sessions[device].opened_at, self._patience.stalled_until
         )
-        return waited_s > limits.UNPLACED_S and not (device.grant and device.grant.slots) and not device.owed
+        is_placed = device.leases.by_hash or (device.assignment and device.assignment.slices)
+        return waited_s > limits.UNPLACED_S and not is_placed and not device.owed
 
     def _watch_silence(self, device: ConnectedDevice, quiet_s: float, now: float) -> None:
         rules, lags = self._rules, device.conduct.pong_s
