@@ -4,8 +4,9 @@ Between 0 and 1, an 8 may begin 8e-5 or 80. A 0 may begin 0.7 or 007. Where no t
 begin XML or a call. Only later tokens tell, so the model goes on by itself, and nobody sees these tokens
 until that is known.
 
-A reply may be taken over after any token, even within a number. So what is learned by taking tokens back
-may steer only the one token that replaces them.
+A reply may be taken over after any token, even within a number, and `max_tokens` may keep any that are held.
+So what is learned by taking tokens back may steer only the one token that replaces them. Neither that nor
+how many tokens are shown may decide whether the model looks ahead at a later one.
 """
 
 import bisect
@@ -149,15 +150,16 @@ class Doubts:
             number = self._cut_number(allowed, tail, token) or self._stuck_number(allowed, tail)
             if not (number and wish == b"/" and len(number[0]) < MOST_AHEAD):
                 return False
-            fraction = _FRACTION.search(tail.text + wish)
-            start = tail.position(fraction.start()) if fraction else -1
-            return start >= self.shown and start not in self._ruled_out
+            return bool(_FRACTION.search(tail.text + wish)) and tail.end not in self._ruled_out
         if fraction := _FRACTION.search(tail.text):
             if wish.isdigit() and len(fraction[0]) < MOST_AHEAD:
                 return True
             whole, rest = divmod(int(fraction[1]), int(fraction[2] or 0) or 1)
             wanted = b"%d" % whole if rest else b""  # 120/60 is more likely a pair than a way to write 2.
             self._begin_anew(wanted, fraction, tail, whole=wanted)
+            slash = tail.taking_back(fraction.end(1))  # It can't be begun anew, so its first number stays.
+            slash.start = b""
+            raise slash
         return False
 
     def _follows_padding(self, allowed: Allowed | None, tail: _Tail, token: int) -> bool:
