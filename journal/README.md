@@ -99,6 +99,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Two drills at different places stopped the cluster](bugs/two-drills-stopped-the-cluster.md)
 - [A member that crashed during `force-start` suspended every key again](bugs/a-forced-start-had-two-names.md)
 - [A restore that outlasted a forced start ended with holes](bugs/a-restore-ended-with-holes.md)
+- [The docs did not say that a restore forgets an identity's move](bugs/a-restore-forgets-a-move.md)
 - [A forced start between two calls of a restore left half a store that served](bugs/a-forced-start-between-two-calls-of-a-restore.md)
 - [New terms for volunteers kept `reinstate --all` from their accounts](bugs/new-terms-lost-a-suspension.md)
 - [A store without terms made a folder forget that they were ended](bugs/a-detour-forgot-ended-terms.md)

@@ -14,6 +14,7 @@ from shoal.cluster.local import SHOAL
 from shoal.errors import BadInput
 from shoal.front import deeds
 from shoal.front.credits import Credits
+from shoal.ledger.balances import Balances
 from shoal.ledger.deeds import PREFIX, UNEARNED, UNEARNED_KEPT_S
 from shoal.wire.credentials import id_of_secret, seal_deed
 from shoal.worker.deed import fetch_deed, move_id
@@ -78,3 +79,15 @@ async def test_made_up_ids_are_few_and_pass_and_hold_up_no_id_that_has_earned(ri
     await sweeper.sweep(time.time() + UNEARNED_KEPT_S)
     assert {key for key, _ in await rig.store.scan(PREFIX)} == {PREFIX + earner.id, PREFIX + late.id}
     assert await rig.store.scan(UNEARNED) == []
+
+
+async def test_a_move_that_a_restore_forgets_can_be_made_again_and_changes_no_credit(rig):
+    identity, url = old_identity(), rig.urls[0]
+    await earn(rig, identity.id, 7)
+    await move_id(rig.session, url, identity)
+    deed = await fetch_deed(rig.session, url, identity)
+    await rig.store.delete(PREFIX + identity.id)
+    assert await fetch_deed(rig.session, url, identity) is None
+    await move_id(rig.session, url, identity)
+    assert await fetch_deed(rig.session, url, identity) == deed
+    assert await Balances(rig.store).page() == {identity.id: 7}

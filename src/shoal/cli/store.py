@@ -41,6 +41,7 @@ VOIDS = """This can void two promises, for whatever was written {since}:
   Ends, once:     a request id may be forgotten, and its retry get a different answer.
   Credited once:  acknowledged credit may be lost.
 Volunteers' terms go back too, unless they were ended. You may need `shoal model publish` again.
+An identity from 0.1 that has moved since must run `shoal identity move` again.
 Every API key is suspended: it may have been revoked. Later bans hold if a coordinator still has them."""
 
 config_option = click.option(
