@@ -230,6 +230,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An engine that was cut off kept its chats](bugs/a-cut-off-engine-kept-its-chats.md)
 - [Two overlapping refusals left an id bound](bugs/overlapping-refusals-left-an-id-bound.md)
 - [Six lost engines were taken for proof](bugs/six-losses-were-taken-for-proof.md)
+- [A retry waited for a prompt that it did not need](bugs/a-retry-waited-for-its-prompt.md)
 - [A front could end just after an engine left the map](bugs/a-tick-after-an-unmapping.md)
 - [A replayed response listed other tools than the first](bugs/a-replay-listed-other-tools.md)
 - [Innocent chats got the final 422](bugs/innocent-chats-get-422.md)

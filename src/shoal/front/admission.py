@@ -5,6 +5,8 @@ import contextlib
 import functools
 import hashlib
 import time
+from collections import Counter
+from collections.abc import AsyncIterator, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -38,6 +40,7 @@ from shoal.store.base import StoreAway
 from shoal.wire.chat_messages import Start
 
 MIN_WAIT_S = 5.0  # With a shorter deadline, a request can't hope for an uncovered slice to be held.
+SLOW_S = 0.5  # A request that takes longer to prepare has its id looked up meanwhile.
 # Were every refused id looked up, a surge of refusals would overload the store too.
 OVERLOAD_LOOKUPS, OVERLOAD_LOOKUPS_PER_S = 300, 10
 FAILOVER_LOOKUPS = 5000  # More while a coordinator is lost: its chats all retry, just when room is short.
@@ -71,6 +74,11 @@ class _Bid(NamedTuple):
     seal: Seal
     prompt: Prompt
     unread_tokens: int
+
+
+class _AlreadyBound(Exception):
+    def __init__(self, binding: Binding) -> None:
+        self.binding = binding
 
 
 def _chat_key(asked: Asked, binding: Binding, index: int) -> bytes:
@@ -115,6 +123,7 @@ class Admission:
         quotas: Quotas,
         isolation: Isolation,
     ) -> None:
+        self.retried_versions = Counter[str]()  # Those for which retries are being prepared.
         self._role, self._around, self._engines, self._records = role, around, around.engines, records
         self._checkpoints, self._prompts, self._quotas = checkpoints, prompts, quotas
         self._answers, self._isolation = answers, isolation
@@ -129,6 +138,8 @@ class Admission:
             bid = await self._bid(asked, bill)
         except (ApiError, RequestError) as refusal:
             return await self._admit_retry(asked, bill, await self._earlier_binding(asked, refusal), None)
+        except _AlreadyBound as bound:
+            return await self._admit_retry(asked, bill, bound.binding, None)
         if not bid.is_new:
             return await self._admit_retry(asked, bill, bid.binding, bid.prompt)
         chats = self._chats(asked, bill, bid.binding, bid.prompt, {})
@@ -171,14 +182,16 @@ class Admission:
             if may_come:
                 raise errors.other_release("this request's id was used at a coordinator of another release")
             raise errors.answer_changed()
-        if prompt is None or prompt.vocabulary.model.version != binding.version:
-            self._quotas.check_bill(bill, time.monotonic())
-            prompt = await self._prepare(asked, binding.version)
-        self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
-        count = len(prompt.batch) * asked.request.extras.n
-        keys = [_chat_key(asked, binding, index) for index in range(count)]
-        found = await patiently(lambda: self._checkpoints.find(keys, seal))
-        claim = None if found else await self._records.confirm(asked.key, binding)  # With tokens, it stays.
+        with self._keeping(binding.version):
+            if prompt is None or prompt.vocabulary.model.version != binding.version:
+                self._quotas.check_bill(bill, time.monotonic())
+                prompt = await self._prepare(asked, binding.version)
+            self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
+            count = len(prompt.batch) * asked.request.extras.n
+            keys = [_chat_key(asked, binding, index) for index in range(count)]
+            found = await patiently(lambda: self._checkpoints.find(keys, seal))
+            # What has tokens stays bound.
+            claim = None if found else await self._records.confirm(asked.key, binding)
         if not (found or claim):
             return await self.admit(as_sent, bill)  # Its id has just been freed.
         try:
@@ -198,13 +211,14 @@ class Admission:
     async def _bid(self, asked: Asked, bill: Bill) -> _Bid:
         if asked.refusal:
             raise asked.refusal
-        await self._quotas.until_sure(bill)
-        self._quotas.check_tokens(asked.account, time.monotonic())
-        version = await self._version_to_bind(asked)
-        prompt = await self._prepare(asked, version)
-        while (serving := await self._version_to_bind(asked)) != version:  # It may retire before it is bound.
-            version, prompt = serving, await self._prepare(asked, serving)
-        await self._quotas.until_sure(bill)  # Nothing is awaited from here until it is charged.
+        async with self._unless_bound(asked):
+            await self._quotas.until_sure(bill)
+            self._quotas.check_tokens(asked.account, time.monotonic())
+            version = await self._version_to_bind(asked)
+            prompt = await self._prepare(asked, version)
+            while (serving := await self._version_to_bind(asked)) != version:  # It may retire meanwhile.
+                version, prompt = serving, await self._prepare(asked, serving)
+            await self._quotas.until_sure(bill)  # Nothing is awaited from here until it is charged.
         with self._quotas.holding(asked.account, asked.key, _weigh(asked, prompt)):
             pass  # A request that has no room binds no id.
         marks, manifest = prompt.marks[0], prompt.vocabulary.model.manifest
@@ -244,6 +258,38 @@ class Admission:
             engine.release(unread_tokens)
         is_new = binding.is_same(proposal)  # If the write was repeated, a retry may have joined it.
         return _Bid(proposal if is_new else binding, is_new, content.seal, prompt, unread_tokens)
+
+    @contextlib.asynccontextmanager
+    async def _unless_bound(self, asked: Asked) -> AsyncIterator[None]:
+        """A retry may need no prompt, or one of another version, which would retire meanwhile."""
+        binding: Binding | None = None
+
+        async def look_up() -> None:
+            nonlocal binding
+            await asyncio.sleep(SLOW_S)
+            with contextlib.suppress(ApiError):
+                if binding := await self._records.binding(asked.key):
+                    timeout.reschedule(0)
+
+        looking = asyncio.create_task(look_up()) if asked.may_be_retry else None
+        try:
+            async with asyncio.timeout(None) as timeout:
+                yield
+        except TimeoutError:
+            if binding is None:
+                raise
+            raise _AlreadyBound(binding) from None
+        finally:
+            if looking:
+                looking.cancel()
+
+    @contextlib.contextmanager
+    def _keeping(self, version: str) -> Iterator[None]:
+        self.retried_versions[version] += 1
+        try:
+            yield
+        finally:
+            self.retried_versions -= Counter([version])
 
     async def _version_to_bind(self, asked: Asked) -> str:
         """Refuses all that it can before any time goes into tokenizing."""

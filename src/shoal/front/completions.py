@@ -99,7 +99,8 @@ class Completions:
 
     def busy_versions(self) -> list[str]:
         """While a reader is behind, its next choices are at no engine yet."""
-        return list({exchange.version for exchange in self.open if exchange.version})
+        running = {exchange.version for exchange in self.open if exchange.version}
+        return list(running.union(self._admission.retried_versions))
 
     def end_all(self) -> None:
         for exchange in self.open:
