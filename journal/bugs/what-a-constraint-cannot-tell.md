@@ -51,6 +51,15 @@ A refused `/` begins a fraction anew, but a token that is a space and a `/` does
 
 **Failed try.** Treating both alike. Of 40 fractions, 16 were then right in place of 6. But of 28 scores, which were all right, three became wrong: 18 / 20 points gave 0.8 and 0.9.
 
+## Steps and listed numbers
+
+Under `multipleOf: 0.5`, marks of `3/25` end as 0.0. That is the nearest multiple, which is right for a quantity, and only the prompt tells the two apart.
+A decimal that the model writes by itself is pushed to its likeliest allowed digit, so 0.7 can end as 0.0. The nearest digit was not tried: it would make marks of `3/20` into 0.0, [where they now keep their 3](steps-and-exponents-far-off.md).
+
+Under `enum: [0.05, 0.5]`, 50% can end as `50.0e-3`. The model is pushed to the `e`, and then likes that 3 by itself. An engine that takes over can't tell it from a number that the model meant, as in `1.0e-3`.
+
+**Failed try.** Not pushing it to the `e`, as before. Of 76 replies that mended 6, and spoiled 4.
+
 **Tests.** `tests/open/test_forced_values.py`.
 
 ## Two leads that showed nothing

@@ -172,6 +172,22 @@ def test_a_fraction_that_is_finer_than_its_step_stays_a_fraction(monkeypatch, sc
 
 
 @pytest.mark.parametrize(
+    ("step", "wishes", "expected"),
+    [
+        (0.5, {"3/20": 60, "3": 50, "0.15": 40, "0.5": 20}, "3"),
+        (0.5, {"4/20": 60, "4": 50, "0.2": 40, "0.5": 20}, "4"),
+        (0.5, {"7/10": 60, "7": 50, "0.07": 40, "0.0": 20}, "7"),
+        (0.5, {"2/7": 60, "2": 50, "0.28": 40, "0.5": 20}, "0.5"),
+        (0.5, {"1/3": 60, "1": 50, "0.33": 40, "0.5": 20}, "0.5"),
+        (0.25, {"1/3": 60, "1": 50, "0.33": 40, "0.25": 20}, "0.25"),
+    ],
+)
+def test_a_fraction_is_not_pushed_to_a_multiple_that_is_far_from_it(monkeypatch, step, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(NUMBER | {"multipleOf": step}))).text.strip() == expected
+
+
+@pytest.mark.parametrize(
     ("schema", "wishes", "expected"),
     [
         (RATES, {"0.2000": 60}, "0.2000"),
@@ -188,6 +204,19 @@ def test_a_listed_number_that_needs_an_exponent_is_not_padded_with_zeros(monkeyp
     ended = {f"20.{'0' * zeros}": 90 - zeros for zeros in range(1, 30)}
     script(monkeypatch, {"20": 100, **ended, "20.0e-2": 20})
     assert generate(Options(grammar=grammar_of(schema))).text.strip() == "20.0e-2"
+
+
+@pytest.mark.parametrize(
+    ("wishes", "expected"),
+    [
+        ({"20": 60, "20.0e-01": 50, "20.0e-03": 40, "20.0e-02": 20}, "20.0e-02"),
+        ({"2": 60, "2.0e-5": 50, "2.0e-1": 40, "2.0e-2": 20}, "2.0e-2"),
+        ({"2.0e-01": 60, "2.0e-02": 50}, "2.0e-01"),
+    ],
+)
+def test_a_listed_number_whose_exponent_is_refused_is_read_as_a_percentage(monkeypatch, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of({"enum": [0.02, 0.05, 0.2]}))).text.strip() == expected
 
 
 @pytest.mark.parametrize(

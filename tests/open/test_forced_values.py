@@ -67,3 +67,18 @@ def test_a_fraction_with_spaces_does_not_end_as_its_numerator(monkeypatch):
 def test_a_number_that_is_begun_anew_ends_as_the_one_that_was_written(monkeypatch, wishes, expected):
     script(monkeypatch, wishes)
     assert generate(Options(grammar=grammar_of(NUMBER))).text.strip() == expected
+
+
+def test_a_listed_number_keeps_no_exponent_that_the_model_made_up(monkeypatch):
+    script(monkeypatch, {"50": 60, "50.0e-3": 50, "50.0e-2": 20})
+    assert float(generate(Options(grammar=grammar_of({"enum": [0.05, 0.5]}))).text) == 0.5
+
+
+@pytest.mark.parametrize(
+    ("wishes", "expected"),
+    [({"0.7": 60, "0.0": 40, "0.5": 20}, "0.5"), ({"3/25": 60, "3": 50, "0.12": 40, "0.02": 20}, "3")],
+    ids=["a decimal", "marks"],
+)
+def test_a_number_between_two_multiples_keeps_its_meaning(monkeypatch, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of(NUMBER | {"multipleOf": 0.5}))).text.strip() == expected

@@ -14,6 +14,7 @@ import itertools
 import math
 import re
 from collections.abc import Sequence
+from fractions import Fraction
 
 import regex
 
@@ -24,6 +25,7 @@ from shoal.model.text.options import Options
 MOST_TOKENS = 48  # In doubt at once.
 MOST_AHEAD = 24  # Characters of a number that has left its grammar.
 MOST_WASTED = 64  # Tokens, at one position. Then the model is pushed on with what it has.
+MOST_ROUNDED = Fraction(1, 4)  # Half of the coarsest usual step that has decimals.
 # How far a token's logit may be below the best, if the model could mean it.
 NEAR_EXPONENT, NEAR_TAG = 9.0, 2.5
 
@@ -32,6 +34,7 @@ _NUMBER = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9.]*(?:[eE][+-]?[0-9]*)?\Z")
 _WHOLE_NUMBER = re.compile(rb"(?<=[\s:,\[-])[0-9]+\Z")
 _DECIMAL = re.compile(rb"(?<=[\s:,\[-])[0-9]+(?:\.[0-9]*)?\Z")
 _FRACTION = re.compile(rb"(?<=[\s:,\[-])(0|[1-9][0-9]*)/([0-9]*)\Z")
+_SCALED = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9]*\.0[eE]-0*\Z")
 _PADDED = re.compile(rb"0[0-9]")
 _SCHEME = re.compile(rb'(?<=")[a-zA-Z][a-zA-Z0-9+.-]*\Z')
 _NEARLY_ONE_DIGIT = re.compile(rb"[1-9]\.|1[0-9]{2}")  # 5.5 may end as 5, and 100% as 1, but not 15%.
@@ -62,7 +65,8 @@ class TakeBack(Exception):
         self.kept = 0  # So many tokens were out of doubt by then, and may have been shown.
         self.wanted = b""  # It should begin with this, if that is allowed,
         self.nearness = math.inf  # and its logit is no further below the best.
-        self.whole = b""  # The old number returns unless the new one is this, with decimals.
+        self.whole = b""  # The old number returns unless the new one is this, with decimals,
+        self.quotient: Fraction | None = None  # or is rounded from this.
 
 
 class _Tail:
@@ -154,9 +158,10 @@ class Doubts:
         if fraction := _FRACTION.search(tail.text):
             if wish.isdigit() and len(fraction[0]) < MOST_AHEAD:
                 return True
-            whole, rest = divmod(int(fraction[1]), int(fraction[2] or 0) or 1)
+            quotient = Fraction(int(fraction[1]), int(fraction[2] or 0) or 1)
+            whole, rest = divmod(quotient, 1)
             wanted = b"%d" % whole if rest else b""  # 120/60 is more likely a pair than a way to write 2.
-            self._begin_anew(wanted, fraction, tail, whole=wanted)
+            self._begin_anew(wanted, fraction, tail, whole=wanted, quotient=quotient)
             slash = tail.taking_back(fraction.end(1))  # It can't be begun anew, so its first number stays.
             slash.start = b""
             raise slash
@@ -198,10 +203,14 @@ class Doubts:
 
     def for_push(self, left: Allowed, tokens: Sequence[int], position: int, refused: int) -> Allowed:
         """A number that is out of bounds gets an exponent or goes. It neither gains nor loses a digit."""
-        if not (self._has_bounds or self._is_padded(left)):
+        if not self._has_values:
             return left
         tail = self._tail(tokens, position)
-        if self._stuck_number(left, tail):
+        if _SCALED.search(tail.text):  # No exponent that it meant will do, so it was likely a percentage.
+            fitting = left & self._vocabulary.beginning_with(b"2")
+        elif not (self._has_bounds or self._is_padded(left)):
+            return left
+        elif self._stuck_number(left, tail):
             fitting = left & self._vocabulary.beginning_with(b"e")
         elif self._cut_number(left, tail, refused) and self._vocabulary.spell(refused)[:1].isdigit():
             fitting = left & self._vocabulary.beginning_with(_DIGITS)
@@ -222,7 +231,7 @@ class Doubts:
                 self._begin_anew(b"0", number, tail, shortfall, whole=b"0")
             elif self._has_uris and wish[:1] in (b'"', b"/") and (host := self._open_scheme(left, tail)):
                 self._begin_anew(b"http", host, tail)
-            elif not self._is_rounded(tail, refused):
+            elif not self._is_rounded(tail, refused, token):
                 self._undo_fraction(tail)
         elif self._open_call and position in self._ruled_out and shortfall > NEAR_TAG:
             tail = self._tail(tokens, position)  # It has no other tag in mind, so the `<` goes too.
@@ -239,7 +248,7 @@ class Doubts:
         # Only at its point can an integer be told from a number that will be rounded.
         is_whole = tail.text.endswith(b".") and self._next_bytes(allowed) == b"0"
         is_decimal = self._vocabulary.spell(token)[:1] in (b".", *_EACH_DIGIT)
-        if is_whole or not (is_decimal or self._is_rounded(tail, wished)):
+        if is_whole or not (is_decimal or self._is_rounded(tail, wished, token)):
             self._undo_fraction(tail)
 
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
@@ -259,12 +268,16 @@ class Doubts:
 
     def _is_padded(self, allowed: Allowed) -> bool:
         """Whether zeros would only put off an exponent, as after 20.0 where 0.2 is listed."""
-        return self._has_values and self._next_bytes(allowed) == b"0Ee"
+        return self._next_bytes(allowed) == b"0Ee"
 
-    def _is_rounded(self, tail: _Tail, wished: int) -> bool:
+    def _is_rounded(self, tail: _Tail, wished: int, token: int) -> bool:
         """Whether a fraction has decimals that its step has no room for, as 0.001 under one of 0.01."""
-        has_point = tail.text.rstrip(b"0").endswith(b".")
-        return has_point and self._vocabulary.spell(wished)[:1].isdigit()
+        number, spell = _DECIMAL.search(tail.text), self._vocabulary.spell
+        if not (number and number[0].rstrip(b"0").endswith(b".") and spell(wished)[:1].isdigit()):
+            return False
+        written = Fraction((number[0] + (spell(token) if spell(token).isdigit() else b"")).decode())
+        tries = self._ruled_out.get(tail.position(number.start()), [])
+        return all(abs(written - each.quotient) <= MOST_ROUNDED for each in tries if each.quotient)
 
     def _stuck_number(self, allowed: Allowed, tail: _Tail) -> re.Match[bytes] | None:
         """One that can't end here, and has or may get an exponent."""
@@ -294,10 +307,12 @@ class Doubts:
         tail: _Tail,
         nearness: float = math.inf,
         whole: bytes = b"",
+        quotient: Fraction | None = None,
     ) -> None:
         """Once. If what is wanted won't do, the model writes the same value again."""
         taken = tail.taking_back(value.start())
         taken.start, taken.wanted, taken.nearness, taken.whole = b"", wanted, nearness, whole
+        taken.quotient = quotient
         if taken.position not in self._ruled_out:
             self._try(taken, tail)
 
