@@ -11,3 +11,9 @@
 **Test.** `tests/dispatch/test_health.py`.
 
 **Cost.** None.
+
+## Nor did that of a slow device without slices
+
+A later independent test of workers (model-run) connected one while its round trips took 1.2 s, published another version, and mended the link. After 240 s it was still idle.
+A device is measured only on slices that it holds, and the market gives none to one that is slow. When such a device is pardoned, the dispatcher now forgets its probes, as a new connection would.
+So a device that is still slow may download one more grant for each version. `test_a_slow_device_that_is_left_without_slices_is_measured_anew_on_the_next` shows it.

@@ -6,7 +6,7 @@ from shoal.dispatch.lessor import Lessor
 from shoal.model.experts.work import HEADER, PROOFS, SUMS, read_work
 from shoal.wire import frames
 from tests.dispatch.asking import SCALE, Asker, as_the_market_sees
-from tests.promises.rig import Rig
+from tests.promises.rig import NEAR_S, Rig
 from tests.promises.toys import HIDDEN, SLICES
 
 
@@ -89,6 +89,25 @@ def test_a_doubted_holder_counts_again_if_there_is_no_work_to_try_it_on(rig):
     rig.station.dispatcher.on_link_closed(asker.link)
     rig.run(10)
     assert as_the_market_sees(rig, only).answering
+
+
+@pytest.mark.parametrize("recovers", [True, False])
+def test_a_slow_device_that_is_left_without_slices_is_measured_anew_on_the_next(rig, recovers):
+    rig.device(), rig.device()
+    slow = rig.device(delay_s=0.6)
+    rig.run(20)
+    assert as_the_market_sees(rig, slow).slow
+    slots, slow.slots = slow.slots, []
+    rig.grant(slow)
+    rig.run(30)
+    if recovers:
+        slow.delay_s = NEAR_S
+        rig.run(60)
+        assert not as_the_market_sees(rig, slow).slow, "the market gives a slow device nothing"
+    slow.slots = slots
+    rig.grant(slow)
+    rig.run(20)
+    assert as_the_market_sees(rig, slow).slow != recovers
 
 
 def test_a_dispatchers_own_pause_makes_nobody_slow():

@@ -156,6 +156,8 @@ class Rounds:
             # There has been no work to try it on, and there might be none while it does not count.
             device.conduct.pardon()
             device.pace.start_afresh()
+            if not holders:  # No probe can show that it is faster now, and a slow device gets no slices.
+                device.pace.forget_probes()
             device.on(Event.FIT, now)
             device.grade(now)
         if device.state not in COUNTING:

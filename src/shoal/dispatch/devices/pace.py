@@ -48,6 +48,9 @@ class Pace:
         """Probes set its estimates again, until a real call is answered."""
         self.probes_left, self._seats.taught[self._seat] = self._rules.first_samples - 1, 0
 
+    def forget_probes(self) -> None:
+        self._probes = []
+
     def on_pong(self, took_s: float) -> None:
         self._pongs += 1
         self._note_trip(took_s)
