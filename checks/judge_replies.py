@@ -13,6 +13,7 @@ DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 EARLY_SLACK_MS = 20  # For timers, and the rounding of the kernel's times.
 PROBE_SLACK_MS = 2000
 REVOKING_MS = 5000
+UNANSWERED_MS = 1_900  # A stream opens after 2 s, even if no engine has taken it.
 SAVING_MS = 30_000  # An answer that is unsaved for longer is not excused, although its front tries on.
 PAGE_TOKENS, PASS_TOKENS = 64, 32
 CHANCE_TOKENS = 12  # Prompts that are not alike share fewer: the chat template's, and a digit or two.
@@ -188,9 +189,17 @@ def _is_explained(url: str, began: int, ended: int, record: Record) -> bool:
     )
 
 
+def _may_have_freed(attempt: Attempt, other: Attempt) -> bool:
+    """Its id, for the other. A stream that no engine took has its refusal as its last event."""
+    is_untaken = attempt.outcome == "error" and not (attempt.text or attempt.logprobs or attempt.queued)
+    return is_untaken and attempt.sent + UNANSWERED_MS <= attempt.ended <= other.ended
+
+
 def _judge_retries(attempts: list[Attempt], out: Findings) -> None:
     accepted = [each for each in attempts if each.status == 200]
     for first, second in itertools.combinations(accepted, 2):
+        if _may_have_freed(first, second) or _may_have_freed(second, first):
+            continue
         if first.content != second.content:
             out.expect("retry: other content", False, first, second)
             continue
@@ -205,7 +214,12 @@ def _judge_refusals(attempts: list[Attempt], record: Record, out: Findings) -> N
     for attempt in attempts:
         if attempt.status == 409:
             rivals = [each for each in attempts if each.content != attempt.content]
-            owns_id = any(each.status == 200 and each.content == attempt.content for each in attempts)
+            owns_id = any(
+                not _may_have_freed(each, attempt)
+                and not any(rival.status == 200 and _may_have_freed(rival, each) for rival in rivals)
+                for each in attempts
+                if each.status == 200 and each.content == attempt.content
+            )
             out.expect("retry: no false conflict", rivals and not owns_id, attempt)
             out.expect("retry: other content", True)
         finished = [each for each in attempts if each.outcome == "done" and each.ended < attempt.sent]

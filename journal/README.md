@@ -229,6 +229,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A front named causes that were not true](bugs/untrue-causes-at-a-front.md)
 - [An engine that was cut off kept its chats](bugs/a-cut-off-engine-kept-its-chats.md)
 - [Two overlapping refusals left an id bound](bugs/overlapping-refusals-left-an-id-bound.md)
+- [A late refusal left an id bound](bugs/a-late-refusal-left-an-id-bound.md)
 - [Six lost engines were taken for proof](bugs/six-losses-were-taken-for-proof.md)
 - [A retry waited for a prompt that it did not need](bugs/a-retry-waited-for-its-prompt.md)
 - [A front could end just after an engine left the map](bugs/a-tick-after-an-unmapping.md)

@@ -120,3 +120,4 @@ Nobody else has read these changes yet.
 | `test_two_names_of_a_forced_start`, which was expected to fail | It scripted a member's inner calls. `test_forced_starts` now asks the same of real members |
 | `test_histories` | Its model took beats from before a restore for service meanwhile, as the code did. It now counts later ones, and its examples of drills have the others serve after the restore |
 | `test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_loses_nothing` | `dying_serve` follows the calls by which a move now writes and ends. The steps that it demands are the same |
+| The black-box check's `retry: during`, `after`, `other content` and `no false conflict` | A stream that ended with an error after 2 s or more, with no text and no word of a line, no longer holds later attempts to its content and version, since [its id may be free](bugs/a-late-refusal-left-an-id-bound.md). `tests/checks/test_freed_ids.py` shows that every other one does |

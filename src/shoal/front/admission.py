@@ -148,15 +148,18 @@ class Admission:
             asked.request, bid.binding, bid.seal, chats, [], _weigh(asked, bid.prompt), bid.binding
         )
 
-    async def withdraw(self, asked: Asked, claim: Binding | None) -> None:
-        """For an attempt that no engine took. The last to withdraw frees the id."""
+    async def withdraw(self, asked: Asked, claim: Binding | None, is_late: bool = False) -> None:
+        """For an attempt that no engine took. The last to withdraw frees the id.
+
+        A late error does not wait for the store, since its time is up, or its front may be cut off.
+        """
         if claim and self._may_free(asked):
             with contextlib.suppress(ApiError):
-                await self._records.void(asked.key, claim)
+                await (self._records.void_later if is_late else self._records.void)(asked.key, claim)
 
     def _may_free(self, asked: Asked) -> bool:
         """An older front may be running its retry, and would not have confirmed the binding."""
-        return asked.may_be_retry and self._fronts_are_alike()
+        return asked.may_be_retry and self.fronts_are_alike()
 
     async def _admit_retry(
         self, asked: Asked, bill: Bill, binding: Binding, prompt: Prompt | None
@@ -170,7 +173,7 @@ class Admission:
         seal = self._sealing.seal_of_retry(asked.key, request, binding.content)
         if seal is None or not binding.version.startswith(asked.request.pinned_version or ""):
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
-        may_come = not self._fronts_are_alike()  # Another release may yet run it, or store its answer.
+        may_come = not self.fronts_are_alike()  # Another release may yet run it, or store its answer.
         if answers := await self._stored_answers(asked, binding, seal):
             self._quotas.settle(bill, 0, time.monotonic())
             answered = _as_answered(asked.request, binding)
@@ -321,11 +324,11 @@ class Admission:
 
     def _other_revisions(self) -> set[int]:
         """Those of the releases that serve beside this one, with fronts and engines of their own."""
-        if self._role.map is None or self._fronts_are_alike():
+        if self._role.map is None or self.fronts_are_alike():
             return set()
         return self._engines.revisions(self._role.map.revisions) - {REVISION}
 
-    def _fronts_are_alike(self) -> bool:
+    def fronts_are_alike(self) -> bool:
         if (cluster_map := self._role.map) is None:
             return False
         revisions = {**cluster_map.revisions, **self._around.bulletins.revisions}

@@ -102,6 +102,12 @@ class RemoteChat:
             self._engine = None
             self._unread.clear()
 
+    def close(self) -> None:
+        """For good. One that has only stopped would be given another engine."""
+        self.stop()
+        if self._done is not None:
+            self._done.cancel()
+
     def progress(self) -> ReplyProgress | None:
         if not self.tokens or self.transcript.finish_reason or not self._can_resume:
             return None
@@ -119,6 +125,10 @@ class RemoteChat:
         uncached = self.prompt_tokens - self.cached_tokens
         read = 0 if self._is_shared else max(uncached, 0)
         return read + max(min(self._new_tokens, uncached + len(self.tokens)), 0) + self._taken_back
+
+    @property
+    def has_begun(self) -> bool:
+        return self._taken_s is not None or bool(self.tokens or self.transcript.finish_reason)
 
     @property
     def homeless(self) -> bool:

@@ -13,7 +13,7 @@ from shoal.client import EARLY_HEADER
 from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts import Accounts
-from shoal.front.admission import Admission, Asked
+from shoal.front.admission import Admission, Admitted, Asked
 from shoal.front.answers import Answers
 from shoal.front.chat import ChatSurroundings, RemoteChat
 from shoal.front.checkpoints import Checkpoints
@@ -84,9 +84,11 @@ class Completions:
         is_cut_off, uncovered = self._isolation.is_cut_off, set(self._role.uncovered)
         names = {engine.name for engine in reached}
         can_mirror = len({engine.coordinator for engine in reached}) > 1
+        is_mixed = not self._admission.fronts_are_alike()
         self._traffic.stuck.clear()
         for exchange in self.open:
             exchange.is_cut_off, exchange.uncovered = is_cut_off, uncovered
+            exchange.keeps_id |= is_mixed  # An older front may run its retry, and be gone before it ends.
             exchange.tick()
             for chat in exchange.running:
                 chat.leave_stranded_engine(now_s)
@@ -212,9 +214,17 @@ class Completions:
                 ):
                     keep = partial(self._answers.keep, asked.key, admitted.binding, admitted.seal)
                     return await exchange.reply(admitted, lanes, keep)
-            except ApiError:
-                if not exchange.has_begun:
-                    await self._admission.withdraw(asked, admitted.claim)
+            except (Exception, asyncio.CancelledError) as failure:
+                await self._withdraw(exchange, asked, admitted, failure)
                 raise
         finally:
             self._quotas.settle(bill, chats.used_tokens if chats else 0, time.monotonic())
+
+    async def _withdraw(
+        self, exchange: Exchange, asked: Asked, admitted: Admitted, failure: BaseException
+    ) -> None:
+        """A client that left after its 200 never heard that its id was not taken, so that one stays bound."""
+        is_cancelled = isinstance(failure, asyncio.CancelledError)
+        has_left = is_cancelled and exchange.outlet is not None and exchange.outcome is None
+        if exchange.may_withdraw and not (has_left and exchange.has_begun):
+            await self._admission.withdraw(asked, admitted.claim, is_late=is_cancelled or exchange.has_begun)

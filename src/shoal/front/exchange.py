@@ -139,7 +139,8 @@ class Exchange:
         self.is_authenticated = self.is_in_line = False
         self.is_cut_off = False  # Then its front can't know which slices have holders.
         self.uncovered: Container[str] = ()  # The slices that have none, by the leader's word.
-        self.has_begun = False  # An engine may have taken it.
+        self.has_begun = False  # It no longer waits to hear whether an engine takes it.
+        self.keeps_id = False  # Once it has begun, however it ends.
         self.version: str | None = None  # While it has chats to run.
         self.outcome: str | None = None
         self._early: EventStream | None = None  # The outlet, if it was opened in line.
@@ -160,6 +161,11 @@ class Exchange:
     @property
     def waiting_for(self) -> str | None:
         return next(filter(None, (chat.missing_slice(self.uncovered) for chat in self.running)), None)
+
+    @property
+    def may_withdraw(self) -> bool:
+        """Once its reply has failed. Then nothing of an answer was shown or checkpointed, or can be."""
+        return not (self.has_begun and self.keeps_id)
 
     @property
     def _is_stuck(self) -> bool:
@@ -265,6 +271,7 @@ class Exchange:
         finally:
             if admitted.chats:
                 admitted.chats.close_all()
+                self.keeps_id |= admitted.chats.has_begun
 
     async def _whole(
         self, form: Format, headers: dict[str, str], admitted: Admitted, lanes: Lanes
@@ -309,6 +316,7 @@ class Exchange:
             for index in waiting:
                 chat = chats.open(index)
                 try:
+                    self.keeps_id |= bool(streamer and chat.transcript.pieces)  # An echo needs no engine.
                     backlog = await streamer.begin(index, chat.transcript) if streamer else None
                     if backlog:
                         chat.on_piece = backlog.on_piece
