@@ -17,3 +17,4 @@
 An independent try of this fix (model-run) found that a coordinator no longer served if its public key's file began with a byte-order mark, or if its certificate's file still held an earlier key.
 The copy joined the two files whole, and OpenSSL takes the first key that it can read. Now it takes the certificates from the one and the key from the other.
 `test_the_roles_serve_whatever_pair_of_files_openssl_takes` shows it, and a real coordinator served with each pair.
+A try of that (model-run) found that a chain of two files, each with its own mark, then lost its intermediate. Every mark is now dropped.

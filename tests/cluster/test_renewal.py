@@ -133,15 +133,17 @@ def test_the_roles_copy_of_a_public_certificate_waits_for_its_key(tmp_path):
 @pytest.mark.parametrize(
     ("certificate_file", "key_file"),
     [
-        ("\ufeff{certificate}", "\ufeff{key}"),
-        ("{old_key}{certificate}", "{key}"),
-        ("{certificate}{old_key}", "{old_certificate}{key}"),
+        ("\ufeff{certificate}{issuer}", "\ufeff{key}"),
+        ("\ufeff{certificate}\ufeff{issuer}", "\ufeff{old_certificate}\ufeff{key}"),
+        ("{old_key}{certificate}{issuer}", "{key}"),
+        ("{certificate}{issuer}{old_key}", "{old_certificate}{key}"),
     ],
 )
 @pytest.mark.parametrize("line_end", ["\n", "\r\n"])
 def test_the_roles_serve_whatever_pair_of_files_openssl_takes(tmp_path, certificate_file, key_file, line_end):
     (certificate, key), (old_certificate, old_key) = make_authority(), make_authority()
     parts = {"certificate": certificate, "key": key, "old_certificate": old_certificate, "old_key": old_key}
+    parts["issuer"], _ = make_authority()
     files = {"public_cert_file": tmp_path / "public.pem", "public_key_file": tmp_path / "public.key"}
     for path, layout in zip(files.values(), (certificate_file, key_file), strict=True):
         write_private(path, layout.format(**parts).replace("\n", line_end).encode())
@@ -150,7 +152,7 @@ def test_the_roles_serve_whatever_pair_of_files_openssl_takes(tmp_path, certific
     with certificates.copied(settings) as (roles, _):
         assert tls.public_tls(roles)
         chain = x509.load_pem_x509_certificates(roles.public_cert_file.read_bytes())
-    assert chain == [x509.load_pem_x509_certificate(certificate.encode())]
+    assert chain == x509.load_pem_x509_certificates((certificate + parts["issuer"]).encode())
 
 
 def test_roles_read_the_files_themselves_if_no_copy_can_be_made(tmp_path):

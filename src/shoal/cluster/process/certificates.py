@@ -80,7 +80,7 @@ async def follow_forever(copies: list[Copy]) -> None:
 
 def _sections(path: Path, kind: bytes) -> bytes:
     """OpenSSL ignores the rest of the file, such as an earlier key, but would not once the two are joined."""
-    text = path.read_bytes().removeprefix(codecs.BOM_UTF8)
+    text = path.read_bytes().replace(codecs.BOM_UTF8, b"")
     return b"".join(found[0] + b"\n" for found in PEM_SECTION.finditer(text) if found[1].endswith(kind))
 
 
