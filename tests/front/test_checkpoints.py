@@ -3,8 +3,10 @@
 import asyncio
 import gc
 import time
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.front import checkpoints
 from shoal.front.cache import Cache
@@ -85,6 +87,40 @@ async def test_a_resumed_reply_is_whole_and_the_store_never_had_its_prompt(rig: 
     _, afresh = await rig.ask(BODY | {"seed": 1, "stream": False}, "another id")
     assert text_of(chunks) == afresh["choices"][0]["message"]["content"]
     assert chunks[-1]["shoal"]["logits_digest"] == afresh["shoal"]["logits_digest"]
+
+
+@pytest.mark.parametrize("then", ["its engine dies", "its client hangs up"])
+async def test_no_reply_goes_on_from_a_token_that_came_without_its_digest(rig: Rig, then):
+    """An engine has none for the tokens that an attempt which was further on has brought it."""
+    body = BODY | {"seed": 1}
+    _, afresh = await rig.ask(body | {"stream": False}, "another id")
+    await rig.next_stream()
+    rig.script(automatic=False)
+    async with await rig.post(body, "id") as response:
+        received, first = events(response), await rig.next_stream()
+        first.send(2)
+        link = first.link
+        first.link = SimpleNamespace(send=lambda token: link.send(replace(token, digest=b"")))
+        first.send(3)
+        chunks = [await anext(received) for _ in range(6)]
+        rig.script(automatic=True)
+        if then == "its engine dies":
+            first.engine.die()
+            chunks += [chunk async for chunk in received]
+    if then == "its client hangs up":
+        await until(lambda: first.stopped)
+        async with await rig.post(body, "id") as response:
+            chunks = [chunk async for chunk in events(response)]
+    assert len((await rig.next_stream()).start.reply) == 2
+    assert text_of(chunks) == afresh["choices"][0]["message"]["content"]
+    assert chunks[-1]["shoal"]["logits_digest"] == afresh["shoal"]["logits_digest"]
+
+
+async def test_an_earlier_releases_checkpoint_without_a_digest_is_passed_over(store):
+    front = Checkpoints(store, "c0")
+    with front.following(b"key", SEAL, lambda: replace(progress(3), digest=b"")):
+        pass
+    assert await find(front, b"key") is None
 
 
 async def test_a_front_that_restarts_keeps_what_it_had_recorded(store):

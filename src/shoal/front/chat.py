@@ -67,7 +67,7 @@ class RemoteChat:
         self._engines, self._bulletins, self._traffic, self._chores = around
         for token in self.tokens:
             transcript.push(token, b"")
-        self._digest = progress.digest
+        self._digest, self._digested = progress.digest, len(self.tokens)  # It can go on only from there.
         self._new_tokens, self._is_shared = 0, False  # What no other attempt pays for.
         self._taken_back = 0  # Tokens.
         self._copies = [progress.engine, progress.mirror]  # The engines that may have this chat's state.
@@ -109,9 +109,9 @@ class RemoteChat:
             self._done.cancel()
 
     def progress(self) -> ReplyProgress | None:
-        if not self.tokens or self.transcript.finish_reason or not self._can_resume:
+        if not self._digested or self.transcript.finish_reason or not self._can_resume:
             return None
-        return ReplyProgress(self.tokens, self._digest, *self._copies)
+        return ReplyProgress(self.tokens[: self._digested], self._digest, *self._copies)
 
     @property
     def prompt_tokens(self) -> int:
@@ -213,10 +213,12 @@ class RemoteChat:
         now_s = self.progressed_s
         (self._traffic.gaps if self.tokens else self._traffic.first_tokens).add(now_s - self.heard_s)
         self._traffic.tokens += 1
-        self.heard_s, self._digest = now_s, token.digest
+        self.heard_s = now_s
         self._new_tokens += not token.is_repeat
         self._taken_back += token.taken_back
         self.tokens.append(token.token)
+        if token.digest:
+            self._digest, self._digested = token.digest, len(self.tokens)
         self.on_piece(*self.transcript.push(token.token, token.scores))
         if self.transcript.finish_reason:
             self._finish()
@@ -360,9 +362,8 @@ class RemoteChat:
         if self._taken_s is not None:
             start.waited_s = time.monotonic() - self._taken_s
         if self._can_resume:
-            start = replace(start, reply=self.tokens.copy(), digest=self._digest, mirror=mirror)
-        else:
-            self._repeats = len(self.tokens)
+            start = replace(start, reply=self.tokens[: self._digested], digest=self._digest, mirror=mirror)
+        self._repeats = len(self.tokens) - len(start.reply)
         self._engine, self._stream, self._copies = engine, start.stream, [engine.name, start.mirror]
         self._losses.on_moved()
         self._is_suspect = time.monotonic() - self._lost_s >= SETTLE_S

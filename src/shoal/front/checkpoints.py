@@ -84,6 +84,7 @@ class Checkpoints:
         found = [(key, record.replies[key]) for record in records for key in keys if key in record.replies]
         found += [(key, self._stopped[key][1]) for key in keys if key in self._stopped]
         opened = [(key, progress) for key, raw in found if (progress := _open(raw, key, seal))]
+        opened = [entry for entry in opened if entry[1].digest]  # 0.2.0 could record one without.
         return dict(sorted(opened, key=lambda entry: len(entry[1].tokens)))
 
     async def write_forever(self) -> None:

@@ -117,7 +117,7 @@ class Token(Message):
 
     stream: int
     token: int
-    digest: bytes  # The logits digest up to and including this token.
+    digest: bytes  # The logits digest up to and including this token. Empty if another attempt brought it.
     scores: bytes = b""  # The sampler's log probabilities, if the request asks for them.
     is_repeat: bool = False  # Another attempt has had it, and pays for it.
     taken_back: int = 0  # Tokens that its constraint has had computed in vain, and that nobody has paid for.
