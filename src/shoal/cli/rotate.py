@@ -46,6 +46,7 @@ def secret(folder: Path, honour_tickets: bool) -> None:
         rotate(folder, lambda secrets: secrets.rotated(honour_tickets))
     click.echo(f"The new admin key is in {folder / 'admin.key'}.")
     click.echo("Stop all coordinators, copy each one's `secret` to it, and start them.")
+    click.echo("After a theft, also change the password of any `store_uri`: the old one still opens that.")
 
 
 @command.command()

@@ -8,7 +8,7 @@ import hmac
 import math
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -66,13 +66,13 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         return self.name or hmac.digest(_derive(self.founding, "cluster id"), b"name", "sha256").hex()[:32]
 
     @property
-    def traces(self) -> set[str]:
-        """One for each secret that it has had. Each names the cluster too, and gives neither away."""
-        return {f"{self._cluster_trace}-{trace.hex()}" for trace in self.derive_all("trace")}
+    def traces(self) -> list[str]:
+        """One for each secret that it has had, in order. Each names the cluster too, and gives none away."""
+        return [f"{self._cluster_trace}-{trace.hex()}" for trace in reversed(self.derive_all("trace"))]
 
-    def lacks_any(self, traces: set[str]) -> bool:
+    def lacks_any(self, traces: Iterable[str]) -> bool:
         """Other clusters' traces don't count."""
-        return any(trace.startswith(self._cluster_trace) for trace in traces - self.traces)
+        return any(trace.startswith(self._cluster_trace) for trace in set(traces).difference(self.traces))
 
     @property
     def _cluster_trace(self) -> str:
@@ -129,7 +129,11 @@ def read_secrets(secret_file: Path) -> Secrets:
 
 def derive(secret_file: Path, purpose: str) -> bytes:
     """32 bytes that every coordinator agrees on, and that say nothing of other purposes' bytes."""
-    return (_kept.get(secret_file) or read_secrets(secret_file)).derive(purpose)
+    return in_use(secret_file).derive(purpose)
+
+
+def in_use(secret_file: Path) -> Secrets:
+    return _kept.get(secret_file) or read_secrets(secret_file)
 
 
 def keep(secret_file: Path, secrets: Secrets) -> None:
@@ -154,9 +158,9 @@ def refuse_outdated(settings: Settings, secrets: Secrets) -> None:
             f"{_outdated(settings)}. If every copy of that is lost, remove {note}: "
             "the request ids that were used under it then get 409"
         )
-    if secrets.traces - known:
+    if not known.issuperset(secrets.traces):
         with contextlib.suppress(OSError):  # A coordinator starts on a full disk too.
-            write_whole(note, "\n".join(sorted(known | secrets.traces)).encode())
+            write_whole(note, "\n".join(sorted(known.union(secrets.traces))).encode())
 
 
 def read_private(path: Path) -> str:

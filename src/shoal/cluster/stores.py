@@ -8,7 +8,7 @@ import sqlite3
 from pathlib import Path
 
 from shoal.cluster.process.watchdog import ask_for_time
-from shoal.cluster.secrets import derive
+from shoal.cluster.secrets import derive, in_use
 from shoal.cluster.settings import GATE, MONGOD, Settings
 from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
 from shoal.durable import sync
@@ -51,6 +51,7 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         forced_start=lambda: forcing.named_by(store),
         tally=None if is_embedded(settings) else Tally(store, settings.dir, settings.name, process, BEATS),
         place=place_mark(settings),
+        traces=lambda: in_use(settings.secret_file).traces if settings.store_uri else (),
     )
     guarded = Guarded(store, expected, may_name=may_name)
     if hasattr(store, "before_retry"):

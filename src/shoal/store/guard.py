@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
 from msgspec.structs import replace
 
-from shoal.store import election, mark
+from shoal.store import election, lineage, mark
 from shoal.store.base import Record, Store, StoreAway
 from shoal.store.mark import RESTORING, Mark, Witness
 from shoal.store.tally import Tally
@@ -39,6 +39,7 @@ class Expectation:
     forced_start: Callable[[], str | None] = lambda: None  # As the store's primary names it.
     tally: Tally | None = None
     place: str = ""  # As the witness has it.
+    traces: Callable[[], Sequence[str]] = tuple  # As a lineage has them, if the store needs one.
 
 
 class Guarded:
@@ -76,6 +77,8 @@ class Guarded:
 
     async def before_retry(self, key: str) -> None:
         """For a store that tries an insert again by itself, by when another may have taken its place."""
+        if key.startswith(lineage.PREFIX):
+            raise StoreAway("the store did not answer in time")  # The next check tries again.
         if key != mark.KEY:  # The check writes that one.
             await self._check_first()
 
@@ -130,8 +133,8 @@ class Guarded:
         store, expected = self._store, self._expected
         # These come first, so that whatever they know of is in the store's answer.
         may_found, seen, is_forced = expected.witness.may_found, expected.witness.read(), expected.is_forced()
-        found, restoring, lacking = await asyncio.gather(
-            mark.read(store), store.get(RESTORING), self._lacking()
+        found, restoring, lacking, secrets = await asyncio.gather(
+            mark.read(store), store.get(RESTORING), self._lacking(), self._lineage()
         )
         if restoring:
             raise Refused("the store holds only part of a backup: run `shoal store restore` again")
@@ -160,9 +163,32 @@ class Guarded:
                 "the store was made under another cluster's secret. Put the right `secret_file` back. "
                 "If that is lost, `shoal store force-start` keeps the credit, but no API key or request id"
             )
+        await self._compare_secrets(secrets, found)
         if found.owed:
             await mark.settle(store)
         self._identity = found.id
+
+    async def _compare_secrets(self, record: Record | None, found: Mark) -> None:
+        """One that has missed a rotation is the way on from a lost secret, but ousts none that is in use."""
+        own = self._expected.traces()
+        while own and (known := lineage.traces(record) or own[:1])[-1] != own[-1]:
+            if own[-1] in known or (known[-1] not in own and found.is_served_at(int(time.time()))):
+                raise Refused(
+                    "the store has been served under a secret that this coordinator lacks. Copy the latest "
+                    "`secret` here, and restart. If every copy of that is lost, stop all coordinators, run "
+                    "`shoal rotate secret`, and copy that: the lost one's request ids then get 409"
+                )
+            if not self._may_name:
+                return
+            await lineage.extend(self._store, self._lineage_key, record, own)
+            record = await self._lineage()
+
+    async def _lineage(self) -> Record | None:
+        return await self._store.get(self._lineage_key) if self._expected.traces() else None
+
+    @property
+    def _lineage_key(self) -> str:
+        return lineage.PREFIX + self._expected.secret()
 
     async def _lacking(self) -> set[str]:
         return await self._expected.tally.lacking() if self._expected.tally else set()
