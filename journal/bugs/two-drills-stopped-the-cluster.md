@@ -15,5 +15,5 @@ that had served both refused it only for itself, so others could serve it withou
 **Tests.** `tests/store/test_histories.py` draws histories of writes, backups, restores, forced starts and old disks for three coordinators, and works out from the history alone who must be refused.
 It failed on the old rules, and on each of five slips made in the new ones. `tests/store/test_restores.py` has the two drills, and a `last-mark` of the earlier layout.
 
-**Cost.** `last-mark` has a new field, which grows by one entry for each restore or forced start. `fd5caab` passes over it, and then takes a drill for real. Its own `left` is still read, until the folder's next store.
+**Cost.** `last-mark` has a new field, which grows by one entry for each restore or forced start. `fd5caab` passes over it, and then takes a drill for real. Its own `left` is [still read](a-drill-across-an-upgrade.md).
 That a long absence made a real restore pass for a drill was [mended later](a-long-absence-made-a-restore-a-drill.md).

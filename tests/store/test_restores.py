@@ -227,6 +227,20 @@ def test_a_folder_that_kept_only_one_store_from_before_is_judged_as_it_was(beats
     assert live.is_behind(seen) and seen.may_accuse(live, "a", "home") != is_a_drill
 
 
+@pytest.mark.parametrize("place", ["spare", "another"])
+@pytest.mark.parametrize(("beats_meanwhile", "is_a_drill"), [(6, True), (5, False)])
+def test_such_a_folder_takes_what_it_kept_into_its_next_store(place, beats_meanwhile, is_a_drill):
+    left = mark.Mark("live", beats={"a": 1, "b": 1})
+    seen = mark.Seen(
+        "copy", past=frozenset(["live"]), beats={"a": 4}, place="spare", left=left, beats_between={"a": 6}
+    )
+    seen = mark.seen_at(place, mark.Mark("next", beats={"a": 2}), seen)
+    seen = msgspec.json.decode(mark.encode(seen), type=mark.Seen)
+    live = mark.Mark("live", beats={"a": 1, "b": 1 + beats_meanwhile})
+    assert live.is_behind(seen) and seen.may_accuse(live, "a", "home") != is_a_drill
+    assert seen.may_accuse(live, "a", "spare")
+
+
 async def test_a_second_real_restore_does_not_make_the_first_pass_for_a_drill(tmp_path):
     old, _ = await used_store(tmp_path)
     absent = Coordinator(tmp_path, "b", old)

@@ -89,6 +89,14 @@ class Seen(Mark, frozen=True):
     def stay(self) -> Stay:
         return Stay(self.id, self.place, self.beats, self.begun, self.since_s)
 
+    @property
+    def all_stays(self) -> tuple[Stay, ...]:
+        """In either layout, and with this one."""
+        if self.left is None:
+            return *self.stays, self.stay
+        between = Stay("", self.place, self.beats_between)
+        return Stay(self.left.id, None, self.left.beats), between, *self.stays, self.stay
+
     def may_accuse(self, found: Mark, name: str, place: str) -> bool:
         """Not if the folder of the coordinator `name` has it from a clone, or from trials of a restore.
 
@@ -116,9 +124,7 @@ class Seen(Mark, frozen=True):
 
     def _since(self, found: Mark) -> tuple[Stay | None, list[Stay]]:
         """This folder's stay in that store, if it had one, and those in the stores that came after it."""
-        stays = [*self.stays, self.stay]
-        if self.left:
-            stays[:0] = Stay(self.left.id, None, self.left.beats), Stay("", self.place, self.beats_between)
+        stays = list(self.all_stays)
         for index, each in enumerate(stays):
             if each.id == found.id:
                 return each, stays[index + 1 :]
@@ -134,7 +140,7 @@ def seen_at(place: str, mark: Mark, last: Seen | None) -> Seen:
     if last.id == mark.id:
         seen = replace(seen, past=past, since_s=last.since_s, stays=last.stays)
         return replace(seen, left=last.left, beats_between=last.beats_between)
-    return replace(seen, past=past | {last.id}, stays=(*last.stays, last.stay))
+    return replace(seen, past=past | {last.id}, stays=last.all_stays)
 
 
 def new_id() -> str:
