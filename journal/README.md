@@ -98,6 +98,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A coordinator that was long away took a real restore for a drill](bugs/a-long-absence-made-a-restore-a-drill.md)
 - [Two drills at different places stopped the cluster](bugs/two-drills-stopped-the-cluster.md)
 - [Drills on both sides of an upgrade stopped the cluster](bugs/a-drill-across-an-upgrade.md)
+- [A backup failed, and left its file](bugs/a-failed-backup-left-its-file.md)
 - [A member that crashed during `force-start` suspended every key again](bugs/a-forced-start-had-two-names.md)
 - [A restore that outlasted a forced start ended with holes](bugs/a-restore-ended-with-holes.md)
 - [The docs did not say that a restore forgets an identity's move](bugs/a-restore-forgets-a-move.md)

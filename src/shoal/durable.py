@@ -29,7 +29,7 @@ def make_folder(folder: Path) -> None:
     missing = [each for each in (folder, *folder.parents) if not each.exists()]
     folder.mkdir(parents=True, exist_ok=True)
     for each in missing:
-        _sync_names(each.parent)
+        sync_names(each.parent)
 
 
 def _write(path: Path, data: bytes, mode: int) -> None:
@@ -44,10 +44,10 @@ def _write(path: Path, data: bytes, mode: int) -> None:
             draft.unlink()  # It would keep a full disk full.
             raise
     draft.replace(path)
-    _sync_names(path.parent)
+    sync_names(path.parent)
 
 
-def _sync_names(folder: Path) -> None:
+def sync_names(folder: Path) -> None:
     """Windows opens no folder, and some network file systems sync none."""
     try:
         sync(folder)

@@ -1,9 +1,12 @@
 """Backups, the commands around them, and what only SQLite needs."""
 
 import asyncio
+import contextlib
+import errno
 import multiprocessing
 import os
 import shutil
+import stat
 
 import msgspec
 import pytest
@@ -243,6 +246,23 @@ async def test_a_backup_takes_records_too_large_for_one_call_and_clears_a_killed
     (tmp_path / "killed.shoal-draft").write_bytes(b"half")
     assert await back_up(store, tmp_path / "backup", records.PREFIX, records.HEAD) == 20
     assert [path.name for path in tmp_path.iterdir()] == ["backup"]
+
+
+@pytest.mark.parametrize(
+    ("number", "works"), [(errno.EACCES, True), (errno.EINVAL, True), (errno.EIO, False)]
+)
+async def test_a_backup_whose_folder_is_not_synced_leaves_its_file_only_if_it_says_so(
+    tmp_path, monkeypatch, number, works
+):
+    def fsync(descriptor):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(number, os.strerror(number))
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    await (store := MemoryStore()).put_if_absent("id", b"")
+    with contextlib.nullcontext() if works else pytest.raises(BadInput, match="cannot write"):
+        await back_up(store, tmp_path / "backup", records.PREFIX, records.HEAD)
+    assert [path.name for path in tmp_path.iterdir()] == ["backup"] * works
 
 
 def test_reinstating_all_leaves_a_key_that_was_withheld_after_an_earlier_restore(tmp_path):

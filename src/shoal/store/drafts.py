@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from shoal.durable import make_folder, sync
+from shoal.durable import make_folder, sync_names
 from shoal.errors import BadInput
 
 SUFFIX = ".shoal-draft"
@@ -30,7 +30,11 @@ def drafting(path: Path) -> Iterator[Path]:
         os.fsync(descriptor)
         _refuse_existing(path)
         draft.rename(path)
-        sync(path.parent)
+        try:
+            sync_names(path.parent)
+        except OSError:
+            path.unlink()
+            raise
     finally:
         draft.unlink(missing_ok=True)
         os.close(descriptor)
