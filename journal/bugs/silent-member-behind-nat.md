@@ -13,3 +13,10 @@ It borrows the socket with `pidfd_getfd`. The member's own address is never shut
 **Tests.** `tests/store/test_silent_member.py`, which now passes in 14 s behind the proxy too.
 
 **Cost.** None where a member's address is its own. Where the system forbids that call, the wait remains.
+
+## `force-start` still waited, with no NAT
+
+An independent test of the operator's tools (model-run) froze two of three coordinators, and `force-start` took 74 to 77 s.
+The gate reads a disk with `mongod` on a spare port, where it never finds itself, and that start was left out of the fix. It no longer is, and the script's command takes 16 s.
+
+The test is `test_a_member_reads_its_disk_without_waiting_for_the_silent_ones`, in the same file. It has no further cost.

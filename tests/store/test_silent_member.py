@@ -1,4 +1,4 @@
-"""A mongod behind NAT dials the members in search of itself."""
+"""A mongod behind NAT, or on a spare port, dials the members in search of itself."""
 
 import asyncio
 import contextlib
@@ -33,3 +33,12 @@ async def test_writes_go_on_soon_after_a_mongod_behind_nat_restarts_beside_a_sil
             members.signal("a", signal.SIGCONT)
             await restarted.stop()
         assert written
+
+
+async def test_a_member_reads_its_disk_without_waiting_for_the_silent_ones(tmp_path):
+    async with founded(tmp_path) as members:
+        await members.stop("a")
+        members.signal("bc", signal.SIGSTOP)
+        members.start("a")
+        async with asyncio.timeout(PATIENCE_S + 30):  # There are two.
+            await members.waiting("a")

@@ -175,7 +175,7 @@ class Mongod:
                     await asyncio.sleep(0.05)
 
     async def start(self, port: int) -> None:
-        will_search = self.has_data and port == self._settings.address.mongod_port
+        will_search = self.has_data
         self._data.mkdir(mode=0o700, exist_ok=True)
         self._key_file.touch()
         self._key_file.chmod(0o600)

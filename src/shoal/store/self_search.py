@@ -1,6 +1,6 @@
 """Shortens a starting mongod's search for itself among the members.
 
-Behind NAT none of their addresses is its own, so it dials each in turn, and waits 30 s for a silent one.
+Behind NAT or on a spare port no address is its own, so it dials each, and waits 30 s for a silent one.
 No setting or command ends that wait, so the connection is shut for it. Linux lets a parent do that.
 """
 
