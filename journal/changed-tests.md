@@ -99,11 +99,14 @@ It no longer sends other content after the retry, which says nothing about an ol
 | `test_request_ids`: ids that wait to be freed | They await the write, which is now a thread's, and give it the tests' patience in place of 50 ms. The assertions are the same |
 | `test_operations`: a secret from an old copy of the site | It wanted a rotation in that copy to be accepted, which loses ids. It now wants that refused too |
 | `test_upgrades`: an id's lowest revision; `test_logprobs`: a chat's tokens | They want revision 3 in place of 2 for a schema or tools, since those replies changed again |
+| `test_revisions`; `test_doubts`: odd numbers | No id of revision 2 with a grammar is computed again, since all those replies changed. The drawn numbers gained a check of moves |
 
+Independent tests of those fixes (model-run) read these. They found `test_operations` stricter, and `test_request_ids` slightly laxer for its longer wait.
+The drawn numbers had become fewer and quicker to end, so the earlier 40 cases are back beside the new ones. The rest are as strict.
 
 ## Tests that follow the front's inner names
 
-Nobody else has read these changes yet. No assertion has changed.
+An independent test of the front (model-run) found these as strict. No assertion has changed.
 
 | Test | Change |
 | --- | --- |
@@ -112,7 +115,7 @@ Nobody else has read these changes yet. No assertion has changed.
 
 ## Tests of restores and forced starts
 
-Nobody else has read these changes yet.
+An independent test of the store (model-run) found the first four as strict or stricter. But `dying_serve` now kills after each batch and not each record, and `test_histories` keeps more pauses than the product does.
 
 | Test | Change |
 | --- | --- |
@@ -121,3 +124,9 @@ Nobody else has read these changes yet.
 | `test_histories` | Its model took beats from before a restore for service meanwhile, as the code did. It now counts later ones, and its examples of drills have the others serve after the restore |
 | `test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_loses_nothing` | `dying_serve` follows the calls by which a move now writes and ends. The steps that it demands are the same |
 | The black-box check's `retry: during`, `after`, `other content` and `no false conflict` | A stream that ended with an error after 2 s or more, with no text and no word of a line, no longer holds later attempts to its content and version, since [its id may be free](bugs/a-late-refusal-left-an-id-bound.md). `tests/checks/test_freed_ids.py` shows that every other one does |
+
+## The recorded formats
+
+`formats.json` has had its digests of 0.2.1's store and requests recorded again, for new fields of `last-mark`, the mark and a binding. Each has a default, and earlier releases' digests are untouched.
+An independent test of the operator's tools (model-run) objected that two builds then share a number. The number stayed, since 0.2.1 is one release and was not finished.
+Folders of its first build, `fd5caab`, open in `test_resume`, and rolling upgrades from it and back gave no second answer.

@@ -353,13 +353,15 @@ def test_a_reply_is_the_tokens_that_the_model_went_on_from(monkeypatch, seed):
     generate(NO_CALLS, max_tokens=40)
 
 
-@pytest.mark.parametrize("seed", range(60))
-def test_odd_numbers_end_are_valid_keep_what_was_shown_and_are_the_same_after_a_move(monkeypatch, seed):
+@pytest.mark.parametrize(
+    ("kind", "seed"), [*itertools.product(["steps"], range(40)), *itertools.product(["any"], range(60))]
+)
+def test_odd_numbers_end_are_valid_keep_what_was_shown_and_are_the_same_after_a_move(monkeypatch, kind, seed):
     def steer(sampler, logits, tokens, reply):
         assert reply[: len(shown)] == shown
         odd = np.full_like(logits, -100)
-        odd[liked] = logits[liked] * 100 % 2 + np.isin(liked, spelled("0/,]")) - np.isin(liked, groups)
-        odd[sampler._end_tokens] = 0
+        odd[liked] = logits[liked] * 100 % 2 + np.isin(liked, spelled(favoured)) - np.isin(liked, groups)
+        odd[sampler._end_tokens] = end_logit
         return odd
 
     def push(transcript, token, scores):
@@ -367,11 +369,23 @@ def test_odd_numbers_end_are_valid_keep_what_was_shown_and_are_the_same_after_a_
         real_push(transcript, token, scores)
 
     rng, shown, real_push = random.Random(seed), [], Transcript.push
-    model, groups = (grouping(), in_threes("00-007-010-17")[::2]) if seed % 2 else (reference(toy()), [])
+    model, groups = reference(toy()), []
+    if kind == "steps":
+        favoured, end_logit = "0,]", -50
+        items = [
+            rng.choice([STEPS, RATES]),
+            *rng.choices([STEPS, RATES, INTEGER, CENTS, {"const": 1.05}], k=3),
+        ]
+    else:
+        favoured, end_logit = "0/,]", 0
+        items = rng.choices(
+            [STEPS, RATES, INTEGER, NUMBER, CENTS, SHARE | {"maximum": 3}, {"const": 1.05}], k=3
+        )
+        if seed % 2:
+            model, groups = grouping(), in_threes("00-007-010-17")[::2]
     liked = np.array(spelled("0125/.,[]") + groups)
     monkeypatch.setattr(Sampler, "_steer", steer)
     monkeypatch.setattr(Transcript, "push", push)
-    items = rng.choices([STEPS, RATES, INTEGER, NUMBER, CENTS, SHARE | {"maximum": 3}, {"const": 1.05}], k=3)
     schema = {"type": "array", "prefixItems": items, "items": False, "minItems": len(items)}
     resolved = Resolved([seed], 1.0, 1.0, 200, [], seed, Options(grammar=grammar_of(schema)))
     generated = model.generate(resolved)
