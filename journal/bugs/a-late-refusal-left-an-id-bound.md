@@ -9,7 +9,7 @@
 **Fix.** When an attempt fails, its chats are closed for good, and no further one can open. If no engine had taken any of them, it has no token to show or to checkpoint, and gives up [its claim](overlapping-refusals-left-an-id-bound.md).
 A late error does not wait for the store: the claim goes into `<dir>/unsaved/unwanted`.
 
-The id stays bound if a stream has shown its echo, if its client left after status 200 and so never heard otherwise, or if a front of another release was seen meanwhile.
+The id stays bound if a stream has shown its echo, if its client left after status 200 and so never heard otherwise, or if [an older front could run it](an-id-was-freed-behind-an-older-front.md).
 
 **Tests.** `tests/front/test_late_refusals.py`. The black-box check took every status 200 for a lasting binding, so its judge [changed](../changed-tests.md).
 

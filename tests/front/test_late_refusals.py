@@ -2,16 +2,18 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from shoal.front import exchange
 from shoal.front.choice_chats import ChoiceChats
 from shoal.front.engines import RemoteEngine
-from shoal.front.records import Records
-from shoal.model.text.body import REVISION
+from shoal.front.records import Binding, Records
 from shoal.wire.chat_messages import Failed, Start
 from tests.front.scripted import Rig, chat, events, until
 from tests.front.test_request_ids import until_fronts_have_met, until_void
+
+RELEASE_0_2_0 = 1  # Its revision, which is the latest that it runs.
 
 
 class Doors:
@@ -132,16 +134,23 @@ async def test_an_id_stays_bound_if_an_engine_took_only_its_second_choice(rig: R
     await assert_bound(rig, doors)
 
 
-async def test_an_id_stays_bound_if_an_older_front_served_while_it_waited(rig: Rig, doors):
-    asking = asyncio.create_task(last_status(rig, chat()))
-    await doors.until_reply_waits()
+@pytest.mark.parametrize("older", ["away", "serving"])
+async def test_an_id_that_an_older_front_could_run_is_never_freed(rig: Rig, doors, monkeypatch, older):
+    """It would leave no trace, and may be upgraded or away again by the time that the id is freed."""
     front = rig.fronts[0]
-    front._bulletins.revisions["c1"] = REVISION - 1
-    front._completions.tick(0.0)
-    front._bulletins.revisions["c1"] = REVISION
+    with monkeypatch.context() as then:
+        then.setattr(front._completions._admission, "_fronts_are_alike", lambda: older == "away")
+        asking = asyncio.create_task(last_status(rig, chat()))
+        await doors.until_reply_waits()
+    [(key, record)] = await rig.store.real.scan("request/")
+    binding = msgspec.msgpack.decode(record.value, type=Binding)
     doors.refuse()
     assert await asking == 429
-    await assert_bound(rig, doors)
+    assert bool(doors.withdrawn) == (older == "away") == (binding.defaults.revision > RELEASE_0_2_0)
+    await front._records.void(
+        key.removeprefix("request/"), binding
+    )  # As from the list of an earlier process.
+    assert (await front._records.binding(key.removeprefix("request/")) is None) == (older == "away")
 
 
 def test_no_choice_begins_once_its_attempt_has_ended():

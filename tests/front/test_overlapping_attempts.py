@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from shoal.front import records
 from shoal.front.errors import ApiError
 from shoal.front.records import Binding, Records
-from shoal.model.text.body import REVISION
+from shoal.model.text.body import REVISION, Defaults
 from shoal.store.base import StoreAway
 from tests.front.scripted import Rig, chat
 from tests.front.test_request_ids import until_fronts_have_met, until_void
 
-FIRST = Binding(b"content", "version", "toy", 1, 0.0, "engine", None, read_as=REVISION)
+FIRST = Binding(b"content", "version", "toy", 1, 0.0, "engine", None, Defaults(revision=2), read_as=REVISION)
 
 
 @pytest.fixture

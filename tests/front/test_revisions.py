@@ -68,6 +68,7 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
 ):
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: revision)
+        older.setattr(admission, "CONFIRMING_REVISION", 0)
         _, first = await rig.ask(chat(**more), "old")
     await rig.until_answers_kept(1)
     assert await rig.ask(chat(**more), "old", front=1) == (200, first)
@@ -142,7 +143,8 @@ PASSED_OVER = [
 ]
 
 
-async def test_an_old_response_that_could_call_no_tool_is_replayed_without_its_tools(rig: Rig):
+async def test_an_old_response_that_could_call_no_tool_is_replayed_without_its_tools(rig: Rig, monkeypatch):
+    monkeypatch.setattr(admission, "CONFIRMING_REVISION", 0)
     first = await send(rig, RESPONSE)
     await rig.until_answers_kept(1)
     await unsign_binding(rig)

@@ -47,7 +47,11 @@ async def test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer(ri
         ((key, record),) = await rig.store.real.scan("request/")
         revisions.append(msgspec.msgpack.decode(record.value, type=Binding).defaults.revision)
         await rig.store.real.delete(key)
-    assert revisions == [0, 3]
+    assert revisions == [2, 3]  # An older one could never be freed.
+    await add_old_coordinator(rig, 0)
+    assert (await rig.ask(chat(), "id"))[0] == 200
+    ((_, record),) = await rig.store.real.scan("request/")
+    assert msgspec.msgpack.decode(record.value, type=Binding).defaults.revision == 0
 
 
 async def test_a_changed_request_runs_and_is_mirrored_only_on_engines_of_its_release(rig: Rig):
@@ -93,6 +97,7 @@ async def test_an_old_id_is_gone_only_once_its_release_is(rig: Rig, monkeypatch)
     rig.script(automatic=False)
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: 1)
+        older.setattr(admission, "CONFIRMING_REVISION", 0)
         async with await rig.post(chat(stream=True, **JSON), "id"):
             await rig.next_stream()
     await add_old_coordinator(rig, 1)
@@ -136,6 +141,7 @@ async def test_a_coordinator_that_was_never_heard_may_be_old_unless_the_map_know
 async def test_nor_is_an_old_id_gone_at_a_front_that_gets_its_first_map_meanwhile(rig: Rig, monkeypatch):
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: 1)
+        older.setattr(admission, "CONFIRMING_REVISION", 0)
         await rig.ask(chat(**JSON), "id")
     await add_old_coordinator(rig, 1)
     cluster_map, rig.roles[0].map = rig.roles[0].map, None
@@ -152,6 +158,7 @@ async def test_an_id_that_an_unheard_old_front_has_yet_to_store_is_not_gone(rig:
     """Earlier releases store an answer only after its reply has ended."""
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: 1)
+        older.setattr(admission, "CONFIRMING_REVISION", 0)
         first = await rig.ask(chat(**JSON), "id")
     await rig.until_answers_kept(1)
     ((key, answer),) = await rig.store.real.scan("answer/")

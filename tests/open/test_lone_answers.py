@@ -25,6 +25,7 @@ async def test_an_id_that_an_old_front_refused_at_the_door_is_free(rig: Rig, mon
 
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: 1)
+        older.setattr(admission, "CONFIRMING_REVISION", 0)
         older.setattr(admission.Admission, "withdraw", stay_bound)
         rig.script(busy_for_s=1e6)
         await rig.ask(chat(**JSON), "id")

@@ -26,7 +26,7 @@ from shoal.front.errors import ApiError
 from shoal.front.isolation import Isolation
 from shoal.front.prompts import Prompt, Prompts
 from shoal.front.quotas import Bill, Quotas
-from shoal.front.records import Binding, Records, patiently
+from shoal.front.records import CONFIRMING_REVISION, Binding, Records, patiently
 from shoal.front.sealing import Seal, Sealing
 from shoal.front.shares import party_of
 from shoal.front.weights import Weight, weigh, weigh_stored
@@ -84,6 +84,10 @@ class _AlreadyBound(Exception):
 def _chat_key(asked: Asked, binding: Binding, index: int) -> bytes:
     bound = [asked.key, binding.content, binding.version, binding.seed]
     return hashlib.sha256(msgspec.json.encode([*bound, index] if index else bound)).digest()
+
+
+def _may_free(asked: Asked, claim: Binding) -> bool:
+    return asked.may_be_retry and claim.needs_confirming
 
 
 def _as_answered(request: Request, binding: Binding) -> Request:
@@ -153,13 +157,9 @@ class Admission:
 
         A late error does not wait for the store, since its time is up, or its front may be cut off.
         """
-        if claim and self._may_free(asked):
+        if claim and _may_free(asked, claim):
             with contextlib.suppress(ApiError):
                 await (self._records.void_later if is_late else self._records.void)(asked.key, claim)
-
-    def _may_free(self, asked: Asked) -> bool:
-        """An older front may be running its retry, and would not have confirmed the binding."""
-        return asked.may_be_retry and self.fronts_are_alike()
 
     async def _admit_retry(
         self, asked: Asked, bill: Bill, binding: Binding, prompt: Prompt | None
@@ -173,7 +173,7 @@ class Admission:
         seal = self._sealing.seal_of_retry(asked.key, request, binding.content)
         if seal is None or not binding.version.startswith(asked.request.pinned_version or ""):
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
-        may_come = not self.fronts_are_alike()  # Another release may yet run it, or store its answer.
+        may_come = not self._fronts_are_alike()  # Another release may yet run it, or store its answer.
         if answers := await self._stored_answers(asked, binding, seal):
             self._quotas.settle(bill, 0, time.monotonic())
             answered = _as_answered(asked.request, binding)
@@ -233,6 +233,8 @@ class Admission:
         if (engine := choose(ranked, wish)) is None:
             raise self._no_room()
         self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
+        if asked.may_be_retry and self._fronts_are_alike():
+            revision = max(revision, CONFIRMING_REVISION)  # An older front may only be away.
         defaults, mirror = Defaults.of(manifest, revision), mirror_of(engine, ranked)
         content = self._sealing.content(asked.key, asked.request.with_defaults(defaults))
         seed = self._sealing.seed(asked.key) if asked.request.seed is None else asked.request.seed
@@ -254,7 +256,7 @@ class Admission:
         try:
             binding = await self._records.bind(asked.key, proposal)
         except (Exception, asyncio.CancelledError):
-            if self._may_free(asked):  # The write may yet take effect, though no engine will get the request.
+            if _may_free(asked, proposal):  # The write may yet take effect, though no engine will get it.
                 await self._records.void_later(asked.key, proposal)
             raise
         finally:
@@ -324,11 +326,11 @@ class Admission:
 
     def _other_revisions(self) -> set[int]:
         """Those of the releases that serve beside this one, with fronts and engines of their own."""
-        if self._role.map is None or self.fronts_are_alike():
+        if self._role.map is None or self._fronts_are_alike():
             return set()
         return self._engines.revisions(self._role.map.revisions) - {REVISION}
 
-    def fronts_are_alike(self) -> bool:
+    def _fronts_are_alike(self) -> bool:
         if (cluster_map := self._role.map) is None:
             return False
         revisions = {**cluster_map.revisions, **self._around.bulletins.revisions}

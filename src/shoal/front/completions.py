@@ -84,11 +84,9 @@ class Completions:
         is_cut_off, uncovered = self._isolation.is_cut_off, set(self._role.uncovered)
         names = {engine.name for engine in reached}
         can_mirror = len({engine.coordinator for engine in reached}) > 1
-        is_mixed = not self._admission.fronts_are_alike()
         self._traffic.stuck.clear()
         for exchange in self.open:
             exchange.is_cut_off, exchange.uncovered = is_cut_off, uncovered
-            exchange.keeps_id |= is_mixed  # An older front may run its retry, and be gone before it ends.
             exchange.tick()
             for chat in exchange.running:
                 chat.leave_stranded_engine(now_s)

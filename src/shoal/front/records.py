@@ -27,6 +27,7 @@ STORE_PATIENCE_S = 5.0
 STORE_RETRY_S = 0.25
 VOIDED_AT_ONCE = 16
 MOST_ATTEMPTS = 16  # That one binding lists.
+CONFIRMING_REVISION = 2  # Before it, a front ran a retry without a word to the store.
 
 T = TypeVar("T")
 
@@ -49,6 +50,11 @@ class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
     def is_void(self) -> bool:
         """All its attempts were refused before any token, so the id is free again."""
         return not self.version
+
+    @property
+    def needs_confirming(self) -> bool:
+        """No front runs a binding of a later revision than its own. So only such a one can ever be freed."""
+        return self.defaults.revision >= CONFIRMING_REVISION
 
     def is_same(self, other: "Binding") -> bool:
         """Whichever attempts have come and gone."""
@@ -174,7 +180,7 @@ class Records:
             while (record := await self._store.put_if_absent(f"request/{key}", void)).value != void:
                 value = void
                 if not (found := _decode(record.value)).is_void:
-                    if found.is_retried or not found.is_same(claim):
+                    if found.is_retried or not found.needs_confirming or not found.is_same(claim):
                         return
                     if others := tuple(each for each in found.attempts if each not in claim.attempts):
                         value = msgspec.msgpack.encode(replace(found, attempts=others))
