@@ -16,5 +16,7 @@ With all workers killed and no cut, chats still wait, and all fronts stay ready.
 
 **Tests.** `tests/front/test_cut_off.py`.
 
-**Cost.** Such a front scans the heartbeats twice a second. It can't tell why its engines lack a layer, so if that has no holder anywhere, or is a deeper version's last, it sends its clients elsewhere too.
+**Cost.** Such a front scans the heartbeats twice a second.
 A front that still reaches some other coordinator's engine is never stranded.
+
+At first any lacking layer counted, so [fronts that could serve closed](a-rollout-stranded-working-fronts.md).

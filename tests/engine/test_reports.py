@@ -2,7 +2,7 @@
 
 from shoal.engine.rules import QUIET_TICKS, TICK_S
 from shoal.wire.cluster_map import Cell
-from shoal.wire.row_messages import Drop, Health, Rows, Stuck
+from shoal.wire.row_messages import CellHealth, Drop, Health, Rows, Stuck
 from tests.engine.fleet import Fleet
 from tests.engine.hosting import Link
 from tests.promises.rig import Rig
@@ -28,6 +28,21 @@ def test_a_dispatcher_too_busy_to_report_in_time_is_still_said_to_be_busy():
     fleet.tick()
     fall_quiet(fleet)
     assert fleet.engine.load().dispatchers_busy == {"d": 0.95}
+
+
+def test_a_version_is_unreached_only_if_an_unheard_dispatcher_may_have_a_layer_that_it_lacks():
+    fleet, versions = Fleet(), {toy().version, toy(1).version}
+
+    def unreached(*last: Cell) -> set[str]:
+        fleet.engine.follow(versions, [*(Cell(layer, ("d",)) for layer in range(LAYERS - 1)), *last], 1, 0)
+        return set(fleet.engine.load().unreached)
+
+    assert not unreached(Cell(LAYERS - 1, ("d", "far")), Cell(LAYERS, ("far",)))
+    fleet.engine.handle(fleet._link, Health([CellHealth(0, 1, **fleet.health)]), fleet.now)
+    assert not unreached(Cell(LAYERS - 1, ("d",))) and fleet.engine.load().lacking_layers
+    assert unreached(Cell(LAYERS - 1, ("d", "far"))) == versions
+    fall_quiet(fleet)
+    assert unreached(Cell(LAYERS - 1, ("d",))) == versions
 
 
 def test_a_prompt_waits_for_a_slice_only_until_its_job_is_done_and_a_retry_hears_so_too():

@@ -55,8 +55,12 @@ async def without_peers(rig: Rig, others: str) -> AsyncIterator[None]:
         beating.cancel()
 
 
+def unreached(rig: Rig, model: int = 0) -> dict:
+    return LACKING | {"unreached": [rig.models[model].version]}
+
+
 def lack_a_layer(stream: Stream) -> None:
-    stream.engine.load = LACKING
+    stream.engine.load = LACKING | {"unreached": [stream.start.version]}
     stream.engine.report()
 
 
@@ -76,7 +80,7 @@ async def test_a_chat_is_taken_from_an_engine_that_reaches_less_than_another(rig
 
 
 async def test_it_stays_while_all_lack_as_much(rig: Rig):
-    rig.script(automatic=False, load=LACKING)
+    rig.script(automatic=False, load=unreached(rig))
     asked = asyncio.create_task(rig.ask(chat()))
     stream = await rig.next_stream()
     await asyncio.sleep(LONG_S)
@@ -100,10 +104,14 @@ async def test_a_front_that_reaches_only_such_engines_ends_its_chats_and_is_not_
         assert (await rig.ask(chat()))[0] == 200
 
 
-@pytest.mark.parametrize(("others", "load"), [("dead", LACKING), ("unfit", LACKING), ("alive", {})])
-async def test_it_keeps_them_if_the_others_are_gone_or_it_lacks_nothing(rig: Rig, others, load):
+@pytest.mark.parametrize(
+    ("others", "lack"),
+    [("dead", "own"), ("unfit", "own"), ("alive", "none"), ("alive", "everyone's"), ("alive", "a rollout's")],
+)
+async def test_it_keeps_them_if_the_others_are_gone_or_could_do_no_better(rig: Rig, others, lack):
+    loads = {"own": unreached(rig), "none": {}, "everyone's": LACKING, "a rollout's": unreached(rig, 1)}
     async with without_peers(rig, others):
-        rig.script(load=load)
+        rig.script(load=loads[lack])
         asked = asyncio.create_task(rig.ask(chat()))
         stream = await rig.next_stream()
         await asyncio.sleep(LONG_S)

@@ -156,6 +156,11 @@ class Engine:
             dispatchers_busy=self._routes.busy(),
             revision=REVISION,
             lacking_layers=self._routes.lacking_layers(),
+            unreached=[
+                version.id
+                for version in chats.versions.values()
+                if any(map(self._routes.is_unreached, range(version.layers)))
+            ],
         )
 
     def metrics(self) -> dict[str, float]:

@@ -49,7 +49,8 @@ class RemoteEngine(EngineLoad):
         self.is_foreign = False  # It answers, but is never up.
         self.contexts: dict[str, int] = {}  # By version, also while it restarts and loads them again.
         self.is_behind = False  # It lacks more layers than another does.
-        self.is_stranded = self.has_long_lacked = False  # It has for long been behind; or lacked any layer.
+        self.is_stranded = False  # It has for long been behind.
+        self.has_long_lacked = False  # A layer of the serving version, which it might have but for a link.
         self._behind_s = self._lacking_s = math.inf  # Since when.
         self._on_bulletin = on_bulletin
         self._is_unmapped = False
@@ -67,11 +68,12 @@ class RemoteEngine(EngineLoad):
         """An engine of a later release refuses by itself what it would answer otherwise."""
         return revision <= self.load.revision
 
-    def review(self, fewest_lacking: float, now_s: float) -> None:
+    def review(self, fewest_lacking: float, serving: str | None, now_s: float) -> None:
         lacking = self.load.lacking_layers if self.up else 0
+        is_unreached = self.up and serving in self.load.unreached
         self.is_behind = lacking > fewest_lacking
         self._behind_s = min(self._behind_s, now_s) if self.is_behind else math.inf
-        self._lacking_s = min(self._lacking_s, now_s) if lacking else math.inf
+        self._lacking_s = min(self._lacking_s, now_s) if is_unreached else math.inf
         self.is_stranded = now_s - self._behind_s > STRANDED_S
         self.has_long_lacked = now_s - self._lacking_s > STRANDED_S
 
@@ -147,8 +149,10 @@ class Engines:
         self._coordinator = coordinator
         self._security = security
         self._engines: dict[Process, RemoteEngine] = {}
+        self._serving: str | None = None
 
     def follow(self, cluster_map: ClusterMap) -> None:
+        self._serving = cluster_map.serving
         for process in self._engines.keys() - set(cluster_map.engines):
             self._engines.pop(process).close()
         for process in cluster_map.engines:
@@ -159,7 +163,7 @@ class Engines:
         """Earlier releases don't say what they lack."""
         said = [engine.load.lacking_layers for engine in self.reached if engine.load.revision >= 2]
         for engine in self._engines.values():
-            engine.review(min(said, default=math.inf), now_s)
+            engine.review(min(said, default=math.inf), self._serving, now_s)
 
     def ranked(self, opening: bytes) -> list[RemoteEngine]:
         return rank(self._engines.values(), opening)

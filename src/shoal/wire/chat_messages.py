@@ -88,6 +88,8 @@ class Load(Message):
     share: float = _UNSAID  # Of the fleet, that its window gives to long prompts.
     revision: int = _UNSAID  # Of what requests come to.
     lacking_layers: int = 0  # Those for which it reaches no dispatcher that has every slice.
+    # The versions that need such a layer, while a dispatcher of it is unheard. Another engine may run them.
+    unreached: list[str] = msgspec.field(default_factory=list)
 
     def __post_init__(self) -> None:
         """Releases before revision 2 don't say theirs. It shows in where their report ends."""

@@ -86,6 +86,12 @@ class Routes:
     def lacking_layers(self) -> int:
         return sum(not any(cell.strength for cell in layer) for layer in self.health())
 
+    def is_unreached(self, layer: int) -> bool:
+        """It is lacking, and a dispatcher that is not heard may have it."""
+        names = [name for cell in self._cells_of(layer) for name in self.cells[cell].dispatchers]
+        is_unheard = any(name not in self.peers or self.peers[name].is_quiet for name in names)
+        return is_unheard and not any(peer.strength(cell) for peer, cell in self._of(layer))
+
     def fullness(self) -> list[float]:
         return [max((cell.fullness for cell in layer), default=0.0) for layer in self.health()]
 
