@@ -18,7 +18,7 @@ from shoal.cluster.bans import Bans
 from shoal.cluster.local import plan_coordinator
 from shoal.durable import write_private
 from shoal.front.accounts import ANONYMOUS
-from shoal.front.records import request_key
+from shoal.front.records import CONFIRMING_REVISION, request_key
 from shoal.front.sealing import Seal, Sealing
 from shoal.front.server import Front
 from shoal.ledger.writer import CreditWriter
@@ -286,7 +286,8 @@ class Rig:
     def seal(self, body: Any, id: str) -> Seal:
         sealing = Sealing([self.roles[0].secret("content")], b"")
         request, model = parse_request(json.dumps(body).encode(), "chat"), self.models[0]
-        request = request.with_defaults(Defaults.of(model.manifest, lowest_revision(request, Text(model))))
+        revision = max(lowest_revision(request, Text(model)), CONFIRMING_REVISION)
+        request = request.with_defaults(Defaults.of(model.manifest, revision))
         return sealing.content(request_key(ANONYMOUS.name, id), request).seal
 
     async def until_answers_kept(self, count: int) -> None:
