@@ -234,6 +234,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An engine that was cut off kept its chats](bugs/a-cut-off-engine-kept-its-chats.md)
 - [Two overlapping refusals left an id bound](bugs/overlapping-refusals-left-an-id-bound.md)
 - [A late refusal left an id bound](bugs/a-late-refusal-left-an-id-bound.md)
+- [An id was freed after an older front had answered it](bugs/an-id-was-freed-behind-an-older-front.md)
+- [A waiting rollout closed fronts that could serve](bugs/a-rollout-stranded-working-fronts.md)
 - [Six lost engines were taken for proof](bugs/six-losses-were-taken-for-proof.md)
 - [A retry waited for a prompt that it did not need](bugs/a-retry-waited-for-its-prompt.md)
 - [A front could end just after an engine left the map](bugs/a-tick-after-an-unmapping.md)

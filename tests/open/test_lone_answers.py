@@ -20,7 +20,7 @@ async def test_an_answer_outlives_a_front_that_reached_neither_the_store_nor_ano
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/id-gone-though-it-never-ran.md")
 async def test_an_id_that_an_old_front_refused_at_the_door_is_free(rig: Rig, monkeypatch):  # noqa: F811
-    async def stay_bound(self, asked, admitted):
+    async def stay_bound(self, asked, claim, is_late=False):
         pass
 
     with monkeypatch.context() as older:
