@@ -24,3 +24,10 @@ The test had asked for the wrong advice to work. It now wants that file refused 
 The script's set-up fails at that refusal, so a copy of it follows the new advice, and all six retries get their answers.
 
 An operator who overwrites the last copy of the latest secret still loses the ids of its time. They get 409, and never a second answer.
+
+## A stray secret that never served kept the right one out
+
+A review of that fix on real coordinators (model-run) started a new machine under a secret from an old copy of the site. It never reached the store, but refused the right secret from then on.
+A secret was noted at the start, before anything was sealed under it. It is now noted with a digest of `last-mark`, and counts only once that has changed.
+
+The test is `tests/cluster/test_known_secrets.py`. The cost is that a secret does not count if its coordinator never saved a mark under it.

@@ -4,6 +4,7 @@ The file is one random text until its first rotation, and a JSON `Secrets` after
 """
 
 import contextlib
+import hashlib
 import hmac
 import math
 import os
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 from shoal.cluster.settings import Settings
 from shoal.durable import write_whole
 from shoal.errors import BadInput
+from shoal.store.mark import Witness
 
 MIN_SECRET_CHARS = 32
 # The purposes that a rotation leaves alone, since their bytes let nobody do or read anything. One gives a
@@ -149,18 +151,25 @@ def admin_key(settings: Settings) -> str:
 
 
 def refuse_outdated(settings: Settings, secrets: Secrets) -> None:
-    """At a start. A thief may have a secret that was replaced, and only the later ones open later ids."""
-    note, known = settings.dir / KNOWN_NAME, set()
+    """At a start. A thief may have a secret that was replaced, and only the later ones open later ids.
+
+    A new trace is noted with a digest of the folder's mark, and counts once that has moved on.
+    """
+    note, lines, mark = settings.dir / KNOWN_NAME, [], b""
     with contextlib.suppress(OSError):
-        known = set(note.read_text(errors="replace").split())
+        lines = note.read_text(errors="replace").split()
+    with contextlib.suppress(OSError):
+        mark = Witness(settings.dir).path.read_bytes()
+    unserved = f"@{hashlib.sha256(mark).hexdigest()[:16]}"
+    known = {line.partition("@")[0] for line in lines if not line.endswith(unserved)}
     if secrets.lacks_any(known):
         raise BadInput(
             f"{_outdated(settings)}. If every copy of that is lost, remove {note}: "
             "the request ids that were used under it then get 409"
         )
-    if not known.issuperset(secrets.traces):
+    if (noted := sorted(known | {each + unserved for each in secrets.traces if each not in known})) != lines:
         with contextlib.suppress(OSError):  # A coordinator starts on a full disk too.
-            write_whole(note, "\n".join(sorted(known.union(secrets.traces))).encode())
+            write_whole(note, "\n".join(noted).encode())
 
 
 def read_private(path: Path) -> str:
