@@ -124,12 +124,12 @@ An independent test of the store (model-run) found the first four as strict or s
 | `test_histories` | Its model took beats from before a restore for service meanwhile, as the code did. It now counts later ones, and its examples of drills have the others serve after the restore |
 | `test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_loses_nothing` | `dying_serve` follows the calls by which a move now writes and ends. The steps that it demands are the same |
 | The black-box check's `retry: during`, `after`, `other content` and `no false conflict` | A stream that ended with an error after 2 s or more, with no text and no word of a line, no longer holds later attempts to its content and version, since [its id may be free](bugs/a-late-refusal-left-an-id-bound.md). `tests/checks/test_freed_ids.py` shows that every other one does |
+| `test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer` | That is now [at least 2](bugs/an-id-was-freed-behind-an-older-front.md) while no older front serves. It demands 0 beside one |
+| Tests that play an earlier release in `test_revisions`, `test_upgrades` and `test_lone_answers`; `test_overlapping_attempts`; the rig's `seal` | The first also turn that floor off, and the others bind under it. They assert the same |
+| `test_cut_off` | Its scripted engines also say which version they can't reach, as real ones [now do](bugs/a-rollout-stranded-working-fronts.md). It has two more cases |
 
 ## The recorded formats
 
 `formats.json` has had its digests of 0.2.1's store and requests recorded again, for new fields of `last-mark`, the mark and a binding. Each has a default, and earlier releases' digests are untouched.
 An independent test of the operator's tools (model-run) objected that two builds then share a number. The number stayed, since 0.2.1 is one release and was not finished.
 Folders of its first build, `fd5caab`, open in `test_resume`, and rolling upgrades from it and back gave no second answer.
-| `test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer` | That is now [at least 2](bugs/an-id-was-freed-behind-an-older-front.md) while no older front serves. It demands 0 beside one |
-| Tests that play an earlier release in `test_revisions`, `test_upgrades` and `test_lone_answers`; `test_overlapping_attempts`; the rig's `seal` | The first also turn that floor off, and the others bind under it. They assert the same |
-| `test_cut_off` | Its scripted engines also say which version they can't reach, as real ones [now do](bugs/a-rollout-stranded-working-fronts.md). It has two more cases |
