@@ -54,6 +54,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [The figures of `e50028a`](figures-of-e50028a.md)
 - [The figures of version 0.1](figures-of-0.1.md)
 - [The first token and the release buffer](release-buffer.md)
+- [The check on crowded cores: slow starts, and one 429](slow-starts.md)
 - [The independent check](independent-check.md)
 - [The store and its start gate](store.md)
 - [The wire](wire.md)
