@@ -22,7 +22,7 @@ def test_a_version_that_a_front_needs_is_busy(tmp_path, monkeypatch):
     monkeypatch.setattr(CoordinatorHeartbeat, "_processes", lambda self, kind: [])
     settings = Settings(name="a", dir=tmp_path, secret_file=tmp_path)
     front = Metrics(settings.process_name("front", 0), {}, [], None, {}, ["old"])
-    hub = SimpleNamespace(reports=lambda: {front.process: front}, unfit=lambda version: [])
+    hub = SimpleNamespace(reports=lambda: {front.process: front}, unfit=lambda version: [], reached=tuple)
     library = SimpleNamespace(ready_versions=list)
     role = SimpleNamespace(settings=settings, config=tmp_path / "none.toml", library=library)
     assert CoordinatorHeartbeat(role, None, hub)._member(None).busy == ["old"]

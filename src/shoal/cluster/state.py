@@ -38,6 +38,7 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     serving: str | None = None  # The version that it binds new requests to.
     closing: tuple[str, ...] | None = None  # Versions that it knows to take no retries. None before 0.2.1.
     revision: int = 0  # Of what requests come to. Not said before 0.2.1.
+    reaches: tuple[str, ...] | None = None  # The coordinators whose stewards it hears. None if it can't say.
 
 
 class State(Message):

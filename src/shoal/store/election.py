@@ -1,7 +1,8 @@
 """One leader at a time, by compare-and-swap on one record. No two machines' clocks are compared.
 
 The leader renews the record twice a second, and is sure of itself for 2.5 s from before its last renewal. A
-rival takes over, under the next epoch, after six beats with no change.
+rival takes over, under the next epoch, after six beats with no change. A leader may leave the seat to
+an heir, and then all others wait longer, itself included.
 """
 
 import asyncio
@@ -21,13 +22,15 @@ BEAT_S = 0.5
 TERM_BEATS = 5
 # Beats are counted, not timed, so time in which the store was away does not count against a leader.
 TAKEOVER_BEATS = TERM_BEATS + 1
+HEIR_AWAITED_BEATS = 3 * TAKEOVER_BEATS
 FIRST_LEAP = 10**9  # Lower epochs are counts of elections, not times.
 
 
-class Seat(msgspec.Struct):
+class Seat(msgspec.Struct, omit_defaults=True):
     epoch: int
     name: str
     candidate: str  # Tells a process from its predecessor of the same name.
+    heir: str | None = None
 
 
 def leapt(seat: bytes) -> bytes:
@@ -76,12 +79,13 @@ class Election:
         """Who led when the store last answered."""
         return self._seat.name if self._seat else None
 
-    async def run(self) -> None:
+    async def run(self, heir: Callable[[], str | None] = lambda: None) -> None:
+        """`heir` is asked while it leads, and names whoever should do so in its place."""
         complaint = None
         try:
             while True:
                 try:
-                    await self._beat()
+                    await self._beat(heir)
                     complaint = None
                 except StoreAway as error:
                     if complaint != str(error):
@@ -91,14 +95,18 @@ class Election:
         finally:
             self._sure_until = 0.0
 
-    async def _beat(self) -> None:
-        if self._seat and self.epoch is not None and await self._hold(self._seat):
-            return
+    async def _beat(self, heir: Callable[[], str | None]) -> None:
+        if self._seat and self.epoch is not None:
+            if name := heir():
+                await self._leave(Seat(self._seat.epoch, self._name, "", name))
+            elif await self._hold(self._seat):
+                return
         record = await self._store.get(KEY)
         seat = self._observe(record or await self._store.put_if_absent(KEY, self._encode_first_seat()))
+        patience = TAKEOVER_BEATS if seat.heir in (None, self._name) else HEIR_AWAITED_BEATS
         if seat.candidate == self._candidate:
             await self._hold(seat)
-        elif self._quiet_beats >= TAKEOVER_BEATS:
+        elif self._quiet_beats >= patience:
             await self._hold(Seat(seat.epoch + 1, self._name, self._candidate))
 
     def _encode_first_seat(self) -> bytes:
@@ -111,6 +119,12 @@ class Election:
         if self._seat.candidate != self._candidate:
             self._sure_until = 0.0
         return self._seat
+
+    async def _leave(self, seat: Seat) -> None:
+        assert self._revision is not None
+        log.warning("leaving the lead to %s", seat.heir)
+        self._sure_until = 0.0
+        await self._store.cas(KEY, self._revision, msgspec.json.encode(seat))
 
     async def _hold(self, seat: Seat) -> bool:
         """Take or renew the seat. The term counts from before the write, so it ends before any takeover."""

@@ -71,6 +71,7 @@ class CoordinatorHeartbeat:
             serving=serving if all(each.serving == serving for each in working) else None,
             closing=state.map.closing if state else (),
             revision=REVISION,
+            reaches=self._hub.reached(),
         )
 
     def _processes(self, kind: Kind) -> list[Process]:

@@ -35,6 +35,7 @@ class Hub:
         self._role, self._on_rumour, self._own_status = role, on_rumour, own_status
         self._followers: dict[Link, str] = {}
         self._peers: dict[Address, StewardLink] = {}
+        self._addresses: dict[str, Address] = {}  # Of those peers.
         self._leader: StewardLink | None = None
         self._uncovered: dict[Address, Uncovered] = {}  # A peer's may come before it is known to lead.
         self._metrics: dict[Link, tuple[float, Metrics]] = {}
@@ -50,6 +51,9 @@ class Hub:
     @property
     def hears_leader(self) -> bool:
         return self._leader is not None and self._leader.open
+
+    def reached(self) -> tuple[str, ...]:
+        return tuple(sorted(name for name, address in self._addresses.items() if self._peers[address].open))
 
     def announce(self, state: State, ready: list[str]) -> None:
         """Pass on the state, and to this coordinator's roles the part of its map that they can run."""
@@ -88,9 +92,9 @@ class Hub:
         ]
 
     def dial_peers(self, state: State | None) -> None:
-        """Keep links to the leader and to the store's members, which are known even to an empty disk."""
+        """Keep links to the other coordinators. The store's members are known even to an empty disk."""
         settings = self._role.settings
-        addresses = dict(settings.store_members)
+        self._addresses = addresses = (state.addresses if state else {}) | settings.store_members
         leader = state.map.leader if state else ""
         if state and leader in state.addresses:
             addresses[leader] = state.addresses[leader]

@@ -50,10 +50,16 @@ class Leader:
                     log.debug("the store is away: %s", error)
                 await asyncio.sleep(round_s(self._state))
 
+    @property
+    def heir(self) -> str | None:
+        return self._planner.heir if self._planner else None
+
     def uncovered(self) -> list[str] | None:
         """None until the market has heard from the dispatchers: before that, all would look uncovered."""
         if not self._market_rebuilt:
             return None
+        if self._planner and self._planner.roster.unreached_by(self._role.settings.name):
+            return []  # Any slice may have a holder there.
         serving = self._followed.serving
         return [info.name for info in self._market.uncovered(serving)] if serving else []
 

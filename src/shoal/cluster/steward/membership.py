@@ -10,6 +10,7 @@ from shoal.cluster.state import CoordinatorRecord
 LIVE_S = 4.0
 PROMPT_S = 1.0  # A heartbeat that is this old is late.
 BYPASS_S = 10.0  # Longer than it takes to notice a hung process and start it again.
+OUTDONE_S = 10.0  # Longer than it takes coordinators that start, or wake, to dial each other.
 
 
 class Membership:
@@ -71,6 +72,27 @@ class Membership:
             for process in (*self.members[name].engines, *self.members[name].dispatchers)
             if name not in live or process.name in self.members[name].unfit
         ]
+
+    def unreached_by(self, name: str) -> list[str]:
+        """Those in the map that are alive by the store, and that this one does not hear."""
+        return [other for other in self._working() if not self._reaches(name, other)]
+
+    def better_linked_than(self, name: str) -> str | None:
+        """The one in the map that is cut from the fewest, if those are fewer. So no lead goes in a circle."""
+        working = self._working()
+
+        def cuts(one: str) -> int:
+            return sum(not (self._reaches(one, other) and self._reaches(other, one)) for other in working)
+
+        best = min(working, key=cuts, default=name)
+        return best if cuts(best) < cuts(name) else None
+
+    def _working(self) -> list[str]:
+        return sorted(set(self.mapped).intersection(self.live))
+
+    def _reaches(self, name: str, other: str) -> bool:
+        said = self.members[name].reaches if name in self.members else None
+        return name == other or said is None or other in said
 
     def all_live_run(self, version: str) -> bool:
         return not any(version in member.loading for member in self._live_members())

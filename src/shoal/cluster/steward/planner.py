@@ -8,7 +8,7 @@ from shoal.cluster import placement
 from shoal.cluster.rollout import Rollout
 from shoal.cluster.settings import Settings
 from shoal.cluster.state import CoordinatorRecord, State
-from shoal.cluster.steward.membership import Membership
+from shoal.cluster.steward.membership import OUTDONE_S, Membership
 from shoal.cluster.stores import is_embedded
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
 
@@ -40,7 +40,8 @@ class Planner:
         # The founders start together, so the first layout waits for them all.
         self.roster = Membership(inherited.members or list(settings.store_members), settings.away_s)
         self._rollout = Rollout()
-        self._settled_s = 0.0
+        self._settled_s = self._outdone_s = 0.0
+        self.heir: str | None = None  # Who should lead instead, since it has long reached more of the others.
 
     def step(
         self,
@@ -54,6 +55,9 @@ class Planner:
         if is_embedded(self._settings):  # Nobody else can beat in it, so other records came with a copy.
             beats = {name: beat for name, beat in beats.items() if name == self._settings.name}
         roster.observe(beats, before.serving, elapsed_s)
+        rival = roster.better_linked_than(self._settings.name)
+        self._outdone_s = self._outdone_s + elapsed_s if rival else 0.0
+        self.heir = rival if self._outdone_s >= OUTDONE_S else None
         # When none is fit, as while all check their disks after a power cut, the layout waits for them.
         names = roster.mapped or [name for name in state.members if name in roster.members]
         members = [roster.members[name] for name in names]

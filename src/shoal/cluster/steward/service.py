@@ -57,7 +57,7 @@ class Steward:
     async def run(self) -> None:
         with contextlib.closing(await self._hub.serve()):
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._election.run())
+                tasks.create_task(self._election.run(self._heir))
                 tasks.create_task(self._visit_store())
                 tasks.create_task(self._testimony.run())
                 tasks.create_task(self._spread_news())
@@ -172,6 +172,10 @@ class Steward:
 
     def _sure_leader(self) -> Leader | None:
         return self._leader if self._leader and self._election.epoch == self._leader.epoch else None
+
+    def _heir(self) -> str | None:
+        leader = self._sure_leader()
+        return leader.heir if leader else None
 
     def _status(self) -> dict[str, Any] | None:
         leader = self._sure_leader()

@@ -1,0 +1,97 @@
+"""A leader that reaches the store, but not all of the other coordinators."""
+
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from shoal.cluster.steward.leader import Leader
+from shoal.cluster.steward.membership import LIVE_S, OUTDONE_S
+from tests.cluster.test_hub import Steward
+from tests.cluster.test_planner import NAMES, World
+
+
+def cut(world, *links, silent=""):
+    """In the link "ab", a does not hear b. The `silent` are of a release that does not say."""
+    world.said = {
+        name: {"reaches": tuple(other for other in NAMES if other != name and name + other not in links)}
+        for name in NAMES
+        if name not in silent
+    }
+
+
+@pytest.fixture
+def world():
+    cut(world := World())
+    world.run(5)
+    return world
+
+
+@pytest.mark.parametrize(
+    ("links", "silent", "heir"),
+    [
+        ("", "", None),
+        ("ab ba ac ca", "", "b"),
+        ("ab ac", "", "b"),
+        ("ba ca", "", "b"),
+        ("ab ba", "", "c"),
+        ("bc cb", "", None),
+        ("ba ab bc cb", "", None),
+        ("ab ba ac ca bc cb", "", None),
+        ("", "bc", None),
+        ("ab ac", "bc", "b"),
+    ],
+)
+def test_it_leaves_the_lead_to_one_that_has_long_reached_more(world, links, silent, heir):
+    cut(world, *links.split(), silent=silent)
+    world.run(OUTDONE_S - 1)
+    assert world.planner.heir is None
+    world.run(2)
+    assert world.planner.heir == heir
+
+
+@pytest.mark.parametrize("dead", ["b", "bc"])
+def test_the_dead_count_for_nothing(world, dead):
+    world.beating -= set(dead)
+    cut(world, "ab", "ac", "ca")
+    for _ in range(60):
+        world.run(1)
+        assert world.planner.heir is None
+
+
+def test_short_cuts_do_not_add_up(world):
+    for links in [("ab", "ac"), ()] * 5:
+        cut(world, *links)
+        world.run(OUTDONE_S - 1)
+        assert world.planner.heir is None
+
+
+def test_under_any_cuts_an_heir_keeps_the_lead(world):
+    links = ["".join(pair) for pair in itertools.permutations(NAMES, 2)]
+    for chosen in itertools.product([False, True], repeat=len(links)):
+        cut(world, *itertools.compress(links, chosen))
+        world.run(1)
+        for heir in filter(None, map(world.planner.roster.better_linked_than, NAMES)):
+            assert world.planner.roster.better_linked_than(heir) is None
+
+
+def test_it_calls_no_slice_uncovered_while_one_that_it_does_not_hear_is_alive(world):
+    market = SimpleNamespace(uncovered=lambda version: [SimpleNamespace(name="a slice")])
+    leader = Leader(SimpleNamespace(settings=SimpleNamespace(name="a")), None, 1, market, None)
+    leader._planner, leader._market_rebuilt = world.planner, True
+    leader._followed = SimpleNamespace(serving="v1")
+    assert leader.uncovered() == ["a slice"]
+    cut(world, "ab")
+    world.run(1)
+    assert leader.uncovered() == []
+    world.beating.remove("b")
+    world.run(LIVE_S)
+    assert leader.uncovered() == ["a slice"]
+
+
+def test_a_steward_knows_whom_it_hears_though_none_is_a_member_of_the_store(monkeypatch):
+    monkeypatch.setattr(Steward, "_dial", lambda self, host, *_: SimpleNamespace(open=host == "c"))
+    steward = Steward(monkeypatch)
+    steward.hub._role.settings.store_members = {}
+    steward.follow("a")
+    assert steward.hub.reached() == ("c",)
