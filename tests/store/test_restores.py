@@ -5,6 +5,7 @@ import contextlib
 import shutil
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -20,6 +21,8 @@ from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.cluster.steward.service import Steward
 from shoal.cluster.stores import place_mark
 from shoal.front import shares
+from shoal.front.accounts import Accounts
+from shoal.front.errors import ApiError
 from shoal.ledger import deeds
 from shoal.store import election, guard, keys, mark, pace
 from shoal.store.backup import back_up, restore
@@ -93,6 +96,56 @@ async def test_a_restore_does_not_offer_volunteers_keys_that_were_ended_since(tm
     await Coordinator(tmp_path, "a", restored).serve()
     await Coordinator(tmp_path, "a", again := await restored_copy(restored, tmp_path / "again")).serve()
     assert (await again.get(shares.KEY)).value == terms
+
+
+@pytest.mark.parametrize("folder_saw_them_ended", [False, True])
+@pytest.mark.parametrize("backup_is_later", [False, True])
+async def test_a_restore_does_not_revive_volunteers_keys_that_were_ended_before_new_terms(
+    tmp_path, backup_is_later, folder_saw_them_ended
+):
+    def accounts(store):
+        return Accounts(store, True, bytes(32), bans.Bans)
+
+    async def key_in(store):
+        await accounts(store).set_terms(shares.ShareTerms(credit=1))
+        return await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
+
+    async def works_after_a_restore(key, store):
+        await Coordinator(tmp_path, "a", store).serve()
+        await keys.reinstate(store, await keys.suspended_accounts(store))
+        await accounts(store).set_terms(shares.ShareTerms(credit=1))
+        with contextlib.suppress(ApiError):
+            return bool(await accounts(store).authenticate(key))
+        return False
+
+    first = await Coordinator(tmp_path, "a", store := MemoryStore(), bootstrap=True).serve()
+    key, restored = await key_in(store), await restored_copy(store, tmp_path)
+    await accounts(store).set_terms(None)
+    if folder_saw_them_ended:
+        await first.serve()
+    later_key = await key_in(store)
+    if backup_is_later:
+        key, restored = later_key, await restored_copy(store, tmp_path / "later")
+    await first.serve()
+    assert await works_after_a_restore(key, restored) == backup_is_later
+    await Coordinator(tmp_path, "a", restored).serve()
+    assert await works_after_a_restore(await key_in(restored), await restored_copy(restored, tmp_path / "2"))
+
+
+async def test_a_steward_saves_a_ban_from_just_before_its_stop(tmp_path, monkeypatch):
+    monkeypatch.setattr("shoal.cluster.steward.service.round_s", lambda state: 3600)
+    store, first = await used_store(tmp_path)
+    steward, visited = Steward.__new__(Steward), asyncio.Event()
+    steward._store, steward._testimony, steward._heartbeat = first.store, first._testimony, AsyncMock()
+    steward._hub = Mock(confirm=lambda at_s: visited.set())
+    steward._state, steward._store_answers, steward._bans_are_saved = None, True, True
+    steward._saved_bans, steward._bans = tmp_path / "bans", b""
+    visits = asyncio.create_task(steward._visit_store())
+    await visited.wait()
+    await store.put_if_absent(bans.KEY, listed := msgspec.json.encode(bans.Bans().with_blank("rude", True)))
+    visits.cancel()
+    await asyncio.wait([visits])
+    assert steward._saved_bans.read_bytes() == listed
 
 
 async def test_ended_terms_outlast_a_store_that_had_none(tmp_path):

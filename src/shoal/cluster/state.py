@@ -15,6 +15,8 @@ from shoal.wire.peers import Message
 STATE_KEY = "cluster/state"
 WANTED_KEY = "cluster/wanted"
 TERMS_KEY = "volunteer-terms"  # Empty once the operator has ended them.
+# When volunteers' keys were last ended in their accounts. It sorts before those, so a backup reads it first.
+KEYS_ENDED_KEY = "account-keys-ended"
 MEMBERS_PREFIX = "cluster/member/"
 SAVED_NAME = "state"
 MISSING_DISK_METRIC = "missing_disk_bytes"  # The origin's. A full disk could not take a file that says so.

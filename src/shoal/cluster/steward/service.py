@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.1
 STAND_IN_AFTER_S = 2.0  # Time to reach the store or the leader, after a start.
+LAST_VISIT_S = 2.0
 
 
 class Steward:
@@ -65,27 +66,37 @@ class Steward:
                 tasks.create_task(self._stand_in_when_leaderless())
 
     async def _visit_store(self) -> None:
-        while True:
-            try:
-                await self._heartbeat.beat(self._state)
-                known, asked_at = self._state, time.monotonic()
-                record, banned = await asyncio.gather(self._store.get(STATE_KEY), self._store.get(bans.KEY))
-                if not await self._testimony.vouches(self._bans):
-                    continue
-            except StoreAway as error:
-                if self._store_answers:
-                    log.warning("the store is away, so the map stands still: %s", error)
-                self._store_answers = False
-            else:
-                if not self._store_answers:
-                    log.info("the store answers")
-                self._store_answers = True
-                if record and self._state is known:  # Otherwise something newer came during the read.
-                    self._adopt_stored(msgspec.msgpack.decode(record.value, type=State))
-                self._adopt_bans(banned.value if banned else b"")
-                self._announce()
-                self._hub.confirm(asked_at)
-            await asyncio.sleep(round_s(self._state))
+        try:
+            while True:
+                try:
+                    await self._heartbeat.beat(self._state)
+                    if not await self._follow_store():
+                        continue
+                except StoreAway as error:
+                    if self._store_answers:
+                        log.warning("the store is away, so the map stands still: %s", error)
+                    self._store_answers = False
+                await asyncio.sleep(round_s(self._state))
+        finally:  # So that the folder has every order from before a clean stop, for a restore.
+            with contextlib.suppress(StoreAway, TimeoutError):
+                async with asyncio.timeout(LAST_VISIT_S):
+                    await self._follow_store()
+
+    async def _follow_store(self) -> bool:
+        """False if the store was new to this folder, and must be read again."""
+        known, asked_at = self._state, time.monotonic()
+        record, banned = await asyncio.gather(self._store.get(STATE_KEY), self._store.get(bans.KEY))
+        if not await self._testimony.vouches(self._bans):
+            return False
+        if not self._store_answers:
+            log.info("the store answers")
+        self._store_answers = True
+        if record and self._state is known:  # Otherwise something newer came during the read.
+            self._adopt_stored(msgspec.msgpack.decode(record.value, type=State))
+        self._adopt_bans(banned.value if banned else b"")
+        self._announce()
+        self._hub.confirm(asked_at)
+        return True
 
     def _hear_rumour(self, state: State) -> None:
         """A peer's word counts only without the store's."""

@@ -8,7 +8,7 @@ import msgspec
 
 from shoal.cluster import bans, rebinding
 from shoal.cluster.settings import Settings
-from shoal.cluster.state import TERMS_KEY
+from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY
 from shoal.cluster.stores import is_embedded, place_mark, secret_mark
 from shoal.durable import write_whole
 from shoal.store import election, mark
@@ -27,6 +27,9 @@ class Testimony:
         self._witness = Witness(settings.dir)
         self._seen = self._witness.read()
         self._terms_note = settings.dir / "terms-ended"
+        self._keys_note, self._keys_ended_s = settings.dir / "keys-ended", 0
+        with contextlib.suppress(OSError, ValueError):
+            self._keys_ended_s = int(self._keys_note.read_bytes())
         self._turn = asyncio.Lock()
         self._failure = ""
 
@@ -37,13 +40,15 @@ class Testimony:
     async def vouches(self, saved_bans: bytes) -> bool:
         """For what was just read. If the store is new to it, it greets that, and all must be read again."""
         seen = self._seen
-        found, terms = await asyncio.gather(mark.read(self._store), self._store.get(TERMS_KEY))
+        found, terms, keys_ended_s = await asyncio.gather(
+            mark.read(self._store), self._store.get(TERMS_KEY), self._read_keys_ended_s()
+        )
         shared = not is_embedded(self._settings)
         if found is None or (seen and not found.follows(seen, shared, self._witness.may_found)):
             raise StoreAway("another store has taken its place")
         if seen and found.id == seen.id:
             if terms:
-                self._note_terms(ended=not terms.value)
+                self._note_terms(not terms.value, keys_ended_s)
             return True
         await self._greet(found, saved_bans)
         return False
@@ -56,15 +61,32 @@ class Testimony:
                     self._store, bans.KEY, lambda now: msgspec.json.encode(bans.read_bans(now) | kept)
                 )
                 await rebinding.repeat(self._store)
-            if found.begun and not found.founded and self._terms_note.exists():
-                log.warning("the volunteers' terms were ended in the last store, so they are in this one")
-                await update(self._store, TERMS_KEY, lambda _: b"")
+            if found.begun:
+                await self._end_terms_again(found)
             if found.begun and self._epoch:
                 await election.outrank(self._store, self._epoch)
             await self._save(found)
 
-    def _note_terms(self, ended: bool) -> None:
+    async def _end_terms_again(self, found: Mark) -> None:
+        """Even if new ones followed: the next terms then end the keys that this store still has."""
+        missed_an_end = await self._read_keys_ended_s() < self._keys_ended_s
+        if not found.founded and (missed_an_end or self._terms_note.exists()):
+            log.warning("the volunteers' terms were ended in the last store, so they are in this one")
+            await update(self._store, TERMS_KEY, lambda _: b"")
+        if missed_an_end:
+            await upsert(
+                self._store, KEYS_ENDED_KEY, lambda now: b"%d" % max(int(now or 0), self._keys_ended_s)
+            )
+
+    async def _read_keys_ended_s(self) -> int:
+        record = await self._store.get(KEYS_ENDED_KEY)
+        return int(record.value or 0) if record else 0
+
+    def _note_terms(self, ended: bool, keys_ended_s: int) -> None:
         with contextlib.suppress(OSError):  # The next visit tries again.
+            if keys_ended_s > self._keys_ended_s:
+                write_whole(self._keys_note, b"%d" % keys_ended_s)
+                self._keys_ended_s = keys_ended_s
             if ended != self._terms_note.exists():
                 write_whole(self._terms_note, b"") if ended else self._terms_note.unlink()
 
