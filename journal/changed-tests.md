@@ -127,14 +127,12 @@ An independent test of the store (model-run) found the first four as strict or s
 | `test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer` | That is now [at least 2](bugs/an-id-was-freed-behind-an-older-front.md) while no older front serves. It demands 0 beside one |
 | Tests that play an earlier release in `test_revisions`, `test_upgrades` and `test_lone_answers`; `test_overlapping_attempts`; the rig's `seal` | The first also turn that floor off, and the others bind under it. They assert the same |
 | `test_cut_off` | Its scripted engines also say which version they can't reach, as real ones [now do](bugs/a-rollout-stranded-working-fronts.md). It has two more cases |
+| `test_a_version_that_a_front_needs_is_busy` | Its stand-in for the hub has the new `reached`. It asks the same |
+| `test_there_are_never_two_leaders_nor_two_under_one_epoch` | It runs as before, and also with leaders that name heirs |
 
 ## The recorded formats
 
 `formats.json` has had its digests of 0.2.1's store and requests recorded again, for new fields of `last-mark`, the mark and a binding. Each has a default, and earlier releases' digests are untouched.
 An independent test of the operator's tools (model-run) objected that two builds then share a number. The number stayed, since 0.2.1 is one release and was not finished.
 Folders of its first build, `fd5caab`, open in `test_resume`, and rolling upgrades from it and back gave no second answer.
-| `test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer` | That is now [at least 2](bugs/an-id-was-freed-behind-an-older-front.md) while no older front serves. It demands 0 beside one |
-| Tests that play an earlier release in `test_revisions`, `test_upgrades` and `test_lone_answers`; `test_overlapping_attempts`; the rig's `seal` | The first also turn that floor off, and the others bind under it. They assert the same |
-| `test_cut_off` | Its scripted engines also say which version they can't reach, as real ones [now do](bugs/a-rollout-stranded-working-fronts.md). It has two more cases |
-| `test_a_version_that_a_front_needs_is_busy` | Its stand-in for the hub has the new `reached`. It asks the same |
-| `test_there_are_never_two_leaders_nor_two_under_one_epoch` | It runs as before, and also with leaders that name heirs |
+The cluster's digest was recorded again too, for a heartbeat's `reaches` and a seat's `heir`. Both have defaults, and a peer of `fd5caab` took over the lead as an heir.
