@@ -32,6 +32,7 @@ from shoal.store.replica_set import (
     ReplicaSet,
 )
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberAddress, MemberSettings, TlsFiles
+from shoal.store.stall import StallWatch
 
 __all__ = ["MemberAddress", "MemberSettings", "TlsFiles", "connect", "run_member"]
 
@@ -105,6 +106,7 @@ class Member:
         self._removed_ticks = 0
         self._patience_s = START_PATIENCE_S  # What is left of it, while mongod does not answer.
         self._stranded_since: float | None = None
+        self._stall = StallWatch()
         self._noted = ("", 0.0)
         self._warn_at = time.monotonic() + USUAL_WAIT_S
         self._probe: Timestamp | None = None
@@ -283,7 +285,13 @@ class Member:
             await self._restart("the clock was set back, which stalls mongod's timers")
         self._mongod.trim_log()
         self._report.forced &= not gate.may_commit(reports)
-        state, durable, stranded = await self._examine()
+        state, durable, stranded, lead = await self._examine()
+        if self._stall.is_stalled(lead, time.monotonic()):
+            self._note(
+                "the primary's disk takes no writes, so this member calls an election", logging.WARNING
+            )
+            with contextlib.suppress(OperationFailure):  # Another has a later log, or was quicker.
+                await self._own.stand_for_election()
         await self._renew_certificate()
         self._stranded_since = (self._stranded_since or time.monotonic()) if stranded else None
         if self._stranded_since and time.monotonic() - self._stranded_since > STRANDED_S:

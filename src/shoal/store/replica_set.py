@@ -11,6 +11,7 @@ from shoal.errors import BadInput
 from shoal.store.gate import Config, Disk, Plan
 from shoal.store.mongo import FORCED_TAG, Document, follow_certificate
 from shoal.store.settings import DATABASE, REPLICA_SET, USER, MemberAddress, MemberSettings
+from shoal.store.stall import Lead
 
 COMMAND_S = 3.0
 PRIMARY, SECONDARY, RECOVERING, REMOVED = 1, 2, 3, 10
@@ -30,6 +31,7 @@ class MemberStanding(NamedTuple):
     state: int
     durable: Timestamp  # Where its log ends on disk.
     stranded: bool = False  # It follows a member that is down, although another is primary.
+    lead: Lead | None = None
 
 
 class MongoAdmin:
@@ -116,8 +118,12 @@ class OwnMember(MongoAdmin):
                 raise
             return MemberStanding(REMOVED, Timestamp(0, 0))
         return MemberStanding(
-            status["myState"], status["optimes"]["durableOpTime"]["ts"], _is_stranded(status)
+            status["myState"], status["optimes"]["durableOpTime"]["ts"], _is_stranded(status), _lead(status)
         )
+
+    async def stand_for_election(self) -> None:
+        """An ordinary one, after a dry run: no member votes for a log that is behind its own."""
+        await self._client.admin.command("replSetStepUp")
 
     async def reload_certificate(self) -> None:
         await self._client.admin.command("rotateCertificates")
@@ -213,6 +219,20 @@ def _is_stranded(status: Document) -> bool:
     down = {member["name"] for member in status["members"] if not member["health"]}
     led = any(member["state"] == PRIMARY for member in status["members"])
     return led and status["myState"] == SECONDARY and status.get("syncSourceHost") in down
+
+
+def _lead(status: Document) -> Lead | None:
+    """None unless this member is a secondary, and the secondaries can elect one of them."""
+    members, own = status["members"], status["optimes"]
+    primaries = [member for member in members if member["state"] == PRIMARY]
+    if status["myState"] != SECONDARY or len(primaries) != 1:
+        return None
+    voteless = len(members) - status["votingMembersCount"]
+    electors = sum(member["state"] == SECONDARY for member in members) - voteless
+    if electors < status["majorityVoteCount"]:
+        return None
+    durable = primaries[0]["optimeDurable"]["ts"]
+    return Lead(status["term"], durable, own["durableOpTime"]["ts"], own["writtenOpTime"]["ts"])
 
 
 def _votes(config: Document) -> dict[str, bool]:
