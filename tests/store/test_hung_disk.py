@@ -1,12 +1,14 @@
 """A primary whose disk hangs is replaced, and one that is slow, idle or no worse than the others is not."""
 
 import os
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from bson import Timestamp
 
+from shoal.store.replica_set import PRIMARY, SECONDARY, _is_stranded
 from shoal.store.stall import BEHIND_S, STILL_S, Lead, StallWatch
 from tests.store.members import founded, until
 
@@ -28,11 +30,14 @@ async def test_writes_go_on_while_the_primarys_disk_hangs(tmp_path, hung_disks, 
     values = {f"small/{index}": b"answer" for index in range(small_writes)}
     values |= {f"large/{index}": bytes(1 << 20) for index in range(8)}  # More than mongod buffers.
     async with founded(tmp_path) as members, members.store() as store:
-        hang = hung_disks / str(members.processes[await members.primary()].pid)
+        gate = members.processes[await members.primary()]
+        gate.send_signal(signal.SIGSTOP)  # As when it waits for the same disk. Its mongod runs on.
+        hang = hung_disks / str(gate.pid)
         hang.touch()
         for key, value in values.items():
             await until(lambda key=key, value=value: store.put_if_absent(key, value))
         hang.unlink()
+        gate.send_signal(signal.SIGCONT)
         await members.whole()
         for key, value in values.items():
 
@@ -73,3 +78,13 @@ def test_no_other_primary_is_stalled(seen_at):
 
 def test_a_pause_of_this_member_blames_nobody():
     assert first_alarm(lambda now: lead(0, 1), times=[0, 1, 600, 601]) is None
+
+
+@pytest.mark.parametrize("source", ["old", "new"])
+def test_a_member_is_stranded_behind_a_primary_that_cannot_step_down(source):
+    members = [
+        {"name": name, "state": state, "health": 1, "optime": {"t": term}}
+        for name, state, term in [("old", PRIMARY, 1), ("new", PRIMARY, 2), ("own", SECONDARY, 1)]
+    ]
+    status = {"myState": SECONDARY, "syncSourceHost": source, "members": members}
+    assert _is_stranded(status) == (source == "old")

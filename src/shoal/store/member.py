@@ -296,7 +296,7 @@ class Member:
         self._stranded_since = (self._stranded_since or time.monotonic()) if stranded else None
         if self._stranded_since and time.monotonic() - self._stranded_since > STRANDED_S:
             # Its greeting to the member whose log it wants has no timeout, and no command interrupts it.
-            await self._restart("this member waits for the log of one that is down")
+            await self._restart("this member waits for the log of one that is down or deposed")
             return
         self._removed_ticks = self._removed_ticks + 1 if state == REMOVED else 0
         if self._removed_ticks > MAX_REMOVED_TICKS:

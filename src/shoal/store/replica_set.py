@@ -30,7 +30,7 @@ Client = pymongo.AsyncMongoClient[Document]
 class MemberStanding(NamedTuple):
     state: int
     durable: Timestamp  # Where its log ends on disk.
-    stranded: bool = False  # It follows a member that is down, although another is primary.
+    stranded: bool = False  # It follows one that is down or deposed, although another is primary.
     lead: Lead | None = None
 
 
@@ -216,9 +216,12 @@ def _leaves_too_few(old: dict[str, bool], new: dict[str, bool]) -> bool:
 
 
 def _is_stranded(status: Document) -> bool:
-    down = {member["name"] for member in status["members"] if not member["health"]}
-    led = any(member["state"] == PRIMARY for member in status["members"])
-    return led and status["myState"] == SECONDARY and status.get("syncSourceHost") in down
+    """A deposed primary whose disk hangs cannot step down, so it still calls itself primary."""
+    members = status["members"]
+    terms = {member["name"]: member["optime"]["t"] for member in members if member["state"] == PRIMARY}
+    down = {member["name"] for member in members if not member["health"]}
+    deposed = {name for name, term in terms.items() if term < max(terms.values())}
+    return bool(terms) and status["myState"] == SECONDARY and status.get("syncSourceHost") in down | deposed
 
 
 def _lead(status: Document) -> Lead | None:
