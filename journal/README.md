@@ -288,3 +288,4 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A restore undid a last ban, or an `--off` that new terms had followed](bugs/a-restore-undid-a-last-ban-or-ended-keys.md)
 - [What a constraint cannot tell (open)](bugs/what-a-constraint-cannot-tell.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)
+- [A primary whose disk hung stopped the store's writes](bugs/a-hung-disk-kept-its-primary.md)
