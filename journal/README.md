@@ -282,7 +282,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [7/2 became 0.75, and 007 became 12345](bugs/numbers-begun-with-the-wrong-digit.md)
 - [A reply that was cut within a fraction changed when it moved](bugs/a-cut-fraction-moved.md)
 - [Marks of 3/20 became 0.5, and a listed 20% became 0.02](bugs/steps-and-exponents-far-off.md)
-- [Another field's bound cut a listed 150% to 1](bugs/a-bound-cut-a-listed-number.md)
 - [A proxy's `Retry-After` kept the client from a healthy front](bugs/a-proxys-wait-held-every-front.md)
 - [A leader that reached only the store kept the lead](bugs/a-cut-off-leader-kept-the-lead.md)
 - [A restore undid a last ban, or an `--off` that new terms had followed](bugs/a-restore-undid-a-last-ban-or-ended-keys.md)

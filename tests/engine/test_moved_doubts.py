@@ -30,7 +30,6 @@ KINDS = {
     "bounds": (list_of(SHARE), [*FRACTIONS, "80", "100", "5.5", "e-3"]),
     "cents": (list_of(CENTS), [*ZEROS, "15", "1/3"]),
     "listed": (list_of(RATES), [*ZEROS, "20.00", "e-2", "1/5"]),
-    "listed or bounded": (list_of({"anyOf": [{"const": 1.5}, SHARE]}), ["[", ",", "150", ".0e-", "1/2"]),
     "addresses": (
         list_of({"type": "string", "format": "uri"}),
         ["[", '"a.b"', '"a/', '"http:a"', ",", "1/2"],

@@ -30,8 +30,6 @@ MOST_ROUNDED = Fraction(1, 4)  # Half of the coarsest usual step that has decima
 NEAR_EXPONENT, NEAR_TAG = 9.0, 2.5
 
 _BOUND = re.compile(r'(?:inimum|aximum)":')
-_LISTED = re.compile(r'"(?:enum":\[[^]]*|const":[^,}]*)')
-_HUNDREDTHS = re.compile(r"(?<=[:,\[-])([1-9])\.([0-9]{1,2})(?![0-9e])")
 _NUMBER = re.compile(rb"(?<=[\s:,\[-])[1-9][0-9.]*(?:[eE][+-]?[0-9]*)?\Z")
 _WHOLE_NUMBER = re.compile(rb"(?<=[\s:,\[-])[0-9]+\Z")
 _DECIMAL = re.compile(rb"(?<=[\s:,\[-])[0-9]+(?:\.[0-9]*)?\Z")
@@ -100,8 +98,6 @@ class Doubts:
         self._tools = {name.encode() for name in options.uncalled}
         self._has_values = bool(options.grammar) and not self._tools
         self._has_bounds = bool(_BOUND.search(options.grammar))
-        listed = _HUNDREDTHS.findall(",".join(_LISTED.findall(options.grammar)))
-        self._percentages = {(whole + rest).ljust(3, "0").encode() for whole, rest in listed} - {b"100"}
         self._has_uris = '"format":"uri"' in options.grammar
         values = _DECIMAL, _FRACTION, *[_NUMBER] * self._has_bounds, *[_SCHEME] * self._has_uris
         self._open_value = re.compile(b"|".join(each.pattern for each in values))
@@ -210,13 +206,9 @@ class Doubts:
         if not self._has_values:
             return left
         tail = self._tail(tokens, position)
-        is_like_listed = self._has_bounds and self._is_like_listed(tail)
-        if is_like_listed and b"9" in self._next_bytes(left) and (number := self._stuck_number(left, tail)):
-            # It is a bounded one after all, since only zeros may follow a listed one's point.
-            self._take_number_back(number, tail, self._vocabulary.spell(refused))
         if _SCALED.search(tail.text):  # No exponent that it meant will do, so it was likely a percentage.
             fitting = left & self._vocabulary.beginning_with(b"2")
-        elif (is_like_listed or not self._has_bounds) and not self._is_padded(left):
+        elif not (self._has_bounds or self._is_padded(left)):
             return left
         elif self._stuck_number(left, tail):
             fitting = left & self._vocabulary.beginning_with(b"e")
@@ -233,8 +225,7 @@ class Doubts:
         if self._has_values:
             tail, wish = self._tail(tokens, position), self._vocabulary.spell(refused)
             is_near_exponent = self._vocabulary.spell(token).startswith(b"e") and shortfall <= NEAR_EXPONENT
-            may_go = self._has_bounds and not (is_near_exponent or self._is_like_listed(tail))
-            if may_go and (number := self._stuck_number(left, tail)):
+            if self._has_bounds and not is_near_exponent and (number := self._stuck_number(left, tail)):
                 self._take_number_back(number, tail, wish)
             elif (number := self._cut_number(left, tail, refused)) and number[0] == b"1" and wish != b"/":
                 self._begin_anew(b"0", number, tail, shortfall, whole=b"0")
@@ -274,11 +265,6 @@ class Doubts:
 
     def _next_bytes(self, allowed: Allowed) -> bytes:
         return bytes(sorted(self._vocabulary.first_bytes(allowed)))
-
-    def _is_like_listed(self, tail: _Tail) -> bool:
-        """Whether it is such as 150 where 1.5 is listed, and so the bounds may be another value's."""
-        number = _NUMBER.search(tail.text)
-        return bool(number and re.split(rb"[.eE]", number[0])[0] in self._percentages)
 
     def _is_padded(self, allowed: Allowed) -> bool:
         """Whether zeros would only put off an exponent, as after 20.0 where 0.2 is listed."""
