@@ -82,3 +82,9 @@ def test_a_listed_number_keeps_no_exponent_that_the_model_made_up(monkeypatch):
 def test_a_number_between_two_multiples_keeps_its_meaning(monkeypatch, wishes, expected):
     script(monkeypatch, wishes)
     assert generate(Options(grammar=grammar_of(NUMBER | {"multipleOf": 0.5}))).text.strip() == expected
+
+
+def test_another_values_bound_does_not_cut_a_listed_number(monkeypatch):
+    script(monkeypatch, {"[150]": 60, "[1]": 50, "[150.0e-2]": 20})
+    schema = {"prefixItems": [{"enum": [1.0, 1.5]}, SHARE]}
+    assert generate(Options(grammar=grammar_of(schema))).text.strip() == "[150.0e-2]"
