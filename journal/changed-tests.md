@@ -136,3 +136,19 @@ An independent test of the store (model-run) found the first four as strict or s
 An independent test of the operator's tools (model-run) objected that two builds then share a number. The number stayed, since 0.2.1 is one release and was not finished.
 Folders of its first build, `fd5caab`, open in `test_resume`, and rolling upgrades from it and back gave no second answer.
 The cluster's digest was recorded again too, for a heartbeat's `reaches` and a seat's `heir`. Both have defaults, and a peer of `fd5caab` took over the lead as an heir.
+
+## A last reading
+
+An independent review (model-run) read each test and check that lost or changed lines from `fd5caab` to `28df3b4`.
+
+| Test | As strict? |
+| --- | --- |
+| The black-box check's retries, at `38e68f1` | **Laxer than it need be.** Beside an untaken stream it passed another seed, other content or another version after a reply had shown text, and a 409 after the answer. Four made-up records showed that |
+| An id's lowest revision, and the id that an older front could run | Yes (broken in four ways). The second stands in for the look at other fronts, which the first makes for real |
+| Tests that play an earlier release | Yes, but at `0bc0827` the one of a body that is now read otherwise kept the floor, so its old id had a revision that no such release writes |
+| `test_election`, `test_heartbeat` | Yes. Without heirs the draws are the same |
+| `test_doubts`: odd numbers | Stricter. The 40 earlier cases have their own draws, and now also move |
+| `test_doubts`: a listed number beside a bound | `338be0a` dropped five cases with the undone rule. Two fail without it, and one of those is in `tests/open/`. **The other three still pass, and need not have gone** |
+| `test_reports`: the idle device | Slightly laxer: it passes over a call, where that raised. The new test needs it, and no assertion has changed |
+| `test_silent_member`, two drills, a crowd in every step | Yes. They left `tests/open/`, and ask for the same or more |
+| `test_publishing`, `test_supervisor`, `test_strangers`, the engine's `test_doubts`, the store's fakes and members | The same or stricter |
