@@ -27,8 +27,8 @@ class Causes:
         self._thirsts = [(0, min(self._first_served.values(), default=0))]  # The devices are still joining.
         self._thirsts += [(each.began, each.ended) for droughts in record.droughts for each in droughts]
         self._thirsts += [(each.began, each.ended) for each in record.blackouts]
-        self._loads = [(each.sent, each.ended) for each in record.attempts if each.purpose in RUSHES]
-        self._loads += [(each.began, each.ended) for each in record.limps]
+        self._rushes = [(each.sent, each.ended) for each in record.attempts if each.purpose in RUSHES]
+        self._loads = self._rushes + [(each.began, each.ended) for each in record.limps]
 
     def explain(self, asked: Attempt | Costly, deadline_s: float) -> bool:
         """Errors about the request itself have checks of their own."""
@@ -48,6 +48,8 @@ class Causes:
                 return _meets(self._thirsts, *span) or self._was_hit(span, HOLDER_PARTS)
             case "unavailable":
                 return self._was_unavailable(message, asked.url, deadline_s, span)
+            case "overloaded" if "come at once" in message:
+                return self._front_was_behind(asked.url, deadline_s, span)
             case "overloaded":
                 in_line = "in line" in message and (deadline_s <= SHORT_S or self._was_hit(span))
                 return in_line or _meets(self._loads + self._thirsts, *span)
@@ -60,6 +62,15 @@ class Causes:
             case "too_many_chats" | "rate_limit_exceeded":
                 return False  # No account of the run has limits.
         return True
+
+    def _front_was_behind(self, url: str, deadline_s: float, span: Span) -> bool:
+        """Its own line waits for its port and for the store, and never for a device."""
+        spells = [(each.began, each.ended) for each in self._record.spells if each.url == url]
+        return (
+            _meets(self._rushes, *span)
+            or (deadline_s <= SHORT_S and self._store_was_hit(span))
+            or (deadline_s <= HURRIED_S and _meets(spells, *span, 0))
+        )
 
     def _was_unavailable(self, message: str, url: str, deadline_s: float, span: Span) -> bool:
         if "it is stopping" in message:

@@ -19,4 +19,4 @@ Two other requests got it, which faults excused, and each of the three came whil
 The record does not say which path refused it. The third run had one such refusal, which the check excused, also beside that account: the line let nobody in because the store's queue was full, with 24 calls open and 3 answered in the last second.
 That is [the line's design](../docs/api.md#deadlines), and the likely cause, though a slow look-up of the key among the account's handshakes would read the same.
 
-**Left.** The check excuses a 504 for so short a deadline, but this 429 only beside a herd or a drought. Neither it nor the front was changed, so it can fail so again where the store is starved of CPU.
+It came again in CI, and [was then traced](bugs/a-silent-store-was-blamed-on-a-crowd.md).

@@ -1,18 +1,20 @@
 """An error is excused by a fault that can cause it, and by no other."""
 
 import pytest
+from msgspec.structs import replace
 
 from checks.findings import Findings
 from checks.judge_errors import WEARING_OFF_MS, judge_errors
 from checks.judge_replies import CHANCE_TOKENS, PASS_TOKENS, front_was_away, judge_replies
-from checks.records import Attempt, Fault, Outage, Record
+from checks.records import Attempt, Drought, Fault, Limp, Outage, Record, Spell
+from shoal.front.intake import no_turn
 
 SENT, ENDED = 100_000, 105_000
 
 
-def is_true(attempts, faults):
+def is_true(attempts, faults, **more):
     findings = Findings()
-    judge_errors(Record(attempts, faults=faults), findings)
+    judge_errors(Record(attempts, faults=faults, **more), findings)
     assert findings.cases["ends: true errors"]
     return not findings.broken
 
@@ -47,6 +49,25 @@ def test_only_its_own_kind_of_fault_excuses_an_error_and_only_for_a_while(code, 
     assert is_true(attempts, [fault(cause)])
     assert not is_true(attempts, [fault(other)])
     assert not is_true(attempts, [fault(cause, ENDED - WEARING_OFF_MS - 1)])
+
+
+@pytest.mark.parametrize(
+    ("deadline_s", "part", "more", "holds"),
+    [
+        (6, "mongod", {}, True),
+        (7, "mongod", {}, False),
+        (0.5, "engine", {}, False),
+        (1, "engine", {"spells": [Spell("a", SENT, ENDED, {})]}, True),
+        (2, "engine", {"spells": [Spell("a", SENT, ENDED, {})]}, False),
+        (1, "engine", {"spells": [Spell("b", SENT, ENDED, {})]}, False),
+        (1, "engine", {"spells": [Spell("a", 0, SENT, {})]}, False),
+        (0.5, "engine", {"droughts": [[Drought(SENT, ENDED)]]}, False),
+        (0.5, "engine", {"limps": [Limp(SENT, ENDED, 0)]}, False),
+    ],
+)
+def test_a_fronts_own_line_is_excused_only_by_what_can_hold_it_up_for_so_long(deadline_s, part, more, holds):
+    attempt = replace(refused("overloaded", str(no_turn()), 429), deadline_s=deadline_s)
+    assert is_true([attempt], [fault({"b": [part]})], **more) == holds
 
 
 def test_the_store_gets_its_five_seconds():

@@ -13,7 +13,7 @@ import pytest
 from shoal import patience
 from shoal.cluster import public_port
 from shoal.cluster.crowded_time import crowded_time
-from shoal.front import completions, endings, http, intake, records, store_queue
+from shoal.front import completions, endings, exchange, http, intake, records, store_queue
 from shoal.front.accounts import Accounts
 from shoal.front.errors import ApiError
 from shoal.store.base import Record, StoreAway
@@ -342,3 +342,19 @@ async def test_a_deadline_that_a_crowd_used_up_is_not_blamed_on_the_keys_look_up
     for _ in range(public_port.HANDSHAKES_A_TURN * is_crowded):
         come_again()
     assert await codes([reply]) == {code: 1}
+
+
+@pytest.mark.parametrize(("calm_s", "code"), [(store_queue.QUEUED_S, "unavailable"), (0, "overloaded")])
+async def test_nor_is_a_store_that_fell_silent_before_a_crowd_came_blamed_on_the_crowd(
+    rig: Rig, monkeypatch, calm_s, code
+):
+    """The crowd takes all the time but `calm_s`."""
+    monkeypatch.setattr(Accounts, "authenticate", lambda accounts, key: asyncio.Event().wait())
+    monkeypatch.setattr(crowded_time(), "total_s", time.monotonic)
+    queue = store_queue.StoreQueue()
+    monkeypatch.setattr(exchange, "store_queue", lambda: queue)
+    unanswered = asyncio.create_task(queue.join(asyncio.Event().wait()))
+    await asyncio.sleep(0)
+    monkeypatch.setattr(crowded_time(), "total_s", lambda: time.monotonic() - 2 * calm_s)
+    assert await codes([rig.ask(chat(), X_Deadline_Seconds="0.5")]) == {code: 1}
+    unanswered.cancel()

@@ -25,6 +25,7 @@ from shoal.front.http import bearer_key, json_response
 from shoal.front.intake import no_turn
 from shoal.front.quotas import Lanes
 from shoal.front.sealing import Seal
+from shoal.front.store_queue import store_queue
 from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.response import Format, Response, format_of
@@ -354,7 +355,8 @@ class Exchange:
 
     def _overdue(self) -> ApiError:
         if not self.is_authenticated:
-            if 2 * (crowded_time().total_s() - self._crowded_before_s) > time.monotonic() - self._read_s:
+            crowded_s = crowded_time().total_s() - self._crowded_before_s
+            if 2 * crowded_s > time.monotonic() - self._read_s and not store_queue().is_stalled:
                 return no_turn()  # A crowd took its time, and not the store.
             return errors.unavailable("the API key could not be looked up in time")
         if self.is_in_line:
