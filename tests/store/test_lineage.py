@@ -1,9 +1,12 @@
 """A store whose password is the operator's is served under one secret at a time."""
 
+import asyncio
 import time
 
 import pytest
+from click.testing import CliRunner
 
+from shoal.cli import store as cli
 from shoal.cluster import stores
 from shoal.cluster.secrets import Secrets
 from shoal.cluster.settings import parse_settings
@@ -18,6 +21,11 @@ FIRST = Secrets.unchanged("a" * 32)
 SECOND = FIRST.rotated()
 
 
+def settings_of(name, folder):
+    values = {"name": name, "dir": name, "secret_file": f"{name}/secret", "store_uri": "mongodb://shared"}
+    return parse_settings(values, folder)
+
+
 @pytest.fixture
 def clock(monkeypatch):
     now = [time.time()]
@@ -30,10 +38,10 @@ def start(tmp_path, monkeypatch, clock):
     monkeypatch.setattr(guard, "TRUSTED_S", 0)
 
     async def start(name, store, secrets, is_command=False):
-        values = {"name": name, "dir": name, "secret_file": f"{name}/secret", "store_uri": "mongodb://shared"}
-        settings = parse_settings(values, tmp_path)
+        settings = settings_of(name, tmp_path)
         write_private(settings.secret_file, secrets.text())
-        monkeypatch.setattr(stores, "open_store", lambda settings: store)
+        for module in stores, cli:
+            monkeypatch.setattr(module, "open_store", lambda settings: store)
         guarded = stores.open_guarded(settings, may_name=not is_command)
         await guarded.get("id")
         if not is_command:
@@ -44,6 +52,14 @@ def start(tmp_path, monkeypatch, clock):
         return guarded
 
     return start
+
+
+@pytest.fixture
+def force(tmp_path, monkeypatch):
+    monkeypatch.setattr(cli, "load_settings", lambda path: settings_of(path.name, tmp_path))
+    return lambda name, answer: asyncio.to_thread(
+        CliRunner().invoke, cli.command, ["force-start", "--config", name], input=answer
+    )
 
 
 def refused():
@@ -69,18 +85,44 @@ async def test_a_command_with_the_new_secret_stops_no_coordinator(start):
     await running.get("id")
 
 
-async def test_a_lost_secret_is_replaced_from_an_old_copy_but_not_one_that_is_in_use(start, clock):
-    running, fork = await start("a", store := MemoryStore(), SECOND), FIRST.rotated()
+@pytest.mark.parametrize("silent_s", [0, 11, 86_400, -11])
+async def test_a_secret_from_an_old_copy_is_refused_however_long_nobody_has_served(start, clock, silent_s):
+    running = await start("a", store := MemoryStore(), SECOND)
+    clock[0] += silent_s
     with refused():
-        await start("b", store, fork)
+        await start("b", store, FIRST.rotated())
     await running.get("id")
-    clock[0] += 11
-    with refused():
-        await start("b", store, FIRST)
+    await start("b", store, SECOND)
+
+
+async def test_a_forced_start_replaces_a_lost_secret_but_only_with_a_new_one(start, force):
+    running, fork = await start("a", store := MemoryStore(), SECOND), FIRST.rotated()
+    for secrets, answer in (FIRST, "y"), (fork, "n"):
+        with refused():
+            await start("b", store, secrets)
+        assert (await force("b", answer)).exit_code == 1
+        await running.get("id")
+    forced = await force("b", "y")
+    assert forced.exit_code == 0 and "409" in forced.output
     await start("b", store, fork)
     await start("a", store, fork)
     with refused():
         await start("c", store, SECOND)
+    assert not await mark.latest_setback(store)
+
+
+async def test_a_forced_start_ousts_a_stray_secret_that_came_first_after_a_restore(start, force, tmp_path):
+    await start("a", store := MemoryStore(), FIRST)
+    await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+    await start("a", store, SECOND)
+    await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+    stray = await start("b", copy, FIRST.rotated())
+    with refused():
+        await start("a", copy, SECOND)
+    assert (await force("a", "y")).exit_code == 0
+    await start("a", copy, SECOND)
+    with refused():
+        await stray.get("id")
 
 
 @pytest.mark.parametrize("then", [FIRST, SECOND])

@@ -15,6 +15,7 @@ import click
 
 from shoal.cluster import rebinding
 from shoal.cluster.library import Library
+from shoal.cluster.secrets import in_use
 from shoal.cluster.settings import Settings, load_settings
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, without_hosts
 from shoal.cluster.stores import (
@@ -29,9 +30,9 @@ from shoal.cluster.stores import (
 from shoal.cluster.supervisor import own_folder
 from shoal.errors import BadInput
 from shoal.ledger import records
-from shoal.store import backup, forcing, keys, mark, repairs
+from shoal.store import backup, forcing, keys, lineage, mark, repairs
 from shoal.store.base import Store, StoreAway
-from shoal.store.guard import NotTheLatest
+from shoal.store.guard import NotTheLatest, StraySecret
 from shoal.store.member import MemberSettings, run_member
 
 T = TypeVar("T")
@@ -43,6 +44,9 @@ VOIDS = """This can void two promises, for whatever was written {since}:
 Volunteers' terms go back too, unless they were ended. You may need `shoal model publish` again.
 An identity from 0.1 that has moved since must run `shoal identity move` again.
 Every API key is suspended: it may have been revoked. Later bans hold if a coordinator still has them."""
+OUSTS = """The store is served under a secret that {file} lacks.
+If that is the right one and any coordinator or site still has it, copy it here instead: nothing is then lost.
+If you go on, every coordinator that has it is refused, and the request ids that were used under it get 409."""
 
 config_option = click.option(
     "--config",
@@ -92,11 +96,17 @@ def replace_member(config: Settings) -> None:
 @config_option
 @yes_option
 def force_start(config: Settings, yes: bool) -> None:
-    """Start from the members that answer, or from a store that went back in time. Writes may be lost."""
+    """Start from the members that answer, or from a store that went back in time. Writes may be lost.
+
+    Under `store_uri`, it also lets a secret take the place of one that is lost.
+    """
     if config.store_members and not _survey_until(_members(config), lambda survey: True, 0).serving:
         _force_members(config, yes)
         return
-    if not _with_store(config, _is_not_the_latest):
+    if isinstance(refusal := _with_store(config, _forceable_refusal), StraySecret):
+        _force_secret(config, yes)
+        return
+    if not refusal:
         if config.store_members:
             _tell_of_suspended_keys(config)
         cause = "the store is serving" if config.store_members else "these settings have no `store_members`"
@@ -108,12 +118,27 @@ def force_start(config: Settings, yes: bool) -> None:
     _tell_of_suspended_keys(config)
 
 
-async def _is_not_the_latest(store: Store) -> bool:
+async def _forceable_refusal(store: Store) -> StoreAway | None:
     try:
         await store.get(mark.KEY)
-    except NotTheLatest:
-        return True
-    return False
+    except (NotTheLatest, StraySecret) as refusal:
+        return refusal
+    return None
+
+
+def _force_secret(config: Settings, yes: bool) -> None:
+    """The store has lost no write, so its keys stay."""
+    key, own = lineage.PREFIX + secret_mark(config), in_use(config.secret_file).traces
+
+    async def extend(store: Store) -> None:
+        await lineage.extend(store, key, await store.get(key), own)
+
+    click.echo(OUSTS.format(file=config.secret_file))
+    if not yes:
+        click.confirm("Go on under this secret?", abort=True)
+    _with_store(config, extend, guarded=False)
+    _with_store(config, lambda store: store.get(mark.KEY))  # It fails if another secret came in between.
+    click.echo("The store takes this secret now. Give it to every coordinator.")
 
 
 def _set_back(config: Settings, name: str, secret: str = "", tries: Collection[str] = ()) -> None:

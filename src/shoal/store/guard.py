@@ -16,6 +16,10 @@ from shoal.store.tally import Tally
 
 TRUSTED_S = 1.0  # Less than it takes to put another store in the place of a running one.
 FORCE = "`shoal store force-start` goes on without what it lacks"
+LACKS_SECRET = (
+    "the store has been served under a secret that this coordinator lacks. "
+    "Copy `secret` here from a coordinator that serves, or from the latest site, and restart"
+)
 
 T = TypeVar("T")
 
@@ -26,6 +30,10 @@ class Refused(StoreAway):
 
 class NotTheLatest(Refused):
     """An operator may choose to go on with it."""
+
+
+class StraySecret(Refused):
+    """It comes from a copy of the site that missed a rotation. An operator may choose to go on under it."""
 
 
 @dataclass(frozen=True)
@@ -163,20 +171,24 @@ class Guarded:
                 "the store was made under another cluster's secret. Put the right `secret_file` back. "
                 "If that is lost, `shoal store force-start` keeps the credit, but no API key or request id"
             )
-        await self._compare_secrets(secrets, found)
+        await self._compare_secrets(secrets)
         if found.owed:
             await mark.settle(store)
         self._identity = found.id
 
-    async def _compare_secrets(self, record: Record | None, found: Mark) -> None:
-        """One that has missed a rotation is the way on from a lost secret, but ousts none that is in use."""
+    async def _compare_secrets(self, record: Record | None) -> None:
+        """Only a secret that was rotated from the store's last one follows it unasked."""
         own = self._expected.traces()
         while own and (known := lineage.traces(record) or own[:1])[-1] != own[-1]:
-            if own[-1] in known or (known[-1] not in own and found.is_served_at(int(time.time()))):
+            if own[-1] in known:
                 raise Refused(
-                    "the store has been served under a secret that this coordinator lacks. Copy the latest "
-                    "`secret` here, and restart. If every copy of that is lost, stop all coordinators, run "
-                    "`shoal rotate secret`, and copy that: the lost one's request ids then get 409"
+                    f"{LACKS_SECRET}. Only if every copy of that is lost, run `shoal rotate secret`, copy "
+                    "the new one, and run `shoal store force-start`: the lost one's request ids then get 409"
+                )
+            if known[-1] not in own:
+                raise StraySecret(
+                    f"{LACKS_SECRET}. Only if that one is the stray, or every copy of it is lost, "
+                    "run `shoal store force-start` here: its request ids then get 409"
                 )
             if not self._may_name:
                 return

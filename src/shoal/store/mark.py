@@ -24,7 +24,7 @@ from msgspec.structs import asdict, replace
 from shoal.durable import write_whole
 from shoal.store import election, keys, summed
 from shoal.store.base import Store, scan_all, update
-from shoal.store.pace import SLACK_S, Pace
+from shoal.store.pace import Pace
 
 KEY = "mark"
 RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
@@ -55,9 +55,6 @@ class Mark(msgspec.Struct, frozen=True):
 
     def has_had(self, setback: str) -> bool:
         return setback == self.id or not self.past.isdisjoint((setback, TRIED + setback))
-
-    def is_served_at(self, now_s: int) -> bool:
-        return any(abs(now_s - pace.last_s) <= SLACK_S for pace in self.paces.values())
 
     def beats_since(self, name: str, earlier: int, since_s: int) -> int:
         """At most: those after that coordinator's `earlier` count which can also be after that time."""
