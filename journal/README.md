@@ -144,6 +144,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A replaced secret came back from an old copy of the site](bugs/a-replaced-secret-came-back.md)
 - [A reply could go on from a token that had come without its digest](bugs/a-reply-went-on-without-its-digest.md)
 - [Under `store_uri`, a replaced secret was let in](bugs/a-replaced-secret-was-let-in.md)
+- [Under `store_uri`, 10 s of silence let a stray secret in](bugs/silence-let-a-stray-secret-in.md)
+- [The upgrade loop stopped at its first host under `store_uri`](bugs/the-upgrade-loop-stopped-under-store-uri.md)
 - [A role that crashed came back with a certificate that the others had refused](bugs/a-crashed-role-took-a-wrong-certificate.md)
 - [A running coordinator gave up its good certificate for one that nobody trusts](bugs/foreign-certificate.md)
 - [A store member took another host's certificate](bugs/a-member-took-another-hosts-certificate.md)
