@@ -46,7 +46,7 @@ An identity from 0.1 that has moved since must run `shoal identity move` again.
 Every API key is suspended: it may have been revoked. Later bans hold if a coordinator still has them."""
 OUSTS = """The store is served under a secret that {file} lacks.
 If that is the right one and any coordinator or site still has it, copy it here instead: nothing is then lost.
-If you go on, every coordinator that has it is refused, and the request ids that were used under it get 409."""
+If you go on, every coordinator that has it is refused, and the request ids used under it get 409."""
 
 config_option = click.option(
     "--config",
