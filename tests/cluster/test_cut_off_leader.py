@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from shoal.cluster.settings import Address
 from shoal.cluster.steward.leader import Leader
 from shoal.cluster.steward.membership import LIVE_S, OUTDONE_S
 from tests.cluster.test_hub import Steward
@@ -40,6 +41,9 @@ def world():
         ("ab ba ac ca bc cb", "", None),
         ("", "bc", None),
         ("ab ac", "bc", "b"),
+        ("ac", "bc", None),  # Perhaps c is cut from b too, and it would not wait for an heir.
+        ("ab ba", "c", "c"),
+        ("ac", "c", "b"),
     ],
 )
 def test_it_leaves_the_lead_to_one_that_has_long_reached_more(world, links, silent, heir):
@@ -95,3 +99,13 @@ def test_a_steward_knows_whom_it_hears_though_none_is_a_member_of_the_store(monk
     steward.hub._role.settings.store_members = {}
     steward.follow("a")
     assert steward.hub.reached() == ("c",)
+
+
+@pytest.mark.parametrize("leader", NAMES)
+def test_whom_a_steward_hears_does_not_depend_on_who_leads(monkeypatch, leader):
+    """The store has a network of its own, and c has lost only that of the peers."""
+    monkeypatch.setattr(Steward, "_dial", lambda self, host, *_: SimpleNamespace(open=host != "c"))
+    steward = Steward(monkeypatch)
+    steward.hub._role.settings.store_members = {name: Address(f"{name}.store", 1) for name in NAMES}
+    steward.follow(leader)
+    assert steward.hub.reached() == ("b",)

@@ -94,10 +94,8 @@ class Hub:
     def dial_peers(self, state: State | None) -> None:
         """Keep links to the other coordinators. The store's members are known even to an empty disk."""
         settings = self._role.settings
-        self._addresses = addresses = (state.addresses if state else {}) | settings.store_members
+        self._addresses = addresses = settings.store_members | (state.addresses if state else {})
         leader = state.map.leader if state else ""
-        if state and leader in state.addresses:
-            addresses[leader] = state.addresses[leader]
         addresses.pop(settings.name, None)
         for address in self._peers.keys() - addresses.values():
             self._peers.pop(address).close()

@@ -80,10 +80,14 @@ class Membership:
     def better_linked_than(self, name: str) -> str | None:
         """The one in the map that is cut from the fewest, if those are fewer. So no lead goes in a circle."""
         working = self._working()
+        earlier = [one for one in working if self.members[one].reaches is None]
 
         def cuts(one: str) -> int:
             return sum(not (self._reaches(one, other) and self._reaches(other, one)) for other in working)
 
+        # An earlier release takes a free seat whoever is named, and may be cut from all others of its kind.
+        if any(cuts(one) + len(earlier) - 1 > cuts(name) for one in earlier):
+            return None
         best = min(working, key=cuts, default=name)
         return best if cuts(best) < cuts(name) else None
 
