@@ -15,4 +15,4 @@ The second stage's gaps were not kept.
 In the last two stages' five calm pairs, pieces a core-second fell by 9 to 12%. The fronts took 1.4 to 1.5 times the CPU, and `mongod` 1.8 to 1.9 times.
 The likely cause is the second write that now follows each one, but which fixes cost the most was not measured. Each bug's page says what its own fix costs in other ways.
 
-Since a dispatcher leaves its own lag out of a call's time, the report's way to the devices reads about 0.9 ms shorter in this scenario, and just below zero. Only that split of a layer's time is wrong, and it was not mended.
+Since a dispatcher left its own lag out of a call's time, the report's way to the devices read about 0.9 ms shorter in this scenario, and just below zero. Only that split of a layer's time was wrong, and that cause [was removed later](bugs/a-way-that-took-less-than-no-time.md).

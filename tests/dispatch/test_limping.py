@@ -5,6 +5,8 @@ from functools import partial
 import numpy as np
 import pytest
 
+from shoal.model.experts.work import HEADER, SUMS
+from shoal.wire import frames
 from tests.dispatch.limping import LimpingLayer
 
 
@@ -77,3 +79,34 @@ def test_an_outage_of_half_the_devices_is_hedged_at_once(layer_of, limp):
     for device in layer.devices[::2]:
         device.silent_until = layer.now + 3
     assert layer.play(4).slowest_row_s < 1
+
+
+def test_the_counted_time_of_calls_includes_the_dispatchers_own_lag(layer_of):
+    """`shoal bench` subtracts that lag, and would report a network that takes less than no time."""
+    layer, sent_at, took_s = layer_of(sessions=320), {}, []
+    layer.own.limp, take = 0.6, layer._ticker._take
+
+    def send(device, original, frame):
+        original(frame)
+        if frame[0] == frames.CALL:
+            call_id, _, _, _, work = frames.unpack_call(frame)
+            if HEADER.unpack_from(work)[3] & SUMS:
+                sent_at[device._session, call_id] = layer.now
+
+    def note_results(inbox, now):
+        for source, item in inbox:
+            if isinstance(item, bytes) and item[0] == frames.RESULT:
+                call_id, _, _ = frames.unpack_result(memoryview(item))
+                if (source, call_id) in sent_at:
+                    took_s.append(min(now - sent_at[source, call_id], 1))
+        take(inbox, now)
+
+    layer._ticker._take = note_results
+    for device in layer.devices:
+        device.send = partial(send, device, device.send)
+    layer.play(2)
+    took_s.clear()
+    before = layer.dispatcher.metrics()
+    layer.play(2)
+    grown = {name: total - before[name] for name, total in layer.dispatcher.metrics().items()}
+    assert grown["sum_call_seconds_total"] / grown["sum_calls_total"] >= np.mean(took_s)

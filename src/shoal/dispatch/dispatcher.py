@@ -34,7 +34,6 @@ from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.tables import Tables
 from shoal.ledger.writer import CreditWriter
-from shoal.model.experts.work import SUMS
 from shoal.wire.connection import Connection
 from shoal.wire.market_messages import FromMarket, Grants, Lead
 from shoal.wire.row_messages import Attach, Drop, Health, Keep, Rows, Stuck, ToDispatcher
@@ -76,7 +75,6 @@ class Dispatcher:
         self._timer_at = inf  # When the last tick asked for this one.
         self._unit_s = rules.least_unit_s  # Of the quickest pool that has work.
         self._cpu_clock, self._cpu_s, self._busy, self._reported_at = cpu_clock, cpu_clock(), 0.0, 0.0
-        self._sum_calls, self._sum_calls_s = 0, 0.0
 
     @property
     def connections(self) -> int:
@@ -195,8 +193,8 @@ class Dispatcher:
             "reply_jobs_total": jobs.replies,
             "reply_seconds_total": jobs.replies_s + jobs.platoons.held_s,
             "reply_queued_seconds_total": self._planner.queued_s + jobs.platoons.held_s,
-            "sum_calls_total": self._sum_calls,
-            "sum_call_seconds_total": self._sum_calls_s,
+            "sum_calls_total": self._results.sum_calls,
+            "sum_call_seconds_total": self._results.sum_calls_s,
         }
 
     def _set_timer(self, now: float) -> None:
@@ -249,9 +247,6 @@ class Dispatcher:
     def _learn(self, now: float) -> None:
         calls, self._learn_at = self._tables.calls, now + self._unit_s
         if len(answered := np.flatnonzero(calls.took_s > 0)):
-            sums_s = calls.took_s[answered[calls.wants[answered] & SUMS > 0]]
-            self._sum_calls += len(sums_s)
-            self._sum_calls_s += float(np.minimum(sums_s, 1.0).sum())
             is_fair = (calls.sent_at[answered] > self._patience.stalled_until) & ~calls.misleads[answered]
             fair = answered[is_fair]
             self.lag.on_answers(calls.seat[fair], calls.took_s[fair] - calls.expected_s[fair])

@@ -33,6 +33,7 @@ class Results:
     ) -> None:
         self._tables, self._planner, self._caller, self._jobs = tables, planner, planner.caller, jobs
         self._credit, self._patience, self._rules, self._on_proven = credit, patience, rules, on_proven
+        self.sum_calls, self.sum_calls_s = 0, 0.0  # From tick to tick, so with the dispatcher's own lag.
 
     def take(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
         """Proofs are checked now, and sums once their proofs are in. Returns False if it was not owed."""
@@ -45,6 +46,9 @@ class Results:
         call: Call = calls.owed[slot]
         calls.owed[slot], calls.fate[slot] = None, USED
         holder, items, is_copy = call.holder, call.items, call.purpose is TRIAL or call.purpose is PROBE
+        if call.wants & SUMS:
+            self.sum_calls += 1
+            self.sum_calls_s += min(now - call.tick_at, 1.0)
         came_at, lag = now, self._caller.lag
         if (
             lag.unread_s and call.purpose is not PROBE

@@ -41,6 +41,7 @@ class Call(msgspec.Struct, gc=False):
     work: bytes
     purpose: Purpose
     is_hedge: bool
+    tick_at: float  # When the tick that sent it began.
     overdue: bool = False
     passed_on: bool = False  # It is no longer responsible for its picks.
 
@@ -79,7 +80,7 @@ class Caller:
         run, first = self._number_pieces(device.id, pieces)
         ticket = holder.tickets.issue(run, first, pieces, work, is_probe)
         device.owed[call_id] = slot
-        calls.owed[slot] = Call(slot, call_id, holder, wants, items, work, purpose, is_hedge)
+        calls.owed[slot] = Call(slot, call_id, holder, wants, items, work, purpose, is_hedge, now)
         calls.run[slot], calls.first[slot] = run, first
         if hedged and hedged.is_hedge:
             least_s = self.lag.next_wait_s(now - calls.sent_at.item(hedged.slot))
