@@ -189,21 +189,27 @@ def _is_explained(url: str, began: int, ended: int, record: Record) -> bool:
     )
 
 
+def _had_text_before(attempt: Attempt, later: Attempt) -> bool:
+    """Then nothing can have freed its id since."""
+    return 0 < attempt.first_token < later.sent
+
+
 def _may_have_freed(attempt: Attempt, other: Attempt) -> bool:
     """Its id, for the other. A stream that no engine took has its refusal as its last event."""
     is_untaken = attempt.outcome == "error" and not (attempt.text or attempt.logprobs or attempt.queued)
-    return is_untaken and attempt.sent + UNANSWERED_MS <= attempt.ended <= other.ended
+    is_late = attempt.sent + UNANSWERED_MS <= attempt.ended <= other.ended
+    return is_untaken and is_late and not _had_text_before(other, attempt)
 
 
 def _judge_retries(attempts: list[Attempt], out: Findings) -> None:
     accepted = [each for each in attempts if each.status == 200]
     for first, second in itertools.combinations(accepted, 2):
-        if _may_have_freed(first, second) or _may_have_freed(second, first):
-            continue
+        is_freed = _may_have_freed(first, second) or _may_have_freed(second, first)
         if first.content != second.content:
-            out.expect("retry: other content", False, first, second)
+            if not is_freed:
+                out.expect("retry: other content", False, first, second)
             continue
-        same = first.seed == second.seed and len({*first.versions, *second.versions}) <= 1
+        same = first.seed == second.seed and (is_freed or len({*first.versions, *second.versions}) <= 1)
         if first.outcome == second.outcome == "done":
             same = same and (first.text, first.digest) == (second.text, second.digest)
         overlap = second.sent < first.ended and first.url != second.url
@@ -215,8 +221,11 @@ def _judge_refusals(attempts: list[Attempt], record: Record, out: Findings) -> N
         if attempt.status == 409:
             rivals = [each for each in attempts if each.content != attempt.content]
             owns_id = any(
-                not _may_have_freed(each, attempt)
-                and not any(rival.status == 200 and _may_have_freed(rival, each) for rival in rivals)
+                _had_text_before(each, attempt)
+                or not (
+                    _may_have_freed(each, attempt)
+                    or any(rival.status == 200 and _may_have_freed(rival, each) for rival in rivals)
+                )
                 for each in attempts
                 if each.status == 200 and each.content == attempt.content
             )

@@ -21,3 +21,25 @@ def test_any_sign_that_an_id_was_taken_holds_later_attempts_to_it(taken, later):
     _judge_retries(attempts, findings)
     _judge_refusals(attempts, Record(), findings)
     assert bool(findings.broken) == bool(taken)
+
+
+EARLIER = replace(LATER, sent=0, first_token=100)
+ANSWERED = replace(LATER, first_token=4500)
+RIVAL = replace(REFUSED, sent=200, content={"seed": 2})
+
+
+@pytest.mark.parametrize(
+    "attempts",
+    [
+        pytest.param([REFUSED, replace(LATER, seed=1)], id="another seed"),
+        pytest.param([EARLIER, RIVAL], id="other content during an answer"),
+        pytest.param(
+            [EARLIER, replace(REFUSED, sent=200, versions=["new"])], id="another version during one"
+        ),
+        pytest.param([RIVAL, ANSWERED, replace(REFUSED, sent=6000, ended=6001, status=409)], id="409 after"),
+    ],
+)
+def test_an_untaken_stream_excuses_no_other_seed_and_nothing_after_a_token(attempts):
+    _judge_retries(attempts, findings := Findings())
+    _judge_refusals(attempts, Record(), findings)
+    assert findings.broken

@@ -154,8 +154,9 @@ async def test_an_old_response_that_could_call_no_tool_is_replayed_without_its_t
 
 @pytest.mark.parametrize(("heeded", "more", "status"), PASSED_OVER)
 async def test_an_old_id_keeps_its_answer_though_its_body_is_now_read_otherwise(
-    rig: Rig, heeded, more, status
+    rig: Rig, monkeypatch, heeded, more, status
 ):
+    monkeypatch.setattr(admission, "CONFIRMING_REVISION", 0)
     first = await send(rig, heeded)
     await rig.until_answers_kept(1)
     assert first[0] == 200 and (await send(rig, heeded | more))[0] == status

@@ -220,6 +220,19 @@ def test_a_listed_number_whose_exponent_is_refused_is_read_as_a_percentage(monke
 
 
 @pytest.mark.parametrize(
+    ("items", "wishes", "expected"),
+    [
+        ([{"enum": [1.0, 1.5]}, SHARE], {"[100]": 60, "[1]": 50, "[100.0e-2]": 20}, "[1]"),
+        ([SHARE, {"const": 2.5}], {"[250]": 60, "[0.25]": 50, "[250.0]": 20}, "[0.25]"),
+        ([SHARE, {"const": 1.2}], {"[120]": 60, "[1]": 50, "[120.0]": 45, "[120.0e-5]": 44}, "[1]"),
+    ],
+)
+def test_a_listed_number_and_a_bounded_one_keep_their_meanings(monkeypatch, items, wishes, expected):
+    script(monkeypatch, wishes)
+    assert generate(Options(grammar=grammar_of({"prefixItems": items}))).text.strip() == expected
+
+
+@pytest.mark.parametrize(
     ("first", "wishes", "expected"),
     [
         ("uri", {'["acme.com"]': 60, '["https://acme.com"]': 20}, '["https://acme.com"]'),
