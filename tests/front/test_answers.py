@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import threading
 import time
 
 import msgspec
@@ -70,6 +71,29 @@ async def test_a_chat_ends_while_the_store_is_away_and_the_next_process_saves_it
     rig.serve(rig.models[1])
     assert await rig.ask(chat(), "id", front=1) == (200, first)
     assert not list(unsaved_dir.iterdir())
+
+
+async def test_a_reply_ends_once_the_store_has_its_answer_though_this_disk_hangs(rig: Rig, kept, monkeypatch):
+    hangs, is_mended, write = threading.Event(), threading.Event(), Answers._write
+
+    def hang(path, data):
+        hangs.set()
+        is_mended.wait()
+
+    async def write_late(self, unsaved):
+        await until(hangs.is_set)
+        await write(self, unsaved)
+
+    monkeypatch.setattr(answers, "write_private", hang)
+    monkeypatch.setattr(Answers, "_write", write_late)
+    try:
+        async with asyncio.timeout(PATIENCE_S):
+            await asyncio.gather(*(kept.keep(f"id-{each}", BINDING, SEAL, HELLO, 0) for each in range(40)))
+            assert await kept.find("id-0", BINDING, SEAL) == HELLO
+            await asyncio.to_thread(time.time)  # Name servers and models' files need those threads.
+    finally:
+        is_mended.set()
+    await kept.finish_saving(PATIENCE_S)
 
 
 async def answer_as_its_front_is_lost(rig: Rig, monkeypatch):

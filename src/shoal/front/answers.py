@@ -10,6 +10,7 @@ import logging
 import time
 import uuid
 from collections.abc import Awaitable, Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -99,6 +100,7 @@ class Answers:
         self._safe: dict[str, asyncio.Event] = {}  # Of those, by key.
         self._clock: Cache[float] = Cache(CLOCK_READ_KEPT_S)
         self._unsaved_bytes = 0
+        self._disk = ThreadPoolExecutor()  # Its own, since a disk that hangs takes every thread.
 
     async def find(self, key: str, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         """One for each choice, or none."""
@@ -211,7 +213,11 @@ class Answers:
         path: Path | None,
         heir_s: float | None,
     ) -> None:
-        writing = asyncio.create_task(self._write(unsaved))
+        async def write() -> None:
+            await self._write(unsaved)
+            safe.set()  # Also while this disk hangs.
+
+        writing = asyncio.create_task(write())
         await asyncio.wait([writing], timeout=patience_s)
         if path is None and (not writing.done() or writing.exception()):
             copying = asyncio.sleep(0) if heir_s is None else self._hand_on(unsaved, heir_s, writing)
@@ -219,7 +225,7 @@ class Answers:
         safe.set()
         await writing
         if path:
-            await asyncio.to_thread(path.unlink, missing_ok=True)
+            await asyncio.wrap_future(self._disk.submit(path.unlink, missing_ok=True))
 
     async def _hand_on(self, unsaved: _Unsaved, most_s: float, writing: asyncio.Task[None]) -> None:
         """One record at a time, since tokens share the links. An heir gets the head only after all parts."""
@@ -240,7 +246,7 @@ class Answers:
     async def _set_aside(self, data: bytes) -> Path | None:
         path = self._unsaved_dir / f"{uuid.uuid4().hex}.answer"
         try:
-            await asyncio.to_thread(write_private, path, data)
+            await asyncio.wrap_future(self._disk.submit(write_private, path, data))
         except OSError as error:
             log.warning("the store is away, and a finished answer is only in memory: %s", error)
             return None
