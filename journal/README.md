@@ -124,6 +124,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)
 - [A herd of TLS handshakes was blamed on the store](bugs/handshakes-blamed-on-store.md)
 - [A silent store was blamed on a crowd](bugs/a-silent-store-was-blamed-on-a-crowd.md)
+- [A hung disk held a finished reply](bugs/a-hung-disk-held-a-finished-reply.md)
+- [An old engine ran the new release's parsers](bugs/an-old-engine-ran-new-parsers.md)
 - [A front shook hands with clients that had left](bugs/handshakes-for-the-departed.md)
 - [A slow disk and keyless uploads held a front's loop](bugs/what-held-a-fronts-loop.md)
 - [A ledger that was slow to copy was never backed up](bugs/a-slow-backup-never-ends.md)

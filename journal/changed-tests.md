@@ -153,3 +153,5 @@ An independent review (model-run) read each test and check that lost or changed 
 | `test_reports`: the idle device | Slightly laxer: it passes over a call, where that raised. The new test needs it, and no assertion has changed |
 | `test_silent_member`, two drills, a crowd in every step | Yes. They left `tests/open/`, and ask for the same or more |
 | `test_publishing`, `test_supervisor`, `test_strangers`, the engine's `test_doubts`, the store's fakes and members | The same or stricter |
+
+That review wrote the stricter judge, the old id's revision and the three cases, and they were taken as it wrote them.

@@ -11,6 +11,7 @@ import pytest
 
 from shoal.errors import BadInput
 from shoal.model.text import grammar as grammar_module
+from shoal.model.text.body import REVISION
 from shoal.model.text.grammar import Follower, GrammarFailed, ParsersLost, Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.text.parsing.pool import Lost
@@ -63,6 +64,20 @@ def test_a_grammar_is_compiled_once_and_its_processes_end_with_their_use(toy, pa
     del vocabulary
     gc.collect()
     until(lambda: not any(parsers()))
+
+
+@pytest.mark.parametrize("asker", [{}, {"revision": REVISION - 1}, {"revision": REVISION + 1}])
+def test_parsers_from_a_release_that_was_installed_meanwhile_give_no_mask(toy, monkeypatch, asker):
+    tokens = grammar_module._tokens
+
+    def of_another_release(*arguments):
+        own = tokens(*arguments)
+        return {"spellings": own.spellings, "ends": own.ends} | asker
+
+    monkeypatch.setattr(grammar_module, "_tokens", of_another_release)
+    monkeypatch.setattr(grammar_module, "MAX_LOSSES", 2)
+    with pytest.raises(ParsersLost):
+        Follower(Vocabulary(toy), Options(grammar=GRAMMAR)).allowed_after(REPLY)
 
 
 @pytest.mark.parametrize("lost", [[2], [1, 2], [0, 1, 2]])

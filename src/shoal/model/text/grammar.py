@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
+from shoal.model.text.body import REVISION
 from shoal.model.text.dialect import dialect_of
 from shoal.model.text.markup import END_THINK, THINK
 from shoal.model.text.options import Options
@@ -151,7 +152,7 @@ class Vocabulary:
 
 
 def _tokens(text: Text, marks: tuple[str, ...], size: int, ends: list[int]) -> Tokens:
-    return Tokens(list(map(text.speller(marks), range(size))), ends)
+    return Tokens(list(map(text.speller(marks), range(size))), ends, REVISION)
 
 
 class Follower:

@@ -12,6 +12,7 @@ OUT_OF_BOUNDS = "it takes too much time or memory"
 class Tokens(msgspec.Struct):
     spellings: list[bytes]  # Empty for those that a reply does not show.
     ends: list[int]
+    revision: int  # The asker's. Another release may have been installed since it started.
 
 
 class Ask(msgspec.Struct, array_like=True):
