@@ -10,6 +10,6 @@
 Any other process that is started anew is a whole role, which says its own revision to its peers.
 
 **Cost.** A coordinator is down while its release is installed. A version's first parser takes 0.2 s more of a crowded core to start.
-With the old loop, a draining 0.2.0 takes a parser that ends for the schema's fault, so such a request can get a false error there, but no wrong reply.
+With the old loop, a draining 0.2.0 takes a parser that ends for the schema's fault, so such a request can get a false 400 there: 8 of 24 did in a rerun, and none got a wrong reply or other text.
 
 **Test.** `test_parsers_from_a_release_that_was_installed_meanwhile_give_no_mask`.

@@ -4,6 +4,7 @@ import itertools
 import shutil
 import socket
 from pathlib import Path
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -13,6 +14,7 @@ from aiohttp.test_utils import TestServer
 from shoal.cluster import publishing
 from shoal.cluster.library import Library
 from shoal.cluster.origin.depot import Depot, Interrupted, hash_file
+from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.publishing import publish
 from shoal.errors import BadInput
 from shoal.model.format import Model
@@ -53,6 +55,21 @@ async def test_a_broken_transfer_resumes_and_a_wrong_one_leaves_nothing(tmp_path
         await depot.receive(name, 2, 6, chunks(b"cdef"))
     await depot.receive(name, 3, 6, chunks(b"def"))
     assert await depot.verify(name)
+
+
+@pytest.mark.parametrize("left", [lambda whole: whole, lambda whole: whole + b"\0", lambda whole: whole[:9]])
+async def test_a_manifest_is_fetched_whatever_a_crash_left_of_it(tmp_path, monkeypatch, left):
+    model, library = make_toy(tmp_path / "toy", layers=1), Library(tmp_path / "library")
+    (tmp_path / model.version).write_bytes(model.manifest_bytes)
+    depot, app = Depot(library), web.Application()
+    with pytest.raises(ConnectionError):
+        await depot.receive(model.version, 0, 1 << 20, chunks(left(model.manifest_bytes), ConnectionError()))
+    app.add_routes([web.static("/", tmp_path)])
+    role = SimpleNamespace(library=library, report_metrics=lambda read: None)
+    async with TestServer(app) as peer, aiohttp.ClientSession() as session:
+        monkeypatch.setattr(Keeper, "_peer_urls", lambda _: [f"http://127.0.0.1:{peer.port}"])
+        await Keeper(role, depot, session)._fetch_manifest(model.version)
+    assert library.manifest(model.version) == model.manifest
 
 
 def test_a_model_that_does_not_fit_is_refused_before_it_is_sent(tmp_path):

@@ -179,7 +179,8 @@ class Keeper:
         if not await self._depot.verify(version) and self._library.manifest(version):
             remembered = self._library.model(version).manifest_bytes
             (self._library.files / version).write_bytes(remembered)
-        await self._fetch(version, MAX_MANIFEST_BYTES)
+        # Its size is not known, so a part that a crash left may be all of it, with no rest to ask for.
+        await self._fetch(version, MAX_MANIFEST_BYTES, may_resume=False)
 
     async def _tend(
         self, manifest: Manifest, file_hash: str, size_bytes: int, info: SliceInfo | None
@@ -200,12 +201,12 @@ class Keeper:
             raise BadInput(f"the file {info.hash} is not {info.name}, as the manifest says")
         self._library.save_keys(info.hash, Checker(self._role.secret("check"), *shape).make_keys(loaded))
 
-    async def _fetch(self, file_hash: str, limit_bytes: int) -> None:
+    async def _fetch(self, file_hash: str, limit_bytes: int, may_resume: bool = True) -> None:
         if await self._depot.verify(file_hash):
             return
         for url in self._peer_urls():
             offset = self._depot.received_bytes(file_hash)
-            offset = offset if offset < limit_bytes else 0
+            offset = offset if may_resume and offset < limit_bytes else 0
             try:
                 headers = {"Range": f"bytes={offset}-"}
                 async with self._session.get(
