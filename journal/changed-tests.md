@@ -155,3 +155,15 @@ An independent review (model-run) read each test and check that lost or changed 
 | `test_publishing`, `test_supervisor`, `test_strangers`, the engine's `test_doubts`, the store's fakes and members | The same or stricter |
 
 That review wrote the stricter judge, the old id's revision and the three cases, and they were taken as it wrote them.
+
+## The check's rule for a front's own line
+
+`8bad156` gave the 429 "More requests have come at once" [a rule of its own](bugs/a-silent-store-was-blamed-on-a-crowd.md) in `checks/judge_errors.py`. An independent review (model-run) read it, and tried it on three coordinators and on records of the check.
+
+| Question | Verdict at `8bad156` |
+| --- | --- |
+| Was the old rule wrong? | Yes. With a sound store and a crowd of connections, 4 of 8 requests of 0.5 s got that 429. With a frozen store and 30 requests waiting for it, all 8 of 0.5 or 1 s did. The old rule knew neither cause, and failed a run of the mended front |
+| Is the new one as strict? | In part. It rightly drops droughts, limps and the start. **But it excuses the 429 by a hit store alone, which was not seen to cause it:** without the 30, all 8 requests got 504. In the record of CI's run, a made-up 429 loses its excuse at 297 attempts and gains one at 121, of which 92 had no burst at their front |
+| Can it fail a right system where the old one did not? | Hardly. In three runs of the two tests, the only deadlines of up to 3 s that lost their excuse were those at the last freeze, where no burst comes |
+
+All eight such errors in six records came while the greedy account was at that very front. A rule that asks for that beside the hit store passes all eight.
