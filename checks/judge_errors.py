@@ -6,7 +6,7 @@ from checks.findings import Findings
 from checks.greed import DEADLINE_S
 from checks.records import Attempt, Costly, Record
 
-WEARING_OFF_MS, CLOCK_MS = 12_000, 200
+WEARING_OFF_MS, BURST_MS, CLOCK_MS = 12_000, 1000, 200
 STORE_PATIENCE_MS = 4_900
 HURRIED_S, SHORT_S = 1, 6  # Deadlines that a key's look-up may not fit into, and those that a line may not.
 STORE_PARTS = ("store", "mongod", "links")
@@ -49,7 +49,7 @@ class Causes:
             case "unavailable":
                 return self._was_unavailable(message, asked.url, deadline_s, span)
             case "overloaded" if "come at once" in message:
-                return self._front_was_behind(asked.url, deadline_s, span)
+                return self._front_was_behind(asked, deadline_s, span)
             case "overloaded":
                 in_line = "in line" in message and (deadline_s <= SHORT_S or self._was_hit(span))
                 return in_line or _meets(self._loads + self._thirsts, *span)
@@ -63,14 +63,11 @@ class Causes:
                 return False  # No account of the run has limits.
         return True
 
-    def _front_was_behind(self, url: str, deadline_s: float, span: Span) -> bool:
+    def _front_was_behind(self, asked: Attempt | Costly, deadline_s: float, span: Span) -> bool:
         """Its own line waits for its port and for the store, and never for a device."""
-        spells = [(each.began, each.ended) for each in self._record.spells if each.url == url]
-        return (
-            _meets(self._rushes, *span)
-            or (deadline_s <= SHORT_S and self._store_was_hit(span))
-            or (deadline_s <= HURRIED_S and _meets(spells, *span, 0))
-        )
+        spells = [(each.began, each.ended) for each in self._record.spells if each.url == asked.url]
+        is_short = deadline_s <= (SHORT_S if self._store_was_hit(span) else HURRIED_S)
+        return _meets(self._rushes, *span) or (is_short and _meets(spells, asked.sent, asked.ended, BURST_MS))
 
     def _was_unavailable(self, message: str, url: str, deadline_s: float, span: Span) -> bool:
         if "it is stopping" in message:

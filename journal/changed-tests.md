@@ -166,4 +166,4 @@ That review wrote the stricter judge, the old id's revision and the three cases,
 | Is the new one as strict? | In part. It rightly drops droughts, limps and the start. **But it excuses the 429 by a hit store alone, which was not seen to cause it:** without the 30, all 8 requests got 504. In the record of CI's run, a made-up 429 loses its excuse at 297 attempts and gains one at 121, of which 92 had no burst at their front |
 | Can it fail a right system where the old one did not? | Hardly. In three runs of the two tests, the only deadlines of up to 3 s that lost their excuse were those at the last freeze, where no burst comes |
 
-All eight such errors in six records came while the greedy account was at that very front. A rule that asks for that beside the hit store passes all eight.
+All eight such errors in six records came while the greedy account was at that very front. A rule that asks for that beside the hit store passes all eight, and the check now has that rule, as the review gave it.

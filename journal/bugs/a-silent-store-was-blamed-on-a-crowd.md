@@ -17,4 +17,4 @@ With three coordinators, the store frozen a second before and a crowd of connect
 
 **The check was wrong too.** With the store frozen 0.1 s before, and 30 requests of another account waiting for it, a request of 0.5 s whose key was known got that 429 after 190 ms, in 3 of 3 tries, and 504 without the 30.
 That is [the line's design](../../docs/api.md#deadlines): so soon, a front can't tell a slow store from one that is gone. The check knew only an engine's line. It excused the front's by a drought or a limp,
-which can't fill it, and not by the store or by a burst, which can. It now has [a rule of its own](../changed-tests.md) for it. That rule would have passed the run above, so only the test named here guards the fix.
+which can't fill it, and not by a burst, which can. It now has [a rule of its own](../changed-tests.md) for it. That rule would have passed the run above, so only the test named here guards the fix.

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from checks.findings import Findings
-from checks.judge_errors import WEARING_OFF_MS, judge_errors
+from checks.judge_errors import BURST_MS, WEARING_OFF_MS, judge_errors
 from checks.judge_replies import CHANCE_TOKENS, PASS_TOKENS, front_was_away, judge_replies
 from checks.records import Attempt, Drought, Fault, Limp, Outage, Record, Spell
 from shoal.front.intake import no_turn
@@ -54,13 +54,14 @@ def test_only_its_own_kind_of_fault_excuses_an_error_and_only_for_a_while(code, 
 @pytest.mark.parametrize(
     ("deadline_s", "part", "more", "holds"),
     [
-        (6, "mongod", {}, True),
-        (7, "mongod", {}, False),
+        (6, "mongod", {"spells": [Spell("a", SENT, ENDED, {})]}, True),
+        (7, "mongod", {"spells": [Spell("a", SENT, ENDED, {})]}, False),
+        (0.5, "mongod", {}, False),
         (0.5, "engine", {}, False),
         (1, "engine", {"spells": [Spell("a", SENT, ENDED, {})]}, True),
         (2, "engine", {"spells": [Spell("a", SENT, ENDED, {})]}, False),
         (1, "engine", {"spells": [Spell("b", SENT, ENDED, {})]}, False),
-        (1, "engine", {"spells": [Spell("a", 0, SENT, {})]}, False),
+        (1, "engine", {"spells": [Spell("a", 0, SENT - BURST_MS - 1, {})]}, False),
         (0.5, "engine", {"droughts": [[Drought(SENT, ENDED)]]}, False),
         (0.5, "engine", {"limps": [Limp(SENT, ENDED, 0)]}, False),
     ],
