@@ -25,10 +25,10 @@ from shoal.front.accounts import Accounts
 from shoal.front.errors import ApiError
 from shoal.ledger import deeds
 from shoal.store import election, guard, keys, mark, pace
-from shoal.store.backup import back_up, restore
+from shoal.store.backup import back_up, restore, verify
 from shoal.store.base import StoreAway, upsert
 from shoal.store.sqlite import SqliteStore
-from tests.store.fakes import MemoryStore
+from tests.store.fakes import Hold, MemoryStore
 from tests.store.test_backup import lone_coordinator, put, shoal_store
 from tests.store.test_mark import ACCOUNT, Coordinator, used_store
 
@@ -429,3 +429,26 @@ async def test_a_model_is_deleted_on_the_stores_word_and_not_on_a_peers(tmp_path
     steward._adopt_stored(other)
     keeper._sweep(steward._state)
     assert library.ready_versions() == []
+
+
+@pytest.mark.parametrize("key", ["account/ada", election.KEY, mark.KEY])
+@pytest.mark.parametrize("call", ["get", "cas"])
+async def test_a_paused_restore_changes_nothing_in_a_store_that_another_has_finished(tmp_path, call, key):
+    old, _ = await used_store(tmp_path)
+    await election.outrank(old, 1)
+    await back_up(old, file := tmp_path / "backup", "credit/", "credit/head")
+    store, hold = MemoryStore(), Hold(call, key)
+    await store.put_if_absent(mark.RESTORING, verify(file).encode())
+    for each in "account/ada", election.KEY, mark.KEY:  # As an interrupted try leaves them.
+        await store.put_if_absent(each, old.records[each].value)
+    paused = asyncio.create_task(restore(store.client(hold), file))
+    await hold.reached.wait()
+    await restore(store, file)
+    await Coordinator(tmp_path, "a", store).serve()
+    await keys.reinstate(store, ["ada"])
+    await election.outrank(store, 1 << 40)
+    served = dict(store.records)
+    hold.released.set()
+    with pytest.raises(StoreAway):
+        await paused
+    assert store.records == served

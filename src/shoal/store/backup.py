@@ -13,7 +13,7 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.store import checksums, election, forcing, holds, keys, mark
-from shoal.store.base import Fenced, Record, Store, StoreAway, prefix_end, scan_large, update
+from shoal.store.base import Fenced, Record, Store, StoreAway, prefix_end, scan_large
 from shoal.store.drafts import drafting
 from shoal.store.mark import RESTORING, Mark
 from shoal.store.sqlite_file import has_table
@@ -200,8 +200,11 @@ async def _fill(
     """
 
     async def rewrite(key: str, value: bytes) -> None:
-        if key.startswith(rewritten) and (record := await store.get(key)) and record.value != value:
-            await update(store, key, lambda _: value)
+        while key.startswith(rewritten) and (record := await store.get(key)) and record.value != value:
+            if await store.get(RESTORING) != claim:  # Another try may have ended, and the store be in use.
+                raise StoreAway(_LOST)
+            if await store.cas(key, record.revision, value):
+                break
 
     async def renewed_claim(claim: Record | None) -> Record:
         if not (claim and await store.cas(RESTORING, claim.revision, claim.value)):
