@@ -148,6 +148,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A reply could go on from a token that had come without its digest](bugs/a-reply-went-on-without-its-digest.md)
 - [Under `store_uri`, a replaced secret was let in](bugs/a-replaced-secret-was-let-in.md)
 - [Under `store_uri`, 10 s of silence let a stray secret in](bugs/silence-let-a-stray-secret-in.md)
+- [A paused restore wrote over a store in use](bugs/a-paused-restore-wrote-over-a-store-in-use.md)
 - [The upgrade loop stopped at its first host under `store_uri`](bugs/the-upgrade-loop-stopped-under-store-uri.md)
 - [A role that crashed came back with a certificate that the others had refused](bugs/a-crashed-role-took-a-wrong-certificate.md)
 - [A running coordinator gave up its good certificate for one that nobody trusts](bugs/foreign-certificate.md)
