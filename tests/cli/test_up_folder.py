@@ -9,7 +9,9 @@ from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cli.resuming import read_choices
 from shoal.cluster.local import LocalCoordinator
 from shoal.cluster.ports import reserve_ports
+from shoal.cluster.secrets import Secrets, read_secrets
 from shoal.cluster.site.deployment import add_coordinators
+from shoal.cluster.site.rotation import rotate
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 
@@ -78,3 +80,18 @@ async def test_the_port_may_be_given_as_a_setting(tmp_path):
     cluster = LoopbackCluster(tmp_path, Wishes(settings={"port": port}), print)
     await cluster.stop()
     assert [each.settings.port for each in cluster.coordinators] == [port]
+
+
+@pytest.mark.parametrize("stale", range(3))
+@pytest.mark.parametrize("change", [Secrets.rotated, Secrets.with_new_admin_key, None])
+def test_an_old_or_damaged_secret_never_replaces_the_latest(tmp_path, stale, change):
+    def secret_files():
+        LoopbackCluster(tmp_path, Wishes(port=0, coordinators=3), print)
+        return sorted(tmp_path.glob("c*/secret"))
+
+    old = secret_files()[stale].read_text()
+    rotate(tmp_path, change or Secrets.rotated)
+    latest = read_secrets(tmp_path / "c0" / "secret")
+    (tmp_path / f"c{stale}" / "secret").write_text(old if change else latest.text()[:-1])
+    assert list(map(read_secrets, secret_files())) == [latest] * 3
+    assert (tmp_path / "admin.key").read_text() == latest.admin_key

@@ -236,7 +236,7 @@ class LoopbackCluster:
         plan = plan_cluster(self._folder, overrides)
         for settings in plan:
             check_free(settings.listen, [settings.port, *settings.ports])
-        secret = last_secret(plan)
+        secret = last_secret(plan, self._folder / "admin.key")
         write_private(self._folder / OWN_MARK, b"")
         coordinators = [LocalCoordinator(settings, secret) for settings in plan]
         write_private(self._folder / "admin.key", secrets.admin_key(plan[0]))

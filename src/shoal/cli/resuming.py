@@ -42,11 +42,22 @@ def last_ports(folder: Path, names: list[str]) -> list[dict[str, int]]:
     return [ports[name] for name in names]
 
 
-def last_secret(plan: list[Settings]) -> str:
-    """Any coordinator's will do. A new one would end the API keys and the request ids in their data."""
-    for settings in plan:
-        if settings.secret_file.exists():
-            return secrets.read_private(settings.secret_file)
+def last_secret(plan: list[Settings], admin_key_file: Path) -> str:
+    """The latest copy. A new or an older one would end the API keys and the request ids in their data."""
+    texts = {
+        each.secret_file: secrets.read_private(each.secret_file) for each in plan if each.secret_file.exists()
+    }
+    admin_key = admin_key_file.read_bytes().strip() if admin_key_file.exists() else b""
+
+    def recency(path: Path) -> tuple[int, bool]:
+        try:
+            copy = secrets.read_secrets(path)
+        except BadInput:
+            return -1, False
+        return len(copy.retired), copy.admin_key.encode() == admin_key
+
+    if texts:
+        return texts[max(texts, key=recency)]
     if used := next((each for each in plan if each.library_dir.exists()), None):
         raise BadInput(f"{used.secret_file} is lost. Put it back, or remove {used.dir} to start anew")
     return secrets.new_secret()

@@ -1,0 +1,14 @@
+# `shoal up` spread an old secret over the latest
+
+**Found by** an independent test of the operator's tools (model-run).
+
+**How it showed.** After a rotation, the first of three coordinators' folders was put back from before it. `shoal up` wrote that folder's secret over the two others, which were the only copies. Ids from after the rotation then got 409 for good.
+
+**Cause.** It took the first copy that it found, as was right before a secret could be rotated.
+
+**Fix.** It takes the copy that has been through most rotations, and of those one that gives the folder's `admin.key`. So an old folder undoes no `rotate admin-key` either, and a damaged copy is passed over.
+`shoal rotate` already took the latest, and `shoal init` refuses copies that differ.
+
+**Cost.** None.
+
+**Test.** `test_an_old_or_damaged_secret_never_replaces_the_latest`.
