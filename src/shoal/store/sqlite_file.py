@@ -9,6 +9,7 @@ import fcntl
 import os
 import sqlite3
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from filelock import FileLock
@@ -32,7 +33,7 @@ def exists(path: Path) -> bool:
 def turn(path: Path, timeout_s: float) -> FileLock:
     """A commit may go on to checkpoint, outside SQLite's write lock. Before 3.51.3, a write at that
     moment can be lost (sqlite.org/wal.html#walresetbug), so writers hold this lock across both."""
-    return FileLock(f"{path}-turn", timeout_s, mode=0o600)
+    return FileLock(_turn_file(path), timeout_s, mode=0o600)
 
 
 def connect(path: Path, timeout_s: float = 5.0, *, create: bool = False) -> sqlite3.Connection:
@@ -47,6 +48,7 @@ def connect(path: Path, timeout_s: float = 5.0, *, create: bool = False) -> sqli
                 raise sqlite3.DatabaseError("the file is gone, or has no bytes")
             _count_file(path).unlink(missing_ok=True)
             path.touch(mode=0o600)
+        _make_for_owner(path)
         acknowledged = _noted_count(path)
         db = sqlite3.connect(path, timeout=timeout_s, isolation_level=None)
         on_failure.callback(db.close)
@@ -102,6 +104,18 @@ def _count(db: sqlite3.Connection) -> int:
         case [(int(count),)] if count >= 0:
             return count
     raise sqlite3.DatabaseError("its count of commits is damaged")
+
+
+def _make_for_owner(path: Path) -> None:
+    """As SQLite does with its own, or a command that root runs would lock the coordinator out."""
+    owner = path.stat()
+    for beside in (_count_file(path), _turn_file(path)) if os.geteuid() == 0 and owner.st_uid else ():
+        with contextlib.suppress(OSError), open(beside, "xb", opener=partial(os.open, mode=0o600)) as file:
+            os.fchown(file.fileno(), owner.st_uid, owner.st_gid)
+
+
+def _turn_file(path: Path) -> Path:
+    return Path(f"{path}-turn")
 
 
 def _count_file(path: Path) -> Path:
