@@ -193,6 +193,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A very large reply delayed the endings of others](bugs/large-reply-delays-endings.md)
 - [A worker deleted its owner's files](bugs/worker-deleted-foreign-files.md)
 - [A worker lost the receipts of unsettled work](bugs/lost-receipts.md)
+- [Lending to another cluster deleted the first one's receipts](bugs/another-clusters-receipts.md)
+- [A flipped bit in a stored receipt barred an honest worker](bugs/a-flipped-bit-in-a-receipt.md)
 - [A worker that was killed together with its dispatcher lost work](bugs/killed-with-its-dispatcher.md)
 - [A claim that took over 90 s to send was never paid](bugs/a-slow-claim-was-never-paid.md)
 - [A worker did not take a quota for a full disk](bugs/a-quota-was-no-full-disk.md)

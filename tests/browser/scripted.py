@@ -86,10 +86,10 @@ class Script:
     def forget_peers(self):
         self._peers = asyncio.Queue()
 
-    async def welcome(self):
+    async def welcome(self, cluster=""):
         peer = await self.next_peer()
         peer.hello = await peer.hear(messages.Hello)
-        peer.say(messages.Welcome(0.5, 30.0))
+        peer.say(messages.Welcome(0.5, 30.0, cluster))
         return peer
 
     def grant(self, peer, *files, idle_reason=""):

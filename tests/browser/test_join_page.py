@@ -307,6 +307,22 @@ async def test_a_claim_that_waits_outlasts_a_reload_and_is_not_counted_twice(pho
     assert await page.inner_text("#total") == "103"
 
 
+async def test_a_receipt_waits_for_its_cluster_while_the_tab_lends_to_another(phone, script, rng):
+    page = await unchecked_call(phone, script, rng)
+    await page.reload()
+    other = await script.welcome("another")
+    await eventually(lambda: other.heartbeats)
+    await page.tap("#stop")
+    await shows(page, "#state", "Stopped")
+    assert "not yet confirmed" not in await page.inner_text("body")
+    script.forget_peers()
+    await page.tap("#start")
+    peer = await script.welcome()
+    claim = await peer.hear(frames.Claim)
+    peer.say(messages.Fates(claims_credited=[claim.id]))
+    await shows(page, "#credit", "3")
+
+
 @pytest.mark.parametrize("cause", ["hang", "ban"])
 async def test_a_call_that_the_ledger_has_is_not_counted_twice_after_a_lost_line(phone, script, rng, cause):
     script.total, files = 100, make_files(rng, 1)

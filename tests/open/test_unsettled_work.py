@@ -2,7 +2,7 @@ import pytest
 
 from tests.promises.rig import Rig
 from tests.promises.test_claims_end import stranded
-from tests.worker.test_strongbox import Run, lose_power
+from tests.worker.test_strongbox import Run, flipped_files, lose_power
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/killed-with-its-dispatcher.md")
@@ -23,3 +23,8 @@ def test_work_that_a_crash_left_unsettled_is_paid_after_a_plain_rotation():
     rig.restart("d0")
     rig.run(6)
     assert rig.balances()[device.name] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/a-flipped-bit-in-a-receipt.md")
+def test_a_flipped_bit_costs_one_receipt_at_most(tmp_path):
+    assert all(found for _, found in flipped_files(tmp_path))

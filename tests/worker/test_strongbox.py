@@ -8,17 +8,17 @@ import msgspec
 import pytest
 
 from shoal.wire.messages import Fates
-from shoal.worker.receipts import Awaiting, Receipt, Receipts
+from shoal.worker.receipts import BOOKKEEPING_BYTES, Awaiting, Receipt, Receipts
 from shoal.worker.strongbox import CLAIMABLE_S, OVERDUE_S, Strongbox
 
 NOW = 1e9
 
 
 class Run:
-    def __init__(self, folder, device="device"):
-        self.receipts, self.awaiting = Receipts(), Awaiting("cluster")
+    def __init__(self, folder, device="device", cluster="cluster", **limits):
+        self.receipts, self.awaiting = Receipts(**limits), Awaiting(cluster)
         self.box = Strongbox(folder, device, self.receipts)
-        self.receipts.follow("cluster")
+        self.receipts.follow(cluster)
         self.found = {(each.ticket[0], each.result) for each in self.receipts.unclaimed}
 
     def answer(self, call):
@@ -144,3 +144,70 @@ def test_the_file_of_0_2_0_opens_and_waits_a_day_for_its_slices(tmp_path):
     assert run.receipts.count == 1
     run.review(CLAIMABLE_S + 1)
     assert (run.receipts.count, list(tmp_path.iterdir())) == (0, [])
+
+
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+def test_they_wait_for_their_cluster_while_the_worker_lends_to_another(tmp_path, ending):
+    run = Run(tmp_path)
+    kept = {run.answer(1)}
+    assert run.box.close(NOW)
+    other = Run(tmp_path, cluster="another")
+    others = {other.answer(2)}
+    other.review()
+    assert (other.found, other.receipts.count) == (set(), 1)
+    if ending == "stop":
+        assert other.box.close(NOW)
+    assert (Run(tmp_path).found, Run(tmp_path, cluster="another").found) == (kept, others)
+    other.receipts.follow("cluster")
+    assert [each.ticket[0] for each in other.receipts.unclaimed] == [1]
+
+
+def test_another_clusters_go_after_a_day_or_when_their_room_is_needed(tmp_path):
+    run = Run(tmp_path)
+    _, second = run.answer(1), run.answer(2)
+    assert run.box.close(NOW)
+    other = Run(tmp_path, cluster="another", max_bytes=2 * (BOOKKEEPING_BYTES + len(b"work")))
+    assert other.answer(3)[1]
+    other.receipts.settle(other.awaiting, Fates(used=[3]))
+    assert other.box.close(NOW + 1)
+    other = Run(tmp_path, cluster="another")
+    other.review(CLAIMABLE_S - 1)
+    assert Run(tmp_path).found == {second}
+    other.review(CLAIMABLE_S + 1)
+    assert not any(tmp_path.iterdir()) and not other.receipts.count
+
+
+def flipped_files(folder):
+    """Yields two stored receipts, and what a run finds of them, for each bit of their file."""
+    run = Run(folder)
+    run.answer(1), run.answer(2)
+    assert run.box.close(NOW)
+    (path,) = folder.iterdir()
+    data = path.read_bytes()
+    for bit in range(8 * len(data)):
+        path.write_bytes((int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)))
+        yield claims_of(run.receipts.all), claims_of(Run(folder).receipts.unclaimed)
+
+
+def claims_of(receipts):
+    return {(each.ticket, each.hashes, each.work, each.result) for each in receipts}
+
+
+def test_no_flipped_bit_stops_a_worker_or_makes_it_claim_what_it_did_not_store(tmp_path):
+    assert all(found <= stored for stored, found in flipped_files(tmp_path))
+
+
+def test_a_receipt_with_a_damaged_result_costs_no_other(tmp_path):
+    run = Run(tmp_path)
+    _, whole = run.answer(1), run.answer(2)
+    assert run.box.close(NOW)
+    (path,) = tmp_path.iterdir()
+    path.write_bytes(path.read_bytes().replace(b"sums", b"sumr", 1))
+    assert Run(tmp_path).found == {whole}
+
+
+def test_a_file_without_checksums_opens(tmp_path):
+    receipt = bytes(44), bytes(32), b"work", (b"sums", b"proofs"), "cluster", NOW
+    old = {"device": "device", "cluster": "cluster", "receipts": [receipt]}
+    (tmp_path / "receipts.msgpack").write_bytes(msgspec.msgpack.encode(old))
+    assert Run(tmp_path).found == {(0, (b"sums", b"proofs"))}

@@ -26,10 +26,9 @@ class Display:
 
     def note_total(self, total: int) -> None:
         """The ledger has credit before the device is told of it, and that must not be counted twice."""
-        self._in_ledger = total
-        self._counted_pieces = self._receipts.credited_pieces + sum(
-            each.pieces for each in self._receipts.all
-        )
+        self._in_ledger, receipts = total, self._receipts
+        unsettled = receipts.all.keys() - receipts.foreign
+        self._counted_pieces = receipts.credited_pieces + sum(each.pieces for each in unsettled)
 
     async def show(self) -> None:
         last_news: tuple[str, int | None] = "", None

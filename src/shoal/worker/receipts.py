@@ -2,7 +2,7 @@
 
 A receipt has the call's result, so that it needs no slice. A result is up to sixteen times as large as its
 work, so once results have used up their own room a receipt has the work alone, and a claim computes it again.
-None is dropped to make room. A device that has no room for the work declines calls.
+Only another cluster's are dropped to make room. A device that has no room for the work declines calls.
 """
 
 from collections import deque
@@ -78,19 +78,27 @@ class Receipts:
         self.all: dict[Receipt, None] = {}
         self.unclaimed: deque[Receipt] = deque()
         self.stranded: list[Receipt] = []  # These have no result, and lack a slice to compute it with.
+        self.foreign: deque[Receipt] = deque()  # These wait for the device to return to their cluster.
         self.unsaved: dict[Receipt, None] = {}  # The oldest first.
         self.in_peril = False  # No dispatcher has one of the unsaved in hand.
         self.cluster = ""  # The one that last welcomed the device.
-        self.count = 0
         self.credited_pieces = self.refused_pieces = self.probe_pieces = 0
         self._free_bytes, self._free_result_bytes, self._work_bytes = max_bytes, max_result_bytes, work_bytes
         self._next_claim = 0
         self.on_refusal: Callable[[], None] = lambda: None
         self.on_answer: Callable[[Receipt], None] = lambda _: None  # Before its result leaves.
 
+    @property
+    def count(self) -> int:
+        """Without the foreign ones, since nothing here can settle them."""
+        return len(self.all) - len(self.foreign)
+
     def keep(self, awaiting: Awaiting, call: int, receipt: Receipt) -> bool:
         """Returns False if there is no room for it."""
-        if call in awaiting.calls or self._free_bytes < BOOKKEEPING_BYTES + len(receipt.work):
+        size_bytes = BOOKKEEPING_BYTES + len(receipt.work)
+        while self.foreign and self._free_bytes < size_bytes:
+            self.forget(self.foreign.popleft())
+        if call in awaiting.calls or self._free_bytes < size_bytes:
             return False
         receipt.cluster, awaiting.calls[call] = awaiting.cluster, receipt
         self.all[receipt] = self.unsaved[receipt] = None
@@ -120,8 +128,19 @@ class Receipts:
 
     def follow(self, cluster: str) -> None:
         if cluster != self.cluster or any(receipt.cluster != cluster for receipt in self.unclaimed):
-            self.cluster, unclaimed, self.unclaimed = cluster, self.unclaimed, deque()
-            self._take_back(unclaimed)
+            waiting = [*self.foreign, *self.stranded, *self.unclaimed]
+            self.cluster, self.foreign, self.stranded, self.unclaimed = cluster, deque(), [], deque()
+            self._take_back(waiting)
+
+    def expire(self, saved_before: float) -> None:
+        """Forgets the old ones among those that no dispatcher is asked about."""
+        for waiting in (self.stranded, self.foreign):
+            if old := [each for each in waiting if 0 < each.saved_at < saved_before]:
+                for receipt in old:
+                    self.forget(receipt)
+                rest = [each for each in waiting if each in self.all]
+                waiting.clear()
+                waiting.extend(rest)
 
     def retry_stranded(self) -> None:
         """A slice or a result may have come."""
@@ -129,8 +148,8 @@ class Receipts:
         self._take_back(stranded)
 
     def needed_slices(self) -> set[str]:
-        """Those that receipts without a result name."""
-        lists = {receipt.hashes for receipt in self.all if not receipt.result}
+        """Those that this cluster's receipts without a result name."""
+        lists = {each.hashes for each in self.all if not each.result and each.cluster == self.cluster}
         return {slice_hash for hashes in lists for slice_hash in split_hashes(hashes)}
 
     def begin_claim(self, awaiting: Awaiting, receipt: Receipt) -> int:
@@ -158,11 +177,8 @@ class Receipts:
     def _take_back(self, receipts: Iterable[Receipt]) -> None:
         """A cluster would take another's tickets for forgeries, and bar the device."""
         for receipt in receipts:
-            if receipt.cluster == self.cluster:
-                self.unclaimed.append(receipt)
-                self.in_peril |= receipt in self.unsaved
-            else:
-                self.forget(receipt)
+            (self.unclaimed if receipt.cluster == self.cluster else self.foreign).append(receipt)
+            self.in_peril |= receipt in self.unsaved
 
     def _settle(self, receipts: dict[int, Receipt], ids: list[int]) -> int:
         pieces = 0
@@ -173,6 +189,5 @@ class Receipts:
         return pieces
 
     def _tally(self, receipt: Receipt, sign: int) -> None:
-        self.count += sign
         self._free_bytes -= sign * (BOOKKEEPING_BYTES + self._work_bytes(receipt.work))
         self._free_result_bytes -= sign * receipt.result_bytes

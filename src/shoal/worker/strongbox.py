@@ -5,7 +5,9 @@ or have waited long, are synced as a new file, which is deleted once all are set
 """
 
 import contextlib
+import copy
 import secrets
+import zlib
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -26,6 +28,13 @@ class Unsettled(msgspec.Struct):
     device: str = ""
     cluster: str = ""  # Of the receipts that name none, as those of 0.2.0 don't.
     receipts: list[Receipt] = []
+    checksums: list[int] = []  # One for each, since a damaged claim would bar the device. 0.2.1 had none.
+
+    def sound_receipts(self) -> list[Receipt]:
+        if not self.checksums:
+            return self.receipts
+        pairs = zip(self.receipts, self.checksums, strict=False)
+        return [receipt for receipt, checksum in pairs if _checksum(receipt) == checksum]
 
 
 class Strongbox:
@@ -42,7 +51,7 @@ class Strongbox:
                     self._last_file = self._new_file()
                 continue
             self._files[path] = []
-            for receipt in kept.receipts:
+            for receipt in kept.sound_receipts():
                 receipt.cluster = receipt.cluster or kept.cluster
                 first = by_ticket.setdefault(receipt.ticket, receipt)
                 first.result = first.result or receipt.result
@@ -56,9 +65,7 @@ class Strongbox:
     def review(self, now: float) -> Callable[[], None]:
         """Returns what is to be done on the disk, which any thread may do before the next review."""
         receipts = self._receipts
-        for receipt in [each for each in receipts.stranded if 0 < each.saved_at < now - CLAIMABLE_S]:
-            receipts.stranded.remove(receipt)
-            receipts.forget(receipt)
+        receipts.expire(now - CLAIMABLE_S)
         for held in self._files.values():
             while held and held[-1] not in receipts.all:
                 held.pop()
@@ -109,7 +116,12 @@ class Strongbox:
     def _write(self, path: Path, receipts: list[Receipt], now: float) -> bool:
         for receipt in receipts:
             receipt.saved_at = receipt.saved_at or now
-        return write_kept(path, Unsettled(self._device, receipts[0].cluster, receipts))
+        still = [copy.copy(each) for each in receipts]  # Another thread may give one its result meanwhile.
+        return write_kept(path, Unsettled(self._device, "", still, [_checksum(each) for each in still]))
+
+
+def _checksum(receipt: Receipt) -> int:
+    return zlib.crc32(b"".join([receipt.ticket, receipt.hashes, receipt.work, *(receipt.result or ())]))
 
 
 def _delete(path: Path) -> None:

@@ -81,7 +81,7 @@ async function keepUnsettled() {
   const beganAt = performance.now();
   keeping = true;
   kept = new Set(inPeril.length ? unsettled.receipts : []);
-  await saveUnsettled(device, kept.size ? unsettled : undefined);
+  await saveUnsettled(device, { ...unsettled, receipts: [...kept] });
   await sleep((performance.now() - beganAt) * (1 / KEEPING_SHARE - 1));
   keeping = false;
 }

@@ -5,6 +5,7 @@ import { piecesOf } from "./frames.js";
 
 const MAX_KEPT_BYTES = 64 << 20;
 const BOOKKEEPING_BYTES = 1000;
+const CLAIMABLE_MS = 25 * 3600_000;
 
 export const weightBytes = ({ work, sums, proofs }) => BOOKKEEPING_BYTES + work.length + sums.length + proofs.length;
 
@@ -27,6 +28,7 @@ export class Receipts {
   orphans = new Set(); // No dispatcher has their calls in hand, though one may have their claims.
   cluster = ""; // The one that last welcomed the device.
   #all = new Set();
+  #foreign = []; // These wait for the device to return to their cluster, and count only against the room.
   #freeBytes = MAX_KEPT_BYTES;
   #lastClaim = 0;
   #onRefusal;
@@ -35,8 +37,11 @@ export class Receipts {
     this.#onRefusal = onRefusal;
   }
 
-  /** Returns false if there is no room for it. None is dropped to make room. */
+  /** Returns false if there is no room for it. Only another cluster's are dropped to make room. */
   keep({ calls, cluster }, id, receipt) {
+    while (this.#foreign.length && weightBytes(receipt) > this.#freeBytes) {
+      this.#freeBytes += weightBytes(this.#foreign.shift());
+    }
     if (calls.has(id) || weightBytes(receipt) > this.#freeBytes) return false;
     calls.set(id, Object.assign(receipt, { cluster, at: Date.now() }));
     this.#add(receipt);
@@ -44,15 +49,16 @@ export class Receipts {
   }
 
   /** Those that an earlier spell left unsettled. */
-  restore({ cluster, receipts }) {
+  restore({ cluster, receipts, foreign = [] }) {
     this.cluster = cluster;
+    this.#setAside(foreign);
     for (const receipt of receipts) this.#add(Object.assign(receipt, { cluster: receipt.cluster ?? cluster }));
     this.#takeBack(receipts);
   }
 
   /** All of them, for `restore`. */
   get unsettled() {
-    return { cluster: this.cluster, receipts: [...this.#all] };
+    return { cluster: this.cluster, receipts: [...this.#all], foreign: [...this.#foreign] };
   }
 
   get count() {
@@ -61,7 +67,11 @@ export class Receipts {
 
   follow(cluster) {
     this.cluster = cluster;
-    this.#takeBack(this.unclaimed.splice(0));
+    const waiting = this.#foreign.splice(0);
+    for (const receipt of waiting) this.#freeBytes += weightBytes(receipt);
+    const fresh = waiting.filter(({ at }) => at > Date.now() - CLAIMABLE_MS);
+    for (const receipt of fresh) this.#add(receipt);
+    this.#takeBack([...fresh, ...this.unclaimed.splice(0)]);
   }
 
   claimNext({ claims }) {
@@ -87,10 +97,20 @@ export class Receipts {
 
   /** A cluster would take another's tickets for forgeries, and bar the device. */
   #takeBack(receipts) {
-    this.#forget(receipts.filter(({ cluster }) => cluster !== this.cluster));
+    const foreign = receipts.filter(({ cluster }) => cluster !== this.cluster);
+    this.#forget(foreign);
+    this.#setAside(foreign);
     for (const receipt of receipts.filter(({ cluster }) => cluster === this.cluster)) {
       this.unclaimed.push(receipt);
       this.orphans.add(receipt);
+    }
+  }
+
+  #setAside(receipts) {
+    for (const receipt of receipts) {
+      receipt.at ??= Date.now();
+      this.#foreign.push(receipt);
+      this.#freeBytes -= weightBytes(receipt);
     }
   }
 

@@ -22,7 +22,7 @@ async function transact(action) {
   }
 }
 
-/** `{cluster, receipts}`, or nothing. */
+/** `{cluster, receipts, foreign}`, or nothing. */
 export const loadUnsettled = (device) => transact((store) => store.get(device)).catch(() => undefined);
 
 /** Resolves to whether they are kept. */

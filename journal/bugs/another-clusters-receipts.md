@@ -1,0 +1,18 @@
+# Lending to another cluster deleted the first one's receipts
+
+**Found by** an independent test of the command line (model-run).
+
+**How it showed.** A worker's cluster went down, and Ctrl-C said that a run within a day would claim the unsettled calls. The volunteer lent
+to another cluster with the same folder, and came back a minute later. Nothing was claimed, and 7,744 credit was never paid.
+A tab did the same if another cluster answered at its address.
+
+**Cause.** A cluster takes another's tickets for forgeries, so a device forgot at each welcome the receipts that named another cluster.
+
+**Fix.** It sets them aside, stores them with the rest, and claims them when their own cluster welcomes it. They share the room that receipts
+had, and are dropped after 25 hours, or one by one when a new call's receipt would not fit. A stop does not wait for them or count them.
+A tab stores them in a field of their own, which earlier releases pass over.
+
+**Tests.** `test_they_wait_for_their_cluster_while_the_worker_lends_to_another` and the test after it in `tests/worker/test_strongbox.py`, and
+`test_a_receipt_waits_for_its_cluster_while_the_tab_lends_to_another` in `tests/browser/test_join_page.py`.
+
+**Cost.** The receipts of a cluster that was rebuilt take memory and disk for a day, within the same bounds.
