@@ -129,6 +129,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A manifest that had all arrived was never fetched](bugs/a-whole-partial-manifest.md)
 - [`shoal up` spread an old secret over the latest](bugs/up-spread-an-old-secret.md)
 - [A repair that root ran locked the coordinator out](bugs/root-locked-the-store.md)
+- [An echoed token had the next character's offset](bugs/an-echo-had-the-next-offset.md)
 - [A front shook hands with clients that had left](bugs/handshakes-for-the-departed.md)
 - [A slow disk and keyless uploads held a front's loop](bugs/what-held-a-fronts-loop.md)
 - [A ledger that was slow to copy was never backed up](bugs/a-slow-backup-never-ends.md)

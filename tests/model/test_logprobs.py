@@ -79,3 +79,12 @@ def test_offsets_count_from_the_start_of_the_prompt(toy, prompt):
     answer = answer_to(vocabulary, resolve_batch(request, vocabulary)[0], spelled("aøb"))
     assert logprobs(request, answer, "text_offset") == [3, 4, 4, 5]
     assert lowest_revision(request, vocabulary.text) == 2
+
+
+@pytest.mark.parametrize(("prompt", "added"), [(spelled("ø€ø"), ""), ("ø€ø", " ")])
+def test_with_an_echo_each_token_has_its_own_characters_offset_too(toy, prompt, added):
+    vocabulary, body = Vocabulary(toy), {"prompt": prompt, "logprobs": 0, "max_tokens": 4, "echo": True}
+    request = parse_request(json.dumps(body).encode(), "completion")
+    answer = answer_to(vocabulary, resolve_batch(request, vocabulary)[0], spelled(added + "ø€øaøb")[1:])
+    assert logprobs(request, answer, "text_offset") == [0] * len(added) + [0, 0, 1, 1, 1, 2, 2, 3, 4, 4, 5]
+    assert lowest_revision(request, vocabulary.text) == 3

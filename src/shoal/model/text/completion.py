@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from shoal.model.text.body import Request
 from shoal.model.text.fields import Json
 from shoal.model.text.markup import Markup, Splitter, TextPart
-from shoal.model.text.transcript import ChoiceAnswer, Scored
+from shoal.model.text.transcript import ChoiceAnswer, Scored, characters_begun
 
 _TEXT_FIELDS = {"reasoning": "reasoning_content", "content": "content"}
 
@@ -169,7 +169,7 @@ class Completion:
         if self._is_chat:
             return {"content": listing(map(_chat_logprobs, scores)), "refusal": None}
         tokens = [_token_name(scored.spelling) for scored in scores]
-        lengths = (_characters(scored.spelling) for scored in scores)
+        lengths = (characters_begun(scored.spelling) for scored in scores)
         *offsets, self._offsets[index] = itertools.accumulate(lengths, initial=self._offsets[index])
         return {
             "tokens": tokens,
@@ -199,11 +199,6 @@ def _token_name(spelling: bytes) -> str:
         return spelling.decode()
     except UnicodeDecodeError:
         return "bytes:" + "".join(f"\\x{byte:02x}" for byte in spelling)
-
-
-def _characters(spelling: bytes) -> int:
-    """How many begin in these bytes."""
-    return sum(byte & 0xC0 != 0x80 for byte in spelling)
 
 
 def _chat_logprobs(scored: Scored) -> Json:

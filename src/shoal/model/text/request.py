@@ -107,10 +107,12 @@ def lowest_revision(request: Request, text: Text) -> int:
     extras = request.extras
     if _shapes(extras)[0] or _watches_calls(request):
         return _revision_of_grammar(_uncalled(request), text)
+    if extras.options.logprobs is not None and extras.echo:
+        return 3
     has_used_tools = any("tool_calls" in each or each["role"] == "tool" for each in request.messages)
     if request.offers_tools or has_used_tools or extras.schema is not None or extras.continues:
         return 2
-    if extras.options.logprobs is not None and not extras.echo:
+    if extras.options.logprobs is not None:
         return 2
     if request.has_chat_names:
         return 2

@@ -13,12 +13,16 @@ _pack = msgspec.msgpack.Encoder().encode
 _unpack = msgspec.msgpack.Decoder(list[tuple[bytes, float]]).decode
 
 
+def characters_begun(spelling: bytes) -> int:
+    return sum(byte & 0xC0 != 0x80 for byte in spelling)
+
+
 class Scored(msgspec.Struct, frozen=True, array_like=True, gc=False):
     spelling: bytes
     logprob: float | None  # None for a prompt's first token.
     packed_likeliest: msgspec.Raw  # As objects they would take seven times the memory.
     # The characters that it has a part in: of a chat's reply, or of a plain prompt and its reply.
-    start: int | None = None  # None with an echo, and before revision 2.
+    start: int | None = None  # None before revision 2, and with an echo before revision 3.
     length: int = 0
 
     @classmethod
@@ -53,12 +57,15 @@ class Transcript:
         self._reply = Reply(self._text.speller(shown), ends, resolved.stop, resolved.max_tokens, markup)
         self.pieces: list[str] = []
         self.scores: list[Scored] | None = None if resolved.options.logprobs is None else []
-        self._echoed = 0
+        self._echoed = self._echoed_characters = 0
         if resolved.echo is not None:
             self._echoed = 1 + len(resolved.options.dictated)
             self.pieces.append(resolved.echo)
             if self.scores is not None:
-                self.scores.append(Scored.of(self._text.name(resolved.prompt[0]), None, []))
+                first = self._text.name(resolved.prompt[0])
+                if first.startswith(b" ") and not resolved.echo.startswith(" "):  # The tokenizer added it.
+                    self._echoed_characters = -1
+                self.scores.append(self._placed_in_echo(Scored.of(first, None, [])))
 
     @property
     def finish_reason(self) -> FinishReason | None:
@@ -75,7 +82,9 @@ class Transcript:
         name = self._text.name
         named = [(name(other), each) for other, each in likeliest]
         scored = Scored.of(name(token), logprob, named)
-        if not self._echoed:
+        if len(self.pieces) <= self._echoed:
+            scored = self._placed_in_echo(scored)
+        else:
             start, end = self._reply.span
             scored = replace(scored, start=self._resolved.prompt_characters + start, length=end - start)
         self.scores.append(scored)
@@ -87,3 +96,9 @@ class Transcript:
         return ChoiceAnswer(
             self.pieces, self.finish_reason, digest, *usage, self.markup, self.scores, self._echoed
         )
+
+    def _placed_in_echo(self, scored: Scored) -> Scored:
+        goes_on = bool(scored.spelling) and not characters_begun(scored.spelling[:1])
+        start = min(self._echoed_characters - goes_on, self._resolved.prompt_characters - 1)
+        self._echoed_characters += characters_begun(scored.spelling)
+        return replace(scored, start=max(start, 0))
