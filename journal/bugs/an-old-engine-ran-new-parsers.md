@@ -11,5 +11,7 @@ Any other process that is started anew is a whole role, which says its own revis
 
 **Cost.** A coordinator is down while its release is installed. A version's first parser takes 0.2 s more of a crowded core to start.
 With the old loop, a draining 0.2.0 takes a parser that ends for the schema's fault, so such a request can get a false 400 there: 8 of 24 did in a rerun, and none got a wrong reply or other text.
+The build `fd5caab` tells no revision either, though its parsers are the same as today's. Upgraded by its own manual's loop, it gave 503 to 5 and 7 of 24 such requests while it drained, and their retries succeeded.
+A second independent test (model-run) found that. It can't be told from 0.2.0, so the fix stays.
 
 **Test.** `test_parsers_from_a_release_that_was_installed_meanwhile_give_no_mask`.
