@@ -28,7 +28,9 @@ class Unsettled(msgspec.Struct):
     device: str = ""
     cluster: str = ""  # Of the receipts that name none, as those of 0.2.0 don't.
     receipts: list[Receipt] = []
-    checksums: list[int] = []  # One for each, since a damaged claim would bar the device. 0.2.1 had none.
+    checksums: list[
+        int
+    ] = []  # One for each, since a damaged claim would bar the device. Older files have none.
 
     def sound_receipts(self) -> list[Receipt]:
         if not self.checksums:
