@@ -197,6 +197,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Lending to another cluster deleted the first one's receipts](bugs/another-clusters-receipts.md)
 - [A flipped bit in a stored receipt barred an honest worker](bugs/a-flipped-bit-in-a-receipt.md)
 - [A worker that was killed together with its dispatcher lost work](bugs/killed-with-its-dispatcher.md)
+- [A tab that was reloaded while its dispatcher hung lost work](bugs/reloaded-while-its-dispatcher-hung.md)
 - [A claim that took over 90 s to send was never paid](bugs/a-slow-claim-was-never-paid.md)
 - [A worker did not take a quota for a full disk](bugs/a-quota-was-no-full-disk.md)
 - [A worker took up to twice its budget in memory](bugs/worker-passed-its-budget.md)

@@ -86,10 +86,10 @@ class Script:
     def forget_peers(self):
         self._peers = asyncio.Queue()
 
-    async def welcome(self, cluster=""):
+    async def welcome(self, cluster="", heartbeat_s=0.5):
         peer = await self.next_peer()
         peer.hello = await peer.hear(messages.Hello)
-        peer.say(messages.Welcome(0.5, 30.0, cluster))
+        peer.say(messages.Welcome(heartbeat_s, 30.0, cluster))
         return peer
 
     def grant(self, peer, *files, idle_reason=""):

@@ -286,13 +286,34 @@ async def unchecked_call(phone, script, rng):
     await peer.result()
     peer.say(messages.Fates(unchecked=[1]))
     await peer.hear(frames.Claim)
+    await saves_a_receipt(page)
+    return page
+
+
+async def saves_a_receipt(page):
     saved = (
         "async (id) => (await (await import('/web/join/strongbox.js')).loadUnsettled(id))?.receipts.length"
     )
     async with asyncio.timeout(PATIENCE_S):
         while not await page.evaluate(saved, await page.inner_text("#device")):
             await page.wait_for_timeout(50)
-    return page
+
+
+async def test_work_for_a_hung_dispatcher_is_saved_before_the_next_heartbeat_is_due(phone, script, rng):
+    files = make_files(rng, 1)
+    page, peer = await join(phone, script.url), await script.welcome(heartbeat_s=1000.0)
+    script.grant(peer, *files)
+    await peer.holds(*files)
+    await eventually(lambda: peer.heartbeats)
+    (network,) = [thread for thread in page.workers if thread.url.endswith("network-thread.js")]
+    await network.evaluate("() => { const now = Date.now(); Date.now = () => now; }")  # None gets overdue.
+    peer.renewal_delay_s = 1000
+    peer.call(1, [0], encode_work(random_work(rng, load(files), 1, 3)), pieces=3)
+    await peer.result()
+    await saves_a_receipt(page)
+    await page.reload()
+    peer = await script.welcome()
+    assert (await peer.hear(frames.Claim)).ticket == ticket(3)
 
 
 async def test_a_claim_that_waits_outlasts_a_reload_and_is_not_counted_twice(phone, script, rng):

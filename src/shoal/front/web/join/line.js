@@ -5,6 +5,7 @@ import { CALL, PART, PART_BYTES, inParts, packClaim, packResult, unpackCall } fr
 
 const DIAL_TIMEOUT_MS = 10_000;
 const FIRST_HEARTBEAT_MS = 5000;
+const QUIET_MS = 500;
 const GREETING = ["hello", "signature"];
 const MAX_CALLS_IN_HAND = 1024;
 const MAX_UNSENT_BYTES = 16 << 20;
@@ -42,6 +43,8 @@ export class Line {
   #takesParts = false;
   #onMore = null; // While a part awaits its answer.
   #quickestMs = Infinity;
+  #quietSince = 0; // The last frame came then, or the first unanswered heartbeat left.
+  #extraHeartbeats = 0; // Unanswered, and sent before their time.
   #unsent = []; // What waits for the welcome.
 
   /**
@@ -78,7 +81,7 @@ export class Line {
   get missedHeartbeats() {
     const unread = this.#unreadClaimBytes;
     const excusedMs = unread && Math.max(unread / SLOW_BYTES_PER_MS, PART_BYTES / SLOWEST_BYTES_PER_MS);
-    return this.unansweredHeartbeats - Math.floor(excusedMs / this.heartbeatMs);
+    return this.unansweredHeartbeats - this.#extraHeartbeats - Math.floor(excusedMs / this.heartbeatMs);
   }
 
   say(type, fields = {}) {
@@ -90,11 +93,20 @@ export class Line {
   /** Resolves when the dispatcher has read all that was sent before, or never will. */
   async heartbeat() {
     if (!this.open) return;
-    this.unansweredHeartbeats++;
+    if (!this.unansweredHeartbeats++) this.#quietSince = performance.now();
     await new Promise((resolve) => {
       this.#catchingUp.push(resolve);
       this.say("heartbeat");
     });
+  }
+
+  /** Whether it seems to hang while it owes fates. One that is only quiet gets a heartbeat, for a later look. */
+  checkForHang() {
+    if (!this.awaiting.calls.size || performance.now() < this.#quietSince + QUIET_MS) return false;
+    if (this.unansweredHeartbeats) return true;
+    this.#extraHeartbeats = 1;
+    this.heartbeat();
+    return false;
   }
 
   /** How much longer than at its best a round trip takes now. */
@@ -132,6 +144,7 @@ export class Line {
   }
 
   async #onFrame(frame) {
+    this.#quietSince = performance.now();
     try {
       if (frame[0] === CALL) await this.#onCall(unpackCall(frame));
       else await this.#onControl(fromJson(frame));
@@ -157,7 +170,7 @@ export class Line {
   async #onControl(message) {
     switch (message.type) {
       case "renewal":
-        this.unansweredHeartbeats = 0;
+        this.unansweredHeartbeats = this.#extraHeartbeats = 0;
         this.#unreadClaimBytes = this.#onMore ? PART_BYTES : 0;
         this.#catchingUp.shift()?.();
         return this.#volunteer.receipts.settle(this.awaiting, message.fates ?? {});

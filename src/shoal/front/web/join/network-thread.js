@@ -74,7 +74,9 @@ async function timeRoundTrips() {
 async function keepUnsettled() {
   const { unsettled, orphans } = volunteer.receipts;
   const [{ isHeard }, overdueAt] = [volunteer, Date.now() - OVERDUE_MS];
-  const isInPeril = (receipt) => !isHeard || orphans.has(receipt) || receipt.at < overdueAt;
+  const hasUnsaved = unsettled.receipts.some((receipt) => !kept.has(receipt));
+  const hung = hasUnsaved ? volunteer.welcomedLines.filter((line) => line.checkForHang()) : [];
+  const isInPeril = (receipt) => !isHeard || hung.length || orphans.has(receipt) || receipt.at < overdueAt;
   const inPeril = unsettled.receipts.filter(isInPeril);
   const isSpent = kept.size && !unsettled.receipts.some((receipt) => kept.has(receipt));
   if (!isSpent && inPeril.every((receipt) => kept.has(receipt))) return;
