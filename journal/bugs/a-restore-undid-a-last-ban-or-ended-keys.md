@@ -14,8 +14,32 @@ If a restored store has an earlier time, the steward ends its terms, so that the
 
 **Cost.** A record and a file, a read more in each visit, and up to 2 s more for a stop while the store is away. After such a restore the terms must be set again.
 
-**Still open**, with tests in `tests/open/test_orders_and_restores.py`. Both break the promise that later orders hold if any coordinator has kept its folder.
+## A kill just after an order
 
-- An order is lost if every coordinator is killed before its next visit, half a second later, and the store is lost too. On real programs a ban was lost 2 times of 2, and kept when the kill came 2 s later.
-  The answer would have to wait until every live coordinator has saved it, also that of `shoal store rebind`, which no front gives. That was not tried.
-- Terms that an earlier release's front set leave no time, so a restore revives the keys that they ended. A steward could note the time in its place, but not if both orders fall between two visits. That was not tried.
+**How it showed.** Every coordinator was killed before its next visit, half a second later, and the store was lost too. On real programs a ban was lost 2 times of 2.
+
+**Fix.** A front, or `shoal store rebind`, answers once every coordinator's heartbeat has changed twice, or after 2 s. A steward reads and saves between two beats, so earlier releases need no change.
+The same script then kept the ban 2 times of 2. Writing to the giver's own folder was passed over, since the folder that is left may be another's.
+
+**Cost.** A ban, a rebind or a change of terms is answered later, though it holds as soon as before. Six bans took 1.0 to 1.5 s each with two coordinators on a busy machine, and one took 2.2 s with a frozen steward.
+
+**Test.** `test_an_order_from_just_before_a_kill_outlasts_a_restore` in `tests/store/test_orders.py`.
+
+## New terms from an earlier release's front
+
+**How it showed.** Such a front records no time, so a restore revived the keys that it had ended.
+
+**Fix.** A steward that had noted the end, and sees new terms but no later time, records the time in the store itself.
+
+**Cost.** A backup from between the new terms and that visit counts as older than they are. So after its restore the terms must be set again, and volunteers need new keys.
+
+**Test.** `test_keys_that_were_ended_stay_so_if_an_older_front_set_the_next_terms`, in the same file.
+
+## Still open
+
+Both have tests in `tests/open/test_orders_and_restores.py`.
+
+- A folder lacks an order if its steward was down, cut from the store or unable to write, from the order until the store was lost. If no other folder is left, the order is lost.
+  Only refusing orders while any coordinator is unwell would close that wholly, and then nobody could be banned during a fault. A front could write for its own dead steward, which was not tried.
+- If no upgraded steward saw the terms ended before an earlier release's front set the next, nothing tells that from a change of terms. The record's revision rises alike for both.
+  Only the accounts differ, and a steward would have to read them all at each change. That was not tried.

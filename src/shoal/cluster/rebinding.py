@@ -7,7 +7,7 @@ import time
 
 import msgspec
 
-from shoal.cluster import bans
+from shoal.cluster import bans, orders
 from shoal.errors import BadInput
 from shoal.ledger import deeds
 from shoal.store.base import Store, upsert
@@ -27,6 +27,7 @@ async def rebind(store: Store, device: str, public_key: str) -> None:
 
     await upsert(store, bans.KEY, change)
     await deeds.rebind(store, device, public_key)
+    await orders.wait_until_saved(store)
 
 
 async def repeat(store: Store) -> None:

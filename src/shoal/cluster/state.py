@@ -1,6 +1,7 @@
 """What coordinators tell each other through the store, and what they ask of a steward."""
 
 import contextlib
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
@@ -145,6 +146,11 @@ FromSteward = State | View | Confirmed | Uncovered | Banned | Answer
 def round_s(state: State | None) -> float:
     """The pause between a steward's visits to the store: short while a cluster's first start waits."""
     return 0.5 if state and state.map.serving else 0.1
+
+
+def later_time(time_s: bytes) -> bytes:
+    """For `KEYS_ENDED_KEY`, which must rise whatever the clock says."""
+    return b"%d" % max(int(time.time()), int(time_s or 0) + 1)
 
 
 async def overwrite(store: Store, key: str, value: bytes) -> bool:

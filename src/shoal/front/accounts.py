@@ -7,7 +7,6 @@ import hashlib
 import hmac
 import re
 import secrets
-import time
 from collections.abc import Callable
 from typing import Annotated
 
@@ -15,7 +14,7 @@ import msgspec
 from msgspec import Meta
 
 from shoal.cluster.bans import Bans
-from shoal.cluster.state import KEYS_ENDED_KEY
+from shoal.cluster.state import KEYS_ENDED_KEY, later_time
 from shoal.front import shares
 from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
@@ -89,10 +88,6 @@ def _with_volunteers_key_ended(value: bytes) -> bytes:
     return msgspec.json.encode(msgspec.json.decode(value) | msgspec.to_builtins(stored))
 
 
-def _later(time_s: bytes) -> bytes:
-    return b"%d" % max(int(time.time()), int(time_s or 0) + 1)
-
-
 def _nonce(record: Record | None) -> str:
     return hashlib.sha256(b"nonce" + (record.value if record else b"")).hexdigest()
 
@@ -161,7 +156,7 @@ class Accounts:
             async for key, _ in scan_all(self._store, f"account/{shares.ACCOUNT_PREFIX}"):
                 await update(self._store, key, _with_volunteers_key_ended)
             if record:
-                await upsert(self._store, KEYS_ENDED_KEY, _later)
+                await upsert(self._store, KEYS_ENDED_KEY, later_time)
         await upsert(self._store, shares.KEY, lambda _: msgspec.json.encode(terms) if terms else b"")
         self._terms.clear()
         self._by_key.clear()

@@ -7,7 +7,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from shoal.cluster import bans
+from shoal.cluster import bans, orders
 from shoal.cluster.bans import Bans, read_bans
 from shoal.front.accounts import Account, Accounts, Limits
 from shoal.front.errors import ApiError
@@ -71,10 +71,13 @@ class AdminRoutes:
 
     async def _terms(self, request: web.Request) -> web.Response:
         self._check(request)
-        if request.method in ("POST", "DELETE"):
+        if is_order := request.method in ("POST", "DELETE"):
             terms = await read_json(request, ShareTerms) if request.method == "POST" else None
             await self._accounts.set_terms(terms)
-        return json_response({"terms": await self._accounts.terms()})
+        response = json_response({"terms": await self._accounts.terms()})
+        if is_order:
+            await orders.wait_until_saved(self._store)
+        return response
 
     async def _list_bans(self, request: web.Request) -> web.Response:
         self._check(request)
@@ -89,4 +92,6 @@ class AdminRoutes:
         await upsert(
             self._store, bans.KEY, lambda value: msgspec.json.encode(change(read_bans(value), subject, holds))
         )
-        return await self._list_bans(request)
+        response = await self._list_bans(request)
+        await orders.wait_until_saved(self._store)
+        return response

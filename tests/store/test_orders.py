@@ -1,0 +1,159 @@
+"""Bans, rebinds and ends of volunteers' keys reach the folders, from which a restore gets them."""
+
+import asyncio
+import contextlib
+from unittest.mock import Mock
+
+import pytest
+from aiohttp import test_utils, web
+
+from shoal.cluster import bans, orders, rebinding
+from shoal.cluster.state import KEYS_ENDED_KEY, MEMBERS_PREFIX, overwrite
+from shoal.cluster.steward.service import Steward
+from shoal.front.accounts import Accounts
+from shoal.front.admin import AdminRoutes
+from shoal.front.errors import ApiError
+from shoal.front.shares import ShareTerms
+from shoal.ledger import deeds
+from shoal.store import guard, keys
+from shoal.store.base import StoreAway
+from tests.store.fakes import MemoryStore
+from tests.store.test_mark import Coordinator
+from tests.store.test_restores import restored_copy
+
+TERMS = ShareTerms(credit=1)
+OWNER = "bb" * 32
+
+
+@pytest.fixture(autouse=True)
+def every_call_is_checked(monkeypatch):
+    monkeypatch.setattr(guard, "TRUSTED_S", 0)
+
+
+def accounts(store):
+    return Accounts(store, True, bytes(32), bans.Bans)
+
+
+async def store_with_a_key(folder):
+    await Coordinator(folder, "a", store := MemoryStore(), bootstrap=True).serve()
+    await accounts(store).set_terms(TERMS)
+    return store, await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
+
+
+async def call_front(store, method, path, body=None):
+    app = web.Application()
+    app.add_routes(AdminRoutes(store, accounts(store), None, lambda: "admin").routes())
+    async with test_utils.TestClient(test_utils.TestServer(app), raise_for_status=True) as client:
+        await client.request(method, path, json=body, headers={"Authorization": "Bearer admin"})
+
+
+async def ban(store):
+    await call_front(store, "POST", "/v1/bans", {"subject": "192.0.2.1"})
+
+
+async def is_banned(store):
+    record = await store.get(bans.KEY)
+    return bool(record) and bans.read_bans(record.value).networks == {"192.0.2.1/32"}
+
+
+async def is_rebound(store):
+    return await deeds.key_of(store, "device") == OWNER
+
+
+async def has_no_terms(store):
+    return await accounts(store).terms() is None
+
+
+async def restore_with(folder, name, restored):
+    saved = folder / name / "bans"
+    await Coordinator(folder, name, restored).serve(saved.read_bytes() if saved.exists() else b"")
+
+
+async def works_after_a_restore(key, folder, restored):
+    await restore_with(folder, "a", restored)
+    await keys.reinstate(restored, await keys.suspended_accounts(restored))
+    with contextlib.suppress(ApiError):
+        return bool(await accounts(restored).authenticate(key))
+    return False
+
+
+async def set_terms_as_an_older_front(store, terms):
+    await accounts(store).set_terms(terms)
+    await store.delete(KEYS_ENDED_KEY)  # It does the same, but for this record.
+
+
+async def steward_of(folder, name, store, pause_s):
+    async def beat(state):
+        await overwrite(store, MEMBERS_PREFIX + name, b"")
+        await asyncio.sleep(pause_s)
+
+    coordinator, steward = await Coordinator(folder, name, store).serve(), Steward.__new__(Steward)
+    steward._store, steward._testimony = coordinator.store, coordinator._testimony
+    steward._heartbeat, steward._hub = Mock(beat=beat), Mock()
+    steward._state, steward._store_answers, steward._bans_are_saved = None, True, True
+    steward._saved_bans, steward._bans = folder / name / "bans", b""
+    await beat(None)
+    return steward
+
+
+@pytest.mark.parametrize("kept", ["a", "b"])
+@pytest.mark.parametrize(
+    ("order", "holds"),
+    [
+        (ban, is_banned),
+        (lambda store: rebinding.rebind(store, "device", OWNER), is_rebound),
+        (lambda store: call_front(store, "DELETE", "/v1/volunteer-terms"), has_no_terms),
+    ],
+)
+async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, monkeypatch, order, holds, kept):
+    monkeypatch.setattr(orders, "PATIENCE_S", 3600)
+    store, _ = await store_with_a_key(tmp_path)
+    await deeds.bind(store, "device", "aa" * 32)
+    stewards = [await steward_of(tmp_path, "a", store, 0.05), await steward_of(tmp_path, "b", store, 0.3)]
+    restored = await restored_copy(store, tmp_path)
+    visits = [asyncio.create_task(each._visit_store()) for each in stewards]
+    await order(store)
+    for steward, visit in zip(stewards, visits, strict=True):
+        steward._follow_store = Mock(side_effect=StoreAway)  # A kill leaves no time for a last visit.
+        visit.cancel()
+    await asyncio.wait(visits)
+    await restore_with(tmp_path, kept, restored)
+    assert await holds(restored)
+
+
+@pytest.mark.parametrize("store_goes_away", [False, True])
+async def test_an_order_succeeds_although_no_steward_saves_it(monkeypatch, store_goes_away):
+    monkeypatch.setattr(orders, "PATIENCE_S", 0.2)
+    await (store := MemoryStore()).put_if_absent(MEMBERS_PREFIX + "dead", b"")
+    if store_goes_away:
+        monkeypatch.setattr(store, "scan", Mock(side_effect=StoreAway))
+    await ban(store)
+    assert await is_banned(store)
+
+
+@pytest.mark.parametrize("backup_is_later", [False, True])
+async def test_keys_that_were_ended_stay_so_if_an_older_front_set_the_next_terms(tmp_path, backup_is_later):
+    store, key = await store_with_a_key(tmp_path)
+    restored = await restored_copy(store, tmp_path)
+    for terms in None, TERMS:
+        await set_terms_as_an_older_front(store, terms)
+        await Coordinator(tmp_path, "a", store).serve()
+    if backup_is_later:
+        key = await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
+        restored = await restored_copy(store, tmp_path / "later")
+        await Coordinator(tmp_path, "a", store).serve()
+    assert await works_after_a_restore(key, tmp_path, restored) == backup_is_later
+
+
+@pytest.mark.parametrize("front_is_older", [False, True])
+async def test_a_steward_that_sees_new_terms_late_ends_no_keys_of_theirs(tmp_path, front_is_older):
+    store, _ = await store_with_a_key(tmp_path)
+    await accounts(store).set_terms(None)
+    for name in "ab":
+        await (await Coordinator(tmp_path, name, store).serve()).serve()
+    await (set_terms_as_an_older_front(store, TERMS) if front_is_older else accounts(store).set_terms(TERMS))
+    await Coordinator(tmp_path, "b", store).serve()
+    key = await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
+    restored = await restored_copy(store, tmp_path)
+    await Coordinator(tmp_path, "a", store).serve()
+    assert await works_after_a_restore(key, tmp_path, restored)
