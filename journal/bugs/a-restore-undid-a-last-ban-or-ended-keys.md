@@ -21,13 +21,13 @@ If a restored store has an earlier time, the steward ends its terms, so that the
 **Fix.** A front, or `shoal store rebind`, answers once every coordinator's heartbeat has changed twice, or after 2 s. A steward reads and saves between two beats, so earlier releases need no change.
 The same script then kept the ban 2 times of 2. Writing to the giver's own folder was passed over, since the folder that is left may be another's.
 
-**Cost.** A ban, a rebind or a change of terms is answered later, though it holds as soon as before. Six bans took 1.0 to 1.5 s each with two coordinators on a busy machine, and one took 2.2 s with a frozen steward.
+**Cost.** A ban, a rebind or a change of terms is answered later, though it holds as soon as before. Six bans took 1.0 to 1.5 s each with two coordinators on a busy machine, against 0.1 to 0.3 s before. One took 2.2 s with a frozen steward.
 
 **Test.** `test_an_order_from_just_before_a_kill_outlasts_a_restore` in `tests/store/test_orders.py`.
 
 ## New terms from an earlier release's front
 
-**How it showed.** Such a front records no time, so a restore revived the keys that it had ended.
+**How it showed.** Such a front records no time, so a restore revived the keys that it had ended. With real programs of both releases, such a key chatted again. It now gets 401.
 
 **Fix.** A steward that had noted the end, and sees new terms but no later time, records the time in the store itself.
 
