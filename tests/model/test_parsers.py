@@ -6,14 +6,17 @@ import signal
 import subprocess
 import time
 
+import msgspec
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.text import grammar as grammar_module
 from shoal.model.text.body import REVISION
 from shoal.model.text.grammar import Follower, GrammarFailed, ParsersLost, Vocabulary
 from shoal.model.text.options import Options
+from shoal.model.text.parsing.messages import Tokens
 from shoal.model.text.parsing.pool import Lost
 from shoal.model.toy import make_toy
 from tests.model.grammars import allows, grammar_of, spelled
@@ -66,13 +69,25 @@ def test_a_grammar_is_compiled_once_and_its_processes_end_with_their_use(toy, pa
     until(lambda: not any(parsers()))
 
 
-@pytest.mark.parametrize("asker", [{}, {"revision": REVISION - 1}, {"revision": REVISION + 1}])
-def test_parsers_from_a_release_that_was_installed_meanwhile_give_no_mask(toy, monkeypatch, asker):
+class EarlierTokens(msgspec.Struct):
+    """As 0.2.0 sends and reads them."""
+
+    spellings: list[bytes]
+    ends: list[int]
+
+
+def test_an_earlier_releases_parser_cannot_read_this_ones_tokens():
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.msgpack.decode(msgspec.msgpack.encode(Tokens([b"a"], [0], REVISION)), type=EarlierTokens)
+
+
+@pytest.mark.parametrize("revision", [None, REVISION - 1, REVISION + 1])
+def test_parsers_from_a_release_that_was_installed_meanwhile_give_no_mask(toy, monkeypatch, revision):
     tokens = grammar_module._tokens
 
     def of_another_release(*arguments):
         own = tokens(*arguments)
-        return {"spellings": own.spellings, "ends": own.ends} | asker
+        return replace(own, revision=revision) if revision else EarlierTokens(own.spellings, own.ends)
 
     monkeypatch.setattr(grammar_module, "_tokens", of_another_release)
     monkeypatch.setattr(grammar_module, "MAX_LOSSES", 2)

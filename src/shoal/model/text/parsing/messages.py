@@ -9,7 +9,9 @@ IDLE_S = 120.0  # Then a reply's process ends, in case nobody has closed its soc
 OUT_OF_BOUNDS = "it takes too much time or memory"
 
 
-class Tokens(msgspec.Struct):
+class Tokens(msgspec.Struct, array_like=True):
+    """As a map, a parser of 0.2.0 would read it, and pass over the revision."""
+
     spellings: list[bytes]  # Empty for those that a reply does not show.
     ends: list[int]
     revision: int  # The asker's. Another release may have been installed since it started.
