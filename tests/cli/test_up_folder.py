@@ -82,16 +82,48 @@ async def test_the_port_may_be_given_as_a_setting(tmp_path):
     assert [each.settings.port for each in cluster.coordinators] == [port]
 
 
-@pytest.mark.parametrize("stale", range(3))
-@pytest.mark.parametrize("change", [Secrets.rotated, Secrets.with_new_admin_key, None])
-def test_an_old_or_damaged_secret_never_replaces_the_latest(tmp_path, stale, change):
-    def secret_files():
-        LoopbackCluster(tmp_path, Wishes(port=0, coordinators=3), print)
-        return sorted(tmp_path.glob("c*/secret"))
+def secret_files(folder):
+    LoopbackCluster(folder, Wishes(port=0, coordinators=3), print)
+    return sorted(folder.glob("c*/secret"))
 
-    old = secret_files()[stale].read_text()
-    rotate(tmp_path, change or Secrets.rotated)
-    latest = read_secrets(tmp_path / "c0" / "secret")
-    (tmp_path / f"c{stale}" / "secret").write_text(old if change else latest.text()[:-1])
-    assert list(map(read_secrets, secret_files())) == [latest] * 3
+
+@pytest.mark.parametrize("stale", range(3))
+@pytest.mark.parametrize("change", [Secrets.rotated, Secrets.with_new_admin_key])
+def test_an_old_secret_never_replaces_the_latest(tmp_path, stale, change):
+    path = secret_files(tmp_path)[stale]
+    old = path.read_text()
+    rotate(tmp_path, change)
+    latest = read_secrets(path)
+    path.write_text(old)
+    assert list(map(read_secrets, secret_files(tmp_path))) == [latest] * 3
     assert (tmp_path / "admin.key").read_text() == latest.admin_key
+
+
+@pytest.mark.parametrize("damaged", range(3))
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda path: path.write_bytes(path.read_bytes()[:-1]),
+        lambda path: path.write_bytes(b"\xff" + path.read_bytes()),
+        lambda path: path.write_text(path.read_text().replace('"current":"', '"current":"0')),
+        lambda path: path.chmod(0o644),
+    ],
+)
+def test_nor_does_a_damaged_one(tmp_path, damaged, damage):
+    path = secret_files(tmp_path)[damaged]
+    rotate(tmp_path, Secrets.rotated)
+    latest = read_secrets(path)
+    damage(path)
+    assert list(map(read_secrets, secret_files(tmp_path))) == [latest] * 3
+
+
+def test_nor_does_an_old_one_if_the_latest_cannot_be_read(tmp_path):
+    first, *others = secret_files(tmp_path)
+    old = first.read_text()
+    rotate(tmp_path, Secrets.rotated)
+    first.write_text(old)
+    for path in others:
+        path.chmod(0o644)
+    with pytest.raises(BadInput, match="chmod 600"):
+        secret_files(tmp_path)
+    assert old not in [path.read_text() for path in others]

@@ -44,20 +44,22 @@ def last_ports(folder: Path, names: list[str]) -> list[dict[str, int]]:
 
 def last_secret(plan: list[Settings], admin_key_file: Path) -> str:
     """The latest copy. A new or an older one would end the API keys and the request ids in their data."""
-    texts = {
-        each.secret_file: secrets.read_private(each.secret_file) for each in plan if each.secret_file.exists()
-    }
-    admin_key = admin_key_file.read_bytes().strip() if admin_key_file.exists() else b""
-
-    def recency(path: Path) -> tuple[int, bool]:
+    copies, failures = {}, []
+    for path in (each.secret_file for each in plan if each.secret_file.exists()):
         try:
-            copy = secrets.read_secrets(path)
-        except BadInput:
-            return -1, False
-        return len(copy.retired), copy.admin_key.encode() == admin_key
+            copies[path] = secrets.read_secrets(path)
+        except BadInput as failure:
+            failures.append(failure)
+    admin_key = admin_key_file.read_bytes().strip() if admin_key_file.exists() else b""
+    fitting = {path for path, copy in copies.items() if copy.admin_key.encode() == admin_key}
+    if failures and not fitting:  # The latest may be among those.
+        raise failures[0]
 
-    if texts:
-        return texts[max(texts, key=recency)]
+    def rank(path: Path) -> tuple[int, bool, int]:
+        return len(copies[path].retired), path in fitting, list(copies.values()).count(copies[path])
+
+    if copies:
+        return secrets.read_private(max(copies, key=rank))
     if used := next((each for each in plan if each.library_dir.exists()), None):
         raise BadInput(f"{used.secret_file} is lost. Put it back, or remove {used.dir} to start anew")
     return secrets.new_secret()
