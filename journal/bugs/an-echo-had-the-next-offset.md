@@ -8,6 +8,8 @@
 
 **Fix.** Such a token has the offset of the character that it goes on with, and that space counts for nothing. The reply's tokens have the offsets that they have without an echo. Stored answers are shown as they first were.
 
+A front of 0.2.0 that returns shows a newer stored answer with its own offsets, as a second independent test (model-run) found. That is in the old code.
+
 **Cost.** Requests with `logprobs` and `echo` have revision 3. So in an upgrade an older coordinator must serve those with an id, and an unfinished one gets 410 afterwards.
 
 **Test.** `test_with_an_echo_each_token_has_its_own_characters_offset_too`.

@@ -89,8 +89,9 @@ async def test_a_command_with_the_new_secret_stops_no_coordinator(start):
 async def test_a_secret_from_an_old_copy_is_refused_however_long_nobody_has_served(start, clock, silent_s):
     running = await start("a", store := MemoryStore(), SECOND)
     clock[0] += silent_s
-    with refused():
-        await start("b", store, FIRST.rotated())
+    for stray in FIRST, FIRST.rotated():
+        with refused():
+            await start("b", store, stray)
     await running.get("id")
     await start("b", store, SECOND)
 

@@ -393,3 +393,13 @@ async def test_a_slice_stays_while_its_receipts_results_would_fill_the_memory(or
     for receipt in list(receipts.all)[1:]:
         receipts.forget(receipt)
     await eventually(lambda: list(shelf.slices) == [new.hash])
+
+
+async def test_but_not_for_another_clusters_receipts(origin):
+    shelf, (used, new), receipts, work = origin.shelf(), origin.offers[:2], Receipts(), bytes(1 << 20)
+    await origin.fetch(shelf, used)
+    receipts.restore(Receipt(bytes(44), bytes.fromhex(used.hash), work, cluster="first") for _ in range(100))
+    receipts.follow("second")
+    follow(origin, shelf, used.size_bytes, receipts)[0](new)
+    await eventually(lambda: len(origin.pauses_s) > 3 or new.hash in shelf.slices)
+    assert list(shelf.slices) == [new.hash] and len(receipts.foreign) == 100

@@ -177,6 +177,14 @@ def test_another_clusters_go_after_a_day_or_when_their_room_is_needed(tmp_path):
     assert not any(tmp_path.iterdir()) and not other.receipts.count
 
 
+def test_another_clusters_results_make_room_for_this_ones(tmp_path):
+    run = Run(tmp_path)
+    run.answer(1), run.answer(2)
+    assert run.box.close(NOW)
+    other = Run(tmp_path, cluster="another", max_result_bytes=2 * len(b"sumsproofs"))
+    assert other.answer(3)[1] and len(other.receipts.foreign) == 1
+
+
 def flipped_files(folder):
     """Yields two stored receipts, and what a run finds of them, for each bit of their file."""
     run = Run(folder)

@@ -136,7 +136,9 @@ class Downloader:
             for each in lacking
             if slice_hash in split_hashes(each.hashes) and each.slices_in(shelf.slices)
         ]
-        if sum(receipt.claim_bytes for receipt in needy) > MAX_RESULT_BYTES:
+        if _are_too_large(needy):  # Nothing here can settle another cluster's, so those go without.
+            needy = [each for each in needy if each.cluster == self._receipts.cluster]
+        if _are_too_large(needy):
             return False
         for receipt in needy:
             self._computing += 1
@@ -226,3 +228,7 @@ class Downloader:
     def _note_failure(self, error: Exception) -> None:
         self.trouble = f"a download failed and will be retried: {error}"
         log.info(self.trouble)
+
+
+def _are_too_large(receipts: list[Receipt]) -> bool:
+    return sum(receipt.claim_bytes for receipt in receipts) > MAX_RESULT_BYTES

@@ -108,6 +108,8 @@ class Receipts:
     def keep_result(self, receipt: Receipt, result: Result, *, always: bool = False) -> None:
         if receipt not in self.all or receipt.result:
             return
+        while self.foreign and not always and self._free_result_bytes <= 0:
+            self.forget(self.foreign.popleft())
         if always or self._free_result_bytes > 0:
             receipt.result = result
             self._free_result_bytes -= receipt.result_bytes
