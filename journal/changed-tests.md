@@ -130,7 +130,7 @@ An independent test of the store (model-run) found the first four as strict or s
 | `test_cut_off` | Its scripted engines also say which version they can't reach, as real ones [now do](bugs/a-rollout-stranded-working-fronts.md). It has two more cases |
 | `test_a_version_that_a_front_needs_is_busy` | Its stand-in for the hub has the new `reached`. It asks the same |
 | `test_there_are_never_two_leaders_nor_two_under_one_epoch` | It runs as before, and also with leaders that name heirs |
-| `test_a_lost_secret_is_replaced_from_an_old_copy_but_not_one_that_is_in_use` | It demanded [the bug](bugs/silence-let-a-stray-secret-in.md): that a stray secret gets in after 11 s. Two tests in `test_lineage` demand that it never does by itself, and all the rest after a forced start |
+| `test_a_lost_secret_is_replaced_from_an_old_copy_but_not_one_that_is_in_use` | It demanded [the bug](bugs/silence-let-a-stray-secret-in.md): that a stray secret gets in after 11 s. Two tests in `test_lineage` demand that it never does by itself, and all the rest after a forced start. An independent test (model-run) found them stricter but for one lost case, the first secret after a silence, which is back |
 
 ## The recorded formats
 
