@@ -117,11 +117,31 @@ def test_nor_does_a_damaged_one(tmp_path, damaged, damage):
     assert list(map(read_secrets, secret_files(tmp_path))) == [latest] * 3
 
 
-def test_nor_does_an_old_one_if_the_latest_cannot_be_read(tmp_path):
+def test_nor_in_a_rotation(tmp_path):
+    first = secret_files(tmp_path)[0]
+    rotate(tmp_path, Secrets.rotated)
+    latest = read_secrets(first)
+    first.write_text(first.read_text().replace('"current":"', '"current":"0'))
+    rotate(tmp_path, Secrets.rotated)
+    assert not read_secrets(first).lacks_any(latest.traces)
+
+
+def test_a_damaged_one_is_mended_without_the_admin_key_too(tmp_path):
+    _, second, _ = secret_files(tmp_path)
+    latest = read_secrets(second)
+    second.write_text("cut")
+    (tmp_path / "admin.key").unlink()
+    assert list(map(read_secrets, secret_files(tmp_path))) == [latest] * 3
+
+
+@pytest.mark.parametrize("is_key_old", [False, True])
+def test_an_old_one_replaces_none_that_cannot_be_read(tmp_path, is_key_old):
     first, *others = secret_files(tmp_path)
-    old = first.read_text()
+    old, old_key = first.read_text(), (tmp_path / "admin.key").read_text()
     rotate(tmp_path, Secrets.rotated)
     first.write_text(old)
+    if is_key_old:
+        (tmp_path / "admin.key").write_text(old_key)
     for path in others:
         path.chmod(0o644)
     with pytest.raises(BadInput, match="chmod 600"):

@@ -51,8 +51,8 @@ def last_secret(plan: list[Settings], admin_key_file: Path) -> str:
         except BadInput as failure:
             failures.append(failure)
     admin_key = admin_key_file.read_bytes().strip() if admin_key_file.exists() else b""
-    fitting = {path for path, copy in copies.items() if copy.admin_key.encode() == admin_key}
-    if failures and not fitting:  # The latest may be among those.
+    fitting = {path for path, copy in copies.items() if admin_key in (b"", copy.admin_key.encode())}
+    if failures and len(fitting) <= len(failures):  # The latest may be among those.
         raise failures[0]
 
     def rank(path: Path) -> tuple[int, bool, int]:

@@ -20,7 +20,8 @@ from shoal.errors import BadInput
 def rotate(folder: Path, change: Callable[[Secrets], Secrets]) -> None:
     """An interrupted rotation may be run again."""
     paths = secret_copies(folder, _coordinators(folder))
-    latest = max((read_secrets(path) for path in paths if path.exists()), key=lambda each: len(each.retired))
+    copies = [read_secrets(path) for path in paths if path.exists()]
+    latest = max(copies, key=lambda each: (len(each.retired), copies.count(each)))  # One may be damaged.
     if (changed := change(latest)).current == latest.current:
         check_same(paths, "current")  # Otherwise it would hand out a secret that needs all to stop.
     for path in paths:
