@@ -15,6 +15,9 @@ A tab stores them in a field of their own, which earlier releases pass over.
 **The fix pinned slices.** A slice stays while its receipts' results would be too large, and nothing settles another cluster's. So after a long outage, a worker that moved served nothing, in 3 of 3 runs of an independent test (model-run).
 Now only this cluster's receipts can keep a slice, and another's results give way to this one's. The tests are `test_but_not_for_another_clusters_receipts` and `test_another_clusters_results_make_room_for_this_ones`.
 
+A third test (model-run) then lost 3,938 of 5,060 such receipts to one short chat: each slice that left had overdrawn the room for results, and the first call repaid that with receipts.
+Another cluster's receipts now get results only while there is room (`test_a_move_gives_another_clusters_receipts_only_the_results_that_have_room`). The rest can be claimed only if the worker gets their slices again.
+
 **Tests.** `test_they_wait_for_their_cluster_while_the_worker_lends_to_another` and the test after it in `tests/worker/test_strongbox.py`, and
 `test_a_receipt_waits_for_its_cluster_while_the_tab_lends_to_another` in `tests/browser/test_join_page.py`.
 

@@ -185,6 +185,18 @@ def test_another_clusters_results_make_room_for_this_ones(tmp_path):
     assert other.answer(3)[1] and len(other.receipts.foreign) == 1
 
 
+def test_a_move_gives_another_clusters_receipts_only_the_results_that_have_room():
+    receipts, result = Receipts(max_result_bytes=20), (b"sums", b"proofs")
+    receipts.restore(Receipt(bytes([each]) * 44, bytes(32), b"work", cluster="first") for each in range(10))
+    receipts.follow("second")
+    for receipt in receipts.foreign:
+        receipts.keep_result(receipt, result, always=True)
+    assert [each.result for each in receipts.foreign] == [result] * 2 + [None] * 8
+    receipts.keep(Awaiting("second"), 1, own := Receipt(bytes(44), bytes(32), b"work"))
+    receipts.keep_result(own, result)
+    assert own.result and len(receipts.foreign) == 9
+
+
 def flipped_files(folder):
     """Yields two stored receipts, and what a run finds of them, for each bit of their file."""
     run = Run(folder)

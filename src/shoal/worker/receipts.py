@@ -110,7 +110,7 @@ class Receipts:
             return
         while self.foreign and not always and self._free_result_bytes <= 0:
             self.forget(self.foreign.popleft())
-        if always or self._free_result_bytes > 0:
+        if (always and receipt.cluster == self.cluster) or self._free_result_bytes > 0:
             receipt.result = result
             self._free_result_bytes -= receipt.result_bytes
             self.unsaved[receipt] = None
