@@ -122,7 +122,7 @@ An independent test of the store (model-run) found the first four as strict or s
 | `test_a_restore_whose_store_goes_back_at_any_step_ends_whole_or_is_not_served` | Stricter: it excuses no step, and has one more length of loss |
 | `test_two_names_of_a_forced_start`, which was expected to fail | It scripted a member's inner calls. `test_forced_starts` now asks the same of real members |
 | `test_histories` | Its model took beats from before a restore for service meanwhile, as the code did. It now counts later ones, and its examples of drills have the others serve after the restore |
-| The two of `test_orders_and_restores`, which were expected to fail | They pass in `tests/store/test_orders.py`, where the first now has running stewards, as the fix waits for those. Its old case, with none, is still expected to fail. This change came after that reading |
+| The two of `test_orders_and_restores`, which were expected to fail | They pass in `tests/store/test_orders.py`, where the first now has running stewards, as the fix waits for those. Its old case, with none, is still expected to fail. A later independent test (model-run) found them as strict, though they would pass if an order had no patience by default |
 | `test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_loses_nothing` | `dying_serve` follows the calls by which a move now writes and ends. The steps that it demands are the same |
 | The black-box check's `retry: during`, `after`, `other content` and `no false conflict` | A stream that ended with an error after 2 s or more, with no text and no word of a line, no longer holds later attempts to its content and version, since [its id may be free](bugs/a-late-refusal-left-an-id-bound.md). `tests/checks/test_freed_ids.py` shows that every other one does |
 | `test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer` | That is now [at least 2](bugs/an-id-was-freed-behind-an-older-front.md) while no older front serves. It demands 0 beside one |

@@ -60,7 +60,19 @@ No trial was kept, neither of the product nor of the check.
 - All six cores were full. The check's own load took 2.6 of them, and the herd's coordinator got 1.2. Its front ran for 0.45 of the time, and waited for a core in the rest. It did 30 to 115 handshakes a second.
 - With a whole core it did about 200 a second in one run, and about 110 in another, which had a profiler and a slow core.
 
-More cores, or the usual X25519, have not been tried.
+The usual X25519 has not been tried.
+
+### On fifteen cores
+
+**It failed there too**, at `a1ae681`, with `--seconds 210 --lease-s 8`, while other tests used the other cores. Only herds' own requests were late. All 144 long prompts got their replies through the restarts, and every error was true.
+
+| Seed | Each herd was sent within | Late, of each herd |
+| --- | --- | --- |
+| 4101 | 3.1 to 3.4 s | 230, 0, 381 |
+| 4102 | 3.2 to 3.4 s | 613, 0, 0 |
+| 4103 | 3.3 and 3.5 s | 799, 969 |
+
+A front is one process, so further cores don't speed its handshakes.
 
 ## True errors
 

@@ -17,6 +17,7 @@ Now only this cluster's receipts can keep a slice, and another's results give wa
 
 A third test (model-run) then lost 3,938 of 5,060 such receipts to one short chat: each slice that left had overdrawn the room for results, and the first call repaid that with receipts.
 Another cluster's receipts now get results only while there is room (`test_a_move_gives_another_clusters_receipts_only_the_results_that_have_room`). The rest can be claimed only if the worker gets their slices again.
+In a rerun, 44 of 4,346 gave way, and 2,983 were still waiting for their slices when it ended.
 
 **Tests.** `test_they_wait_for_their_cluster_while_the_worker_lends_to_another` and the test after it in `tests/worker/test_strongbox.py`, and
 `test_a_receipt_waits_for_its_cluster_while_the_tab_lends_to_another` in `tests/browser/test_join_page.py`.
