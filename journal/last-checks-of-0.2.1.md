@@ -17,7 +17,7 @@ After `779eab0`, only two things changed in the source: which copy of a secret `
 ## The scripts that first showed the bugs
 
 At `779eab0`, 145 of 149 held. One shows [the declined call](bugs/declined-call-paid.md). Three fail in their set-up, for reasons that [two](bugs/continued-thoughts.md) [pages](bugs/upgrades-mix-releases.md) give, and mended copies of them held.
-One of the 145 was run twice, since its first folder was too small for a publish. A further script, of over half an hour, was not run.
+One of the 145 was run twice: its publish failed on a disk of 200 MB, and it held on one of 4 GB. A further script, of over half an hour, was not run.
 
 ## Leads that nobody followed
 
