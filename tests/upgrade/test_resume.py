@@ -1,7 +1,8 @@
 """An earlier release's folder from `shoal up`, or its backup, goes on with its answers, ids, keys and credit.
 
 The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` have protocol 2,
-`0.2.0-*` are from commit faaec0d, and `fd5caab-*` from the first build of 0.2.1 that was shipped.
+`0.2.0-*` are from commit faaec0d, `fd5caab-*` from the first shipped build of 0.2.1,
+and `8a0946a-*` from 0.2.1.
 """
 
 import asyncio
