@@ -1,3 +1,3 @@
 """The release. It changes whenever the workers' protocol or a stored format does."""
 
-__version__ = "0.2.1"
+__version__ = "0.3.0"
