@@ -17,6 +17,7 @@ from tests.promises.toys import Reply
     [
         ("penalties", 0, math.inf, None),
         ("grammar", REVISION, math.inf, None),
+        ("grammar", 3, math.inf, "version"),
         ("grammar", 2, math.inf, "version"),
         ("grammar", 0, math.inf, "version"),
         ("grammar", 0, 60.0, "busy"),
@@ -29,13 +30,10 @@ def test_only_what_is_sampled_alike_is_taken(name, revision, patience_s, failure
     assert Fleet().start(reply).failure == failure
 
 
-@pytest.mark.parametrize(("can_think", "failure"), [(False, "version"), (True, None)])
-def test_free_text_of_revision_2_is_taken_only_for_a_model_that_thinks(monkeypatch, can_think, failure):
-    fleet, reply = Fleet(), Recorded(NO_CALLS)
-    for version in fleet.engine._chats.versions.values():
-        monkeypatch.setattr(version.vocabulary.text, "can_think", can_think)
-    reply.revision = 2
-    assert fleet.start(reply).failure == failure
+def test_free_text_of_revision_3_is_not_taken():
+    reply = Recorded(NO_CALLS)
+    reply.revision = 3
+    assert Fleet().start(reply).failure == "version"
 
 
 def test_no_chat_is_taken_while_an_engine_of_the_first_release_is_heard():

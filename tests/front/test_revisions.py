@@ -11,7 +11,6 @@ from shoal.model.text.body import Defaults, parse_request
 from shoal.model.text.options import Options
 from shoal.model.text.request import samples_as_before
 from tests.front.scripted import Rig, chat
-from tests.promises.toys import reference, toy
 
 TOOLS = [{"type": "function", "function": {"name": "f"}}]
 HELLO = {"role": "user", "content": "hi"}
@@ -83,23 +82,25 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
     ("more", "revision"),
     [
         ({"logprobs": True}, 2),
-        ({"messages": calling("{}"), "ignore_eos": True}, 2),
+        ({"messages": calling("{}"), "ignore_eos": True}, 4),
         ({"messages": [HELLO, BEGUN | {"reasoning_content": None}], "continue_final_message": True}, 2),
-        ({"tools": TOOLS}, 3),
-        ({"response_format": {"type": "json_object"}}, 3),
-        ({"tools": TOOLS, "tool_choice": "none"}, 3),
-        ({"messages": calling("{}")}, 3),
+        ({"tools": TOOLS}, 4),
+        ({"response_format": {"type": "json_object"}}, 4),
+        ({"tools": TOOLS, "tool_choice": "none"}, 4),
+        ({"messages": calling("{}")}, 4),
     ],
 )
-async def test_an_id_of_revision_2_is_computed_again_unless_revision_3_has_changed_it(
-    rig: Rig, monkeypatch, more, revision
+@pytest.mark.parametrize("bound", [2, 3])
+async def test_an_id_is_computed_again_unless_a_later_revision_has_changed_it(
+    rig: Rig, monkeypatch, more, revision, bound
 ):
     assert (await rig.ask(chat(**more), "new"))[0] == 200
     start = (await rig.next_stream()).start
-    text, options = reference(toy()).text, Options.unpack(start.options)
-    assert start.revision == revision and samples_as_before(options, text, 2) == (revision == 2)
+    options = Options.unpack(start.options)
+    assert start.revision == revision
+    assert samples_as_before(options, bound) == (revision == 2 or "ignore_eos" in more)
     with monkeypatch.context() as older:
-        older.setattr(admission, "lowest_revision", lambda request, text: 2)
+        older.setattr(admission, "lowest_revision", lambda request, text: bound)
         await rig.ask(chat(**more), "old")
     await rig.until_answers_kept(2)
     for key in dict(await rig.store.real.scan("answer/")):

@@ -194,7 +194,7 @@ class Engine:
         """Beside a foreign coordinator, whose dispatchers it can't use, a chat would wait for ever."""
         is_stranded = any(load.revision == FOREIGN for load in self._others.values())
         version, options = self._chats.versions.get(start.version), Options.unpack(start.options)
-        is_alike = not version or samples_as_before(options, version.vocabulary.text, start.revision)
+        is_alike = not version or samples_as_before(options, start.revision)
         if is_alike and not is_stranded:
             self._chats.start(link, start, now)
         else:

@@ -25,7 +25,7 @@ from shoal.model.text.response_request import as_chat_body, as_sent, has_chat_na
 from shoal.model.text.template import variables_read
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
-REVISION = 3
+REVISION = 4
 
 MAX_MESSAGES = 2048
 MAX_STOPS = 4

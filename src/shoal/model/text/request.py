@@ -22,6 +22,7 @@ __all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "parse_reque
 THINKING_TOKENS = (
     32_768  # The least default length of a reply that may think. DeepSeek-R1 is measured with it.
 )
+_REVISION_OF_GRAMMARS = 4  # The last that changed how schemas and tools are shown or enforced.
 _TAIL_TOKENS = 16  # Enough to hold a mark, spelled byte by byte, and the white space after it.
 
 
@@ -105,16 +106,12 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
 def lowest_revision(request: Request, text: Text) -> int:
     """The first that gives this request the answer that it gets now. Its id is bound under that one."""
     extras = request.extras
-    if _shapes(extras)[0] or _watches_calls(request):
-        return _revision_of_grammar(_uncalled(request), text)
+    has_used_tools = any("tool_calls" in each or each["role"] == "tool" for each in request.messages)
+    if request.offers_tools or has_used_tools or "tool_choice" in request.given or extras.schema is not None:
+        return _REVISION_OF_GRAMMARS
     if extras.options.logprobs is not None and extras.echo:
         return 3
-    has_used_tools = any("tool_calls" in each or each["role"] == "tool" for each in request.messages)
-    if request.offers_tools or has_used_tools or extras.schema is not None or extras.continues:
-        return 2
-    if extras.options.logprobs is not None:
-        return 2
-    if request.has_chat_names:
+    if extras.options.logprobs is not None or extras.continues or request.has_chat_names:
         return 2
     may_switch = (request.effort is not None or extras.variables) and "thinking" in text.chat_template
     return 1 if text.unflagged or (request.messages and (text.can_think or may_switch)) else 0
@@ -125,14 +122,9 @@ def is_as_before(request: Request, text: Text, revision: int) -> bool:
     return lowest_revision(request, text) <= revision <= REVISION
 
 
-def samples_as_before(options: Options, text: Text, revision: int) -> bool:
+def samples_as_before(options: Options, revision: int) -> bool:
     """Whether an engine here picks the tokens that one of this revision would, after the same prompt."""
-    return (_revision_of_grammar(options.uncalled, text) if options.grammar else 0) <= revision <= REVISION
-
-
-def _revision_of_grammar(uncalled: tuple[str, ...], text: Text) -> int:
-    """Revision 3 changed numbers, and tags in the free text of a model that does not think."""
-    return 2 if uncalled and text.can_think else 3
+    return (_REVISION_OF_GRAMMARS if options.grammar else 0) <= revision <= REVISION
 
 
 def _shapes(extras: Extras) -> tuple[Shape | None, dict[str, Shape]]:
