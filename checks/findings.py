@@ -51,7 +51,7 @@ CHECKS = {
     "credit: one fate": "a call has at most one fate, and only after its answer",
     "credit: distinct pieces": "no piece is issued to a device twice",
     "credit: false claims": "a forged or stolen claim is not credited",
-    "credit: declined": "nor is a claim for a call that was declined",
+    "credit: declined": "a right claim is not refused because its call was declined",
     "credit: probes": "calls go unpaid as probes only for new leases, and to idle devices",
     "credit: replays": "a device whose replays were acknowledged has no more than its work",
     "credit: durable": "no reading is less than what was acknowledged before it began",

@@ -85,8 +85,10 @@ class Conversation:
                 self._on_answer(event)
             case records.Claimed():
                 self._claims[event.claim] = Sent(event.interval, event.trick)
-                if not event.trick:
-                    self._note_work(event.interval, event.at)
+                if event.trick in ("", "declined"):
+                    self._account.worked.setdefault(event.interval, event.at)
+                if not event.trick:  # A shirker claims once, so its claim may be lost with the connection.
+                    self.owed.add(event.interval)
             case records.Told():
                 self._on_fates(event)
 
@@ -110,11 +112,8 @@ class Conversation:
         elif not self._withdrawn.isdisjoint(call.leases):
             sent.fence = "fenced: revoked"
         if not event.trick:
-            self._note_work(call.interval, event.at)
-
-    def _note_work(self, interval: Interval, at: int) -> None:
-        self._account.worked.setdefault(interval, at)
-        self.owed.add(interval)
+            self._account.worked.setdefault(call.interval, event.at)
+            self.owed.add(call.interval)
 
     def _on_fates(self, event: records.Told) -> None:
         for number in event.ids:
@@ -141,10 +140,9 @@ class Conversation:
             expect("credit: false claims", not accepted, *evidence)
             if event.fate == "claims_refused":
                 self._expect_bar(event)
-        elif sent.trick == "declined":
-            expect("credit: declined", not credited, *evidence)
         else:
-            expect("honest: never refused", event.fate not in ("wrong", "claims_refused"), *evidence)
+            check = "credit: declined" if sent.trick == "declined" else "honest: never refused"
+            expect(check, event.fate not in ("wrong", "claims_refused"), *evidence)
             if credited:
                 account.acknowledged.setdefault(sent.interval, event.at)
                 account.replayed |= sent.trick == "repeated"

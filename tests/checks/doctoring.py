@@ -424,7 +424,7 @@ DOCTORS = [
     ("bystanders: served", starve_bystander(SERVED_MS + 1)),
     ("bystanders: served", starve_bystander(1, outcome="error", error={"status": 429, "code": "overloaded"})),
     ("accounts", after_faults(stranger=True, status=409, outcome="error")),
-    ("credit: declined", retell(lambda sent: sent.trick == "declined", "claims_credited")),
+    ("credit: declined", retell(lambda sent: sent.trick == "declined", "claims_refused")),
     ("credit: probes", call_all_probes),
     ("mends: slices", mend_late("mends: slices", None)),
     *(

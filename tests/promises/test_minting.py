@@ -1,8 +1,11 @@
 """Promise 4, against devices that want credit for which no chat asked."""
 
+import copy
+
 import pytest
 
 from shoal.dispatch import limits
+from shoal.dispatch.devices.tickets import verify_ticket
 from shoal.wire import frames, messages
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from tests.promises.lies import flip_bit
@@ -60,28 +63,37 @@ def decline_calls(device):
     return declined
 
 
-@pytest.mark.parametrize("where", ["at each dispatcher", "after a restart"])
-def test_a_declined_call_is_not_paid_when_claimed(where):
+def chats_pieces(rig, device, receipts):
+    """Those of the receipts' pieces that are no probe's."""
+    tickets = [verify_ticket(rig.ticket_secrets, device.id, each.claim(0, b"", b"")) for each in receipts]
+    return sum(ticket.pieces for ticket in tickets if not ticket.is_probe)
+
+
+@pytest.mark.parametrize("fault", ["none", "a restart", "a restart without the store"])
+def test_a_declined_call_is_paid_once_however_often_it_is_claimed(fault):
     rig = Rig(dispatchers=2)
-    cheat, _ = rig.device(), rig.device(delay_s=0.02)
+    shirker, _ = rig.device(), rig.device(delay_s=0.02)
     rig.warm_up()
-    declined = decline_calls(cheat)
+    if fault == "a restart without the store":
+        rig.station.store.network = away
+    declined = decline_calls(shirker)
     rig.finish(rig.chat())
-    if where == "after a restart":
+    if fault != "none":
         rig.run(1.1)
         for name in rig.names:
             rig.restart(name)
         rig.run(2)
     claimed = list(declined)
-    for wire in cheat.wires.values():
-        cheat.receipts.restore(claimed)
+    for wire in [*shirker.wires.values()] * 2:
+        shirker.receipts.restore(map(copy.copy, claimed))
         wire.listener.claim(len(claimed))
-    rig.run(6)
-    assert cheat.receipts.refused_pieces > 0
-    assert rig.balances()[cheat.name] == 0
+        rig.run(3)
+    assert shirker.receipts.refused_pieces == 0
+    assert rig.balances()[shirker.name] == chats_pieces(rig, shirker, claimed) > 0
+    assert shirker.receipts.credited_pieces == 4 * rig.balances()[shirker.name]
 
 
-def test_a_wrong_answer_is_not_paid_when_claimed_rightly():
+def test_a_wrong_answer_earns_only_by_a_right_claim_and_its_bar_stays():
     rig = Rig()
     liar, _ = rig.device(), rig.device(delay_s=0.02)
     rig.warm_up()
@@ -90,10 +102,13 @@ def test_a_wrong_answer_is_not_paid_when_claimed_rightly():
     rig.chat()
     rig.run_until(lambda: receipts.update(liar.wire.listener.awaiting.calls) or rig.station.barred_s(liar))
     liar.told.clear()
+    rig.run(3)
+    assert rig.balances()[liar.name] == 0
     liar.receipts.restore(Receipt(each.ticket, each.hashes, each.work) for each in receipts.values())
     rig.run(8)
     assert any(frame[0] == frames.CLAIM for frame in liar.sent)
-    assert rig.balances()[liar.name] == 0
+    assert rig.balances()[liar.name] == chats_pieces(rig, liar, receipts.values()) > 0
+    assert rig.station.barred_s(liar) > 0
 
 
 @pytest.mark.parametrize("field", ["ticket", "proofs"])

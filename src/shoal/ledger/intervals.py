@@ -33,10 +33,6 @@ def remove_all(edges: Edges, others: Edges) -> None:
         edges[:reach] = part
 
 
-def holds(edges: Edges, number: int) -> bool:
-    return bool(bisect_right(edges, number) & 1)
-
-
 def size(edges: Edges) -> int:
     return sum(edges[1::2]) - sum(edges[::2])
 

@@ -2,7 +2,6 @@
 
 batches/<round>/<id>   one writer's intervals in this round                            2 minutes
 runs/<run>             the intervals that the totals already count                     a day
-runs/<run>3f           those of calls that were declined or answered wrongly           a day
 deeds/<device>         the key that holds an id from protocol 1                        for good
 dates/<run>            the date of a run begun before its writer reached the store     for good
 shards/<n>, days/<n>/  totals and names for a 128th of the devices; their past days    for good
@@ -35,7 +34,6 @@ CLAIM_WINDOW_S = 86_400
 RUN_S = 600
 UNDATED = 0xFFFFFFFF  # The stamp of a run begun before its writer first reached the store.
 REFUSALS = b"!"  # A run's id with this appended numbers the pieces that its dispatcher refused.
-VOIDS = b"?"  # With this, it names those that can't be claimed.
 
 Pieces = dict[str, Edges]  # By device.
 T = TypeVar("T")
@@ -186,10 +184,6 @@ def batch_prefix(round: int) -> str:
 
 def run_key(run: bytes) -> str:
     return RUNS + run.hex()
-
-
-def voids_key(run: bytes) -> str:
-    return run_key(run + VOIDS)
 
 
 def date_key(run: bytes) -> str:

@@ -7,13 +7,11 @@ from collections.abc import Callable
 
 from shoal.ledger import intervals, records
 from shoal.ledger.dating import date_run
-from shoal.ledger.records import CreditBatch, Label, LedgerClock, Pieces, decode, encode
-from shoal.ledger.voids import Voids
+from shoal.ledger.records import CreditBatch, Label, LedgerClock, decode, encode
 from shoal.store.base import Record, Store, StoreAway
 
 # A run's record grows with its holes. Were every other call one, it would still stay under 8 MB.
 MAX_RUN_CALLS = 1_500_000
-MAX_RUN_VOIDS = 20_000  # Their record is rewritten whole.
 MAX_BATCH_BYTES = 512 << 10
 MAX_WAITING_LABELS = 100_000
 CLOCK_FRESH_S = 300.0
@@ -31,7 +29,6 @@ class CreditWriter:
         self._store, self._monotonic = store, monotonic
         self._committing = asyncio.Lock()
         self._batch = CreditBatch()
-        self._voids = Voids(store)
         self._changed = False
         self._waiting_labels: dict[str, Label] = {}
         self._key: str | None = None  # Of the open batch, while its revision is known.
@@ -75,14 +72,6 @@ class CreditWriter:
         self._refused[device] = first + pieces
         self.credit(device, self._run + records.REFUSALS, first, pieces)
 
-    def void(self, device: str, run: bytes, first: int, pieces: int) -> None:
-        """Record that these pieces, which this writer issued, are not to be credited."""
-        self._voids.add(device, run, first, pieces)
-        self._voided_calls += 1
-
-    async def voided(self, run: bytes) -> Pieces:
-        return await self._voids.of(run)
-
     def describe(self, device: str, name: str | None, owner: str | None) -> None:
         """The label is stored with the device's work, so one that does none leaves nothing behind.
 
@@ -119,10 +108,8 @@ class CreditWriter:
         On StoreAway nothing is lost: the next commit writes it again.
         """
         async with self._committing:
-            is_full = self._calls > MAX_RUN_CALLS or self._voided_calls > MAX_RUN_VOIDS
-            if is_full or self._monotonic() - self._run_began_at > records.RUN_S:
+            if self._calls > MAX_RUN_CALLS or self._monotonic() - self._run_began_at > records.RUN_S:
                 self._begin_run()
-            await self._voids.commit()
             if self._changed:
                 self._changed = False
                 try:
@@ -181,7 +168,7 @@ class CreditWriter:
         self._run = records.new_run(self._clock.now_s + since_s if self._clock else records.UNDATED)
         self._issued: dict[str, int] = {}
         self._refused: dict[str, int] = {}
-        self._calls = self._voided_calls = 0
+        self._calls = 0
 
     def _attach_label(self, device: str) -> None:
         if label := self._waiting_labels.pop(device, None):

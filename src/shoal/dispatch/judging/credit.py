@@ -1,42 +1,32 @@
 """Records each judged call in the ledger, and tells devices their fates only once those are durable.
 
 Only work that a chat asked for earns credit. A probe earns none, since a device can provoke probes at
-will, and nor does a call that its device declined or answered wrongly, once that is stored.
+will. A right claim is paid once whatever became of its call, since the ledger keeps sets of pieces.
 """
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import cache
-from typing import NamedTuple
 
 import numpy as np
 
 from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.devices.tickets import Ticket, verify_ticket
+from shoal.dispatch.devices.tickets import verify_ticket
 from shoal.dispatch.judging.deferrals import Deferrals
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.calls import CALL_IDS
 from shoal.dispatch.tables import Fate, Tables
-from shoal.ledger import intervals
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.frames import HASH_BYTES, Claim
 from shoal.wire.messages import Refusal
 
 # Fewer fates than this wait for the device's next heartbeat, which saves a frame.
 FATES_WORTH_A_FRAME = 64
-# A right claim waits this many commits, in which the call's dispatcher stores whether it was declined.
-CLAIM_WAITS_COMMITS = 2
 FATE_NAMES = np.array([fate.name.lower() for fate in Fate], object)
 
 # The ids of calls or claims, by device, fate and run.
 Pending = defaultdict[tuple[ConnectedDevice, str, bytes], list[int]]
-
-
-class RightClaim(NamedTuple):
-    device: ConnectedDevice
-    id: int
-    ticket: Ticket
 
 
 class Credit:
@@ -56,7 +46,6 @@ class Credit:
         self._deferrals = Deferrals(lambda device, fate, ids: self.tell(device, fate, *ids))
         self._recent: Pending = defaultdict(list)
         self._committing: deque[Pending] = deque()  # More than one only while the store is away.
-        self._claims: deque[list[RightClaim]] = deque([[]])  # By the commit that they came before.
         self._overfull = False
         self.describe = writer.describe
 
@@ -95,14 +84,7 @@ class Credit:
             self.pieces["wrong"] += pieces
             if not is_probe:
                 self._writer.refuse(device.id, pieces)
-                self.void(slot)
             self._on_lie(device, now)
-
-    def void(self, slot: int) -> None:
-        """No claim of the call will be paid."""
-        calls = self._tables.calls
-        device = self._tables.seats.device[calls.seat[slot]]
-        self._writer.void(device.id, calls.run[slot], calls.first.item(slot), calls.pieces.item(slot))
 
     def settle(self, slot: int, fate: str) -> ConnectedDevice:
         """The call earns nothing here. Returns its device, which is told so."""
@@ -144,7 +126,10 @@ class Credit:
             self._writer.date(ticket.run)
             self._deferrals.hold(device, ticket.run, claim.id)
         elif found[0].check(found[1], claim.work, claim.sums, claim.proofs):
-            self._claims[-1].append(RightClaim(device, claim.id, ticket))
+            if not ticket.is_probe:
+                self._writer.credit(device.id, ticket.run, ticket.first, ticket.pieces)
+            fate = "claims_probes" if ticket.is_probe else "claims_credited"
+            self._recent[device, fate, ticket.run].append(claim.id)
         else:
             if not ticket.is_probe:
                 self._writer.refuse(device.id, ticket.pieces)
@@ -156,14 +141,10 @@ class Credit:
         """Raises StoreAway, and then keeps all that is unacknowledged for the next try."""
         self._committing.append(self._recent)
         self._recent = defaultdict(list)
-        self._claims.append([])
         self._deferrals.tick()
         self._overfull = len(self._committing) > limits.FAILED_COMMITS
         if self._overfull:
             self._hand_back_oldest()
-        while len(self._claims) > CLAIM_WAITS_COMMITS + 1:
-            await self._pay(self._claims[0], self._committing[-1])
-            self._claims.popleft()
         may_acknowledge = cache(await self._writer.commit())
         while self._committing:
             self._acknowledge(self._committing.popleft(), may_acknowledge)
@@ -174,23 +155,9 @@ class Credit:
         if fates := device.take_fates():
             device.say(fates)
 
-    async def _pay(self, claims: list[RightClaim], pending: Pending) -> None:
-        voided = {run: await self._writer.voided(run) for run in sorted({each.ticket.run for each in claims})}
-        for device, claim_id, (run, first, pieces, is_probe) in claims:
-            if intervals.holds(voided[run].get(device.id, []), first):
-                fate = "claims_refused"
-            elif is_probe:
-                fate = "claims_probes"
-            else:
-                fate = "claims_credited"
-                self._writer.credit(device.id, run, first, pieces)
-            pending[device, fate, run].append(claim_id)
-
     def _hand_back_oldest(self) -> None:
         for (device, fate, _), ids in self._committing.popleft().items():
             self.tell(device, "claims_deferred" if _is_of_claims(fate) else "unchecked", *ids)
-        for claim in self._claims.popleft():
-            self.tell(claim.device, "claims_deferred", claim.id)
 
     def _acknowledge(self, committed: Pending, may_acknowledge: Callable[[bytes], bool]) -> None:
         for (device, fate, run), ids in committed.items():

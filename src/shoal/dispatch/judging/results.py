@@ -121,8 +121,6 @@ class Results:
         if (slot := device.owed.get(call_id)) is None:
             return False
         call = self._tables.calls.owed[slot]
-        if call.purpose is not PROBE:
-            self._credit.void(slot)
         self._on_missed(call, now)
         device.on(Event.SILENT, now)
         self._withdraw(call, now)
