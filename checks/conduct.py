@@ -201,9 +201,8 @@ class Shirker(Honest):
         call = RESULT.unpack_from(frame)[1]
         self.transmit(json.dumps({"type": "decline", "call": call}).encode())
         self.transmit(frames.pack_claim(claim), "declined")
-        self.line.on_frame(
-            json.dumps({"type": "fates", "late": [call]}).encode()
-        )  # Or the worker would claim it.
+        # The worker then claims it too, until it has its fate.
+        self.line.on_frame(json.dumps({"type": "fates", "unchecked": [call]}).encode())
 
 
 class Creditor(Honest):

@@ -86,9 +86,7 @@ class Conversation:
             case records.Claimed():
                 self._claims[event.claim] = Sent(event.interval, event.trick)
                 if event.trick in ("", "declined"):
-                    self._account.worked.setdefault(event.interval, event.at)
-                if not event.trick:  # A shirker claims once, so its claim may be lost with the connection.
-                    self.owed.add(event.interval)
+                    self._note_work(event.interval, event.at)
             case records.Told():
                 self._on_fates(event)
 
@@ -112,8 +110,11 @@ class Conversation:
         elif not self._withdrawn.isdisjoint(call.leases):
             sent.fence = "fenced: revoked"
         if not event.trick:
-            self._account.worked.setdefault(call.interval, event.at)
-            self.owed.add(call.interval)
+            self._note_work(call.interval, event.at)
+
+    def _note_work(self, interval: Interval, at: int) -> None:
+        self._account.worked.setdefault(interval, at)
+        self.owed.add(interval)
 
     def _on_fates(self, event: records.Told) -> None:
         for number in event.ids:

@@ -87,7 +87,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A copy of the store could not be restored from a read-only disk](bugs/a-copy-on-a-read-only-disk.md)
 - [A corrupt member voted again](bugs/a-corrupt-member-voted-again.md)
 - [A cut-off coordinator's dispatcher kept workers idle](bugs/a-cut-off-dispatcher-kept-workers-idle.md)
-- [A declined call can be paid once (open)](bugs/declined-call-paid.md)
+- [A declined call could be paid once, and now always is](bugs/declined-call-paid.md)
 - [A device got no leases after its bar ended](bugs/no-lease-after-a-bar.md)
 - [A device showed more credit than the ledger had](bugs/more-credit-than-the-ledger.md)
 - [A device that redialled and fell silent stayed a holder](bugs/a-redial-left-a-ghost-holder.md)
