@@ -42,7 +42,7 @@ class TextPart(NamedTuple):
     text: str  # Of a call, its function's name.
 
 
-_State = Callable[[], Iterator[TextPart]]
+_State = Callable[["Splitter"], Iterator[TextPart]]  # A bound method would make a reference cycle.
 
 
 class Splitter:
@@ -51,6 +51,7 @@ class Splitter:
     def __init__(self, markup: Markup) -> None:
         self.calls = 0
         self.content_span = 0, 0  # Where in the text the content so far stands.
+        self.drafts: dict[int, str] = {}  # By a call's number from 1: arguments that it then wrote again.
         self._fed = 0
         self._markup = markup
         self._held = ""
@@ -60,9 +61,13 @@ class Splitter:
         self._trims = markup.thinking == "begun" and not markup.is_mid_thought
         self._depth, self._in_string, self._escaped = 0, False, False
         self._ways_to_calls = dict.fromkeys(
-            markup.openers if markup.calls_anywhere else (), self._before_call
+            markup.openers if markup.calls_anywhere else (), Splitter._before_call
         )
-        first = {"no": self._before_content, "may": self._before_thinking, "begun": self._thinking}
+        first = {
+            "no": Splitter._before_content,
+            "may": Splitter._before_thinking,
+            "begun": Splitter._thinking,
+        }
         self._state: _State = first[markup.thinking]
 
     @property
@@ -70,8 +75,22 @@ class Splitter:
         return self._held
 
     @property
+    def unnamed_arguments(self) -> str | None:
+        """So far, if they are being written before their call's name."""
+        return self._early if self._state is Splitter._early_arguments else None
+
+    @property
+    def is_thinking(self) -> bool:
+        return self._state in (Splitter._thinking, Splitter._only_thinking)
+
+    @property
     def has_reached_calls(self) -> bool:
-        return self._state in (self._before_call, self._arguments, self._early_arguments, self._late_name)
+        return self._state in (
+            Splitter._before_call,
+            Splitter._arguments,
+            Splitter._early_arguments,
+            Splitter._late_name,
+        )
 
     def feed(self, text: str) -> list[TextPart]:
         self._held, self._fed = self._held + text, self._fed + len(text)
@@ -82,7 +101,7 @@ class Splitter:
             if self._trims:
                 self._held = self._held.lstrip()
                 self._trims = not self._held
-            parts += (part for part in state() if part.text)
+            parts += (part for part in state(self) if part.text)
         return parts
 
     def finish(self, is_cut: bool = False) -> list[TextPart]:
@@ -90,7 +109,7 @@ class Splitter:
         return self.feed("")
 
     def _before_thinking(self) -> Iterator[TextPart]:
-        self._branch([THINK], self._thinking, self._before_content)
+        self._branch([THINK], Splitter._thinking, Splitter._before_content)
         yield from ()
 
     def _thinking(self) -> Iterator[TextPart]:
@@ -100,17 +119,17 @@ class Splitter:
         at, opener = min(((held.index(mark), mark) for mark in openers if mark in held), default=(0, ""))
         is_no_call = END_THINK in held or self._is_cut or (opener and _NO_CALL.match(held, at + len(opener)))
         if may_draft and is_no_call:
-            self._state = self._only_thinking
+            self._state = Splitter._only_thinking
         elif may_draft and opener and not self._is_over:
             yield TextPart("reasoning", self._take(len(held[:at].rstrip())))
         else:
-            yield TextPart("reasoning", self._text_until({END_THINK: self._before_content, **openers}))
+            yield TextPart("reasoning", self._text_until({END_THINK: Splitter._before_content, **openers}))
 
     def _only_thinking(self) -> Iterator[TextPart]:
-        yield TextPart("reasoning", self._text_until({END_THINK: self._before_content}))
+        yield TextPart("reasoning", self._text_until({END_THINK: Splitter._before_content}))
 
     def _before_content(self) -> Iterator[TextPart]:
-        self._branch(self._markup.openers, self._before_call, self._content)
+        self._branch(self._markup.openers, Splitter._before_call, Splitter._content)
         yield from ()
 
     def _content(self) -> Iterator[TextPart]:
@@ -123,20 +142,20 @@ class Splitter:
     def _before_call(self) -> Iterator[TextPart]:
         head, early = _CALL_HEADS[self._markup.style].search(self._held), _EARLY_ARGUMENTS.search(self._held)
         if early and not (head and head.start() < early.start()):
-            self._held, self._state, self._early = self._held[early.end() :], self._early_arguments, ""
+            self._held, self._state, self._early = self._held[early.end() :], Splitter._early_arguments, ""
         elif head:
             yield self._begin_call(head)
 
     def _begin_call(self, head: re.Match[str]) -> TextPart:
-        self._held, self._state, self._trims = self._held[head.end() :], self._arguments, True
+        self._held, self._state, self._trims = self._held[head.end() :], Splitter._arguments, True
         self.calls += 1
         return TextPart("call", head[1])
 
     def _arguments(self) -> Iterator[TextPart]:
-        yield TextPart("arguments", self._take_object(self._before_call))
+        yield TextPart("arguments", self._take_object(Splitter._before_call))
 
     def _early_arguments(self) -> Iterator[TextPart]:
-        self._early += self._take_object(self._late_name)
+        self._early += self._take_object(Splitter._late_name)
         yield from ()
 
     def _late_name(self) -> Iterator[TextPart]:
@@ -144,6 +163,8 @@ class Splitter:
             yield self._begin_call(tail)
             if tail[2]:
                 self._held = self._early + self._held
+            else:
+                self.drafts[self.calls] = self._early
 
     def _take_object(self, then: _State) -> str:
         end = next((at + 1 for at, character in enumerate(self._held) if self._closes(character)), None)
