@@ -13,7 +13,7 @@ import pytest
 from shoal import patience
 from shoal.cluster import public_port
 from shoal.cluster.crowded_time import crowded_time
-from shoal.front import completions, endings, exchange, http, intake, records, store_queue
+from shoal.front import completions, endings, http, intake, records, store_queue
 from shoal.front.accounts import Accounts
 from shoal.front.errors import ApiError
 from shoal.store.base import Record, StoreAway
@@ -154,6 +154,7 @@ async def test_a_fronts_own_pause_is_not_a_slow_body(rig: Rig, monkeypatch):
 
 async def test_what_could_not_be_bound_in_time_is_refused_and_never_reaches_the_store(rig: Rig, monkeypatch):
     monkeypatch.setattr(store_queue.StoreQueue, "is_full", True)
+    monkeypatch.setattr(intake, "HERD", 1)
     binds = SlowBinds(rig)
     assert await codes([rig.ask(chat(), X_Deadline_Seconds="6")]) == {"overloaded": 1}
     assert not binds.asked
@@ -162,6 +163,7 @@ async def test_what_could_not_be_bound_in_time_is_refused_and_never_reaches_the_
 async def test_a_request_whose_deadline_comes_while_it_is_in_line_is_told_to_try_again(rig: Rig, monkeypatch):
     monkeypatch.setattr(store_queue.StoreQueue, "is_full", True)
     monkeypatch.setattr(intake, "WAIT_SHARE", 100)
+    monkeypatch.setattr(intake, "HERD", 1)
     assert await codes([rig.ask(chat(), X_Deadline_Seconds="1")]) == {"overloaded": 1}
 
 
@@ -328,33 +330,49 @@ async def test_a_front_refuses_a_deadline_that_it_has_no_moment_for(rig: Rig, mo
     assert await codes([rig.ask(chat())]) == {"overloaded": 1}
 
 
-@pytest.mark.parametrize(("is_crowded", "code"), [(True, "overloaded"), (False, "unavailable")])
-async def test_a_deadline_that_a_crowd_used_up_is_not_blamed_on_the_keys_look_up(
-    rig: Rig, monkeypatch, is_crowded, code
-):
-    monkeypatch.setattr(Accounts, "authenticate", lambda accounts, key: asyncio.Event().wait())
-    reply = asyncio.create_task(rig.ask(chat(), X_Deadline_Seconds="0.5"))
-
+def crowd_port(rig: Rig, until_done: asyncio.Future) -> None:
     def come_again():
-        if not reply.done():
+        if not until_done.done():
             rig.fronts[0]._port._handshakes.let(come_again)
 
-    for _ in range(public_port.HANDSHAKES_A_TURN * is_crowded):
+    for _ in range(2 * public_port.HANDSHAKES_A_TURN):
         come_again()
-    assert await codes([reply]) == {code: 1}
 
 
-@pytest.mark.parametrize(("calm_s", "code"), [(store_queue.QUEUED_S, "unavailable"), (0, "overloaded")])
-async def test_nor_is_a_store_that_fell_silent_before_a_crowd_came_blamed_on_the_crowd(
-    rig: Rig, monkeypatch, calm_s, code
-):
-    """The crowd takes all the time but `calm_s`."""
+@pytest.mark.parametrize("is_crowded", [False, True])
+async def test_a_deadline_that_ends_in_a_keys_look_up_names_it(rig: Rig, monkeypatch, is_crowded):
     monkeypatch.setattr(Accounts, "authenticate", lambda accounts, key: asyncio.Event().wait())
-    monkeypatch.setattr(crowded_time(), "total_s", time.monotonic)
-    queue = store_queue.StoreQueue()
-    monkeypatch.setattr(exchange, "store_queue", lambda: queue)
-    unanswered = asyncio.create_task(queue.join(asyncio.Event().wait()))
-    await asyncio.sleep(0)
-    monkeypatch.setattr(crowded_time(), "total_s", lambda: time.monotonic() - 2 * calm_s)
-    assert await codes([rig.ask(chat(), X_Deadline_Seconds="0.5")]) == {code: 1}
-    unanswered.cancel()
+    reply = asyncio.create_task(rig.ask(chat(), X_Deadline_Seconds="2"))
+    if is_crowded:
+        crowd_port(rig, reply)
+    status, body = await reply
+    assert status == 503 and "API key could not be looked up" in body["error"]["message"]
+
+
+async def test_a_few_requests_that_wait_for_a_slow_store_are_no_herd(rig: Rig, monkeypatch):
+    monkeypatch.setattr(store_queue.StoreQueue, "is_full", True)
+    replies = await asyncio.gather(*(rig.ask(chat(), X_Deadline_Seconds="2") for _ in range(15)))
+    assert {(status, body["error"]["message"]) for status, body in replies} == {
+        (504, "The request's deadline of 2 s passed in this coordinator's line.")
+    }
+
+
+@pytest.mark.parametrize("left_s", [-1, 0.01])
+async def test_a_short_line_refuses_nobody_however_slow_it_is_even_after_a_herd(monkeypatch, left_s):
+    monkeypatch.setattr(store_queue.StoreQueue, "is_full", True)
+    line = intake.Intake(lambda: True)
+    herd = [line.enter("herd", 1, left_s) for _ in range(128)]
+    assert {error.status for error in await asyncio.gather(*herd, return_exceptions=True)} == {429}
+    few = asyncio.gather(*(line.enter("few", 1, left_s) for _ in range(127)))
+    await asyncio.sleep(0.1)
+    assert not few.done()
+    monkeypatch.setattr(store_queue.StoreQueue, "is_full", False)
+    await few
+
+
+async def test_a_deadline_that_passed_in_a_pause_is_not_blamed_on_those_who_came_meanwhile(rig: Rig):
+    with await connect(rig, "unaccepted") as connection:
+        connection.sendall(HEAD.replace(b"Host:", b"X-Deadline-Seconds: 0.2\r\nHost:") + BODY)
+        time.sleep(0.3)
+        crowd_port(rig, reply := asyncio.ensure_future(receive(connection)))
+        assert (await reply).startswith(b"HTTP/1.1 504")

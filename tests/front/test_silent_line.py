@@ -78,6 +78,7 @@ async def test_a_refusal_after_the_line_is_still_a_refusal(rig: Rig, line, more,
 
 async def test_other_clients_get_a_refusals_own_status(rig: Rig, line):
     line.setattr(exchange, "LINE_SILENT_S", 0)
+    line.setattr("shoal.front.intake.HERD", 1)
     assert (await rig.ask(chat(stream=True), X_Deadline_Seconds="5"))[0] == 429
 
 

@@ -130,7 +130,7 @@ class Completions:
             chat.try_all_again()
 
     async def _handle(self, request: web.Request, kind: Kind) -> web.StreamResponse:
-        exchange = Exchange(request, self._checkpoints)
+        exchange = Exchange(request, self._checkpoints, self._intake)
         try:
             response = await self._answer_in_time(exchange, kind)
             exchange.outcome = exchange.outcome or ("completed" if exchange.computed else "replayed")
@@ -174,7 +174,7 @@ class Completions:
         try:
             body = await read_body(exchange.request)
             party = party_of(account.name) or account.name
-            await exchange.wait_in_line(self._intake.enter(party, len(body), exchange.left_s))
+            await exchange.wait_in_line(party, len(body))
             book_end()
             exchange.is_in_line = False
             may_be_retry = exchange.given_id is not None

@@ -6,13 +6,12 @@ import math
 import re
 import time
 import uuid
-from collections.abc import AsyncIterator, Awaitable, Callable, Container, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Container
 from functools import partial
 
 from aiohttp import web
 
 from shoal.client import DEFAULT_DEADLINE_S, EARLY_HEADER, MAX_DEADLINE_S
-from shoal.cluster.crowded_time import crowded_time
 from shoal.cluster.strangers import Visit
 from shoal.front import errors
 from shoal.front.admission import Admitted
@@ -22,10 +21,9 @@ from shoal.front.endings import Endings, too_many_at_once
 from shoal.front.errors import ApiError
 from shoal.front.events import EventStream, OpenResponse, PaddedJson
 from shoal.front.http import bearer_key, json_response
-from shoal.front.intake import no_turn
+from shoal.front.intake import Intake, no_turn
 from shoal.front.quotas import Lanes
 from shoal.front.sealing import Seal
-from shoal.front.store_queue import store_queue
 from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.response import Format, Response, format_of
@@ -129,7 +127,7 @@ class _Streamer:
 
 
 class Exchange:
-    def __init__(self, request: web.Request, checkpoints: Checkpoints) -> None:
+    def __init__(self, request: web.Request, checkpoints: Checkpoints, intake: Intake) -> None:
         self.request = request
         self.deadline_s = _deadline_s(request)
         self.given_id = _given_id(request)
@@ -145,11 +143,10 @@ class Exchange:
         self.version: str | None = None  # While it has chats to run.
         self.outcome: str | None = None
         self._early: EventStream | None = None  # The outlet, if it was opened in line.
-        self._checkpoints = checkpoints
+        self._checkpoints, self._intake = checkpoints, intake
         self._format: Format | None = None
         self._is_large = False
         self._asked_s = Visit.of(request).asked_s
-        self._read_s, self._crowded_before_s = time.monotonic(), crowded_time().total_s()
         self._ends_s = self._asked_s + allowed_s(self.deadline_s)
         # Without a deadline of the client's, the default one begins anew whenever a chat makes progress.
         self._progressed_s = math.inf if "X-Deadline-Seconds" in request.headers else self._asked_s
@@ -190,6 +187,8 @@ class Exchange:
 
         An open response gets its error from a timer, since its tasks take several turns to stop.
         """
+        if self.left_s <= 0:
+            raise self._passed("before this coordinator could read it")
         error: ApiError | None = None
 
         def end(cause: ApiError) -> None:
@@ -231,14 +230,14 @@ class Exchange:
         self.outlet.fail(self._format.failure(error.body()) if self._format else error.body())
         return self.outlet.response
 
-    async def wait_in_line(self, turn: Coroutine[None, None, None]) -> None:
+    async def wait_in_line(self, party: str, size_bytes: int) -> None:
         """A client that leaves a silent front would lose its place, so it may ask to hear from it."""
         self.is_in_line = True
         opening = None
         if EARLY_HEADER in self.request.headers:
             opening = asyncio.create_task(self._open_early())
         try:
-            await turn
+            await self._intake.enter(party, size_bytes, self.left_s)
         finally:
             if opening:
                 opening.cancel()
@@ -355,18 +354,18 @@ class Exchange:
 
     def _overdue(self) -> ApiError:
         if not self.is_authenticated:
-            crowded_s = crowded_time().total_s() - self._crowded_before_s
-            if 2 * crowded_s > time.monotonic() - self._read_s and not store_queue().is_stalled:
-                return no_turn()  # A crowd took its time, and not the store.
             return errors.unavailable("the API key could not be looked up in time")
         if self.is_in_line:
-            return no_turn()
+            return no_turn() if self._intake.has_herd else self._passed("in this coordinator's line")
         if self.waiting_for:
             return errors.cut_off() if self.is_cut_off else errors.uncovered(self.waiting_for)
         if self._is_stuck:
             return ApiError(504, "deadline", f"The reply has made no progress for {DEFAULT_DEADLINE_S:g} s.")
         message = f"The reply was not finished within its deadline of {self.deadline_s:g} s."
         return ApiError(504, "deadline", message)
+
+    def _passed(self, where: str) -> ApiError:
+        return ApiError(504, "deadline", f"The request's deadline of {self.deadline_s:g} s passed {where}.")
 
     def _note(self) -> str:
         if self.is_in_line:

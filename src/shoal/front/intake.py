@@ -2,6 +2,9 @@
 
 Only a few go in with each turn of the loop, and none while the store's queue is full. So a herd waits here,
 where it costs nothing and can still be refused. Accounts take turns.
+
+Only a herd is refused, and a herd is told by its number. A short line that stands still is waiting for the
+store or for a core, so its requests keep their places until their deadlines.
 """
 
 import asyncio
@@ -19,6 +22,7 @@ from shoal.front.errors import ApiError
 from shoal.front.store_queue import store_queue
 
 A_TURN, A_CROWDED_TURN = 8, 1
+HERD = 128  # Requests in line together.
 MAX_WAIT_S, WAIT_SHARE = 30.0, 0.75  # The share is of the time that a request has left.
 MAX_WAITING_BYTES = 512 << 20
 STORE_POLL_S = 0.01
@@ -52,6 +56,7 @@ class Intake:
         self._count_port_turns, self._port_turns = count_port_turns or itertools.count().__next__, -1
         self._lines: OrderedDict[str, OrderedDict[asyncio.Event, None]] = OrderedDict()
         self._waiting = self._gone = self._bytes = 0
+        self.has_herd = False  # The line has held `HERD` requests since it was last empty.
         self._bytes_of = Counter[str]()
         self._gaps_s: deque[float] = deque(maxlen=PACE_GAPS)  # Between entries, since it was last empty.
         self._entered_s = 0.0
@@ -70,9 +75,7 @@ class Intake:
             raise no_turn()
 
     async def enter(self, party: str, size_bytes: int, left_s: float) -> None:
-        """Returns in its turn. It is refused as soon as the pace shows that this would come too late."""
-        if left_s <= 0 and self._is_port_crowded():
-            raise no_turn()
+        """Returns in its turn. In a herd, it is refused once the pace shows that this would come too late."""
         if self._left is None:
             self._begin_turn()
         if self._left and not self._waiting:
@@ -86,13 +89,16 @@ class Intake:
         place = asyncio.Event()
         self._lines.setdefault(party, OrderedDict())[place] = None
         self._waiting += 1
+        if self._waiting >= HERD:
+            self.has_herd = True
         self._hold(party, size_bytes)
         try:
             first_s = min(SECOND_LOOK_S, patience_s / 2)
             if not await _comes_within(place, first_s):
                 self._check_wait(number, self._each_s, patience_s - first_s)
-                if not await _comes_within(place, patience_s - first_s):
+                if not await _comes_within(place, patience_s - first_s) and self.has_herd:
                     raise no_turn()
+                await place.wait()
         finally:
             self._hold(party, -size_bytes)
             if not place.is_set():
@@ -103,7 +109,7 @@ class Intake:
         return sum(self._gaps_s) / PACE_GAPS
 
     def _check_wait(self, number: int, each_s: float, most_s: float) -> None:
-        if (number - self._gone) * each_s > most_s:
+        if self.has_herd and (number - self._gone) * each_s > most_s:
             raise no_turn(min(self._waiting * each_s, MAX_WAIT_S))
 
     def _hold(self, party: str, size_bytes: int) -> None:
@@ -118,6 +124,8 @@ class Intake:
         self._gone += 1
         if not self._lines[party]:
             del self._lines[party]
+        if not self._waiting:
+            self.has_herd = False
 
     def _begin_turn(self) -> None:
         loop = asyncio.get_running_loop()

@@ -7,7 +7,6 @@ from collections.abc import Awaitable
 from functools import lru_cache
 from typing import TypeVar
 
-from shoal.cluster.crowded_time import crowded_time
 from shoal.store.base import Record, Store
 
 FEW_CALLS, FULL_CALLS = (
@@ -25,7 +24,7 @@ class StoreQueue:
         self.served = 0  # Calls that stood in it, and were answered.
         self._calls = 0
         self._answered_s: deque[float] = deque(maxlen=FULL_CALLS)
-        self._quiet_since_s = self._crowded_before_s = 0.0
+        self._quiet_since_s = 0.0
 
     @property
     def is_full(self) -> bool:
@@ -36,23 +35,16 @@ class StoreQueue:
         room = min(FEW_CALLS + len(self._answered_s), FULL_CALLS)
         return self._calls >= room and self._quiet_since_s > since_s
 
-    @property
-    def is_stalled(self) -> bool:
-        """The store answers nothing, though no crowd has kept this front from hearing it."""
-        crowded_s = crowded_time().total_s() - self._crowded_before_s
-        return self._calls > 0 and time.monotonic() - self._quiet_since_s - crowded_s >= QUEUED_S
-
     async def join(self, call: Awaitable[T]) -> T:
         began_s = time.monotonic()
         if not self._calls:
-            self._quiet_since_s, self._crowded_before_s = began_s, crowded_time().total_s()
+            self._quiet_since_s = began_s
         self._calls += 1
         try:
             answer = await call
         finally:
             self._calls -= 1
         self._quiet_since_s = now_s = time.monotonic()
-        self._crowded_before_s = crowded_time().total_s()
         self._answered_s.append(now_s)
         self.served += now_s - began_s >= QUEUED_S
         return answer
