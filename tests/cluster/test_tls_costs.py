@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import socket
 import ssl
 import struct
@@ -196,3 +197,21 @@ async def test_a_download_counts_against_its_address_unless_that_is_alone(served
         served.dial(OTHER).sendall(b"\x16")
     assert await asyncio.to_thread(download) > 8 << 20
     assert (sum(cpu_s >= 0.02 for cpu_s in charged) >= 8) == has_company
+
+
+def test_a_closed_connection_is_freed_without_a_collection(tmp_path):
+    def count_visits():
+        return sum(type(each) is strangers.Visit for each in gc.get_objects())
+
+    async def visit():
+        async with serving(tmp_path) as served:
+            before = count_visits()
+            request = b"POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
+            assert await asyncio.to_thread(lambda: is_answered(served.greet(OTHER), request))
+            await eventually(lambda: count_visits() <= before)
+
+    gc.disable()
+    try:
+        uvloop.run(visit())
+    finally:
+        gc.enable()

@@ -7,10 +7,10 @@ from shoal.front import grammars, records
 from shoal.front.accounts import ANONYMOUS
 from shoal.front.errors import ApiError
 from shoal.front.grammars import Grammars
-from shoal.front.http import _drop_locals
 from shoal.front.records import request_key
 from shoal.model.text.grammar import ParsersLost
 from shoal.store.base import StoreAway
+from shoal.tracebacks import drop_locals
 from tests.front.scripted import PATIENCE_S, Rig, chat
 
 
@@ -28,7 +28,7 @@ async def test_a_request_that_gives_up_on_a_shared_read_does_not_break_those_tha
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.01)
     with pytest.raises(ApiError) as refusal:
         await records.patiently(read)
-    _drop_locals(refusal.value)
+    drop_locals(refusal.value)
     is_away = False
     assert await waiting == "found"
 

@@ -283,7 +283,9 @@ class Visit(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.count_for(None)
         self._transport = None
-        self._turnstile.let(lambda: self._inner.connection_lost(exc))
+        # Under TLS, aiohttp's timers have this visit in their context, which would be a cycle.
+        inner, self._inner = self._inner, asyncio.Protocol()
+        self._turnstile.let(lambda: inner.connection_lost(exc))
 
     def eof_received(self) -> bool | None:
         self._release()

@@ -29,6 +29,7 @@ from shoal.front.records import request_key
 from shoal.front.shares import party_of
 from shoal.model.text.body import Kind, Request, parse_as_before, parse_request
 from shoal.model.text.fields import RequestError
+from shoal.tracebacks import drop_locals
 
 MAX_OPEN_REQUESTS = 20_000
 MAX_LANES = 16  # How many of one request's choices run at once.
@@ -136,6 +137,7 @@ class Completions:
             exchange.outcome = exchange.outcome or ("completed" if exchange.computed else "replayed")
         except Exception as failure:
             response = exchange.fail(as_api_error(failure))
+            drop_locals(failure)
         finally:
             self._traffic.outcomes[exchange.outcome or "hung_up"] += 1
         if exchange.outlet:

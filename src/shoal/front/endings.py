@@ -44,40 +44,13 @@ class Endings:
         self, party: str, ends_s: float, spare_s: float, end: Callable[[bool], None]
     ) -> Iterator[None]:
         """`spare_s` lies between `ends_s` and the deadline. `end` is told whether it is called early."""
-        loop, own = asyncio.get_running_loop(), int(ends_s / SLOT_S)
-        last = own + int(LATER_SHARE * spare_s / SLOT_S)
-        first = own - int(min(EARLIER_SHARE * (ends_s - time.monotonic()), MAX_EARLIER_S) / SLOT_S)
-
-        slot: int
-        timer: asyncio.TimerHandle
-
-        def book(after: int) -> int | None:
-            return self._take(party, itertools.chain(range(own, last + 1), range(own - 1, after, -1)))
-
-        def set_timer() -> asyncio.TimerHandle:
-            return loop.call_later(ends_s + (slot - own) * SLOT_S - time.monotonic(), strike)
-
-        def strike() -> None:
-            nonlocal slot, timer
-            # Those who had the better moments have mostly finished by now.
-            if slot < own and (better := book(slot)) is not None:
-                self._free(party, slot)
-                slot = better
-                timer = set_timer()
-            else:
-                end(slot < own)
-
-        if (found := book(first - 1)) is None:
-            raise too_many_at_once()
-        slot = found
-        timer = set_timer()
+        booking = _Booking(self, party, ends_s, spare_s, end)
         try:
             yield
         finally:
-            timer.cancel()
-            self._free(party, slot)
+            booking.cancel()
 
-    def _take(self, party: str, numbers: Iterable[int]) -> int | None:
+    def take(self, party: str, numbers: Iterable[int]) -> int | None:
         for number in numbers:
             if number not in self._slots:
                 self._slots[number] = _Slot()
@@ -87,7 +60,7 @@ class Endings:
                 return number
         return None
 
-    def _free(self, party: str, number: int) -> None:
+    def free(self, party: str, number: int) -> None:
         slot = self._slots[number]
         slot.taken -= 1
         slot.parties[party] -= 1
@@ -95,3 +68,39 @@ class Endings:
             del slot.parties[party]
         if not slot.taken:
             del self._slots[number]
+
+
+class _Booking:
+    """Holds one slot, and a timer for it, until it is cancelled."""
+
+    def __init__(
+        self, endings: Endings, party: str, ends_s: float, spare_s: float, end: Callable[[bool], None]
+    ) -> None:
+        self._endings, self._party, self._ends_s, self._end = endings, party, ends_s, end
+        self._own = int(ends_s / SLOT_S)
+        self._last = self._own + int(LATER_SHARE * spare_s / SLOT_S)
+        first = self._own - int(min(EARLIER_SHARE * (ends_s - time.monotonic()), MAX_EARLIER_S) / SLOT_S)
+        if (slot := self._take_after(first - 1)) is None:
+            raise too_many_at_once()
+        self._hold(slot)
+
+    def cancel(self) -> None:
+        self._timer.cancel()
+        self._endings.free(self._party, self._slot)
+
+    def _take_after(self, slot: int) -> int | None:
+        later, earlier = range(self._own, self._last + 1), range(self._own - 1, slot, -1)
+        return self._endings.take(self._party, itertools.chain(later, earlier))
+
+    def _hold(self, slot: int) -> None:
+        delay_s = self._ends_s + (slot - self._own) * SLOT_S - time.monotonic()
+        self._slot, self._timer = slot, asyncio.get_running_loop().call_later(delay_s, self._strike)
+
+    def _strike(self) -> None:
+        is_early = self._slot < self._own
+        # Those who had the better moments have mostly finished by now.
+        if is_early and (better := self._take_after(self._slot)) is not None:
+            self._endings.free(self._party, self._slot)
+            self._hold(better)
+        else:
+            self._end(is_early)

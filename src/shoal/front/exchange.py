@@ -28,6 +28,7 @@ from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.response import Format, Response, format_of
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
+from shoal.tracebacks import drop_locals
 
 # The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
 EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0
@@ -335,7 +336,12 @@ class Exchange:
                 for _ in range(lanes.count):
                     group.create_task(run_lane())
         except ExceptionGroup as failures:
+            for other in failures.exceptions[1:]:
+                drop_locals(other)
             raise failures.exceptions[0] from None
+        except asyncio.CancelledError as cancelled:
+            drop_locals(cancelled)  # Python 3.11's task group leaves it in a cycle.
+            raise
         self.version = None
         self.computed = [answers[index] for index in sorted(answers)]
         await self._keep(self.computed, max(self.left_s - SAVE_S, SAVE_S))

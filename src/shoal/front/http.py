@@ -17,6 +17,7 @@ from shoal.model.format import Damaged
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError
 from shoal.patience import patience
 from shoal.store.base import StoreAway
+from shoal.tracebacks import drop_locals
 
 log = logging.getLogger(__name__)
 
@@ -93,16 +94,6 @@ def as_api_error(failure: Exception) -> ApiError:
     return ApiError(500, "internal", "The front failed. Its log has the cause.")
 
 
-def _drop_locals(failure: BaseException | None) -> None:
-    """A traceback's frames form cycles, which would keep each refused body until a full collection.
-
-    The frames are left as they are: some may be those of other requests, which shared a read that failed.
-    """
-    while failure is not None:
-        failure.__traceback__ = None
-        failure = failure.__context__
-
-
 def _site_refusal(request: web.Request) -> ApiError | None:
     return request.app[SITES].refusal(request.headers.get("Host", ""), request.headers.get("Origin"))
 
@@ -121,7 +112,7 @@ async def openai_errors(request: web.Request, handler: Handler) -> web.StreamRes
         return await handler(request)
     except Exception as failure:
         error = as_api_error(failure)
-        _drop_locals(failure)
+        drop_locals(failure)
         return json_response(error.body(), error.status, error.headers())
 
 

@@ -56,7 +56,7 @@ class Intake:
         self._count_port_turns, self._port_turns = count_port_turns or itertools.count().__next__, -1
         self._lines: OrderedDict[str, OrderedDict[asyncio.Event, None]] = OrderedDict()
         self._waiting = self._gone = self._bytes = 0
-        self.has_herd = False  # The line has held `HERD` requests since it was last empty.
+        self.has_herd = False  # The line has held `HERD` requests since one last found it empty.
         self._bytes_of = Counter[str]()
         self._gaps_s: deque[float] = deque(maxlen=PACE_GAPS)  # Between entries, since it was last empty.
         self._entered_s = 0.0
@@ -75,7 +75,9 @@ class Intake:
             raise no_turn()
 
     async def enter(self, party: str, size_bytes: int, left_s: float) -> None:
-        """Returns in its turn. In a herd, it is refused once the pace shows that this would come too late."""
+        """Returns in its turn. In a herd, it is refused once the pace shows that this comes too late."""
+        if not self._waiting:
+            self.has_herd = False
         if self._left is None:
             self._begin_turn()
         if self._left and not self._waiting:
@@ -124,8 +126,6 @@ class Intake:
         self._gone += 1
         if not self._lines[party]:
             del self._lines[party]
-        if not self._waiting:
-            self.has_herd = False
 
     def _begin_turn(self) -> None:
         loop = asyncio.get_running_loop()

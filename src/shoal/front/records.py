@@ -22,6 +22,7 @@ from shoal.front.unwanted import Unwanted
 from shoal.model.text.body import REVISION, Defaults
 from shoal.patience import patience
 from shoal.store.base import Store, StoreAway
+from shoal.tracebacks import drop_locals
 
 STORE_PATIENCE_S = 5.0
 STORE_RETRY_S = 0.25
@@ -95,11 +96,12 @@ async def patiently(call: Callable[[], Awaitable[T]]) -> T:
             while True:
                 try:
                     return await call()
-                except StoreAway:
+                except StoreAway as failure:
+                    drop_locals(failure)
                     at_failure.append(queue.served)
-                # Not in the handler: a shared failure holds others' live frames, which a refusal clears.
                 await asyncio.sleep(STORE_RETRY_S)
-    except TimeoutError:
+    except TimeoutError as failure:
+        drop_locals(failure)
         raise errors.store_away() from None
 
 
