@@ -1,26 +1,25 @@
 """What a checkpoint's config.json means, for the families that the forward pass can reproduce."""
 
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any, ClassVar, NamedTuple
 
 import msgspec
 
 from shoal.errors import BadInput
 from shoal.model.format import Architecture, Index, Latent, SigmoidRouter, Size
+from shoal.model.importing.settings import refuse_unread, unsupported
 from shoal.model.importing.yarn import Yarn
 
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 
-# A setting listed here must be absent, null or have this value, unless the family reads it.
-_REQUIRED_VALUES: dict[str, Any] = {
+# What the forward pass does in every family. A config may say so.
+_IMPLIED: dict[str, Any] = {
     "decoder_sparse_step": 1,
     "hidden_act": "silu",
     "mlp_bias": False,
     "mlp_only_layers": [],
     "moe_layer_freq": 1,
     "partial_rotary_factor": 1,
-    "quantization_config": None,
-    "scoring_func": "sigmoid",
-    "topk_method": "noaux_tc",
+    "rope_interleaved": False,
     "use_sliding_window": False,
 }
 
@@ -58,6 +57,9 @@ class _Family(msgspec.Struct, kw_only=True):
     tie_word_embeddings: bool = False
     transformers_weights: str | None = None
 
+    implied: ClassVar[dict[str, Any]] = {}
+    unused: ClassVar[tuple[str, ...]] = ()  # Also by `transformers`, while all that is implied holds.
+
     def config(self) -> Config:
         raise NotImplementedError
 
@@ -84,6 +86,8 @@ class _Family(msgspec.Struct, kw_only=True):
 
 class _Llama(_Family, kw_only=True):
     intermediate_size: Size
+
+    unused: ClassVar = ("num_experts_per_tok",)
 
     def config(self) -> Config:
         dense = {"dense_layers": self.num_hidden_layers, "dense_intermediate": self.intermediate_size}
@@ -120,6 +124,9 @@ class _Qwen(_Family, kw_only=True):
     num_key_value_heads: Size | None = 4
     norm_topk_prob: bool = False
 
+    implied: ClassVar = {"qkv_bias": False, "shared_expert_intermediate_size": 0, "use_qk_norm": True}
+    unused: ClassVar = ("intermediate_size", "max_window_layers", "sliding_window")
+
     def config(self) -> Config:
         return self._with(
             experts=self.num_local_experts,
@@ -137,7 +144,7 @@ class _Fp8(msgspec.Struct):
 
     def __post_init__(self) -> None:
         if (self.quant_method, self.fmt) != ("fp8", "e4m3"):
-            raise ValueError(f"only fp8 in e4m3 is supported, not {self.quant_method} in {self.fmt}")
+            raise ValueError(f"only fp8 in e4m3 is supported, not {self.quant_method:.32} in {self.fmt:.32}")
 
 
 class _DeepSeek(_Family, kw_only=True):
@@ -160,6 +167,9 @@ class _DeepSeek(_Family, kw_only=True):
     num_nextn_predict_layers: Index = 1
     yarn: Yarn | None = None
     quantization_config: _Fp8 | None = None
+
+    implied: ClassVar = {"scoring_func": "sigmoid", "topk_method": "noaux_tc"}
+    unused: ClassVar = ("qk_head_dim",)
 
     def config(self) -> Config:
         if self.num_key_value_heads not in (None, self.num_attention_heads):
@@ -203,23 +213,30 @@ _FAMILIES: dict[str, type[_Family]] = {
 }
 # Releases of `transformers` differ in these names.
 _OLDER_NAMES = {"num_experts": "num_local_experts", "num_mtp_layers": "num_nextn_predict_layers"}
+_READ_ELSEWHERE = ("eos_token_id", "rope_parameters", "rope_scaling")
+# Activations are not rounded to FP8 here, and each tensor says for itself how it is stored.
+_UNUSED_OF_FP8 = ("activation_scheme", "dequantize", "ignored_layers", "modules_to_not_convert", "scale_fmt")
 
 
 def read_config(settings: dict[str, Any]) -> Config:
     """Refuses by name whatever the forward pass would not reproduce."""
     model_type = str(settings.get("model_type"))
     if model_type not in _FAMILIES:
-        raise BadInput(f"model_type {model_type!r} is not supported, only {', '.join(_FAMILIES)}")
+        raise BadInput(f"model_type {model_type[:64]!r} is not supported, only {', '.join(_FAMILIES)}")
     family = _FAMILIES[model_type]
     flat = {new: settings[old] for old, new in _OLDER_NAMES.items() if old in settings}
     flat |= settings | _rope_settings(settings, "yarn" in family.__struct_fields__)
-    for name, required in _REQUIRED_VALUES.items():
-        if name not in family.__struct_fields__ and flat.get(name) not in (None, required):
-            raise BadInput(f"the checkpoint's {name} = {flat[name]!r} is not supported")
+    known = {*family.__struct_fields__, *family.unused, *_OLDER_NAMES, *_READ_ELSEWHERE}
+    kinds = flat.get("layer_types")
+    full = ["full_attention"] * len(kinds) if isinstance(kinds, list) else None
+    refuse_unread(f"{model_type} config", flat, known, layer_types=full, **_IMPLIED, **family.implied)
     try:
-        return msgspec.convert(flat, family).config()
+        config = msgspec.convert(flat, family).config()
     except msgspec.ValidationError as error:
         raise BadInput(f"the checkpoint's config.json is unusable for {model_type}: {error}") from None
+    quantization = flat.get("quantization_config") or {}
+    refuse_unread("quantization_config", quantization, {*_Fp8.__struct_fields__, *_UNUSED_OF_FP8})
+    return config
 
 
 def _rope_settings(settings: dict[str, Any], knows_yarn: bool) -> dict[str, Any]:
@@ -227,12 +244,14 @@ def _rope_settings(settings: dict[str, Any], knows_yarn: bool) -> dict[str, Any]
     place = "rope_scaling" if settings.get("rope_scaling") else "rope_parameters"
     rope = settings.get(place) or {}
     if not isinstance(rope, dict):
-        raise BadInput(f"the checkpoint's {place} = {rope!r} is not supported")
+        raise unsupported("config.json", place, rope)
     kind = rope.get("rope_type", rope.get("type", "default"))
     if kind != "default" and not (kind == "yarn" and knows_yarn):
-        raise BadInput(f"the checkpoint's {place} has rope_type = {kind!r}, which is not supported")
+        raise unsupported(place, "rope_type", kind)
     original = {"original_max_position_embeddings": settings.get("max_position_embeddings")} | rope
     if settings.get("original_max_position_embeddings"):
         original["original_max_position_embeddings"] = settings["original_max_position_embeddings"]
     common = {name: rope[name] for name in ("rope_theta", "partial_rotary_factor") if name in rope}
+    stretch = Yarn.__struct_fields__ if kind == "yarn" else ()
+    refuse_unread(place, rope, {"rope_type", "type", *common, *stretch}, factor=1)
     return common | {"yarn": original if kind == "yarn" else None}

@@ -1,12 +1,13 @@
 """How a checkpoint wants its replies sampled and ended."""
 
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 from tokenizers import Tokenizer
 
 from shoal.model.format import ChatTemplate, Index, Size
+from shoal.model.importing.settings import refuse_unread
 from shoal.model.importing.source import read_json
 
 _DEFAULT_MAX_TOKENS = 1024
@@ -39,7 +40,10 @@ class _Settings(_Ending):
 
 def read_generation(folder: Path, tokenizer: Tokenizer, chat: ChatTemplate) -> Generation:
     path = folder / "generation_config.json"
-    settings = read_json(path, _Settings) if path.exists() else _Settings()
+    settings = _Settings()
+    if path.exists():
+        settings = read_json(path, _Settings)
+        refuse_unread(path.name, read_json(path, dict[str, Any]), _Settings.__struct_fields__)
     names = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty")
     sampling = {name: value for name in names if (value := getattr(settings, name)) is not None}
     if settings.do_sample is False:
