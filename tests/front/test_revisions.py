@@ -120,11 +120,12 @@ async def send(rig: Rig, body, front=0):
         return response.status, await response.json()
 
 
-async def unsign_binding(rig: Rig) -> None:
+async def unsign_binding(rig: Rig, **signed) -> None:
     """As an earlier release would have written it."""
     ((key, record),) = await rig.store.real.scan("request/")
     binding = msgspec.msgpack.decode(record.value)
     binding.pop("read_as", None)
+    binding |= signed
     assert await rig.store.real.cas(key, record.revision, msgspec.msgpack.encode(binding))
 
 
@@ -167,6 +168,27 @@ async def test_an_old_id_keeps_its_answer_though_its_body_is_now_read_otherwise(
         await rig.store.real.delete(key)
     assert await send(rig, heeded | more, front=1) == first
     assert (await send(rig, heeded | more | {"seed": 5}))[0] == 409
+
+
+@pytest.mark.parametrize(
+    ("more", "status"),
+    [
+        ({"refusal": "no"}, 409),
+        ({"reasoning_content": "hm"}, 409),
+        ({"name": "a"}, 409),
+        ({"images": [1]}, 400),
+    ],
+)
+async def test_an_id_of_0_2_1_keeps_its_answer_though_more_of_a_message_is_read(rig: Rig, more, status):
+    said = {"role": "assistant", "content": "so"}
+    first, body = await send(rig, chat(messages=[said, HELLO])), chat(messages=[said | more, HELLO])
+    await rig.until_answers_kept(1)
+    assert first[0] == 200 and (await send(rig, body))[0] == status
+    await unsign_binding(rig, read_as=3)
+    assert await send(rig, body, front=1) == first
+    for key in dict(await rig.store.real.scan("answer/")):
+        await rig.store.real.delete(key)
+    assert await send(rig, body, front=1) == first
 
 
 async def test_a_new_id_is_refused_such_a_body_and_stays_free(rig: Rig):

@@ -165,8 +165,9 @@ class Admission:
         self, asked: Asked, bill: Bill, binding: Binding, prompt: Prompt | None
     ) -> Admitted:
         as_sent = asked
-        if not binding.read_as:
-            asked, prompt = asked._replace(request=parse_as_before(asked.body, asked.request.kind)), None
+        if binding.read_as < REVISION:
+            as_read = parse_as_before(asked.body, asked.request.kind, binding.read_as)
+            asked, prompt = asked._replace(request=as_read), None
         elif asked.refusal:
             raise asked.refusal
         request = asked.request.with_defaults(binding.defaults)

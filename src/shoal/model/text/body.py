@@ -1,6 +1,5 @@
 """OpenAI's request bodies, in a form that does not depend on the model's version."""
 
-import functools
 import re
 from typing import Annotated, Any, Literal, Self
 
@@ -17,12 +16,14 @@ from shoal.model.text.chat_types import (
     SentMessage,
     Tool,
     ToolChoice,
+    as_read_before_4,
     check_places,
+    is_read_anew,
 )
 from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
 from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.response_request import as_chat_body, as_sent, has_chat_names, heeded_before
-from shoal.model.text.template import variables_read
+from shoal.model.text.template import variables_taken
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
 REVISION = 4
@@ -133,12 +134,8 @@ class Defaults(msgspec.Struct, frozen=True, omit_defaults=True):
     @classmethod
     def of(cls, manifest: Manifest, revision: int = REVISION) -> Self:
         template = manifest.chat.template
-        return cls(manifest.sampling_defaults, "enable_thinking" in template, _has_switch(template), revision)
-
-
-@functools.lru_cache(maxsize=16)
-def _has_switch(template: str) -> bool:
-    return "thinking" in variables_read(template)
+        has_switch = "thinking" in variables_taken(template)
+        return cls(manifest.sampling_defaults, "enable_thinking" in template, has_switch, revision)
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True):
@@ -159,7 +156,12 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     offers_tools: bool  # Even if it may call none.
     has_prefix: bool  # DeepSeek's way to ask for what `extras.continues` does.
     has_chat_names: bool = False  # A response that names a parameter as a chat does.
+    has_messages_read_anew: bool = False  # Releases before revision 4 passed over a part of them.
     revision: int = 0
+
+    @property
+    def has_used_tools(self) -> bool:
+        return any("tool_calls" in each or each["role"] == "tool" for each in self.messages)
 
     @property
     def pinned_version(self) -> str | None:
@@ -180,7 +182,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, temperature=temperature, top_p=top_p, extras=extras, revision=defaults.revision)
 
     def _switched(self, defaults: Defaults) -> Json:
-        """The template's variable for thinking, from either way of asking."""
+        """Either way of asking for thinking, as ids hash it. `switches` says what the template gets."""
         by_effort = None if self.effort is None else self.effort != "none"
         wanted = (self.extras.variables or {}).get("enable_thinking", by_effort)
         if defaults.has_thinking_switch and wanted is not None:
@@ -208,6 +210,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
             self.stop,
             self.seed,
             *extras,
+            *[{"effort": self.effort}] * bool(self.effort and self.revision >= 4),
             *[self.revision] * bool(self.revision),
         ]
 
@@ -215,6 +218,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         """Before revision 1, a model was shown a call's arguments parsed and written again."""
         if self.revision < 2 and "tool_calls" not in message:  # Nor was it shown a continued thought.
             message = {name: value for name, value in message.items() if name != "reasoning_content"}
+        if "name" in message:  # Only values are hashed, and this one must not pass for a thought.
+            message = message | {"name": {"name": message["name"]}}
         read = str if self.revision else Arguments.parsed
         calls = [
             call | {"function": call["function"] | {"arguments": read(call["function"]["arguments"])}}
@@ -233,20 +238,26 @@ def parse_request(body: bytes, kind: Kind) -> Request:
         raise as_sent(error, given) from None
 
 
-def parse_as_before(body: bytes, kind: Kind) -> Request:
-    """As releases before revision 2 read it, which passed over some keys that are now heeded or refused."""
-    given = decode_body(body)
-    given = as_chat_body(heeded_before(given)) if kind == "response" else _retyped(given)
-    return replace(_parse(given, kind, is_strict=False), has_prefix=False)
+def parse_as_before(body: bytes, kind: Kind, revision: int = 0) -> Request:
+    """As a release before revision 4 read it, which passed over some keys that are now heeded or refused."""
+    given = sent = decode_body(body)
+    if kind == "response":
+        given = as_chat_body(sent := heeded_before(given, revision))
+    else:  # The first release took a value that asks for nothing in any type, such as `"n": 1.0`.
+        given |= {name: idle for name, idle in _IDLE_VALUES.items() if given.get(name) == idle}
+    if isinstance(messages := given.get("messages"), list):
+        continued = _continued_thought(given, kind)
+        given["messages"] = [
+            as_read_before_4(each, at == continued) if isinstance(each, dict) else each
+            for at, each in enumerate(messages)
+        ]
+    request = _parse(given, kind, is_strict=False)
+    return replace(request, has_prefix=False, has_chat_names=kind == "response" and has_chat_names(sent))
 
 
-def _retyped(given: Json) -> Json:
-    """The first release took a value that asks for nothing in any type, such as `"n": 1.0`."""
-    given = given | {name: idle for name, idle in _IDLE_VALUES.items() if given.get(name) == idle}
-    for message in messages if isinstance(messages := given.get("messages"), list) else ():
-        if isinstance(message, dict) and not message.get("tool_calls"):
-            message.pop("tool_calls", None)
-    return given
+def _continued_thought(fields: Json, kind: Kind) -> int | None:
+    """The place of the only message without calls whose thought was read before revision 4."""
+    return len(fields["messages"]) - 1 if kind == "chat" and fields.get("continue_final_message") else None
 
 
 def _parse(given: Json, kind: Kind, is_strict: bool = True) -> Request:
@@ -257,11 +268,11 @@ def _parse(given: Json, kind: Kind, is_strict: bool = True) -> Request:
     if required not in fields:
         raise RequestError(f"'{required}' is required", required)
     stop, sent = fields.get("stop", []), fields.get("messages", [])
-    continued = sent[-1] if fields.get("continue_final_message") else None
+    continued = _continued_thought(fields, kind)
     request = Request(
         kind=kind,
         model=fields.get("model"),
-        messages=[message.plain(message is continued) for message in sent],
+        messages=[message.plain() for message in sent],
         prompts=_prompts(fields.get("prompt", "")),
         stream=fields.get("stream", False),
         include_usage=bool(fields.get("stream_options", _StreamOptions()).include_usage),
@@ -273,7 +284,8 @@ def _parse(given: Json, kind: Kind, is_strict: bool = True) -> Request:
         extras=_extras(fields),
         effort=fields.get("reasoning_effort"),
         given=frozenset(fields),
-        has_prefix=any(message.prefix and message is not continued for message in sent),
+        has_prefix=any(message.prefix and at != continued for at, message in enumerate(sent)),
+        has_messages_read_anew=any(is_read_anew(message, at == continued) for at, message in enumerate(sent)),
         offers_tools=bool(fields.get("tools")),
     )
     _check_together(request)

@@ -13,6 +13,14 @@ Message = dict[str, Any]  # As chat templates take it: `role`, `content`, and wh
 _SCHEMA_KEYS = "name", "description", "schema", "strict"
 # What clients add to a tool for a cache, for their own records, or about its result.
 _HINTS = {"cache_control", "defer_loading", "id", "index", "output_schema", "response", "return", "returns"}
+# What clients and other servers add to a message for their own records, or derive from its content.
+_NOTES = {
+    *("annotations", "cache_control", "created_at", "id", "index", "metadata", "parsed", "phase"),
+    *("provider_specific_fields", "status", "timestamp", "tool_name", "type"),
+}
+_THOUGHT_NAMES = ("reasoning_content", "reasoning", "reasoning_text", "thinking")
+_THOUGHT_COPIES = ("reasoning_details", "thinking_blocks")  # Gateways send these beside the thought's text.
+_KEYS_BEFORE_4 = {"role", "content", "tool_calls", "tool_call_id", "reasoning_content", "prefix"}
 
 
 class _Part(msgspec.Struct):
@@ -34,39 +42,44 @@ class SentMessage(msgspec.Struct):
     role: Literal["system", "developer", "user", "assistant", "tool"]
     content: str | list[_Part] | None = None
     tool_calls: list[_Call] | None = None
-    tool_call_id: Any = None
-    reasoning_content: Any = None
-    function_call: Any = None
-    audio: Any = None
+    tool_call_id: str | None = None
+    name: str | None = None
+    refusal: str | None = None
+    reasoning_content: str | None = None
+    reasoning: str | None = None
+    reasoning_text: str | None = None
+    thinking: str | None = None
     prefix: Any = None
 
-    def plain(self, is_continued: bool = False) -> Message:
-        for name in ("function_call", "audio"):
-            if getattr(self, name):
-                raise RequestError(f"'{name}' in a message is not supported", "messages")
+    def plain(self) -> Message:
+        """The template decides whether to show its thought and its name, as in `transformers`."""
         content = self.content
-        if content is None and self.role != "assistant":
-            raise RequestError(f"a {self.role} message needs 'content'", "messages")
+        if self.role != "assistant":
+            if content is None:
+                raise RequestError(f"a {self.role} message needs 'content'", "messages")
+            for name in ("tool_calls", "refusal", *_THOUGHT_NAMES):
+                if getattr(self, name):
+                    raise RequestError(f"only an assistant message may have '{name}'", "messages")
         if isinstance(content, list):
             content = "\n".join(part.text for part in content)
         message: Message = {"role": "system" if self.role == "developer" else self.role}
-        message |= {"content": content or ""} | self._about_tools()
-        if is_continued and self.reasoning_content and isinstance(self.reasoning_content, str):
-            message["reasoning_content"] = self.reasoning_content
-        return message
+        message["content"] = "\n".join(filter(None, [content, self.refusal]))
+        if self.role == "tool" and self.tool_call_id is not None:
+            message["tool_call_id"] = self.tool_call_id
+        if self.tool_calls:
+            message["tool_calls"] = [_plain_call(call) for call in self.tool_calls]
+        if (thought := self._thought()) or (self.tool_calls and thought is not None):
+            message["reasoning_content"] = thought
+        return message | {"name": self.name} if self.name else message
 
-    def _about_tools(self) -> Message:
-        if self.role == "tool" and isinstance(self.tool_call_id, str):
-            return {"tool_call_id": self.tool_call_id}
-        if not self.tool_calls:
-            return {}
-        if self.role != "assistant":
-            raise RequestError("only an assistant message may have 'tool_calls'", "messages")
-        about: Message = {"tool_calls": [_plain_call(call) for call in self.tool_calls]}
-        # Thinking is read back only where it led to a call, as the models that think expect.
-        if isinstance(self.reasoning_content, str):
-            about["reasoning_content"] = self.reasoning_content
-        return about
+    def _thought(self) -> str | None:
+        names = {getattr(self, name): name for name in _THOUGHT_NAMES if getattr(self, name)}
+        if len(names) > 1:
+            raise RequestError("a message's '{}' and '{}' differ".format(*names.values()), "messages")
+        return next(iter(names), self.reasoning_content)
+
+
+_MESSAGE_KEYS = {*SentMessage.__struct_fields__, *_NOTES}
 
 
 class Arguments(str):
@@ -132,6 +145,12 @@ class ResponseFormat(msgspec.Struct):
 
 def check_places(given: Json) -> None:
     """Of a body whose types are right. The structs above pass over the keys that they don't know."""
+    for message in given.get("messages") or []:
+        copies = _THOUGHT_COPIES if any(map(message.get, _THOUGHT_NAMES)) else ()
+        _check_filled(message, _MESSAGE_KEYS.union(copies) if copies else _MESSAGE_KEYS)
+        for call in message.get("tool_calls") or []:
+            _check_filled(call, {"function", *_NOTES})
+            _check_filled(call["function"], {"name", "description", "arguments", "parsed_arguments"})
     if wanted := given.get("response_format"):
         has_schema = wanted["type"] == "json_schema"
         check_nested("response_format", wanted, ["type", *["json_schema"] * has_schema])
@@ -142,3 +161,26 @@ def check_places(given: Json) -> None:
             key: value for key, value in tool["function"].items() if value and type(value) in (dict, list)
         }
         check_nested("tools", schemas, {"parameters", *_HINTS})
+
+
+def _check_filled(part: Json, known: set[str]) -> None:
+    """SDKs send back every field that a reply may have, mostly empty."""
+    if not known.issuperset(part):
+        check_nested("messages", {key: value for key, value in part.items() if value}, known)
+
+
+def as_read_before_4(sent: Json, is_continued: bool) -> Json:
+    """What releases before revision 4 read of a message. The first took no calls in any type."""
+    read = {key: value for key, value in sent.items() if key in _KEYS_BEFORE_4}
+    if not read.get("tool_calls") or read.get("role") == "tool":
+        read["tool_calls"] = None
+        if not is_continued:
+            read["reasoning_content"] = None
+    texts = ("tool_call_id", "reasoning_content")
+    return read | {key: None for key in texts if not isinstance(read.get(key), str)}
+
+
+def is_read_anew(sent: SentMessage, is_continued: bool) -> bool:
+    """Whether the model is given more of it than before revision 4."""
+    is_thought_new = sent.reasoning_content and not (sent.tool_calls or is_continued)
+    return any([is_thought_new, sent.name, sent.refusal, sent.reasoning, sent.reasoning_text, sent.thinking])

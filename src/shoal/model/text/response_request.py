@@ -10,6 +10,7 @@ from shoal.model.text.fields import Json, RequestError, check_nested, convert
 _STATELESS = "this server keeps no responses: send the whole conversation as 'input', with 'store' false"
 _REFUSED = ("messages", "n", "logprobs", "top_logprobs")
 _CHAT_NAMES = ("max_completion_tokens", "reasoning_effort")  # Heeded since revision 2.
+_ITEM_KEYS = ("type", "role", "content", "call_id", "name", "arguments", "namespace", "output")  # Before 4.
 _OWN_NAMES = {
     "messages": "input",
     "max_completion_tokens": "max_output_tokens",
@@ -20,7 +21,7 @@ _OWN_NAMES = {
 
 
 class _Part(msgspec.Struct):
-    type: Literal["input_text", "output_text", "reasoning_text"]
+    type: Literal["input_text", "output_text", "reasoning_text", "summary_text"]
     text: str
 
 
@@ -43,6 +44,8 @@ class _Output(msgspec.Struct, tag="function_call_output"):
 
 class _Reasoning(msgspec.Struct, tag="reasoning"):
     content: list[_Part] | None = None
+    summary: list[_Part] | None = None
+    encrypted_content: str | None = None
 
 
 class _Namespace(msgspec.Struct):
@@ -91,8 +94,13 @@ def has_chat_names(given: Json) -> bool:
     return any(given.get(name) is not None for name in _CHAT_NAMES)
 
 
-def heeded_before(given: Json) -> Json:
-    """What releases before revision 2 read of a body."""
+def heeded_before(given: Json, revision: int) -> Json:
+    """What a release before revision 4 read of a body."""
+    if isinstance(items := given.get("input"), list):
+        items = convert("input", items, list[Json])
+        given = given | {"input": [{key: item[key] for key in _ITEM_KEYS if key in item} for item in items]}
+    if revision >= 2:
+        return given
     body = {name: value for name, value in given.items() if name not in _CHAT_NAMES}
     for name, key in (("reasoning", "effort"), ("text", "format")):
         body[name] = {key: (convert(name, body.get(name), Json | None) or {}).get(key)}
@@ -158,13 +166,15 @@ def _messages(items: str | list[Json]) -> list[Json]:
             raise RequestError(_STATELESS, "input")
         match convert("input", {"type": "message"} | sent, _Message | _Call | _Output | _Reasoning):
             case _Message(role, content):
-                messages.append({"role": role, "content": _joined(content)})
                 thought = thought if role == "assistant" else None
+                messages.append({"reasoning_content": thought} | sent | {"content": _joined(content)})
             case _Output(call_id, output):
                 messages.append({"role": "tool", "tool_call_id": call_id, "content": _joined(output)})
                 thought = None
-            case _Reasoning(parts):
-                thought = _joined(parts or [])
+            case _Reasoning(parts, summary, encrypted):
+                thought = _joined(parts or summary or [])
+                if encrypted and not thought:
+                    raise RequestError("another server's 'encrypted_content' can't be read", "input")
             case _Call(call_id, name, arguments, namespace):
                 if not messages or messages[-1]["role"] != "assistant":
                     messages.append({"role": "assistant"})

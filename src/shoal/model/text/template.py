@@ -1,11 +1,12 @@
 """Chat templates, with the settings and helpers that `transformers` gives them."""
 
 import datetime
+import functools
 import json
 from typing import Any, NoReturn
 
 import jinja2
-from jinja2 import nodes
+from jinja2 import meta, nodes
 from jinja2.ext import Extension
 from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
@@ -33,8 +34,10 @@ def _environment() -> jinja2.Environment:
     return environment
 
 
-def variables_read(template: str) -> set[str]:
-    return {name.name for name in _environment().parse(template).find_all(nodes.Name) if name.ctx == "load"}
+@functools.lru_cache(maxsize=16)
+def variables_taken(template: str) -> frozenset[str]:
+    """Those that it may read without having set them."""
+    return frozenset(meta.find_undeclared_variables(_environment().parse(template)))
 
 
 def compile_template(chat: ChatTemplate) -> jinja2.Template:
