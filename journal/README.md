@@ -124,6 +124,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A large reply that met its deadline lost its error](bugs/large-reply-lost-its-error.md)
 - [A herd of TLS handshakes was blamed on the store](bugs/handshakes-blamed-on-store.md)
 - [A silent store was blamed on a crowd](bugs/a-silent-store-was-blamed-on-a-crowd.md)
+- [A few requests passed for a herd](bugs/a-few-requests-passed-for-a-herd.md)
+- [A front kept finished chats](bugs/a-front-kept-finished-chats.md)
 - [A hung disk held a finished reply](bugs/a-hung-disk-held-a-finished-reply.md)
 - [An old engine ran the new release's parsers](bugs/an-old-engine-ran-new-parsers.md)
 - [A manifest that had all arrived was never fetched](bugs/a-whole-partial-manifest.md)
