@@ -344,6 +344,49 @@ async def test_a_receipt_waits_for_its_cluster_while_the_tab_lends_to_another(ph
     await shows(page, "#credit", "3")
 
 
+async def test_another_clusters_work_takes_no_room_from_a_tabs_receipts(phone, script, rng):
+    page, _ = await serving(phone, script, make_files(rng, 1))
+    counts = await page.evaluate(
+        """async () => {
+          const receipts = new (await import("/web/join/receipts.js")).Receipts();
+          const [ticket, work, counts] = [new Uint8Array(44), new Uint8Array(1 << 20), []];
+          for (const cluster of ["first", "second", "first"]) {
+            const awaiting = { cluster, calls: new Map(), claims: new Map() };
+            receipts.follow(cluster);
+            counts.push(receipts.count);
+            for (let id = 0; id < 70; id++) {
+              receipts.keep(awaiting, id, { ticket, work, sums: [], proofs: [] });
+            }
+            receipts.orphan(awaiting);
+            counts.push(receipts.count);
+          }
+          return counts;
+        }"""
+    )
+    assert counts == [0, 63, 0, 63, 63, 63]
+
+
+async def test_a_tab_saves_receipts_strictly_and_tries_a_failed_save_again(phone, script, rng):
+    files = make_files(rng, 1)
+    page, peer = await serving(phone, script, files)
+    (network,) = [thread for thread in page.workers if thread.url.endswith("network-thread.js")]
+    await network.evaluate(
+        """() => {
+          const { put } = IDBObjectStore.prototype;
+          self.durabilities = [];
+          IDBObjectStore.prototype.put = function (...given) {
+            if (self.durabilities.push(this.transaction.durability) === 1) throw new Error("full");
+            return put.apply(this, given);
+          };
+        }"""
+    )
+    peer.call(1, [0], encode_work(random_work(rng, load(files), 1, 3)), pieces=3)
+    await peer.result()
+    peer.say(messages.Fates(unchecked=[1]))
+    await saves_a_receipt(page)
+    assert await network.evaluate("self.durabilities") == ["strict", "strict"]
+
+
 @pytest.mark.parametrize("cause", ["hang", "ban"])
 async def test_a_call_that_the_ledger_has_is_not_counted_twice_after_a_lost_line(phone, script, rng, cause):
     script.total, files = 100, make_files(rng, 1)

@@ -30,6 +30,18 @@ def stranded(rig):
     return device
 
 
+@pytest.mark.parametrize("honoured", [True, False])
+def test_work_that_a_crash_left_unsettled_outlasts_a_new_secret_only_if_tickets_are_honoured(honoured):
+    rig = Rig()
+    device, old = stranded(rig), rig.ticket_secrets
+    rig.ticket_secrets, rig.past_secrets = ([bytes(32), *old], []) if honoured else ([bytes(32)], old)
+    rig.restart("d0")
+    rig.run(6)
+    assert device.earned_pieces > 0
+    assert rig.balances()[device.name] == (device.earned_pieces if honoured else 0)
+    assert (device.receipts.count, rig.station.barred_s(device)) == (0, 0)
+
+
 def claims_sent(device):
     return sum(frame[0] == frames.CLAIM for frame in device.sent)
 

@@ -224,6 +224,16 @@ def test_what_a_connection_to_the_last_cluster_owed_is_not_claimed_in_the_next()
     assert (receipts.count, list(receipts.unclaimed)) == (0, [])
 
 
+def test_it_shows_no_credit_twice_for_receipts_that_were_loaded_after_the_total_came():
+    receipts, awaiting = Receipts(), Awaiting()
+    display = Display(None, receipts)
+    display.note_total(100)
+    receipts.restore([Receipt(frames.INTERVAL.pack(bytes(16), 0, 3) + bytes(16), bytes(32), b"work")])
+    claim = receipts.begin_claim(awaiting, receipts.unclaimed.pop())
+    receipts.settle(awaiting, messages.Fates(claims_credited=[claim]))
+    assert list(display._credit()) == ["credit 100", "3 in this run"]
+
+
 async def test_it_shows_no_credit_twice_that_the_ledger_had_before_its_fate_came(volunteer):
     display = Display(volunteer.shelf, volunteer.receipts)
     await volunteer.serve_a_chat()

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import json
 import re
+import shutil
 import signal
 import subprocess
 from types import SimpleNamespace
@@ -13,12 +14,15 @@ import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
+from msgspec.structs import replace
 
 from shoal.cluster.local import SHOAL
 from shoal.model.experts.expert import compute
+from shoal.worker import pages
 from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.memory import load_memory
+from shoal.worker.receipts import split_hashes
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster
@@ -57,6 +61,30 @@ async def serve_a_chat(cluster, output, seed):
     await eventually(lambda: "serving" in output())
     await status_when(cluster.url, lambda status: status["uncovered_slices"] == 0, ready=True)
     assert await chat(cluster.url, chat_body(seed)) == cluster.expected(chat_body(seed))
+
+
+async def test_receipts_without_results_are_claimed_though_their_slices_are_not_granted_again(up, tmp_path):
+    cluster, folder = up("--workers", 0), tmp_path / "device"
+    folder.mkdir()
+    folders, noted = pages.Folders(folder, load_identity(folder).id), {}
+    async with running(cluster, folder) as output:
+        chatting = asyncio.create_task(serve_a_chat(cluster, output, 1))
+        while not chatting.done():
+            await asyncio.sleep(0.02)
+            for _, held in pages.read_folder(folders.of(folders.last_cluster())):
+                noted |= {each.ticket: replace(each, result=None) for each in held}
+        await chatting
+    ((page, held),) = folders.new_pages(noted.values()).items()
+    assert pages.write_page(page, held)
+    sizes = {path.stem: path.stat().st_size for path in (folder / "slices").iterdir()}
+    needs = [set(split_hashes(each.hashes)) for each in held]
+    budget_bytes = max(sum(map(sizes.get, need)) for need in needs)
+    assert budget_bytes < sum(map(sizes.get, set().union(*needs)))
+    shutil.rmtree(folder / "slices")
+    async with running(cluster, folder, "--budget", str(budget_bytes)) as output:
+        await eventually(lambda: not page.exists())
+    assert "refused" not in output() and "not settled" not in output()
+    assert re.search(r"Stopped, with [1-9]", output())
 
 
 async def test_an_old_device_keeps_its_id_labels_and_credit_and_its_secret_counts_once(up, tmp_path):

@@ -27,6 +27,7 @@ from shoal.worker.budget import fit_budget
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.downloads import Downloader
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
+from shoal.worker.stranded import rescue_stranded
 from tests.clusters import eventually
 from tests.model.expert_cases import random_tensors
 from tests.promises.toys import toy, weights
@@ -402,4 +403,32 @@ async def test_but_not_for_another_clusters_receipts(origin):
     receipts.follow("second")
     follow(origin, shelf, used.size_bytes, receipts)[0](new)
     await eventually(lambda: len(origin.pauses_s) > 3 or new.hash in shelf.slices)
-    assert list(shelf.slices) == [new.hash] and len(receipts.foreign) == 100
+    assert list(shelf.slices) == [new.hash]
+
+
+@pytest.mark.parametrize("fault", [None, "corrupt"])
+async def test_stranded_receipts_get_their_results_within_the_budget_and_the_grant_returns(origin, fault):
+    shelf, receipts, (granted, retired, *needed) = origin.shelf(), Receipts(), origin.offers[:5]
+    budget_bytes = 2 * granted.size_bytes
+    await origin.fetch(shelf, granted)
+    needs = [[retired], needed, needed[:2], needed[1:], needed[:1]]
+    stored = [Receipt(bytes(44), bytes.fromhex("".join(o.hash for o in need)), b"work") for need in needs]
+    receipts.restore(stored)
+    origin.faults = [fault]
+
+    async def find_slice(slice_hash):
+        if slice_hash == retired.hash:
+            raise ConnectionError
+        return next(offer for offer in needed if offer.hash == slice_hash)
+
+    async def strand_and_sleep(seconds):
+        receipts.stranded = [each for each in stored if not each.result]
+        await asyncio.sleep(seconds / 200)
+
+    assign, downloads = follow(origin, shelf, budget_bytes, receipts)
+    assign(granted)
+    rescue = asyncio.create_task(rescue_stranded(receipts, downloads, find_slice, strand_and_sleep))
+    await eventually(lambda: all(each.result or each.slices_in(shelf.slices) for each in stored[2:]))
+    await eventually(lambda: granted.hash in shelf.slices)
+    rescue.cancel()
+    assert receipts.count == len(stored) and origin.most_on_disk_bytes <= budget_bytes

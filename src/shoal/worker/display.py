@@ -21,14 +21,15 @@ class Display:
         self.worker: Worker | None = None
         self.resting = ""  # Why, if it does.
         self._in_ledger: int | None = None  # Once the cluster has said.
-        self._counted_pieces = 0  # Of this run's, those that the ledger may have had by then.
+        # Of this run's, those that the ledger may have had by then. Restored ones always count so too.
+        self._counted_pieces = 0
         self._shelf, self._receipts = shelf, receipts
 
     def note_total(self, total: int) -> None:
         """The ledger has credit before the device is told of it, and that must not be counted twice."""
         self._in_ledger, receipts = total, self._receipts
-        unsettled = receipts.all.keys() - receipts.foreign
-        self._counted_pieces = receipts.credited_pieces + sum(each.pieces for each in unsettled)
+        unsettled_pieces = sum(each.pieces for each in receipts.all)
+        self._counted_pieces = receipts.credited_pieces + unsettled_pieces - receipts.restored_pieces
 
     async def show(self) -> None:
         last_news: tuple[str, int | None] = "", None
@@ -67,7 +68,8 @@ class Display:
     def _credit(self) -> Iterator[str]:
         credited = self._receipts.credited_pieces
         if self._in_ledger is not None:
-            yield f"credit {self._in_ledger + max(0, credited - self._counted_pieces):,}"
+            counted = self._counted_pieces + self._receipts.restored_pieces
+            yield f"credit {self._in_ledger + max(0, credited - counted):,}"
         if credited:
             yield f"{credited:,} in this run"
         if self._receipts.refused_pieces:

@@ -18,6 +18,7 @@ RETRY_S = (1.0, 4.0)
 # How often that pause doubles: after failures that cost little, and after downloads that were all in vain.
 DOUBLINGS, DOUBLINGS_IF_DAMAGED = 1, 5
 PROGRESS_EVERY_S = 2.0
+BORROWING_POLL_S = 0.1
 DETOURS = 32  # After a silent origin, so many downloads begin at a front.
 
 
@@ -36,7 +37,9 @@ class Downloader:
         self.trouble = ""
         self._host, self._budget_bytes, self._rng, self._on_change = host, budget_bytes, rng, on_change
         self._receipts, self._fronts = receipts, fronts
-        self._wanted: dict[str, Offer] = {}
+        self._assigned: list[Offer] = []
+        self._borrowed: list[Offer] = []
+        self._wanted: dict[str, Offer] = {}  # The borrowed and then the assigned, as far as the budget goes.
         self._origins: list[str] = []
         self._stirred = asyncio.Event()
         self._suspicious = self._pausing = False
@@ -51,10 +54,29 @@ class Downloader:
         return Holdings(list(self._host.shelf.slices), loading, self.loaded_bytes)
 
     def follow(self, assignment: Assignment) -> None:
+        self._assigned = assignment.slices
+        self._plan(assignment.origins)
+
+    async def borrow(self, offers: list[Offer]) -> None:
+        """Until the next call, these come before the assigned slices. Returns when they are here, or failed.
+
+        They then leave as any spare does, so the receipts that need them get their results first.
+        """
+        if sum(offer.size_bytes for offer in set(offers)) > self._budget_bytes:
+            return
+        self._borrowed = offers
+        self._plan(self._origins)
+        failures, shelf = self._failures.copy(), self._host.shelf
+        while missing := [each.hash for each in offers if each.hash not in shelf.slices]:
+            if any(name not in self._wanted or self._failures[name] > failures[name] for name in missing):
+                return
+            await self._host.sleep(BORROWING_POLL_S)
+
+    def _plan(self, origins: list[str]) -> None:
         before = self._wanted.keys(), self._origins
-        self._wanted, self._origins = {}, assignment.origins
+        self._wanted, self._origins = {}, origins
         free_bytes = self._budget_bytes
-        for offer in assignment.slices:
+        for offer in [*self._borrowed, *self._assigned]:
             if (
                 offer.size_bytes <= free_bytes
                 and offer.hash not in self._wanted
@@ -109,7 +131,8 @@ class Downloader:
     def _spares(self) -> list[str]:
         """In the order in which they go."""
         spares = (slice_hash for slice_hash in self._host.shelf.slices if slice_hash not in self._wanted)
-        return sorted(spares, key=self._receipts.needed_slices().__contains__)
+        assigned, needed = {offer.hash for offer in self._assigned}, self._receipts.needed_slices()
+        return sorted(spares, key=lambda name: (name in assigned, name in needed))
 
     def _make_room(self, size_bytes: int) -> bool:
         """Returns False if a slice must stay for now."""
@@ -136,8 +159,6 @@ class Downloader:
             for each in lacking
             if slice_hash in split_hashes(each.hashes) and each.slices_in(shelf.slices)
         ]
-        if _are_too_large(needy):  # Nothing here can settle another cluster's, so those go without.
-            needy = [each for each in needy if each.cluster == self._receipts.cluster]
         if _are_too_large(needy):
             return False
         for receipt in needy:

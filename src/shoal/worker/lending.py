@@ -22,6 +22,7 @@ from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory, save_memory
 from shoal.worker.receipts import Receipts
 from shoal.worker.rest import Rest
+from shoal.worker.stranded import rescue_stranded
 from shoal.worker.strongbox import Strongbox
 from shoal.worker.upgrading import command_line
 
@@ -109,7 +110,10 @@ class Lending:
                 await _race(self._rest.ended(), self._stopping.wait())
             else:
                 worker = self._display.worker = self._new_worker()
-                await _race(worker.run(), self._drain_when_due(worker))
+                rescue = rescue_stranded(
+                    self.receipts, worker.downloads, self._machine.find_slice, self._machine.sleep
+                )
+                await _race(worker.run(), rescue, self._drain_when_due(worker))
 
     def _new_worker(self) -> Worker:
         return Worker(

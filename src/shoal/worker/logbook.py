@@ -5,37 +5,31 @@ Nothing is synced, and a page is deleted within seconds, which is before a syste
 
 import contextlib
 import os
-import secrets
-import struct
-import zlib
-from collections.abc import Container, Iterator
+from collections.abc import Container
 from io import FileIO
 from pathlib import Path
 
-import msgspec
-
+from shoal.durable import make_folder
+from shoal.worker.pages import Folders, encode_entry
 from shoal.worker.receipts import Receipt
 
-PAGES = f"answered-{'[0-9a-f]' * 16}.log"
 PAGE_S = 2.0
-_HEAD = struct.Struct("<II")  # An entry's size and checksum. A damaged claim would bar the device.
 _SHORT_LIVED = getattr(os, "O_SHORT_LIVED", 0)  # Windows would otherwise write it out at once.
 
 
 class Logbook:
-    def __init__(self, folder: Path, device: str) -> None:
+    def __init__(self, folders: Folders) -> None:
         self.pages: dict[Path, list[Receipt]] = {}
-        self._folder, self._device = folder, device
-        self._open: tuple[Path, FileIO] | None = None
+        self._folders = folders
+        self._open: dict[str, tuple[Path, FileIO]] = {}  # By cluster.
         self._turned_at = 0.0
 
     def note(self, receipt: Receipt) -> None:
         """A disk that fails stops no call."""
-        entry = msgspec.msgpack.encode((self._device, receipt))
         with contextlib.suppress(OSError):
-            path, file = self._open = self._open or self._new_page()
+            path, file = self._open.get(receipt.cluster) or self._open_page(receipt.cluster)
             self.pages[path].append(receipt)
-            file.write(_HEAD.pack(len(entry), zlib.crc32(entry)) + entry)
+            file.write(encode_entry(receipt, path))
 
     def take_spent(self, needed: Container[Receipt], now: float) -> list[Path]:
         """The pages that have none of these receipts. The caller deletes them."""
@@ -45,33 +39,21 @@ class Logbook:
         spent = [
             path for path, noted in self.pages.items() if not any(each in needed for each in noted[::-1])
         ]
-        if self._open and self._open[0] in spent:
+        if any(path in spent for path, _ in self._open.values()):
             self.turn_page()
         for path in spent:
             del self.pages[path]
         return spent
 
     def turn_page(self) -> None:
-        page, self._open = self._open, None
-        if page:
+        for _, file in self._open.values():
             with contextlib.suppress(OSError):
-                page[1].close()
+                file.close()
+        self._open.clear()
 
-    def _new_page(self) -> tuple[Path, FileIO]:
-        path = self._folder / f"answered-{secrets.token_hex(8)}.log"
+    def _open_page(self, cluster: str) -> tuple[Path, FileIO]:
+        path = self._folders.new_page(cluster)
+        make_folder(path.parent)
         file = FileIO(path, "x", opener=lambda name, flags: os.open(name, flags | _SHORT_LIVED, 0o600))
-        self.pages[path] = []
+        self.pages[path], self._open[cluster] = [], (path, file)
         return path, file
-
-
-def read_page(path: Path) -> Iterator[tuple[str, Receipt]]:
-    """Each receipt with its device, up to the first that is torn. Raises OSError."""
-    with path.open("rb") as file:
-        while len(head := file.read(_HEAD.size)) == _HEAD.size:
-            size_bytes, checksum = _HEAD.unpack(head)
-            if (
-                not 0 < size_bytes <= path.stat().st_size
-                or zlib.crc32(entry := file.read(size_bytes)) != checksum
-            ):
-                return
-            yield msgspec.msgpack.decode(entry, type=tuple[str, Receipt])

@@ -18,7 +18,7 @@ from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import HEADER
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
-from shoal.wire.messages import Directory
+from shoal.wire.messages import Directory, Offer
 from shoal.worker.backend import Compute
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, Shelf
@@ -175,6 +175,21 @@ class Machine:
         return (
             await get_json(self._session, f"{self._any_coordinator()}/v1/credits/{device}", CreditTotal)
         ).total
+
+    async def find_slice(self, slice_hash: str) -> Offer:
+        """Asks a coordinator for its size. Raises OSError."""
+        url = f"{self._any_coordinator()}/slices/{slice_hash}"
+        headers = {"Accept-Encoding": "identity"}
+        try:
+            async with (
+                asyncio.timeout(DIAL_TIMEOUT_S),
+                self._session.head(url, headers=headers, proxy=proxy_for(url), allow_redirects=True) as head,
+            ):
+                if not head.ok or not head.content_length:
+                    raise ConnectionError(f"{url} gave status {head.status}, and no slice's size")
+                return Offer(slice_hash, head.content_length)
+        except aiohttp.ClientError as error:
+            raise ConnectionError(f"{url}: {error}") from error
 
     async def dial(self, url: str, listener: Listener) -> Connection:
         try:

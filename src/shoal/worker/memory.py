@@ -3,7 +3,6 @@
 import datetime
 import logging
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -14,8 +13,6 @@ from shoal.wire.messages import Name
 log = logging.getLogger(__name__)
 
 MEMORY_FILE = "memory.msgpack"
-
-T = TypeVar("T")
 
 
 class Memory(msgspec.Struct):
@@ -30,7 +27,7 @@ class Memory(msgspec.Struct):
 
 def load_memory(folder: Path, device: str) -> Memory:
     """An identity that is new to the folder must not give its credit to the last one's owner."""
-    memory = read_kept(folder / MEMORY_FILE, Memory)
+    memory = _read(folder)
     if memory.device not in ("", device):
         memory.name = memory.owner = None
     memory.device = device
@@ -38,25 +35,19 @@ def load_memory(folder: Path, device: str) -> Memory:
 
 
 def forget_labels(folder: Path) -> None:
-    save_memory(replace(read_kept(folder / MEMORY_FILE, Memory), name=None, owner=None), folder)
+    save_memory(replace(_read(folder), name=None, owner=None), folder)
 
 
 def save_memory(memory: Memory, folder: Path) -> None:
-    write_kept(folder / MEMORY_FILE, memory)
+    try:
+        write_private(folder / MEMORY_FILE, msgspec.msgpack.encode(memory))
+    except OSError as error:
+        log.warning("Could not write %s: %s", folder / MEMORY_FILE, error.strerror)
 
 
-def read_kept(path: Path, kind: type[T]) -> T:
+def _read(folder: Path) -> Memory:
     """None of it is worth refusing to start for."""
     try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=kind)
-    except (OSError, msgspec.DecodeError):
-        return kind()
-
-
-def write_kept(path: Path, value: object) -> bool:
-    try:
-        write_private(path, msgspec.msgpack.encode(value))
-    except OSError as error:
-        log.warning("Could not write %s: %s", path, error.strerror)
-        return False
-    return True
+        return msgspec.msgpack.decode((folder / MEMORY_FILE).read_bytes(), type=Memory)
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return Memory()

@@ -2,7 +2,8 @@
 
 A receipt has the call's result, so that it needs no slice. A result is up to sixteen times as large as its
 work, so once results have used up their own room a receipt has the work alone, and a claim computes it again.
-Only another cluster's are dropped to make room. A device that has no room for the work declines calls.
+None is dropped to make room: a device that has no room for the work declines calls.
+Another cluster's receipts take no room here. They wait on the disk until the device returns to it.
 """
 
 from collections import deque
@@ -78,26 +79,24 @@ class Receipts:
         self.all: dict[Receipt, None] = {}
         self.unclaimed: deque[Receipt] = deque()
         self.stranded: list[Receipt] = []  # These have no result, and lack a slice to compute it with.
-        self.foreign: deque[Receipt] = deque()  # These wait for the device to return to their cluster.
-        self.unsaved: dict[Receipt, None] = {}  # The oldest first.
+        # The oldest first. Each is in `all`, or is another cluster's on its way to the disk.
+        self.unsaved: dict[Receipt, None] = {}
         self.in_peril = False  # No dispatcher has one of the unsaved in hand.
         self.cluster = ""  # The one that last welcomed the device.
-        self.credited_pieces = self.refused_pieces = self.probe_pieces = 0
+        self.credited_pieces = self.refused_pieces = self.probe_pieces = self.restored_pieces = 0
         self._free_bytes, self._free_result_bytes, self._work_bytes = max_bytes, max_result_bytes, work_bytes
         self._next_claim = 0
         self.on_refusal: Callable[[], None] = lambda: None
         self.on_answer: Callable[[Receipt], None] = lambda _: None  # Before its result leaves.
+        self.on_follow: Callable[[], None] = lambda: None  # Restores the new cluster's receipts.
 
     @property
     def count(self) -> int:
-        """Without the foreign ones, since nothing here can settle them."""
-        return len(self.all) - len(self.foreign)
+        return len(self.all)
 
     def keep(self, awaiting: Awaiting, call: int, receipt: Receipt) -> bool:
         """Returns False if there is no room for it."""
         size_bytes = BOOKKEEPING_BYTES + len(receipt.work)
-        while self.foreign and self._free_bytes < size_bytes:
-            self.forget(self.foreign.popleft())
         if call in awaiting.calls or self._free_bytes < size_bytes:
             return False
         receipt.cluster, awaiting.calls[call] = awaiting.cluster, receipt
@@ -108,41 +107,37 @@ class Receipts:
     def keep_result(self, receipt: Receipt, result: Result, *, always: bool = False) -> None:
         if receipt not in self.all or receipt.result:
             return
-        while self.foreign and not always and self._free_result_bytes <= 0:
-            self.forget(self.foreign.popleft())
-        if (always and receipt.cluster == self.cluster) or self._free_result_bytes > 0:
+        if always or self._free_result_bytes > 0:
             receipt.result = result
             self._free_result_bytes -= receipt.result_bytes
             self.unsaved[receipt] = None
         self.on_answer(receipt)
 
     def restore(self, receipts: Iterable[Receipt]) -> None:
-        """Those that an earlier run left unsettled."""
+        """Those that were left unsettled when the device last lent to this cluster."""
         for receipt in receipts:
+            self.restored_pieces += receipt.pieces
             self.unclaimed.append(receipt)
             self.all[receipt] = None
             self._tally(receipt, 1)
 
     def forget(self, receipt: Receipt) -> None:
-        self.all.pop(receipt, None)
         self.unsaved.pop(receipt, None)
-        self._tally(receipt, -1)
+        self._release(receipt)
 
     def follow(self, cluster: str) -> None:
-        if cluster != self.cluster or any(receipt.cluster != cluster for receipt in self.unclaimed):
-            waiting = [*self.foreign, *self.stranded, *self.unclaimed]
-            self.cluster, self.foreign, self.stranded, self.unclaimed = cluster, deque(), [], deque()
+        if cluster != self.cluster:
+            waiting = [*self.stranded, *self.unclaimed]
+            self.cluster, self.stranded, self.unclaimed = cluster, [], deque()
             self._take_back(waiting)
+            self.on_follow()
 
     def expire(self, saved_before: float) -> None:
         """Forgets the old ones among those that no dispatcher is asked about."""
-        for waiting in (self.stranded, self.foreign):
-            if old := [each for each in waiting if 0 < each.saved_at < saved_before]:
-                for receipt in old:
-                    self.forget(receipt)
-                rest = [each for each in waiting if each in self.all]
-                waiting.clear()
-                waiting.extend(rest)
+        if old := [each for each in self.stranded if 0 < each.saved_at < saved_before]:
+            for receipt in old:
+                self.forget(receipt)
+            self.stranded = [each for each in self.stranded if each in self.all]
 
     def retry_stranded(self) -> None:
         """A slice or a result may have come."""
@@ -150,8 +145,8 @@ class Receipts:
         self._take_back(stranded)
 
     def needed_slices(self) -> set[str]:
-        """Those that this cluster's receipts without a result name."""
-        lists = {each.hashes for each in self.all if not each.result and each.cluster == self.cluster}
+        """Those that receipts without a result name."""
+        lists = {each.hashes for each in self.all if not each.result}
         return {slice_hash for hashes in lists for slice_hash in split_hashes(hashes)}
 
     def begin_claim(self, awaiting: Awaiting, receipt: Receipt) -> int:
@@ -179,7 +174,10 @@ class Receipts:
     def _take_back(self, receipts: Iterable[Receipt]) -> None:
         """A cluster would take another's tickets for forgeries, and bar the device."""
         for receipt in receipts:
-            (self.unclaimed if receipt.cluster == self.cluster else self.foreign).append(receipt)
+            if receipt.cluster == self.cluster:
+                self.unclaimed.append(receipt)
+            else:
+                self._release(receipt)
             self.in_peril |= receipt in self.unsaved
 
     def _settle(self, receipts: dict[int, Receipt], ids: list[int]) -> int:
@@ -189,6 +187,10 @@ class Receipts:
                 self.forget(receipt)
                 pieces += receipt.pieces
         return pieces
+
+    def _release(self, receipt: Receipt) -> None:
+        self.all.pop(receipt, None)
+        self._tally(receipt, -1)
 
     def _tally(self, receipt: Receipt, sign: int) -> None:
         self._free_bytes -= sign * (BOOKKEEPING_BYTES + self._work_bytes(receipt.work))

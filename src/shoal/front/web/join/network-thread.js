@@ -13,6 +13,7 @@ const TIME_EVERY_MS = 200; // Only while a download and calls share the link.
 const REPORTED_SLICES_PER_MS = 3; // A tenth of what an address's allowance pays for.
 const SHORT_LIST_SLICES = 128;
 const OVERDUE_MS = 10_000;
+const SAVE_AGAIN_MS = 2000; // After a save that failed.
 const KEEPING_SHARE = 0.2; // Of the time, since each save writes them all.
 const DRAIN_MS = 8000;
 const ASLEEP_MS = 10_000; // After a pause this long, a connection that looks open may well be dead.
@@ -21,6 +22,7 @@ const queued = []; // Results come in the order of the calls.
 let volunteer;
 let device;
 let kept = new Set(); // The receipts in the strongbox.
+let keptForeign = new Set(); // And those of other clusters.
 let keeping = false;
 let unreported = false;
 let stock = { slices: [], loading: null, trouble: "" };
@@ -79,11 +81,16 @@ async function keepUnsettled() {
   const isInPeril = (receipt) => !isHeard || hung.length || orphans.has(receipt) || receipt.at < overdueAt;
   const inPeril = unsettled.receipts.filter(isInPeril);
   const isSpent = kept.size && !unsettled.receipts.some((receipt) => kept.has(receipt));
-  if (!isSpent && inPeril.every((receipt) => kept.has(receipt))) return;
+  const isForeignKept = unsettled.foreign.every((receipt) => keptForeign.has(receipt));
+  if (!isSpent && isForeignKept && inPeril.every((receipt) => kept.has(receipt))) return;
   const beganAt = performance.now();
   keeping = true;
-  kept = new Set(inPeril.length ? unsettled.receipts : []);
-  await saveUnsettled(device, { ...unsettled, receipts: [...kept] });
+  const receipts = inPeril.length ? unsettled.receipts : [];
+  if (await saveUnsettled(device, { ...unsettled, receipts })) {
+    [kept, keptForeign] = [new Set(receipts), new Set(unsettled.foreign)];
+  } else {
+    await sleep(SAVE_AGAIN_MS);
+  }
   await sleep((performance.now() - beganAt) * (1 / KEEPING_SHARE - 1));
   keeping = false;
 }

@@ -28,7 +28,7 @@ export class Receipts {
   orphans = new Set(); // No dispatcher has their calls in hand, though one may have their claims.
   cluster = ""; // The one that last welcomed the device.
   #all = new Set();
-  #foreign = []; // These wait for the device to return to their cluster, and count only against the room.
+  #foreign = []; // These wait a day for the device to return to their cluster, and take none of this one's room.
   #freeBytes = MAX_KEPT_BYTES;
   #lastClaim = 0;
   #onRefusal;
@@ -37,11 +37,8 @@ export class Receipts {
     this.#onRefusal = onRefusal;
   }
 
-  /** Returns false if there is no room for it. Only another cluster's are dropped to make room. */
+  /** Returns false if there is no room for it. None is dropped to make room. */
   keep({ calls, cluster }, id, receipt) {
-    while (this.#foreign.length && weightBytes(receipt) > this.#freeBytes) {
-      this.#freeBytes += weightBytes(this.#foreign.shift());
-    }
     if (calls.has(id) || weightBytes(receipt) > this.#freeBytes) return false;
     calls.set(id, Object.assign(receipt, { cluster, at: Date.now() }));
     this.#add(receipt);
@@ -67,9 +64,7 @@ export class Receipts {
 
   follow(cluster) {
     this.cluster = cluster;
-    const waiting = this.#foreign.splice(0);
-    for (const receipt of waiting) this.#freeBytes += weightBytes(receipt);
-    const fresh = waiting.filter(({ at }) => at > Date.now() - CLAIMABLE_MS);
+    const fresh = this.#foreign.splice(0).filter(({ at }) => at > Date.now() - CLAIMABLE_MS);
     for (const receipt of fresh) this.#add(receipt);
     this.#takeBack([...fresh, ...this.unclaimed.splice(0)]);
   }
@@ -110,7 +105,6 @@ export class Receipts {
     for (const receipt of receipts) {
       receipt.at ??= Date.now();
       this.#foreign.push(receipt);
-      this.#freeBytes -= weightBytes(receipt);
     }
   }
 

@@ -13,7 +13,8 @@ async function transact(action) {
   opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
   const database = await outcome(opening);
   try {
-    const transaction = database.transaction(STORE, "readwrite");
+    // By default a browser reports a write before it is on the disk.
+    const transaction = database.transaction(STORE, "readwrite", { durability: "strict" });
     const request = action(transaction.objectStore(STORE));
     await outcome(transaction);
     return request.result;
