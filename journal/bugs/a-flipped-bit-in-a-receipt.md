@@ -14,5 +14,5 @@ and earlier releases pass over it.
 
 **Cost.** Up to five bytes for each stored receipt.
 
-**Still open.** A bit in the file's framing, or in its device's id, makes all of it unreadable: 480 calls went unpaid in one try, and nobody was barred.
-Reading on past the damage takes a new format, which was not tried. `test_a_flipped_bit_costs_one_receipt_at_most` in `tests/open/test_unsettled_work.py` shows it.
+**Left open in 0.2.1.** A bit in the file's framing, or in its device's id, made all of it unreadable: 480 calls went unpaid in one try, and nobody was barred.
+Reading on past the damage took [a new format](../receipts.md).

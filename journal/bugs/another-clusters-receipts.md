@@ -23,3 +23,5 @@ In a rerun, 44 of 4,346 gave way, and 2,983 were still waiting for their slices 
 `test_a_receipt_waits_for_its_cluster_while_the_tab_lends_to_another` in `tests/browser/test_join_page.py`.
 
 **Cost.** The receipts of a cluster that was rebuilt take memory and disk for a day, within the same bounds.
+
+**In 0.3.0** clusters no longer share a room, and a worker fetches missing slices: see [Receipts on disk](../receipts.md).

@@ -15,7 +15,7 @@ there asked for an empty folder while a call was unsettled. They now ask that no
 **Cost.** One write to the system's cache for each call. After a kill, the last few seconds' settled calls are claimed again, which pays nothing twice.
 
 **What is left.** A loss of power, or a killed tab, in the same second as the dispatcher's death. To close that, each result would have to wait for a sync or
-for the browser's database: milliseconds at each layer of each token, and all of a volunteer's traffic written to its flash. `tests/open/test_unsettled_work.py` is expected to fail.
+for the browser's database: milliseconds at each layer of each token, and all of a volunteer's traffic written to its flash. It is a [documented limit](../../docs/volunteering.md#limits-of-credit).
 
 **The sync was tried, and undone.** The logbook synced each receipt before its result left. One real worker served a toy of four layers to one chat, for 10 s
 at a time, three times each way in turn, on a busy VM with ext4:

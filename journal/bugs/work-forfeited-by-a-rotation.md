@@ -25,4 +25,4 @@ the other dispatchers can't store their last credit. Devices would claim it afte
 
 **What is left** is work that no dispatcher had checked at its stop, and that of one which crashed. A dispatcher issues tickets without the store, so the last ones before a crash are
 recorded nowhere. A thief with that coordinator's folder can issue the same, so to pay the one is to pay the other, and the old secret must not earn. Recording each ticket before its call leaves
-would put the store on the token path. `tests/open/test_unsettled_work.py` is expected to fail.
+would put the store on the token path. It is a [documented limit](../../docs/volunteering.md#limits-of-credit).

@@ -6,6 +6,7 @@ reader finds the next marker after any damage. Checksums matter, since a damaged
 
 import contextlib
 import hashlib
+import io
 import logging
 import secrets
 import struct
@@ -50,7 +51,7 @@ class Folders:
         """The one whose folder changed last, if that has receipts."""
         changed_at = self._changed_at(self._device)
         found = read_folder(max(changed_at, key=changed_at.__getitem__)) if changed_at else ()
-        return next((held[0].cluster for _, held in found if held), "")
+        return next((receipt.cluster for _, held in found for receipt in held), "")
 
     def sweep(self, changed_before: float, sparing: str) -> None:
         """Deletes the folders that are too old to be claimed, of any identity."""
@@ -78,19 +79,21 @@ def encode_entry(receipt: Receipt, page: Path) -> bytes:
 
 def write_page(page: Path, receipts: list[Receipt]) -> bool:
     """Returns whether it is whole and synced."""
+    data = io.BytesIO()  # A join would hold all entries twice.
+    data.writelines(encode_entry(receipt, page) for receipt in receipts)
     try:
-        write_private(page, b"".join(encode_entry(receipt, page) for receipt in receipts))
+        write_private(page, data.getvalue())
     except OSError as error:
         log.warning("Could not write %s: %s", page, error.strerror)
         return False
     return True
 
 
-def read_folder(folder: Path) -> Iterator[tuple[Path, list[Receipt]]]:
+def read_folder(folder: Path) -> Iterator[tuple[Path, Iterator[Receipt]]]:
     """Leaves out a page that the system can't read now, so that it stays for a later run."""
     for page in list(folder.glob(PAGES)):
         with contextlib.suppress(OSError):
-            yield page, list(_decode_entries(page.read_bytes(), _seed(page)))
+            yield page, _decode_entries(page.read_bytes(), _seed(page))
 
 
 def delete(paths: Iterable[Path]) -> None:
