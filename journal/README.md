@@ -15,6 +15,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Convoys for busy layers](convoys.md)
 - [Credit](credit.md)
 - [Credit that was minted, and credit that was lost](minted-and-lost-credit.md)
+- [Receipts on disk](receipts.md)
 - [Damaged files and hung roles](damage-and-hangs.md)
 - [Deadlines at a busy front](deadlines.md)
 - [DeepSeek-V3's architecture, and an importer for 700 GB](deepseek.md)
