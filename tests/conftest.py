@@ -18,6 +18,10 @@ hypothesis.settings.load_profile("repeatable")
 
 def pytest_configure():
     os.environ["PATH"] += os.pathsep + str(MONGO_FROM_MAKE)
+    # Tests start thousands of processes. Without bytecode, each spends seconds on compiling its imports.
+    os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+    # NumPy and PyTorch keep all their threads, but idle ones sleep instead of spinning on other tests' cores.
+    os.environ.update(OPENBLAS_THREAD_TIMEOUT="4", OMP_WAIT_POLICY="passive")
 
 
 @pytest.hookimpl(wrapper=True)
