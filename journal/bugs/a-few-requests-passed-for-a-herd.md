@@ -29,6 +29,9 @@ The number is that of the arrivals that one turn lets through, and was not tuned
 
 **Afterwards**, one run each, on four cores of a busy machine: of 5,000 chats in 3 s, 4,430 were served, 570 got 429 and none `store_away`. Of 12,000 streams with a deadline of 5 s, 11,357 got 429 and none was late.
 
+The check's `nodes` run failed on those four cores both before and after, once each, with checks left idle. At 0.2.1, this 429 was among its 8 errors without a cause.
+Afterwards no attempt got it, but 2 deadlines and 10 `slice_uncovered` had no cause, and 2 short chats took over 8 s. Those were not traced.
+
 **Cost.** A herd's request whose deadline goes in waiting for its handshake gets 504, or the look-up's 503, where it got 429. A short line may hold a request for over 30 s, if the store answers that slowly.
 
 **Tests.** The last four in `tests/front/test_herds.py`. They replace two that pinned the deleted guess. Three tests that refused a lone request in a stopped line now set a herd's size to one, and assert what they did.
