@@ -111,7 +111,7 @@ APP_BODIES = {
         "tools": [{"type": "function", "function": _FUNCTION}],
         "tool_choice": {"type": "function", "function": {"name": "f"}},
         "response_format": {"type": "json_schema", "json_schema": {"schema": {"type": "array"}}},
-        "chat_template_kwargs": {"a": [{"b": "c"}]},
+        "chat_template_kwargs": {"enable_thinking": False, "a": None},
         "logit_bias": {"1": 1},
     },
     "responses": {
@@ -125,7 +125,7 @@ APP_BODIES = {
         "tools": [{"type": "function", **_FUNCTION}],
         "tool_choice": {"type": "function", "name": "f"},
         "text": {"format": {"type": "json_schema", "schema": {"type": "array"}}},
-        "reasoning": {"effort": "low"},
+        "reasoning": {"effort": "none"},
         "include": [],
     },
 }

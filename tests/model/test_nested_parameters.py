@@ -5,6 +5,7 @@ import json
 import msgspec
 import pytest
 
+from shoal.model.format import Model
 from shoal.model.text.body import parse_request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.grammar import Vocabulary
@@ -91,7 +92,9 @@ def test_a_body_may_be_nested_up_to_its_limit(tmp_path, opening, closing, levels
         nested = "[" * (depth - levels) + "]" * (depth - levels)
         return f"{json.dumps(BODIES['chat'])[:-1]},{opening}{nested}{closing}}}".encode()
 
-    request, vocabulary = parse_request(body(999), "chat"), Vocabulary(make_toy(tmp_path, layers=1))
+    request, toy = parse_request(body(999), "chat"), make_toy(tmp_path, layers=1)
+    reading_a = msgspec.json.encode(toy.manifest).replace(b"<|assistant|>", b"{{ a | length }}<|assistant|>")
+    vocabulary = Vocabulary(Model(reading_a, toy.files))
     msgspec.json.encode(request.content())
     check_grammar(request, *resolve_batch(request, vocabulary), vocabulary)
     for depth in (1000, 100_000):

@@ -31,7 +31,10 @@ TAGS = (
     '<tool_call>{"name": "{{ call.function.name }}", "arguments": {{ call.function.arguments | tojson }}}'
     "{% endfor %}{% endfor %}<|assistant|>"
 )
-OTHER_TAGS = "{# <tool_call> #}{{ tools | tojson }}{{ messages | tojson }}" + TURNS
+OTHER_TAGS = (
+    "{{ tools | tojson }}{% for turn in messages %}{% for call in turn.tool_calls %}"
+    "<tool_call>{{ call.function | tojson }}{% endfor %}{% endfor %}" + TURNS
+)
 
 DEPTH = {"type": "object", "properties": {"sea": {"type": "string"}}, "required": ["sea"]}
 TOOLS = [

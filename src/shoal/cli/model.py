@@ -9,6 +9,8 @@ import click
 from shoal.cli import publish
 from shoal.model.format import Model
 from shoal.model.importing import import_model
+from shoal.model.text.probes import has_known_calls
+from shoal.model.text.tokenizer import Text
 from shoal.model.toy import make_toy
 
 _FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -54,7 +56,10 @@ def import_(source: str, out: Path, slice_mb: float | None, name: str | None, da
 
     SOURCE is a folder, or a name on Hugging Face: DeepSeek-V3, Granite MoE, Qwen3-MoE, or a Llama to draft.
     """
-    _describe(import_model(source, out, slice_mb=slice_mb, name=name, date=date.date() if date else None))
+    model = import_model(source, out, slice_mb=slice_mb, name=name, date=date.date() if date else None)
+    if not has_known_calls(Text(model)):
+        click.echo("Its chat template has an unknown form of calls, so tools will be refused.", err=True)
+    _describe(model)
 
 
 command.add_command(publish.command, "publish")

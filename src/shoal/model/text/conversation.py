@@ -14,7 +14,6 @@ from shoal.model.text.tokenizer import Shielded, Text
 
 _EXAMPLE = "NAME", '{"PARAMETER": "VALUE"}'
 _NO_CALLS = "No tool can be called now. Answer the user in plain words."  # Or it claims to have acted.
-_OTHER_SYNTAXES = ("<function=", "<arg_key>")  # Some templates wrap these in the common tags.
 
 
 def encode_conversation(
@@ -24,7 +23,7 @@ def encode_conversation(
     template = text.chat_template
     dialect = dialect_of(template)
     is_tagged = dialect is TAGGED and TAGGED.openers[0] in template
-    lists_tools = dialect is LISTED or (is_tagged and not any(other in template for other in _OTHER_SYNTAXES))
+    lists_tools = dialect is LISTED or is_tagged
     messages = with_results_in_order(messages)
     if any("tool_calls" in message for message in messages) and not _writes_calls(text, dialect):
         messages = [_with_calls_as_content(message, dialect, text) for message in messages]
@@ -131,7 +130,7 @@ def _with_calls_as_content(message: Message, dialect: Dialect, text: Text) -> Me
         return message
     calls = [(call["function"]["name"], call["function"]["arguments"]) for call in message["tool_calls"]]
     content = text.shield(message["content"]) + dialect.write(calls, text.shield_from_template)
-    return {"role": "assistant", "content": Shielded(content)}
+    return {key: message[key] for key in message if key != "tool_calls"} | {"content": Shielded(content)}
 
 
 def _with_result_as_content(message: Message, text: Text) -> Message:

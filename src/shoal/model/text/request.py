@@ -15,6 +15,9 @@ from shoal.model.text.fields import MAX_BODY_BYTES, RequestError, TooLong
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
 from shoal.model.text.options import PLAIN, Options
+from shoal.model.text.probes import refusal_by_template
+from shoal.model.text.stops import check_stops, is_plain_text
+from shoal.model.text.switches import is_passed_as_sent, template_variables
 from shoal.model.text.tokenizer import Text
 
 __all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "parse_request", "resolve"]
@@ -49,7 +52,11 @@ def resolve(
     request: Request, text: Text, model: Model, index: int = 0, fitting: int | None = None
 ) -> Resolved:
     """For the prompt with this index in its batch. `fitting` is a context shorter than the model's."""
+    if refusal := refusal_by_template(request, text):
+        raise refusal
+    variables = template_variables(request, text)
     request = request.with_defaults(Defaults.of(model.manifest))
+    request = replace(request, extras=replace(request.extras, variables=variables))
     shape, extras, given = model.manifest.architecture, request.extras, request.prompts[index]
     content, tools = _shapes(extras)
     order = key_order([*filter(None, [content]), *tools.values()])
@@ -60,6 +67,7 @@ def resolve(
         raise RequestError(f"token ids must be from 0 to {shape.vocab - 1}", "logit_bias")
     _check_fit(request, len(prompt), fitting or shape.context)
     markup, max_tokens = _markup(request, prompt, text), request.max_tokens
+    check_stops(request.stop, text, markup, [] if extras.options.ignore_eos else model.manifest.stop_tokens)
     if max_tokens is None:
         default = max(model.manifest.default_max_tokens, 0 if markup.thinking == "no" else THINKING_TOKENS)
         max_tokens = min(default, shape.context - len(prompt))
@@ -106,9 +114,12 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
 def lowest_revision(request: Request, text: Text) -> int:
     """The first that gives this request the answer that it gets now. Its id is bound under that one."""
     extras = request.extras
-    has_used_tools = any("tool_calls" in each or each["role"] == "tool" for each in request.messages)
-    if request.offers_tools or has_used_tools or "tool_choice" in request.given or extras.schema is not None:
+    has_tools = request.offers_tools or request.has_used_tools or "tool_choice" in request.given
+    if has_tools or extras.schema is not None:
         return _REVISION_OF_GRAMMARS
+    is_heeded_as_before = is_plain_text(request.stop, text) and is_passed_as_sent(request, text)
+    if request.has_messages_read_anew or refusal_by_template(request, text) or not is_heeded_as_before:
+        return 4
     if extras.options.logprobs is not None and extras.echo:
         return 3
     if extras.options.logprobs is not None or extras.continues or request.has_chat_names:

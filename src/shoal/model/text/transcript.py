@@ -8,6 +8,7 @@ from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
 from shoal.model.text.reply import FinishReason, Reply
 from shoal.model.text.request import Resolved
 from shoal.model.text.scores import Scores
+from shoal.model.text.stops import stop_tokens
 
 _pack = msgspec.msgpack.Encoder().encode
 _unpack = msgspec.msgpack.Decoder(list[tuple[bytes, float]]).decode
@@ -53,7 +54,7 @@ class Transcript:
         options = resolved.options
         self.most_tokens = len(options.dictated) + resolved.max_tokens
         shown = vocabulary.marks if options.grammar else () if markup.thinking == "no" else (THINK, END_THINK)
-        ends = vocabulary.end_tokens(options)
+        ends = vocabulary.end_tokens(options) + stop_tokens(resolved.stop, self._text)
         self._reply = Reply(self._text.speller(shown), ends, resolved.stop, resolved.max_tokens, markup)
         self.pieces: list[str] = []
         self.scores: list[Scored] | None = None if resolved.options.logprobs is None else []

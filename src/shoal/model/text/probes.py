@@ -1,0 +1,87 @@
+"""What a chat template does with messages and calls, found by rendering short conversations."""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+from shoal.model.text.body import Request
+from shoal.model.text.chat_types import Arguments, Message
+from shoal.model.text.dialect import TAGGED, Dialect, dialect_of
+from shoal.model.text.fields import RequestError
+from shoal.model.text.tokenizer import Text
+
+_OFFERED, _CALLED, _SAID, _ARGUMENTS = "probe_offered", "probe_called", "probe_said", '{"a":1}'
+_SCHEMA = {"type": "object", "properties": {"a": {"type": "integer", "description": "A"}}, "required": ["a"]}
+_TOOLS = [{"type": "function", "function": {"name": _OFFERED, "description": "B", "parameters": _SCHEMA}}]
+_QUESTION: Message = {"role": "user", "content": "?"}
+_SYSTEM: Message = {"role": "system", "content": "."}
+_JSON_EXAMPLE = re.compile(r"""<tool_call>\{+["'](name|arguments)""")
+
+
+class _Habits(NamedTuple):
+    has_known_calls: bool
+    drops_first_system: bool
+    drops_later_system: bool
+
+
+_HABITS = WeakKeyDictionary[Text, _Habits]()
+
+
+def refusal_by_template(request: Request, text: Text) -> RequestError | None:
+    """Nothing of this is noted at an import, so it holds for a model of any age."""
+    if text not in _HABITS:
+        turns = [_SYSTEM, _QUESTION, {"role": "assistant", "content": "."}]
+        _HABITS[text] = _Habits(has_known_calls(text), _drops_system(text, []), _drops_system(text, turns))
+    habits, param = _HABITS[text], request.prompt_param
+    if (request.offers_tools or request.has_used_tools) and not habits.has_known_calls:
+        message = "tools are not supported for this model: its chat template has an unknown form of calls"
+        return RequestError(message, "tools" if request.offers_tools else param)
+    are_system = [message["role"] == "system" for message in request.messages]
+    if habits.drops_first_system and any(are_system[:1]):
+        return RequestError("this model's chat template shows no system message", param)
+    if habits.drops_later_system and any(are_system[1:]):
+        return RequestError("this model's chat template shows a system message only as the first", param)
+    return None
+
+
+def has_known_calls(text: Text) -> bool:
+    """Also if the template knows no tools at all: the prompt then teaches the model a form."""
+    dialect = dialect_of(text.chat_template)
+    if written := [shown for turns in _calling() if _CALLED in (shown := _shown(text, turns, tools=_TOOLS))]:
+        return any(_has_call(shown, dialect) for shown in written)
+    offer = _shown(text, [_QUESTION], tools=_TOOLS)
+    knows_tools = _OFFERED in offer or TAGGED.openers[0] in offer or "tool_calls" in text.chat_template
+    return dialect is not TAGGED or not knows_tools or bool(_JSON_EXAMPLE.search(offer))
+
+
+def _drops_system(text: Text, earlier: list[Message]) -> bool:
+    shown = _shown(text, [*earlier, _SYSTEM | {"content": _SAID}, _QUESTION])
+    return bool(shown) and _SAID not in shown
+
+
+def _calling() -> Iterator[list[Message]]:
+    """Templates differ in how they want a call's arguments and its content. Some check its id's length."""
+    for arguments in (Arguments(_ARGUMENTS), Arguments(_ARGUMENTS).parsed()):
+        call = {"id": "123456789", "type": "function", "function": {"name": _CALLED, "arguments": arguments}}
+        for content in ("", None):
+            yield [_QUESTION, {"role": "assistant", "content": content, "tool_calls": [call]}]
+
+
+def _has_call(shown: str, dialect: Dialect) -> bool:
+    calls = [dialect.head(_CALLED) + _ARGUMENTS + dialect.after_arguments]
+    if dialect.style == "json":
+        calls.append(f'{{"arguments":{_ARGUMENTS},"name":"{_CALLED}"}}')
+    return any(_dense(opener + dialect.first + call) in shown for opener in dialect.openers for call in calls)
+
+
+def _shown(text: Text, messages: list[Message], **variables: object) -> str:
+    """Without white space. Empty if the template refuses them."""
+    try:
+        return _dense(text.render(messages, variables))
+    except RequestError:
+        return ""
+
+
+def _dense(text: str) -> str:
+    return "".join(text.split())
