@@ -16,13 +16,13 @@ from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 
 
-def is_refused_and_unchanged(folder):
+def is_refused_and_unchanged(folder, match="another --dir", coordinators=None):
     def contents():
         return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
     before = contents()
-    with pytest.raises(BadInput, match="another --dir"):
-        LoopbackCluster(folder, Wishes(port=0), print)
+    with pytest.raises(BadInput, match=match):
+        LoopbackCluster(folder, Wishes(port=0, coordinators=coordinators), print)
     return contents() == before
 
 
@@ -109,29 +109,26 @@ def test_an_old_secret_never_replaces_the_latest(tmp_path, stale, change):
         lambda path: path.chmod(0o644),
     ],
 )
-def test_nor_does_a_damaged_one(tmp_path, damaged, damage):
+def test_a_damaged_one_is_named_and_nothing_changes_until_it_is_gone(tmp_path, damaged, damage):
     path = secret_files(tmp_path)[damaged]
     rotate(tmp_path, Secrets.rotated)
     latest = read_secrets(path)
     damage(path)
+    with pytest.raises(BadInput, match=f"c{damaged}/secret"):
+        rotate(tmp_path, Secrets.rotated)
+    assert is_refused_and_unchanged(tmp_path, f"c{damaged}/secret", coordinators=3)
+    path.unlink()
     assert list(map(read_secrets, secret_files(tmp_path))) == [latest] * 3
 
 
-def test_nor_in_a_rotation(tmp_path):
-    first = secret_files(tmp_path)[0]
-    rotate(tmp_path, Secrets.rotated)
-    latest = read_secrets(first)
-    first.write_text(first.read_text().replace('"current":"', '"current":"0'))
-    rotate(tmp_path, Secrets.rotated)
-    assert not read_secrets(first).lacks_any(latest.traces)
-
-
-def test_a_damaged_one_is_mended_without_the_admin_key_too(tmp_path):
+def test_a_lost_one_is_put_back_without_the_admin_key_too(tmp_path):
     _, second, _ = secret_files(tmp_path)
-    latest = read_secrets(second)
+    latest = second.read_text()
     second.write_text("cut")
     (tmp_path / "admin.key").unlink()
-    assert list(map(read_secrets, secret_files(tmp_path))) == [latest] * 3
+    assert is_refused_and_unchanged(tmp_path, "c1/secret", coordinators=3)
+    second.unlink()
+    assert [path.read_text() for path in secret_files(tmp_path)] == [latest] * 3
 
 
 @pytest.mark.parametrize("is_key_old", [False, True])

@@ -302,3 +302,14 @@ async def test_a_secret_that_was_replaced_does_not_come_back_from_an_old_copy_of
     shutil.copy(old / "c0" / "secret", site.folder / "c0")
     await site.start()
     site.admin("keys", "list", key=(old / "admin.key").read_text())
+
+
+async def test_a_key_ends_for_good_although_nobody_has_used_the_next(site):
+    site.init(HOSTS[0])
+    await site.start("--bootstrap")
+    path, note = site.folder / "c0" / "secret", site.folder / "c0" / "data" / "known-secrets"
+    first, noted = read_secrets(path), note.read_text()
+    write_private(path, first.with_new_admin_key().text())
+    await eventually(lambda: note.read_text() != noted)
+    write_private(path, first.text())
+    assert "old copy" in site.admin("keys", "list", key=first.admin_key, check=False)

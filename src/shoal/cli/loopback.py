@@ -238,9 +238,8 @@ class LoopbackCluster:
             check_free(settings.listen, [settings.port, *settings.ports])
         secret = last_secret(plan, self._folder / "admin.key")
         write_private(self._folder / OWN_MARK, b"")
-        coordinators = [LocalCoordinator(settings, secret) for settings in plan]
-        write_private(self._folder / "admin.key", secrets.admin_key(plan[0]))
-        return coordinators
+        write_private(self._folder / "admin.key", secret.admin_key)  # First: no other key fits a new secret.
+        return [LocalCoordinator(settings, secret.text()) for settings in plan]
 
     def _make_room_beside(self, serving: str | None) -> None:
         """A rollout needs holders for both versions at once."""

@@ -7,6 +7,7 @@ import msgspec
 
 from shoal.cluster import secrets
 from shoal.cluster.settings import Settings, load_settings
+from shoal.cluster.site.copies import check_admin_key, latest_secret
 from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model
 
@@ -42,27 +43,15 @@ def last_ports(folder: Path, names: list[str]) -> list[dict[str, int]]:
     return [ports[name] for name in names]
 
 
-def last_secret(plan: list[Settings], admin_key_file: Path) -> str:
+def last_secret(plan: list[Settings], admin_key_file: Path) -> secrets.Secrets:
     """The latest copy. A new or an older one would end the API keys and the request ids in their data."""
-    copies, failures = {}, []
-    for path in (each.secret_file for each in plan if each.secret_file.exists()):
-        try:
-            copies[path] = secrets.read_secrets(path)
-        except BadInput as failure:
-            failures.append(failure)
-    admin_key = admin_key_file.read_bytes().strip() if admin_key_file.exists() else b""
-    fitting = {path for path, copy in copies.items() if admin_key in (b"", copy.admin_key.encode())}
-    if failures and len(fitting) <= len(failures):  # The latest may be among those.
-        raise failures[0]
-
-    def rank(path: Path) -> tuple[int, bool, int]:
-        return len(copies[path].retired), path in fitting, list(copies.values()).count(copies[path])
-
-    if copies:
-        return secrets.read_private(max(copies, key=rank))
+    if paths := [each.secret_file for each in plan if each.secret_file.exists()]:
+        latest = latest_secret(paths, [each.dir for each in plan])
+        check_admin_key(admin_key_file, paths[0], latest)
+        return latest
     if used := next((each for each in plan if each.library_dir.exists()), None):
         raise BadInput(f"{used.secret_file} is lost. Put it back, or remove {used.dir} to start anew")
-    return secrets.new_secret()
+    return secrets.Secrets.unchanged(secrets.new_secret())
 
 
 def followed(model_dir: str, folder: Path) -> str:

@@ -161,6 +161,8 @@ class Role:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._versions.run())
             tasks.create_task(renew_forever())
+            if self.kind == "origin":  # One process is enough, and no chat waits for this one.
+                tasks.create_task(secrets.follow_admin_key(self.settings))
             tasks.create_task(self._watch_threads())
             await self._report_forever()
 

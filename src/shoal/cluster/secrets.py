@@ -3,11 +3,13 @@
 The file is one random text until its first rotation, and a JSON `Secrets` afterwards.
 """
 
+import asyncio
 import contextlib
 import hashlib
 import hmac
 import math
 import os
+import re
 import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -17,7 +19,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.cluster.settings import Settings
-from shoal.durable import write_whole
+from shoal.durable import sync, sync_names, write_whole
 from shoal.errors import BadInput
 from shoal.store.mark import Witness
 
@@ -27,7 +29,9 @@ MIN_SECRET_CHARS = 32
 # The third tells a store from another cluster's.
 LASTING_PURPOSES = {"seeds", "api keys", "store mark"}
 GRACE_S = 2 * 86_400  # Devices may claim work for a day.
+LOOK_S = 1.0
 KNOWN_NAME = "known-secrets"
+_WHOLE_TRACE = re.compile(r"\w{64}-\w{64}|admin-\w{64}-\w{64}-\w{32}")
 
 
 class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -37,6 +41,8 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     retired: list[tuple[str, float]] = []  # The latest first, each with the time of its retirement.
     honoured: int = 0  # Of how many of those the operator chose to honour the tickets.
     name: str = ""  # Of the cluster to its devices, once that has changed.
+    retired_admins: list[str] = []  # A trace of each replaced admin key. Rotations before 0.3.0 left none.
+    checksum: str = ""  # Of the history, and so of every secret here. It comes with `retired_admins`.
 
     @classmethod
     def unchanged(cls, text: str) -> Self:
@@ -72,9 +78,29 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         """One for each secret that it has had, in order. Each names the cluster too, and gives none away."""
         return [f"{self._cluster_trace}-{trace.hex()}" for trace in reversed(self.derive_all("trace"))]
 
+    @property
+    def history(self) -> set[str]:
+        """The traces of its secrets and of its admin keys, the present ones too."""
+        return {*self.traces, self.unrotated()._admin_trace, *self.retired_admins, self._admin_trace}
+
+    def descends_from(self, other: "Secrets") -> bool:
+        """Whether it is the other, or came of it by rotations, each of which replaces the admin key."""
+        if self.admin == other.admin:
+            return self == other
+        return self.founding == other.founding and not self.lacks_any(other.history)
+
     def lacks_any(self, traces: Iterable[str]) -> bool:
-        """Other clusters' traces don't count."""
-        return any(trace.startswith(self._cluster_trace) for trace in set(traces).difference(self.traces))
+        """Other clusters' traces don't count, nor the admin keys of a secret that retired with none noted."""
+        noted = {trace.rpartition("-")[0] for trace in (*self.retired_admins, self._admin_trace)}
+        return any(trace.startswith((self._cluster_trace, *noted)) for trace in set(traces) - self.history)
+
+    def has_had(self, admin_key: str) -> bool:
+        return any(trace.endswith(f"-{_digest(admin_key.encode())}") for trace in self.history)
+
+    @property
+    def _admin_trace(self) -> str:
+        """It names the secret beside which the key was used."""
+        return f"admin-{self.traces[-1]}-{_digest(self.admin_key.encode())}"
 
     @property
     def _cluster_trace(self) -> str:
@@ -84,7 +110,8 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         return Secrets.unchanged(self.founding)
 
     def with_new_admin_key(self) -> Self:
-        return replace(self, admin=new_secret())
+        retired_admins = [*self.retired_admins, self._admin_trace]
+        return replace(self, admin=new_secret(), retired_admins=retired_admins).with_checksum()
 
     def rotated(self, honour_tickets: bool = False) -> Self:
         return replace(
@@ -93,10 +120,13 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
             retired=[(self.current, time.time()), *self.retired],
             honoured=self.honoured + 1 if honour_tickets else 0,
             name=self.name if honour_tickets else os.urandom(16).hex(),
-        )
+        ).with_checksum()
+
+    def with_checksum(self) -> Self:
+        return replace(self, checksum=_digest(" ".join(sorted(self.history)).encode()))
 
     def text(self) -> str:
-        return msgspec.json.encode(self).decode()
+        return self.founding if self == self.unrotated() else msgspec.json.encode(self).decode()
 
 
 class _Expiring(Sequence[bytes]):
@@ -111,6 +141,7 @@ class _Expiring(Sequence[bytes]):
 
 
 _kept: dict[Path, Secrets] = {}
+_followed: dict[Path, Secrets] = {}  # The last whose admin key was taken. It descends from the kept one.
 
 
 def new_secret() -> str:
@@ -123,10 +154,11 @@ def read_secrets(secret_file: Path) -> Secrets:
         raise BadInput(f"the secret {secret_file} needs at least {MIN_SECRET_CHARS} characters")
     if not (text.startswith("{") and '"founding"' in text):
         return Secrets.unchanged(text)
-    try:
-        return msgspec.json.decode(text, type=Secrets)
-    except msgspec.DecodeError:
-        raise BadInput(f"the secret {secret_file} is damaged: copy it again") from None
+    with contextlib.suppress(msgspec.DecodeError):
+        secrets = msgspec.json.decode(text, type=Secrets)
+        if not (secrets.checksum or secrets.retired_admins) or secrets == secrets.with_checksum():
+            return secrets
+    raise BadInput(f"the secret {secret_file} is damaged: copy it again")
 
 
 def derive(secret_file: Path, purpose: str) -> bytes:
@@ -140,36 +172,79 @@ def in_use(secret_file: Path) -> Secrets:
 
 def keep(secret_file: Path, secrets: Secrets) -> None:
     """This process then derives from these, whatever the file holds. The admin key still follows it."""
-    _kept[secret_file] = secrets
+    _kept[secret_file] = _followed[secret_file] = secrets
 
 
 def admin_key(settings: Settings) -> str:
-    secrets, kept = read_secrets(settings.secret_file), _kept.get(settings.secret_file)
-    if kept and secrets.lacks_any(kept.traces):
-        raise BadInput(_outdated(settings))
+    """A running coordinator follows its file to a descendant, and never back."""
+    path = settings.secret_file
+    secrets = read_secrets(path)
+    if last := _followed.get(path):
+        if not secrets.descends_from(last):
+            raise BadInput(_outdated(path))
+        check_known(settings.dir, path, secrets)
+        if secrets != last:
+            _followed[path] = secrets
+            with contextlib.suppress(OSError):  # A key can be replaced on a full disk too.
+                add_known(settings.dir, secrets)
     return secrets.admin_key
 
 
-def refuse_outdated(settings: Settings, secrets: Secrets) -> None:
-    """At a start. A thief may have a secret that was replaced, and only the later ones open later ids.
+async def follow_admin_key(settings: Settings) -> None:
+    """So that a key ends for good even if nobody uses the next one."""
+    while True:
+        await asyncio.sleep(LOOK_S)
+        with contextlib.suppress(BadInput):  # Whoever next gives a key is told.
+            admin_key(settings)
 
-    A new trace is noted with a digest of the folder's mark, and counts once that has moved on.
-    """
-    note, lines, mark = settings.dir / KNOWN_NAME, [], b""
-    with contextlib.suppress(OSError):
-        lines = note.read_text(errors="replace").split()
-    with contextlib.suppress(OSError):
-        mark = Witness(settings.dir).path.read_bytes()
-    unserved = f"@{hashlib.sha256(mark).hexdigest()[:16]}"
-    known = {line.partition("@")[0] for line in lines if not line.endswith(unserved)}
-    if secrets.lacks_any(known):
-        raise BadInput(
-            f"{_outdated(settings)}. If every copy of that is lost, remove {note}: "
-            "the request ids that were used under it then get 409"
-        )
-    if (noted := sorted(known | {each + unserved for each in secrets.traces if each not in known})) != lines:
+
+def refuse_outdated(settings: Settings, secrets: Secrets) -> None:
+    """At a start. A new trace is noted with a digest of the folder's mark, and counts once that moves on."""
+    check_known(settings.dir, settings.secret_file, secrets)
+    known, unserved = _known(settings.dir), _unserved(settings.dir)
+    noted = sorted(known | {trace + unserved for trace in secrets.history - known})
+    if noted != _noted(settings.dir):
         with contextlib.suppress(OSError):  # A coordinator starts on a full disk too.
-            write_whole(note, "\n".join(noted).encode())
+            write_whole(settings.dir / KNOWN_NAME, "\n".join(noted).encode())
+
+
+def check_known(data_dir: Path, secret_file: Path, secrets: Secrets) -> None:
+    """A thief may have a secret or a key that was replaced, and only the later secrets open later ids."""
+    if secrets.lacks_any(_known(data_dir)):
+        raise BadInput(
+            f"{_outdated(secret_file)}. If every copy of that is lost, remove {data_dir / KNOWN_NAME} and "
+            "run `shoal rotate secret`: the request ids that were used under a lost secret then get 409"
+        )
+
+
+def add_known(data_dir: Path, secrets: Secrets) -> None:
+    """These count at once. They are appended, since several processes may note them together."""
+    if new := secrets.history - _known(data_dir):
+        with (data_dir / KNOWN_NAME).open("a") as note:
+            note.write("".join(f"\n{trace}" for trace in sorted(new)))
+        sync(data_dir / KNOWN_NAME)
+        sync_names(data_dir)
+
+
+def _known(data_dir: Path) -> set[str]:
+    """The traces that count. An append that was cut short may have left part of one."""
+    unserved = _unserved(data_dir)
+    traces = {line.partition("@")[0] for line in _noted(data_dir) if not line.endswith(unserved)}
+    return set(filter(_WHOLE_TRACE.fullmatch, traces))
+
+
+def _noted(data_dir: Path) -> list[str]:
+    try:
+        return (data_dir / KNOWN_NAME).read_text(errors="replace").split()
+    except OSError:
+        return []
+
+
+def _unserved(data_dir: Path) -> str:
+    mark = b""
+    with contextlib.suppress(OSError):
+        mark = Witness(data_dir).path.read_bytes()
+    return f"@{_digest(mark)[:16]}"
 
 
 def read_private(path: Path) -> str:
@@ -183,11 +258,15 @@ def read_private(path: Path) -> str:
         raise BadInput(f"the secret {path} must be text, in UTF-8") from None
 
 
-def _outdated(settings: Settings) -> str:
+def _outdated(secret_file: Path) -> str:
     return (
-        f"the secret {settings.secret_file} is from an old copy of the site, which has missed a rotation: "
+        f"the secret {secret_file} is from an old copy of the site, which has missed a rotation: "
         "copy the latest `secret`, from the site or from another coordinator, here and into that copy"
     )
+
+
+def _digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:32]
 
 
 def _derive(secret: str, purpose: str) -> bytes:

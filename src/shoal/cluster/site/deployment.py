@@ -6,13 +6,14 @@ import re
 import tomllib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 import tomli_w
 
 from shoal.cluster import secrets
 from shoal.cluster.settings import STORE_MEMBERS, Address, Settings, load_settings, parse_settings
+from shoal.cluster.site import copies
 from shoal.cluster.site.certificates import is_key_of, make_authority, make_certificate
 from shoal.durable import write_private, write_whole
 from shoal.errors import BadInput
@@ -60,7 +61,10 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
         if existing:
             raise BadInput(f"{folder / 'secret'} is gone: copy it back from {next(iter(homes))}")
         _found(folder)
-    check_same(secret_copies(folder, homes), "current", "admin")
+    paths = copies.secret_copies(folder, homes)
+    latest = copies.latest_secret(paths, copies.data_dirs(homes))
+    copies.check_finished(paths, latest, admin_key_too=True)
+    copies.check_admin_key(folder / "admin.key", folder / "secret", latest)
     _read_authority(folder)
     check_one_authority(folder, homes)
     members = store.get("store_members", {})
@@ -68,27 +72,6 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
         for config in folder.glob("*/shoal.toml"):
             write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
     return [_write_coordinator(folder, values | store) for values in drafts]
-
-
-def secret_copies(folder: Path, homes: dict[Path, Settings]) -> list[Path]:
-    """The folder's copies, whatever path a coordinator reads its own from. All must be one cluster's."""
-    paths = [folder / "secret"] * (folder / "secret").exists()
-    for home, settings in homes.items():
-        copy = home / "secret"
-        paths.append(copy if copy.exists() or not settings.secret_file.exists() else settings.secret_file)
-    found = {path: secrets.read_secrets(path).founding for path in paths if path.exists() or path == paths[0]}
-    if others := [path for path, founding in found.items() if founding != found[paths[0]]]:
-        raise BadInput(f"{paths[0]} and {others[0]} are of different clusters: keep the one that is in use")
-    return paths
-
-
-def check_same(copies: Sequence[Path], *fields: Literal["current", "admin"]) -> None:
-    """They differ after an interrupted rotation, or if one of them comes from a backup."""
-    found = {path: secrets.read_secrets(path) for path in copies if path.exists()}
-    for field, (path, each) in itertools.product(fields, found.items()):
-        if getattr(each, field) != getattr(found[copies[0]], field):
-            rotation = "secret" if field == "current" else "admin-key"
-            raise BadInput(f"{copies[0]} and {path} differ: run `shoal rotate {rotation}` to its end")
 
 
 def _draft(name: str, hosts: str) -> dict[str, Any]:
@@ -171,7 +154,9 @@ def write_certificate(folder: Path, home: Path, settings: Settings) -> None:
 def _found(folder: Path) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     write_authority(folder)
-    write_private(folder / "secret", secrets.new_secret())
+    first = secrets.Secrets.unchanged(secrets.new_secret())
+    write_private(folder / "admin.key", first.admin_key)
+    write_private(folder / "secret", first.text())  # Last, since it shows that the site is founded.
 
 
 def _write_coordinator(folder: Path, values: dict[str, Any]) -> Settings:

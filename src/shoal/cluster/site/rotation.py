@@ -3,30 +3,27 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from shoal.cluster.secrets import Secrets, read_secrets
+from shoal.cluster.secrets import Secrets, add_known
 from shoal.cluster.settings import Settings
-from shoal.cluster.site.deployment import (
-    check_one_authority,
-    check_same,
-    homes_in,
-    secret_copies,
-    write_authority,
-    write_certificate,
-)
+from shoal.cluster.site.copies import check_finished, data_dirs, latest_secret, secret_copies
+from shoal.cluster.site.deployment import check_one_authority, homes_in, write_authority, write_certificate
 from shoal.durable import write_private
 from shoal.errors import BadInput
 
 
 def rotate(folder: Path, change: Callable[[Secrets], Secrets]) -> None:
-    """An interrupted rotation may be run again."""
-    paths = secret_copies(folder, _coordinators(folder))
-    copies = [read_secrets(path) for path in paths if path.exists()]
-    latest = max(copies, key=lambda each: (len(each.retired), copies.count(each)))  # One may be damaged.
-    if (changed := change(latest)).current == latest.current:
-        check_same(paths, "current")  # Otherwise it would hand out a secret that needs all to stop.
+    """An interrupted rotation may be run again, since what it wrote descends from what it left."""
+    homes = _coordinators(folder)
+    paths, data = secret_copies(folder, homes), data_dirs(homes)
+    latest = latest_secret(paths, data)
+    changed = change(latest)
+    if changed.current == latest.current:
+        check_finished(paths, latest, admin_key_too=False)
     for path in paths:
         write_private(path, changed.text())
-    write_private(folder / "admin.key", changed.derive("admin").hex())
+    write_private(folder / "admin.key", changed.admin_key)
+    for data_dir in data:
+        add_known(data_dir, changed)
 
 
 def renew_certificates(folder: Path, new_authority: bool) -> None:
