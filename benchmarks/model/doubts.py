@@ -1,4 +1,4 @@
-"""Counts a real model's right replies where tokens may be taken back, beside a plain mask of the grammar.
+"""Counts a real model's right replies where a beginning may end badly, beside a plain mask.
 
     python -m benchmarks.model.doubts MODEL_DIR [--processes 4] [--seed 0]
 
@@ -18,6 +18,7 @@ from pathlib import Path
 from benchmarks.model.doubt_prompts import NUMBERS, TEXTS
 from benchmarks.model.facts import load, plain_mask, written_value
 from shoal.model.text.body import parse_request
+from shoal.model.text.facts import ValueRefused
 from shoal.model.text.request import resolve
 
 MAX_TOKENS = 70
@@ -39,8 +40,12 @@ def measure(model_dir, seed, number):
         sampling = {"temperature": temperature, "seed": 1000 * seed + number, "max_tokens": MAX_TOKENS}
         resolved = resolve(parse_request(json.dumps(body | sampling).encode(), "chat"), reference.text, model)
         for name, way in (("Shoal", contextlib.nullcontext()), ("plain mask", plain_mask(reference))):
-            with way:
-                generated = reference.generate(resolved)
+            try:
+                with way:
+                    generated = reference.generate(resolved)
+            except ValueRefused:
+                counts[kind, temperature, name].update(prompts=1, refused=1)
+                continue
             right = is_right(generated, kind, *wanted)
             counts[kind, temperature, name].update(prompts=1, right=right)
             if not right:

@@ -2,7 +2,7 @@
 
     python -m benchmarks.model.facts MODEL_DIR [--processes 4] [--seed 0]
 
-It fails if the plain mask gets more right, or if a reply runs to its limit in a number or in white space.
+It fails if the plain mask gets fewer wrong, or if a reply runs to its limit in a number or in white space.
 """
 
 import argparse
@@ -19,8 +19,10 @@ from benchmarks.model.fact_prompts import PROMPTS
 from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text import doubts
 from shoal.model.text.body import parse_request
+from shoal.model.text.doubts import Doubts
+from shoal.model.text.facts import ValueRefused
+from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import Splitter
 from shoal.model.text.request import resolve
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
@@ -38,8 +40,8 @@ def load(model_dir):
 def plain_mask(reference):
     with (
         mock.patch.object(reference.vocabulary, "plainest", lambda allowed, *_: allowed),
-        mock.patch.object(doubts.Doubts, "for_push", lambda _, allowed, *__: allowed),
-        mock.patch.object(doubts, "MOST_WASTED", 0),
+        mock.patch.object(Vocabulary, "means_values", False),
+        mock.patch.object(Doubts, "check", lambda *_: None),
     ):
         yield
 
@@ -63,13 +65,19 @@ def measure(model_dir, seed, number):
         sampling = {"temperature": temperature, "seed": 1000 * seed + number, "max_tokens": MAX_TOKENS}
         resolved = resolve(parse_request(json.dumps(body | sampling).encode(), "chat"), reference.text, model)
         for name, way in (("Shoal", contextlib.nullcontext()), ("plain mask", plain_mask(reference))):
-            with way:
-                generated = reference.generate(resolved)
+            try:
+                with way:
+                    generated = reference.generate(resolved)
+            except ValueRefused as refusal:
+                counts[temperature, name].update(facts=len(facts), refused=len(facts))
+                print(f"{number} at {temperature}, {name}: {refusal}, for {facts}", flush=True)
+                continue
             value, is_cut = written_value(generated), generated.finish_reason == "length"
             right = sum(value.get(key) == fact for key, fact in facts.items())
             ran_on = is_cut and bool(re.search(r"[\d.\s]{12}\Z", generated.text))
             counts[temperature, name].update(facts=len(facts), right=right, cut=is_cut, ran_on=ran_on)
             if right < len(facts):
+                counts[temperature, name].update(wrong=len(facts) - right)
                 print(f"{number} at {temperature}, {name}: {generated.text!r} for {facts}", flush=True)
     return counts
 
@@ -89,7 +97,7 @@ def main():
     for (temperature, name), counted in totals.items():
         print(f"{len(PROMPTS)} prompts at temperature {temperature}, {name}: {dict(counted)}")
     pairs = [(totals[temperature, "Shoal"], totals[temperature, "plain mask"]) for temperature in (0, 1)]
-    raise SystemExit(any(ours["ran_on"] or ours["right"] < plain["right"] for ours, plain in pairs))
+    raise SystemExit(any(ours["ran_on"] or ours["wrong"] > plain["wrong"] for ours, plain in pairs))
 
 
 if __name__ == "__main__":

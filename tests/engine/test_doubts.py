@@ -8,25 +8,33 @@ import pytest
 
 from shoal.engine.plan.scheduler import Scheduler
 from shoal.model.text.doubts import Doubts
-from shoal.model.text.options import Options
+from shoal.model.text.facts import ValueRefused
 from shoal.model.text.request import Resolved
-from shoal.model.text.sampler import Sampler
 from shoal.wire.chat_messages import Started, Token
 from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet
 from tests.engine.test_memory import pages_bytes
-from tests.model.grammars import grammar_of, script, spelled
-from tests.model.test_doubts import CALL, CENTS, INTEGER, NO_CALLS, NUMBER, RATES, SHARE, STEPS
+from tests.model.grammars import script, spelled, steer_with
+from tests.model.test_doubts import CALL, NO_CALLS, ONE_KEY
+from tests.model.test_facts import DOSE, NUMBER, closed, held_to
 from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 
-ONE_SHARE = Options(grammar=grammar_of(SHARE))
-ONE_INTEGER = Options(grammar=grammar_of(INTEGER))
-ONE_STEP, ONE_RATE = Options(grammar=grammar_of(STEPS)), Options(grammar=grammar_of(RATES))
-ONE_URI = Options(grammar=grammar_of({"format": "uri"}))
-SHARES = Options(
-    grammar=grammar_of({"type": "array", "items": SHARE, "minItems": 60}),
-    logit_bias=tuple((token, 9.0) for token in sorted(spelled("012358.,]"))),
-)
+ROWS = held_to({"type": "array", "items": closed(a=NUMBER), "minItems": 60})
+
+
+def write_rows(monkeypatch):
+    """The toy picks each row's digit, and whether it wants a second key, which is then taken back."""
+
+    def steer(sampler, logits, tokens, reply):
+        wanted, text = np.full_like(logits, -100), reference(toy()).text.show(reply)
+        if re.search(r"\d,\Z", text):
+            liked = " "
+        else:
+            liked = [*'{"a":', "123456789", ",}", ","][(len(text) - 1) % 8] if text else "["
+        wanted[spelled(liked)] = logits[spelled(liked)] % 1 + np.isin(spelled(liked), spelled(","))
+        return wanted
+
+    steer_with(monkeypatch, steer)
 
 
 class Held(Reply):
@@ -68,8 +76,9 @@ def finish(fleet, *replies):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_drafts_and_lies_change_nothing_that_is_taken_back(taken_back, seed):
-    reply, oracle = Held(SHARES, seed=seed), Oracle(0.8)
+def test_drafts_and_lies_change_nothing_that_is_taken_back(monkeypatch, taken_back, seed):
+    write_rows(monkeypatch)
+    reply, oracle = Held(ROWS, seed=seed), Oracle(0.8)
     oracle.open = lambda request: KnowingGuesser(oracle, reply.prompt + reply.right.tokens)
     fleet = Fleet(seed, lies=0.1, lie=2**54, drafter=oracle, most_unchecked_tokens=[2, 64][seed % 2])
     oracle.defer = fleet.deferred.append
@@ -80,55 +89,40 @@ def test_drafts_and_lies_change_nothing_that_is_taken_back(taken_back, seed):
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_a_reply_of_odd_numbers_is_valid_and_the_same_wherever_it_moves(monkeypatch, taken_back, seed):
-    def steer(sampler, logits, tokens, reply):
-        odd = np.full_like(logits, -100)
-        odd[liked] = logits[liked] % 2 + np.isin(liked, spelled("0,"))
-        return odd
-
-    liked, item = np.array(spelled("0125/.,[")), [INTEGER, NUMBER, SHARE, CENTS][seed % 4]
-    monkeypatch.setattr(Sampler, "_steer", steer)
-    options = Options(grammar=grammar_of({"type": "array", "items": item, "minItems": 60}))
-    first, oracle = Held(options, seed=seed, max_tokens=24), Oracle(0.8)
+def test_a_reply_of_rows_is_valid_and_the_same_wherever_it_moves(monkeypatch, taken_back, seed):
+    write_rows(monkeypatch)
+    first, oracle = Held(ROWS, seed=seed, max_tokens=48), Oracle(0.8)
     oracle.open = lambda request: KnowingGuesser(oracle, first.prompt + first.right.tokens)
     fleet = Fleet(seed, lies=0.1, lie=2**54, drafter=oracle)
     oracle.defer = fleet.deferred.append
     finish(fleet, first)
     assert taken_back
-    assert not re.search(r"/|(?<![\d.])(?<![eE][+-])(?<![eE])0\d", first.right.text.rstrip("0"))
+    assert not re.search(r"\d,.", first.right.text)
     for count in range(1 + seed % 3, len(first.tokens), 3):
-        moved = Held(options, seed=seed, max_tokens=24, prompt=first.prompt)
+        moved = Held(ROWS, seed=seed, max_tokens=48, prompt=first.prompt)
         moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
         finish(Fleet(), moved)
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_chats_that_take_turns_in_memory_take_back_the_same(seed):
+def test_chats_that_take_turns_in_memory_take_back_the_same(monkeypatch, seed):
+    write_rows(monkeypatch)
     fleet = Fleet(seed, kv_bytes=pages_bytes(3), promised_tokens=4)
-    finish(fleet, *(Held(SHARES, seed=10 * seed + each, prompt=[each] * 55) for each in range(3)))
+    finish(fleet, *(Held(ROWS, seed=10 * seed + each, prompt=[each] * 55) for each in range(3)))
 
 
 @pytest.mark.parametrize("prompt_tokens", [1, 3, 64, 65])
 @pytest.mark.parametrize(
     ("options", "wishes", "expected"),
     [
-        (ONE_SHARE, {"3": 160, "100": 140, "0.3": 120}, "0.3"),
-        (ONE_SHARE, {"100": 160, "0": 140}, "1"),
-        (ONE_SHARE, {"8": 160, "6.6e-3": 140}, "6.6e-3"),
-        (NO_CALLS, {"<tool_call>": 160, CALL: 140, "Low.": 120}, "Low."),
+        (NO_CALLS, {f"<tool_call>{CALL}": 160, CALL: 140, "Low.": 120}, "Low."),
         (NO_CALLS, {"<get_tide>": 160, "Low.": 120}, "Low."),
-        (NO_CALLS, {"<a><tool_call>": 160, "<a>Low.": 140, "Low.": 120}, "<a>Low."),
-        (ONE_INTEGER, {"0045": 160, "45": 140}, "45"),
-        (ONE_INTEGER, {"000": 160, "0": 140}, "0"),
-        (ONE_INTEGER, {"2/5": 160, "2": 140, "0.4": 120}, "2"),
-        (ONE_SHARE, {"1/2": 160, "0.5": 140}, "0.5"),
-        (ONE_URI, {'"a.b"': 160, '"http:a"': 140}, '"http:a"'),
-        (ONE_STEP, {"1/1000": 180, "1": 160, "0.001": 140, "0.00": 120}, "0.00"),
-        (ONE_RATE, {"20": 180, "20.0": 160, "20.00": 140, "20.0e-2": 120}, "20.0e-2"),
-        (ONE_STEP, {"25/2": 180, "25": 160, "0.5": 140, "12.5": 120}, "12.5"),
-        (ONE_INTEGER, {"25/2": 180, "25": 160, "12.5": 140, "12": 120}, "25"),
+        (NO_CALLS, {f"<a><tool_call>{CALL}": 160, "<a>Low.": 140, "Low.": 120}, "<a>Low."),
+        (NO_CALLS, {"<tool_call>3": 160, "Low.": 120}, "<tool_call>3"),
+        (ONE_KEY, {'{"a":1, "b":2}': 160, '{"a":1}': 140}, '{"a":1}'),
+        (ONE_KEY, {"[1,2]": 160}, "[1,2]"),
     ],
-    ids=range(15),
+    ids=range(6),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected
@@ -143,16 +137,17 @@ def test_a_reply_is_the_same_after_whichever_token_it_moves(
         finish(Fleet(), moved)
 
 
-def test_a_front_hears_once_how_many_tokens_were_taken_back(monkeypatch):
-    script(monkeypatch, {"[0.5, 80, 35]": 180, "[0.5, 0.8, 35]": 160, "[0.5, 0.8, 0.35]": 140})
-    reply = Held(Options(grammar=grammar_of({"items": SHARE})))
+def test_a_front_hears_once_how_many_tokens_were_taken_back(monkeypatch, taken_back):
+    script(monkeypatch, {"<get_tide>": 180, '{"tool":"get_tide","arguments"': 160, "Low.": 140})
+    reply = Held(NO_CALLS)
+    wasted = sum(taken.wasted + 1 for taken in taken_back)
     finish(Fleet(), reply)
-    assert reply.taken_back == len(" 80") + len(" 35")
+    assert reply.taken_back == wasted > len("<get_tide>")
 
 
 def test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back(monkeypatch, taken_back):
-    script(monkeypatch, {"888888": 160, "777777": 150, "0.5": 140})
-    reply, heard = Held(ONE_SHARE), []
+    script(monkeypatch, {CALL: 160, CALL[1:]: 150, "Low.": 140})
+    reply, heard = Held(NO_CALLS), []
     wasted = sum(taken.wasted for taken in taken_back)
     settle = Scheduler._settle
     monkeypatch.setattr(Scheduler, "_settle", lambda *step: (settle(*step), step[1].say_progress()))
@@ -160,19 +155,39 @@ def test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back(monkeypat
     finish(Fleet(), reply)
     before = itertools.takewhile(lambda message: not isinstance(message, Token), heard)
     reached = [each.read_tokens - len(reply.prompt) for each in before if isinstance(each, Started)]
-    assert reached[1:] == list(range(1, len(reached))) and reached[-1] > wasted > 0
+    assert reached[1:] == list(range(1, len(reached))) and reached[-1] == wasted > 0
 
 
 def test_a_reply_that_is_cut_in_doubt_has_all_its_tokens(monkeypatch):
-    script(monkeypatch, {"6.626e-34": 160})
-    finish(Fleet(), Held(ONE_SHARE, max_tokens=4))
+    script(monkeypatch, {CALL: 160})
+    finish(Fleet(), Held(NO_CALLS, max_tokens=4))
 
 
 def test_an_engine_that_cannot_hold_the_whole_reply_keeps_back_what_is_in_doubt(monkeypatch):
-    script(monkeypatch, {"  6.626": 160, "  0.6": 140})
-    fleet, reply = Fleet(), Held(ONE_SHARE, max_tokens=5)
+    script(monkeypatch, {"  <get_tide>": 160, "  Low.": 140})
+    fleet, reply = Fleet(), Held(NO_CALLS, max_tokens=5)
     reply.may_go_on = True
     fleet.start(reply)
     fleet.run_until(lambda: reply.failure)
     assert reply.failure == "outgrown" and reply.tokens == spelled("  ")[: len(reply.tokens)]
     assert fleet.metric("chats") == fleet.metric("kv_promised_bytes") == 0
+
+
+@pytest.mark.parametrize("wish", ["650", "1,250"])
+def test_a_refusal_is_the_references_under_lies_and_drafts_and_after_any_move(monkeypatch, wish):
+    text, options = f'{{"a": {wish}}}', held_to(closed(a=DOSE))
+    script(monkeypatch, {text: 160})
+    with pytest.raises(ValueRefused) as raised:
+        Held(options)
+    shown = spelled('{"a": 65' if wish == "650" else '{"a": 1')
+    for count in range(len(shown) + 1):
+        reply, oracle = Reply(max_tokens=70), Oracle(0.8)
+        reply.options, reply.tokens = options.pack(), shown[:count]
+        guesser = KnowingGuesser(oracle, reply.prompt + spelled(text))
+        oracle.open = lambda request, guesser=guesser: guesser
+        fleet = Fleet(count, lies=0.1, lie=2**54, drafter=oracle)
+        oracle.defer = fleet.deferred.append
+        fleet.start(reply)
+        fleet.run_until(lambda reply=reply: reply.failure)
+        assert (reply.refusal, reply.tokens) == (str(raised.value), shown)
+        assert fleet.metric("chats") == fleet.metric("kv_promised_bytes") == 0

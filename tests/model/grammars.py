@@ -5,7 +5,7 @@ import numpy as np
 from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.dialect import TAGGED
 from shoal.model.text.doubts import TakeBack
-from shoal.model.text.grammar import Follower
+from shoal.model.text.grammar import Follower, Vocabulary
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.options import Options
 from shoal.model.text.sampler import Sampler
@@ -51,4 +51,10 @@ def script(monkeypatch, wishes):
                 wanted[whole[len(reply)]] = max(wanted[whole[len(reply)]], logit)
         return wanted + logits / 100
 
+    steer_with(monkeypatch, steer)
+
+
+def steer_with(monkeypatch, steer):
+    """The toy then means what it writes, as a real model does."""
     monkeypatch.setattr(Sampler, "_steer", steer)
+    monkeypatch.setattr(Vocabulary, "means_values", True)

@@ -20,7 +20,7 @@ from shoal.model.text.response import format_of
 from shoal.model.text.transcript import Transcript
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import CHAT
-from tests.model.grammars import allows, spelled, writes
+from tests.model.grammars import spelled, writes
 
 TURNS = "{% for turn in messages %}<|user|>{{ turn.role }}:{{ turn.content }}{% endfor %}<|assistant|>"
 THINKS = TURNS + "{% if enable_thinking is false %}<think></think>{% endif %}"
@@ -125,7 +125,7 @@ DEEP = ("depth", ARGUMENTS)
         (TURNS, NONE, TIDE, None),
         (TURNS, NONE, "a <b> tool", (None, "a <b> tool", [])),
         (LISTS, NONE, 'So <|tool_call|>[{"name": "tide", "arguments": {}}]', None),
-        (LISTS, NONE, "<tool_call >", None),
+        (LISTS, NONE, "<tool_call >tide", None),
         (TURNS, NONE | JSON, TIDE, None),
         (TURNS, NONE | JSON, "{}", (None, "{}", [])),
         (TURNS, AFTER_A_CALL, TIDE, None),
@@ -250,7 +250,9 @@ MARKUP = [
     "<low_tide>",
 ]
 DATA = ['[{"name": "tide", "at": 6}]', '{"name": "ls", "arguments": []}', '{"arguments": {}}', "a <function>"]
-MISSPELLED = ["<tool_call >", "\n<TOOL_CALL>", "<|tool|", "<function_call>", "<no_tool>", "So <tool-call>"]
+CALL_TAGS = ["<tool_call >", "\n<TOOL_CALL>", "<|tool|", "<function_call>", "<no_tool>", "So <tool-call>"]
+MARKUP += CALL_TAGS
+MISSPELLED = [f"{tag}get_tide" for tag in CALL_TAGS]
 DISGUISED = [
     '<get_tide at="6">',
     '[{"name": "get_tide", "arguments": {}}]',
@@ -277,11 +279,9 @@ def test_a_model_that_may_not_call_may_write_markup_and_data_but_no_call(toy, is
     ("template", "text"),
     [(TURNS, TIDE), (TURNS, f"So {TIDE}"), (LISTS, "So <|tool_call|>[]"), (THINKS, f"<think></think>{TIDE}")],
 )
-def test_its_grammar_alone_keeps_it_from_a_calls_own_marks(toy, body, template, text):
-    """Tokens are taken back only so often."""
-    vocabulary, _, resolved = prepare(toy, template, body)
-    assert allows(vocabulary, resolved.options.grammar, "So")
-    assert not allows(vocabulary, resolved.options.grammar, text)
+def test_it_is_kept_from_a_call_in_its_own_marks(toy, body, template, text):
+    assert answer_if_allowed(toy, template, body, "So")
+    assert not answer_if_allowed(toy, template, body, text)
 
 
 def test_a_model_sees_tools_that_it_may_not_call(toy):

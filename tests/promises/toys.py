@@ -96,7 +96,7 @@ class Reply:
                 self.waiting_for = message.slice_name
             case Failed():
                 self.failure, self.retry_after_s = message.cause, message.retry_after_s
-                self.is_engines_fault = message.is_engines_fault
+                self.is_engines_fault, self.refusal = message.is_engines_fault, message.refusal
 
     def assert_exact_so_far(self):
         if self.tokens:

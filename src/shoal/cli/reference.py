@@ -13,6 +13,7 @@ from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.text.body import Kind, parse_request
 from shoal.model.text.completion import Heading
+from shoal.model.text.facts import ValueRefused
 from shoal.model.text.fields import MAX_BODY_BYTES, Json
 from shoal.model.text.grammar import GrammarFailed, ParsersLost
 from shoal.model.text.request import check_grammar, choices, resolve_batch
@@ -54,7 +55,7 @@ def _answer(model: Model, reference: Reference, body: bytes, kind: Kind, number:
     try:
         check_grammar(request, wanted[0], reference.vocabulary)
         answers = [reference.generate(resolved).answer for resolved in wanted]
-    except (GrammarFailed, ParsersLost) as error:
+    except (GrammarFailed, ParsersLost, ValueRefused) as error:
         raise BadInput(str(error)) from None
     heading = Heading(
         request=request,

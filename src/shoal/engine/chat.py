@@ -170,6 +170,7 @@ class Pass(msgspec.Struct, eq=False):
     finished_at: float | None = None
     failed: bool = False  # Its grammar did. That counts only once the logits are checked.
     is_engines_fault: bool = False  # If it failed, then for another cause.
+    refusal: str = ""  # Or because the schema refuses a value of the model's. It says which.
     taken_back: TakeBack | None = None  # Or only because earlier tokens must go.
     live: bool = True
     # A pass may enter a layer only when the one before it has left that layer.

@@ -76,7 +76,7 @@ class RemoteChat:
         self._patience_s = math.inf
         self._engine: RemoteEngine | None = None
         self._stream = self._repeats = 0
-        self._unread: deque[Token] = deque()  # Scored tokens from its present engine.
+        self._unread: deque[Token | Failed] = deque()  # Scored tokens from its present engine, and their end.
         self._losses = Losses()
         self._lost_s = self._sits_out_until_s = -math.inf
         self._is_suspect = False  # Its engine was surely alive when it took the chat.
@@ -200,7 +200,11 @@ class RemoteChat:
 
     def _take_next(self) -> bool:
         if self._unread:
-            self._take(self._unread.popleft())
+            match self._unread.popleft():
+                case Token() as token:
+                    self._take(token)
+                case Failed() as failure:
+                    self._fail_by_grammar(failure)
         return bool(self._unread)
 
     def _take(self, token: Token) -> None:
@@ -239,8 +243,11 @@ class RemoteChat:
         if failure.is_engines_fault:
             self.fail(errors.unavailable("an engine could not pick the next token"))
             return
+        if failure.cause == "grammar" and self._unread:  # A stop string among them would end it first.
+            self._unread.append(failure)
+            return
         if failure.cause == "grammar":
-            self.fail(RequestError(str(GrammarFailed())))
+            self._fail_by_grammar(failure)
             return
         if failure.cause == "outgrown" and self._most_tokens >= self._start.max_tokens:
             self._outgrow()
@@ -253,6 +260,10 @@ class RemoteChat:
             self._busy_for_s.append(failure.retry_after_s)
         self._leave()
         self._attach()
+
+    def _fail_by_grammar(self, failure: Failed) -> None:
+        refusal = failure.refusal
+        self.fail(errors.value_refused(refusal) if refusal else RequestError(str(GrammarFailed())))
 
     def on_lost(self) -> None:
         is_idle = self.waiting_for is not None or self.expected_wait_s is not None

@@ -6,6 +6,7 @@ from typing import Any
 RETRY_AFTER_S = 2
 MAX_RETRY_AFTER_S = 86_400
 CUT_OFF = "it is cut off from the other coordinators"
+VALUE_REFUSED = "value_outside_schema"
 _TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 
 
@@ -84,6 +85,10 @@ def answer_changed() -> ApiError:
 def engines_lost() -> ApiError:
     message = "One engine after another was lost while it ran this reply, so it is not tried again."
     return ApiError(422, "engines_lost", message)
+
+
+def value_refused(message: str) -> ApiError:
+    return ApiError(422, VALUE_REFUSED, message)
 
 
 def version_gone(version: str) -> ApiError:

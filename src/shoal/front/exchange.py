@@ -312,6 +312,7 @@ class Exchange:
             return admitted.answers
         waiting = iter(range(chats.count))
         answers: dict[int, ChoiceAnswer] = {}  # In the order in which they end.
+        refusals: dict[int, str] = {}  # The lowest choice's is the request's, so every retry gets the same.
 
         async def run_lane() -> None:
             for index in waiting:
@@ -325,8 +326,18 @@ class Exchange:
                     if backlog:
                         await backlog.send_all()
                     answers[index] = answer
+                except ApiError as error:
+                    if error.code != errors.VALUE_REFUSED:
+                        raise
+                    refusals[index] = str(error)
+                    self.running.remove(chat)
+                    drop_locals(error)
                 finally:
                     chats.close(index)
+                if refusals and all(earlier in answers for earlier in range(min(refusals))):
+                    raise errors.value_refused(refusals[min(refusals)])
+                if refusals:
+                    break
                 if streamer and len(answers) < chats.count:
                     streamer.end(index, answers[index])
             lanes.close_one()

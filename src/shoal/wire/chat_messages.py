@@ -143,6 +143,7 @@ class Failed(Message):
     cause: Literal["full", "version", "busy", "grammar", "outgrown"]
     retry_after_s: float = 0.0  # If "busy", when it should be let in.
     is_engines_fault: bool = False  # If "grammar": it lost its parsers, or its sampler failed.
+    refusal: str = ""  # If "grammar", because the model wrote a value that the schema refuses: the message.
 
 
 class Bulletin(Message):

@@ -200,7 +200,9 @@ class Chats:
         self.door.enter(chat, now)
 
     def on_grammar_failed(self, chat: Chat, now: float) -> None:
-        chat.say(lambda stream: Failed(stream, "grammar", is_engines_fault=chat.passes[0].is_engines_fault))
+        last = chat.passes[0]
+        self.outlet.release_all(chat, now)  # They may hold a stop string, which would end the reply first.
+        chat.say(lambda stream: Failed(stream, "grammar", 0.0, last.is_engines_fault, last.refusal))
         self._end(chat, now)
 
     def on_cut_in_doubt(self, chat: Chat, now: float) -> None:

@@ -44,6 +44,10 @@ class Outlet:
         if is_complete:
             self._on_end(chat, now)
 
+    def release_all(self, chat: Chat, now: float) -> None:
+        while chat.tape.released < chat.tape.checked:
+            self._release_one(chat, False, now)
+
     def stop(self, chat: Chat) -> None:
         chat.release_at = math.inf
 

@@ -8,6 +8,7 @@ import msgspec
 
 from shoal.engine.chat import Pass
 from shoal.model.text.doubts import TakeBack
+from shoal.model.text.facts import ValueRefused
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import Hidden, Step, Trunk
@@ -59,6 +60,9 @@ def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
             pick = sampler.pick(logits[row], tokens, position, digest)
         except TakeBack as taken:
             pass_.taken_back = None if picks else taken.with_traceback(None)
+            break
+        except ValueRefused as refusal:
+            pass_.refusal = "" if picks else str(refusal)
             break
         except GrammarFailed:
             break

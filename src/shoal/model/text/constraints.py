@@ -12,7 +12,7 @@ from shoal.model.text.markup import Markup
 
 TRACKED_KEYS = 64  # A grammar can remember so many of an object's keys.
 
-_NO_PARAMETERS = {"additionalProperties": False}
+_NO_PARAMETERS: Json = {"additionalProperties": False}
 
 
 class Shape(msgspec.Struct, frozen=True, array_like=True):
@@ -21,7 +21,10 @@ class Shape(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, function: Function) -> "Shape":
-        return cls((function.parameters or _NO_PARAMETERS) | {"type": "object"}, bool(function.strict))
+        """Its arguments are an object, and never null."""
+        given = function.parameters or _NO_PARAMETERS
+        schema = {key: value for key, value in given.items() if key not in ("nullable", "x-nullable")}
+        return cls(schema | {"type": "object"}, bool(function.strict))
 
 
 class Constraint(msgspec.Struct, frozen=True):

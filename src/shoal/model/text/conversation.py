@@ -1,5 +1,6 @@
 """A conversation's tokens. What the template can't say of tools is put into the messages' content."""
 
+import itertools
 import json
 
 import msgspec
@@ -9,8 +10,12 @@ from shoal.model.text.chat_types import Arguments, Function, Message
 from shoal.model.text.continuing import encode_continued
 from shoal.model.text.dialect import BARE, LISTED, TAGGED, Dialect, dialect_of
 from shoal.model.text.fields import Json, RequestError
+from shoal.model.text.limits import Fields
 from shoal.model.text.results import with_results_in_order
 from shoal.model.text.tokenizer import Shielded, Text
+
+MAX_SHOWN_SCHEMA = 20_000  # Characters. A larger one could crowd the conversation out of the context.
+MAX_SHOWN_LIMITS = 64  # Fields of one schema.
 
 _EXAMPLE = "NAME", '{"PARAMETER": "VALUE"}'
 _NO_CALLS = "No tool can be called now. Answer the user in plain words."  # Or it claims to have acted.
@@ -31,11 +36,10 @@ def encode_conversation(
         messages = [_with_result_as_content(message, text) for message in messages]
     tools = [{"type": "function", "function": _described(function)} for function in functions]
     instructions = [f"Write these JSON keys in this order: {_to_json(key_order)}"] if key_order else []
-    closing, wants_words = [], tools and not extras.may_call and extras.schema is None
-    if wants_words and dialect is LISTED and not extras.continues:
-        messages = [*messages, {"role": "system", "content": _NO_CALLS}]  # Granite heeds it only here.
-    elif wants_words:
-        closing = [_NO_CALLS]
+    wants_words = tools and not extras.may_call and extras.schema is None
+    closing = [_NO_CALLS] if wants_words else _about_schemas(extras)
+    if wants_words and dialect is LISTED and not extras.continues:  # Granite heeds it only here.
+        messages, closing = [*messages, {"role": "system", "content": _NO_CALLS}], []
     if tools and lists_tools:
         variables = variables | {"tools": tools}
     if tools and dialect is BARE:
@@ -53,6 +57,24 @@ def encode_conversation(
     if extras.continues:
         return encode_continued(text, messages, variables)
     return text.encode_chat(messages, **variables)
+
+
+def _about_schemas(extras: Extras) -> list[str]:
+    """A value that breaks its limits ends the reply, so the model is told them."""
+    told, tools = [], extras.tools
+    for function in tools.functions if tools else []:
+        if tools and function.name in tools.callable and (limits := _limits(function.parameters or {})):
+            told.append(f"In a call of {function.name}: {limits}")
+    if extras.schema is not None and not (tools and tools.is_required):
+        shown = _to_json(extras.schema)
+        if extras.schema != {"type": "object"} and len(shown) <= MAX_SHOWN_SCHEMA:
+            told.append(f"Answer with JSON that meets this schema: {shown}")
+        told.append(_limits(extras.schema))
+    return list(filter(None, told))
+
+
+def _limits(schema: Json) -> str:
+    return " ".join(dict.fromkeys(itertools.islice(Fields(schema).sentences(), MAX_SHOWN_LIMITS)))
 
 
 def _writes_calls(text: Text, dialect: Dialect) -> bool:

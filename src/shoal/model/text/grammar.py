@@ -29,6 +29,7 @@ Allowed = NDArray[np.bool_]
 _TAIL_TOKENS = 8
 _BLANK_TOKENS = 3  # In a row: a line break, indentation and a space. More would be padding.
 _FIRST_KEY = re.compile(r'\{\s*"\Z')
+_NUMBER_START = re.compile(rb" ?(?:-?[0-9]+|-)")
 _OPEN_ESCAPE = re.compile(r"(?<!\\)(?:\\\\)*\\\Z")
 _UP_TO_UNESCAPED = re.compile(rb'((?:[^"\\\n\t]|\\["\\/bfnrtu])*)(\n|\t|\\(?=[^"\\/bfnrtu]))([^"\\]*)')
 _ESCAPED = {b"\n": rb"\n", b"\t": rb"\t", b"\\": rb"\\"}
@@ -57,6 +58,11 @@ class Vocabulary:
         size = model.manifest.architecture.vocab
         self.parsers = Parsers(partial(_tokens, self.text, self.marks, size, self._grammar_ends))
 
+    @property
+    def means_values(self) -> bool:
+        """A toy's are noise, and it never ends one, so they may be pushed."""
+        return bool(self.model.manifest.stop_tokens)
+
     def end_tokens(self, options: Options) -> list[int]:
         if options.ignore_eos:
             return []
@@ -75,7 +81,7 @@ class Vocabulary:
         """For a model that is pushed: not on with a value that it had ended, nor to another character."""
         starts, wanted = self._first_bytes, self.text.spell(refused)
         tail, escapes = self.text.show(reply[-_TAIL_TOKENS:]), starts == ord("\\")
-        if tail[-1:].isdigit() and allowed[starts == ord("\n")].any():  # So this is a number, and may end.
+        if tail[-1:].isdigit() and self.may_end_number(allowed):
             plain = ~self.beginning_with(b"0123456789.eE")
         elif _FIRST_KEY.search(tail) and not allowed[escapes].any():  # A call's own keys have no escapes.
             plain = starts != ord("a")  # Its name comes before its arguments.
@@ -102,8 +108,29 @@ class Vocabulary:
     def beginning_with(self, first_bytes: bytes) -> Allowed:
         return np.isin(self._first_bytes, list(first_bytes))
 
-    def first_bytes(self, tokens: Allowed) -> set[int]:
-        return set(np.flatnonzero(np.bincount(self._first_bytes[tokens])).tolist())
+    def may_end_number(self, allowed: Allowed) -> bool:
+        return bool(allowed[self._first_bytes == ord("\n")].any())
+
+    def allowed_bytes(self, allowed: Allowed, refused: int) -> int:
+        """How many of this token's first bytes some allowed token begins with too."""
+        if not (wanted := self.spell(refused)):
+            return 0
+        alike = np.flatnonzero(allowed & (self._first_bytes == wanted[0])).tolist()
+        count = 0
+        for spelling in map(self.spell, alike):
+            while count < len(wanted) and spelling.startswith(wanted[: count + 1]):
+                count += 1
+        return count
+
+    def can_escape(self, allowed: Allowed, reply: list[int], refused: int) -> bool:
+        """Whether a string may have this token's characters in JSON's spelling."""
+        tail = self.text.show(reply[-_TAIL_TOKENS:])
+        return bool((allowed & self._escaping(tail, self.text.spell(refused))).any())
+
+    @cached_property
+    def number_starts(self) -> Allowed:
+        spellings = map(self.spell, range(len(self._first_bytes)))
+        return np.array([bool(_NUMBER_START.fullmatch(spelling)) for spelling in spellings])
 
     def _escaping(self, tail: str, wanted: bytes) -> Allowed:
         """In a string: the longest token that begins to spell a raw line break, tab or backslash as JSON."""
@@ -183,7 +210,7 @@ class Follower:
             self._lock.release()
 
     def allowed_after(self, reply: list[int]) -> Allowed | None:
-        """None if the reply has left the grammar, as only a wrong draft or a number in doubt can."""
+        """None if the reply has left the grammar, as only a wrong draft or a comma in doubt can."""
         if not self._ends.isdisjoint(reply):
             return None
         with self._lock:

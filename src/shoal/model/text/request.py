@@ -155,7 +155,7 @@ def _watches_calls(request: Request) -> bool:
 def _uncalled(request: Request) -> tuple[str, ...]:
     """All the tools that the model has seen, if its reply is free text."""
     extras = request.extras
-    if any(_shapes(extras)) or extras.continues or not _watches_calls(request):
+    if any(_shapes(extras)) or not _watches_calls(request):
         return ()
     functions = extras.tools.functions if extras.tools else []
     calls = [call for message in request.messages for call in message.get("tool_calls", [])]

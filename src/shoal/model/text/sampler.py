@@ -4,6 +4,7 @@ A token is a pure function of its logits and the tokens before it. So a caller m
 drafts, or begin in the middle of a reply, and need never say so.
 
 Under a grammar, a pick may raise `TakeBack`. A caller that is sure of its logits passes that to `doubts`.
+It may also raise `ValueRefused`, which ends the reply.
 """
 
 from collections.abc import Sequence
@@ -14,8 +15,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import TABLE_STEPS, Floats
-from shoal.model.text.doubts import Doubts
-from shoal.model.text.grammar import Follower, Vocabulary
+from shoal.model.text.constraints import Constraint
+from shoal.model.text.doubts import Doubts, TakeBack
+from shoal.model.text.facts import Facts
+from shoal.model.text.grammar import Allowed, Follower, Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.text.scores import least_of_best, score
 from shoal.model.trunk import native
@@ -83,6 +86,12 @@ class Sampler:
     def _follower(self) -> Follower:
         return Follower(self._vocabulary, self._options)
 
+    @cached_property
+    def _facts(self) -> Facts | None:
+        if not (self._options.grammar and self._vocabulary.means_values):
+            return None
+        return Facts(self._vocabulary, Constraint.unpack(self._options.grammar))
+
     def _choose(self, logits: Floats, tokens: Sequence[int], position: int) -> int:
         """A grammar steps in only if the model's own token breaks it. It changes no reply that meets it."""
         if self._is_plain:
@@ -91,18 +100,52 @@ class Sampler:
         logits = self._steer(logits, tokens, reply)
         token = self._draw_from_best(logits.copy(), self._seed, position)
         allowed = self._follower.allowed_after(reply) if self._options.grammar else None
-        if self.doubts.looks_ahead(allowed, tokens, position, token) or allowed is None:
+        if allowed is None:
+            self._check_comma(logits, reply, position)
             return token
-        left, wished = self.doubts.left(allowed, logits, tokens, position), token
-        if not left[wished]:
-            best = logits.max()
-            left = self.doubts.for_push(left, tokens, position, wished)
-            logits[~self._vocabulary.plainest(left, reply, wished)] = -np.inf
-            token = self._draw_from_best(logits, ~self._seed, position)  # The same seed would bias it.
-            self.doubts.check_push(left, tokens, position, wished, token, float(best - logits[token]))
-        self.doubts.check_fraction(allowed, tokens, position, wished, token)
+        left = self.doubts.left(allowed, position)
+        if not left[token]:
+            token = self._replace(token, left, logits, reply, position)
+            self.doubts.check_push(tokens, position, float(logits.max() - logits[token]))
         self.doubts.check(tokens, position, token)
+        if token in self._end_tokens and self._facts:
+            self._facts.check_drafts(reply)
         return token
+
+    def _replace(
+        self, refused: int, allowed: Allowed, logits: Floats, reply: list[int], position: int
+    ) -> int:
+        """Only the model's likeliest token ends a reply with an error. An unlucky draw gives way to that."""
+        likeliest = int(logits.argmax())
+        choices = self._vocabulary.plainest(allowed, reply, refused)
+        place = self._facts.place(allowed, reply, refused) if self._facts else None
+        if self._facts and place:
+            refusal = place.refusal()
+            if refusal and refused == likeliest:
+                raise refusal
+            if refusal:
+                return (
+                    likeliest
+                    if allowed[likeliest]
+                    else self._replace(likeliest, allowed, logits, reply, position)
+                )
+            if place.is_comma_after_digit and not self.doubts.has_tried(position):
+                return refused
+            choices = self._facts.for_push(place, allowed, choices)
+        logits = np.where(choices, logits, np.float32(-np.inf))
+        drawn = self._draw_from_best(logits.copy(), ~self._seed, position)  # The same seed would bias it.
+        token = drawn if allowed[drawn] else int(logits.argmax())
+        if place and not allowed[token]:
+            raise place.refusal_of_number()
+        return token
+
+    def _check_comma(self, logits: Floats, reply: list[int], position: int) -> None:
+        """The reply may have left its grammar by a comma after a number, to show what comes next."""
+        if not (self._facts and reply and self._vocabulary.spell(reply[-1]) == b","):
+            return
+        if self._vocabulary.spell(int(logits.argmax()))[:1].isdigit():
+            raise self._facts.refusal_of_last_number(reply[:-1])
+        raise TakeBack(position - 1, b"", wasted=1)
 
     def _steer(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> Floats:
         """Each step is one rounded float32 operation, so every machine gets the same bits."""

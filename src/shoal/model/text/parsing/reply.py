@@ -17,6 +17,7 @@ from shoal.model.text.parsing.strings import Strings
 from shoal.model.text.parsing.values import PUNCTUATION, Values
 
 _UNSPACED = re.compile(r'<[^>]+>|"[^"]*"|`+\w*|[\w.:/-]+|\S')  # A mark, a string, a fence or a name.
+_XML_TAG = re.compile(r"</?\w+>")
 _ANY_OBJECT = Shape({"type": "object"}, is_strict=False)
 
 
@@ -96,8 +97,11 @@ class _ReplyGrammar:
         if constraint.tools:
             answer = f"TEXT | {self._text_until(markup.openers)} {self._calls()}"
         else:
-            marks = " | ".join(map(exactly, constraint.dialect.marks))
-            answer = self._rules.terminal(f"TEXT & ~(TEXT ({marks}) TEXT)")
+            # A mark that could be XML is left to `doubts`, which sees whether a call follows.
+            marks = " | ".join(
+                exactly(mark) for mark in constraint.dialect.marks if not _XML_TAG.fullmatch(mark)
+            )
+            answer = self._rules.terminal(f"TEXT & ~(TEXT ({marks}) TEXT)") if marks else "TEXT"
         if markup.thinking == "no":
             return [answer]
         thought = f"({self._text_until([END_THINK])} ({answer}){'' if constraint.tools else ' | TEXT'})"

@@ -1,0 +1,299 @@
+"""Everyday requests whose facts fit their schemas, with the right values. A model wrote them."""
+
+from benchmarks.model.tools import tool
+
+TEXT, WHOLE, NUMBER, FLAG = ({"type": kind} for kind in ("string", "integer", "number", "boolean"))
+DATE, MOMENT, EMAIL, URI = (TEXT | {"format": name} for name in ("date", "date-time", "email", "uri"))
+PRICE = NUMBER | {"minimum": 0}
+ANY = ...  # No one value is right.
+
+
+def within(low, high, kind=WHOLE):
+    return kind | {"minimum": low, "maximum": high}
+
+
+def like(pattern):
+    return TEXT | {"pattern": f"^{pattern}$"}
+
+
+def prose(most):
+    return TEXT | {"maxLength": most}
+
+
+def some(items, least=0, most=None):
+    return {"type": "array", "items": items, "minItems": least} | ({"maxItems": most} if most else {})
+
+
+def closed(**fields):
+    return {"type": "object", "properties": fields, "required": list(fields), "additionalProperties": False}
+
+
+_OTHER_TOOLS = [
+    tool("get_weather", "Get the weather", "city", city=TEXT, days=within(1, 14)),
+    tool("web_search", "Search the web", "query", query=prose(200)),
+]
+
+
+def _asked(kind, text, action, /, **fields):
+    """As an extraction, as a call, and as a call among other tools. A field is a fact and its schema."""
+    facts = {key: fact for key, (fact, _) in fields.items() if fact is not ANY}
+    properties = {key: schema for key, (_, schema) in fields.items()}
+    called = tool(action, action.replace("_", " ").capitalize(), " ".join(fields), **properties)
+    for more in [
+        {"response_format": {"type": "json_schema", "json_schema": {"schema": closed(**properties)}}},
+        {"tools": [called], "tool_choice": "required"},
+        {"tools": [*_OTHER_TOOLS, called], "tool_choice": "required"},
+    ]:
+        yield kind, {"messages": [{"role": "user", "content": text}]} | more, facts
+
+
+_REVIEW = "The blender is powerful and easy to clean, but it is very loud and the lid cracked after a month."
+_NEWS = (
+    "The city council voted on Tuesday to extend the tram line to the airport. Work starts next spring "
+    "and will take three years. Shops along the route fear that they will lose customers."
+)
+_BUG = "When I upload a photo larger than 10 MB, the app freezes and I have to restart my phone."
+_MAIL = "Hi team, the supplier is two weeks late, so the launch moves to June. Please tell your customers."
+
+# The prompt's wording was chosen on these.
+_TUNED = [
+    _asked("dates", "Book the dentist for 14 March 2026.", "book_visit", date=("2026-03-14", DATE)),
+    _asked(
+        "dates",
+        "Nora Lind was born on July 3rd, 1988.",
+        "add_person",
+        name=("Nora Lind", TEXT),
+        born=("1988-07-03", DATE),
+    ),
+    _asked(
+        "dates",
+        "I need a room from 2 to 6 October 2026, for 2 guests.",
+        "book_room",
+        check_in=("2026-10-02", DATE),
+        check_out=("2026-10-06", DATE),
+        guests=(2, within(1, 8)),
+    ),
+    _asked(
+        "dates",
+        "Schedule the review for 9 May 2026 at 2:30 pm UTC.",
+        "add_event",
+        title=(ANY, prose(80)),
+        start=(ANY, MOMENT),
+    ),
+    _asked("dates", "Lunch with Omar is on 21 January 2026 at noon.", "add_event", start=(ANY, MOMENT)),
+    _asked("dates", "Wake me at 6:45 in the morning.", "set_alarm", time=("06:45", like(r"\d{2}:\d{2}"))),
+    _asked(
+        "patterns",
+        "Ship it to 12 Elm Street, Austin, TX 78701.",
+        "set_address",
+        state=("TX", like("[A-Z]{2}")),
+        zip=("78701", like(r"\d{5}")),
+    ),
+    _asked("patterns", "Where is my order ORD-48213?", "track_order", id=("ORD-48213", like(r"ORD-\d{5}"))),
+    _asked(
+        "patterns",
+        "Change 250 euros into Japanese yen.",
+        "convert_money",
+        amount=(250, PRICE),
+        source=("EUR", like("[A-Z]{3}")),
+        target=("JPY", like("[A-Z]{3}")),
+    ),
+    _asked("patterns", "Make the header #1A73E8.", "set_colour", colour=("#1A73E8", like("#[0-9A-Fa-f]{6}"))),
+    _asked(
+        "patterns",
+        "Add Li Wei, li.wei@example.org, phone +14155550132.",
+        "add_contact",
+        email=("li.wei@example.org", EMAIL),
+        phone=("+14155550132", like(r"\+\d{8,15}")),
+    ),
+    _asked(
+        "patterns",
+        "Save https://example.com/docs?page=2 for later.",
+        "add_bookmark",
+        url=("https://example.com/docs?page=2", URI),
+    ),
+    _asked("prose", f"Summarize this review: {_REVIEW}", "save_summary", summary=(ANY, prose(200))),
+    _asked(
+        "prose",
+        f"Write a headline and a summary: {_NEWS}",
+        "save_article",
+        headline=(ANY, prose(80)),
+        summary=(ANY, prose(300)),
+    ),
+    _asked("prose", f"File a bug: {_BUG}", "file_bug", title=(ANY, prose(60)), details=(ANY, prose(500))),
+    _asked("prose", "Write a post that announces our new bakery.", "send_post", text=(ANY, prose(280))),
+    _asked(
+        "prose", "Describe a steel water bottle for our shop.", "save_text", description=(ANY, prose(160))
+    ),
+    _asked("prose", "Text Ana that I will be ten minutes late.", "send_text", message=(ANY, prose(160))),
+    _asked(
+        "numbers", "Set the thermostat to 21.5 degrees.", "set_heat", degrees=(21.5, within(5, 30, NUMBER))
+    ),
+    _asked(
+        "numbers",
+        "The laptop costs $1,299.00, and we want 3.",
+        "add_item",
+        price=(1299, PRICE),
+        quantity=(3, within(1, 99)),
+    ),
+    _asked(
+        "numbers",
+        f"Rate this review: {_REVIEW}",
+        "save_rating",
+        stars=(ANY, within(1, 5)),
+        confidence=(ANY, within(0, 1, NUMBER)),
+    ),
+    _asked(
+        "numbers",
+        "The train leaves at 09:05.",
+        "add_train",
+        hour=(9, within(0, 23)),
+        minute=(5, within(0, 59)),
+    ),
+    _asked("numbers", "It was minus 12 degrees in Oulu.", "add_reading", celsius=(-12, within(-90, 60))),
+    _asked(
+        "lists", f"Give keywords for this: {_NEWS}", "save_keywords", keywords=(ANY, some(prose(40), 1, 5))
+    ),
+    _asked("lists", "Suggest three names for a grey cat.", "save_names", names=(ANY, some(TEXT, 3, 3))),
+    _asked(
+        "lists",
+        "Order 2 lattes and 1 bagel.",
+        "place_order",
+        items=(ANY, some(closed(name=prose(40), count=within(1, 20)), 1, 10)),
+    ),
+]
+# These were first run after that.
+_HELD_OUT = [
+    _asked(
+        "dates",
+        "Invoice 5512 is due on the 30th of November 2026.",
+        "add_invoice",
+        number=(5512, WHOLE),
+        due=("2026-11-30", DATE),
+    ),
+    _asked("dates", "Mein Urlaub beginnt am 8. August 2026.", "add_leave", first_day=("2026-08-08", DATE)),
+    _asked("dates", "My passport expires on 04/27/2031.", "add_passport", expires=("2031-04-27", DATE)),
+    _asked("dates", "The server went down on Feb 11, 2026 at 03:12 UTC.", "log_outage", began=(ANY, MOMENT)),
+    _asked(
+        "dates",
+        "Remind me to call the bank on 5 June 2026 at 10 am.",
+        "add_reminder",
+        text=(ANY, prose(100)),
+        when=(ANY, MOMENT),
+    ),
+    _asked(
+        "dates",
+        "Show the sales report for April 2026.",
+        "get_report",
+        month=("2026-04", like(r"\d{4}-\d{2}")),
+    ),
+    _asked(
+        "patterns",
+        "Is flight BA117 from LHR on time?",
+        "get_flight",
+        flight=("BA117", like(r"[A-Z]{2}\d{1,4}")),
+        airport=("LHR", like("[A-Z]{3}")),
+    ),
+    _asked(
+        "patterns",
+        "Block 192.0.2.44 on port 22.",
+        "block_host",
+        address=("192.0.2.44", TEXT | {"format": "ipv4"}),
+        port=(22, within(1, 65535)),
+    ),
+    _asked(
+        "patterns",
+        "Deploy version 2.14.1 to staging.",
+        "deploy",
+        version=("2.14.1", like(r"\d+\.\d+\.\d+")),
+        stage=("staging", {"enum": ["staging", "production"]}),
+    ),
+    _asked("patterns", "Close ticket PAY-392.", "close_ticket", key=("PAY-392", like(r"[A-Z]+-\d+"))),
+    _asked(
+        "patterns",
+        "Create the user tom_k with the address tom@example.net.",
+        "add_user",
+        username=("tom_k", like("[a-z0-9_]{3,16}")),
+        email=("tom@example.net", EMAIL),
+    ),
+    _asked(
+        "patterns",
+        "Cancel job 3f2b8c1e-9a4d-4e7b-b1c6-0d5e8f7a2c93.",
+        "cancel_job",
+        id=("3f2b8c1e-9a4d-4e7b-b1c6-0d5e8f7a2c93", TEXT | {"format": "uuid"}),
+    ),
+    _asked(
+        "prose",
+        f"Give this mail a subject and a summary: {_MAIL}",
+        "file_mail",
+        subject=(ANY, prose(70)),
+        summary=(ANY, prose(200)),
+    ),
+    _asked(
+        "prose",
+        "Write a commit message: I fixed a crash on empty passwords.",
+        "commit",
+        message=(ANY, prose(72)),
+    ),
+    _asked(
+        "prose",
+        "Write a short bio for Eva, a nurse from Porto who runs marathons.",
+        "set_bio",
+        bio=(ANY, prose(250)),
+    ),
+    _asked(
+        "prose",
+        "Is this spam, and why? 'You won a cruise! Send your card number.'",
+        "flag_mail",
+        is_spam=(True, FLAG),
+        reason=(ANY, prose(200)),
+    ),
+    _asked("prose", "Explain why the sky is blue.", "save_answer", answer=(ANY, prose(500))),
+    _asked("prose", "Think of a slogan for a bicycle repair shop.", "save_slogan", slogan=(ANY, prose(60))),
+    _asked(
+        "numbers",
+        "Send 2,400 dollars of rent to Mr Ito.",
+        "pay",
+        payee=(ANY, prose(50)),
+        amount=(2400, PRICE | {"multipleOf": 0.01}),
+    ),
+    _asked(
+        "numbers",
+        "Drop a pin at 33.87 S, 151.21 E.",
+        "drop_pin",
+        latitude=(-33.87, within(-90, 90, NUMBER)),
+        longitude=(151.21, within(-180, 180, NUMBER)),
+    ),
+    _asked("numbers", "Turn the volume to 35%.", "set_volume", percent=(35, within(0, 100))),
+    _asked(
+        "numbers",
+        "Show page 3, with 50 rows a page.",
+        "list_rows",
+        page=(3, WHOLE | {"minimum": 1}),
+        size=(50, WHOLE | {"enum": [10, 25, 50, 100]}),
+    ),
+    _asked("numbers", "Set a timer for an hour and a half.", "set_timer", minutes=(90, within(1, 1440))),
+    _asked(
+        "lists",
+        "Invite amy@example.com and raj@example.com.",
+        "invite",
+        guests=(["amy@example.com", "raj@example.com"], some(EMAIL, 1, 20)),
+    ),
+    _asked(
+        "lists",
+        f"List the pros and cons: {_REVIEW}",
+        "save_points",
+        pros=(ANY, some(prose(80), 1, 3)),
+        cons=(ANY, some(prose(80), 1, 3)),
+    ),
+    _asked(
+        "lists",
+        "Set the lamp to red 255, green 128, blue 0.",
+        "set_lamp",
+        rgb=([255, 128, 0], some(within(0, 255), 3, 3)),
+    ),
+]
+PROMPTS = {
+    name: [prompt for group in groups for prompt in group]
+    for name, groups in (("tuned", _TUNED), ("held-out", _HELD_OUT))
+}

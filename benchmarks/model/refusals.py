@@ -1,0 +1,62 @@
+"""Counts a real model's ordinary replies that end with 422, though their facts fit their schemas.
+
+    python -m benchmarks.model.refusals MODEL_DIR [--prompts held-out] [--processes 4] [--seed 0]
+
+It fails if 1% or more end so.
+"""
+
+import argparse
+import collections
+import functools
+import json
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from benchmarks.model.facts import load, written_value
+from benchmarks.model.ordinary_prompts import PROMPTS
+from shoal.model.text.body import parse_request
+from shoal.model.text.facts import ValueRefused
+from shoal.model.text.request import resolve
+
+MAX_TOKENS = 250
+MOST_REFUSED = 0.01
+
+
+def measure(model_dir, prompts, seed, number):
+    model, reference = load(model_dir)
+    kind, body, facts = PROMPTS[prompts][number]
+    counts = collections.Counter()
+    for temperature in (0, 1):
+        sampling = {"temperature": temperature, "seed": 1000 * seed + number, "max_tokens": MAX_TOKENS}
+        resolved = resolve(parse_request(json.dumps(body | sampling).encode(), "chat"), reference.text, model)
+        counts.update(replies=1, refused=0, facts=len(facts))
+        try:
+            value = written_value(reference.generate(resolved))
+        except ValueRefused as refusal:
+            counts.update(refused=1)
+            print(f"{number} at {temperature}: {refusal}", flush=True)
+        else:
+            counts.update(right=sum(value.get(key) == fact for key, fact in facts.items()))
+    return kind, counts
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("model_dir", type=Path)
+    parser.add_argument("--prompts", choices=PROMPTS, default="held-out")
+    parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    totals = collections.defaultdict(collections.Counter)
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        each = functools.partial(measure, arguments.model_dir, arguments.prompts, arguments.seed)
+        for kind, counts in pool.map(each, range(len(PROMPTS[arguments.prompts]))):
+            totals[kind].update(counts)
+            totals["all"].update(counts)
+    for kind, counted in sorted(totals.items()):
+        print(f"{kind}: {dict(counted)}")
+    raise SystemExit(totals["all"]["refused"] >= MOST_REFUSED * totals["all"]["replies"])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,255 @@
+"""A constraint gives a reply its shape, but never changes a value that the model has begun.
+
+A number's sign, digits and end are the model's, and so are a string's characters and a list's length.
+If the grammar refuses one of those, the reply ends with `ValueRefused`. If it refuses anything else, such as
+a key, a bracket or a string outside an enum, the model is pushed to a token that is allowed.
+"""
+
+import codecs
+import contextlib
+import copy
+import json
+import re
+from decimal import Decimal
+from typing import Any
+
+from shoal.model.text.constraints import Constraint
+from shoal.model.text.cursor import Cursor, Path
+from shoal.model.text.grammar import Allowed, Vocabulary
+from shoal.model.text.limits import Fields, key_limits, list_limits, number_limits, string_limits
+from shoal.model.text.markup import Splitter
+from shoal.model.text.parsing.schemas import Keywords
+
+_NUMBER_START = re.compile("[-0-9.\u2212]")
+_QUOTED_MINUS = re.compile(r"[\"'$(]+-")
+_NO_SINGLE_VALUE = re.compile(
+    r"[nN\[]"
+)  # Null, None, NaN or a list. One value in its place would be made up.
+# What the model may write after a value that it has ended: punctuation, a comment, a fence, a tag or nothing.
+_AFTER_VALUE = re.compile(r"\s*(?:[,;}\]`#<]|//|/\*|\n|\Z)")
+_LONGEST_NAME = 200
+
+
+class ValueRefused(Exception):
+    """Its message names the field and its limits, and quotes no value."""
+
+
+class Place:
+    """The first character that the grammar refuses of a token, and where in the JSON that would stand."""
+
+    def __init__(self, fields: Fields, tool: str, cursor: Cursor, wish: str, may_end_number: bool) -> None:
+        self._fields, self._tool, self._cursor = fields, tool, cursor
+        self._may_end_number = may_end_number
+        self.wish = wish  # From that character on. Empty if the model wants to end its reply.
+
+    def refusal(self) -> ValueRefused | None:
+        """None if another token here would change no value."""
+        path = self._cursor.path
+        if limits := self._limits_of_value():
+            return _refusal(self._tool, path, limits)
+        if self._cursor.container and (limits := self._limits_of_container()):
+            return _refusal(self._tool, path[:-1], limits)
+        return None
+
+    def refusal_of_number(self) -> ValueRefused:
+        return _refusal(self._tool, self._cursor.path, self._number_limits())
+
+    @property
+    def is_before_number(self) -> bool:
+        return self._is_before_value and bool(number_limits(self._parts()))
+
+    @property
+    def is_in_string(self) -> bool:
+        return self._cursor.state == "string"
+
+    @property
+    def is_comma_after_digit(self) -> bool:
+        """Only the next token tells whether the number is over, or goes on as in 1,250."""
+        return self.wish == "," and self._cursor.state == "word" and self._cursor.written[-1].isdigit()
+
+    @property
+    def _is_before_value(self) -> bool:
+        cursor = self._cursor
+        lacks_colon = cursor.container and not cursor.container.is_list and ":" not in cursor.gap
+        return cursor.state == "before" and not lacks_colon
+
+    def _limits_of_value(self) -> str:
+        cursor, wish = self._cursor, self.wish
+        is_number = bool(_NUMBER_START.match(cursor.written))
+        goes_on = "\n" not in cursor.gap and not _AFTER_VALUE.match(wish)
+        match cursor.state:
+            case "before" if self._is_before_value and _NUMBER_START.match(wish):
+                return number_limits(self._parts())
+            case "before" if self._is_before_value and _NO_SINGLE_VALUE.match(wish):
+                return number_limits(self._parts()) or string_limits(self._parts())
+            case "string":
+                return string_limits(self._parts())
+            case "word" if is_number and not self._may_end_number:
+                return self._number_limits()
+            case "word" | "after" if is_number and goes_on and not wish.startswith('"'):
+                return self._number_limits()
+            case "after" if (
+                cursor.written.startswith('"') and goes_on and not (cursor.gap and wish[0] == '"')
+            ):
+                is_chosen = any(part.enum for part in self._parts())
+                return "" if is_chosen else "a string whose own quotes are escaped"
+            case "before key" if is_number and cursor.gap == "," and wish[:1].isdigit():
+                return self._number_limits()
+        return ""
+
+    def _limits_of_container(self) -> str:
+        cursor, container, wish = self._cursor, self._cursor.container, self.wish.lstrip(" \t\r\n")
+        assert container
+        if cursor.state == "string" or (self.wish and not wish):
+            return ""
+        parts, closes = self._fields.at(cursor.path[:-1]), wish[:1] in ("", "]", "}")
+        is_after = cursor.state in ("word", "after")
+        count, adds = container.commas + is_after, wish.startswith(",") if is_after else not closes
+        if container.is_list:
+            if closes and count and not is_after:
+                return list_limits(parts) or "a list with no comma after its last item"
+            is_full = any(
+                count == part.maxItems or (part.items is False and count == len(part.prefixItems))
+                for part in parts
+            )
+            is_short = any(count < part.minItems for part in parts)
+            return list_limits(parts) if (adds and is_full) or (closes and is_short) else ""
+        if cursor.state == "key":  # One that the schema does not list is the model's, as a string is.
+            listed = (key for part in parts for key in [*part.properties, *part.required])
+            is_free = not any(key.startswith(cursor.written[1:]) for key in listed)
+            return key_limits(parts) if is_free and self._fields.limits_keys(parts) else ""
+        is_full = cursor.state != "before" and any(count == part.maxProperties for part in parts)
+        is_short = any(count < part.minProperties for part in parts)
+        return key_limits(parts) if (adds and is_full) or (closes and is_short) else ""
+
+    def _number_limits(self) -> str:
+        return number_limits(self._parts()) or "a number"
+
+    def _parts(self) -> list[Keywords]:
+        return self._fields.at(self._cursor.path)
+
+
+class _Reading:
+    """A reply so far."""
+
+    def __init__(self, constraint: Constraint) -> None:
+        self.tokens: list[int] = []
+        self.splitter = Splitter(constraint.markup)
+        self.cursor = Cursor()  # In the last call's arguments, or else in the content.
+        self.names: list[str] = []
+        self.arguments: list[str] = []  # One for each name.
+        self._has_json_content = constraint.content is not None
+        self._decode = codecs.getincrementaldecoder("utf-8")(errors="replace").decode
+
+    def feed(self, spelling: bytes) -> None:
+        for kind, text in self.splitter.feed(self._decode(spelling)):
+            if kind == "call":
+                self.cursor = Cursor()
+                self.names.append(text)
+                self.arguments.append("")
+            elif kind == "arguments":
+                self.cursor.feed(text)
+                self.arguments[-1] += text
+            elif kind == "content" and self._has_json_content:
+                self.cursor.feed(text)
+
+
+class Facts:
+    """Each verdict follows from the reply and one token, so whoever takes a reply over comes to the same."""
+
+    def __init__(self, vocabulary: Vocabulary, constraint: Constraint) -> None:
+        self._vocabulary, self._constraint = vocabulary, constraint
+        self._reading = _Reading(constraint)
+        shapes = constraint.tools | ({"": constraint.content} if constraint.content else {})
+        self._fields = {tool: Fields(shape.schema) for tool, shape in shapes.items()}
+
+    def place(self, allowed: Allowed, reply: list[int], refused: int) -> Place | None:
+        """None outside the JSON that a schema holds, and for a character that only needs its escape."""
+        if not (found := self._json_at_end(reply)):
+            return None
+        fields, tool, cursor = found
+        spelling, taken = self._vocabulary.spell(refused), self._vocabulary.allowed_bytes(allowed, refused)
+        cursor.feed(spelling[:taken].decode(errors="ignore"))
+        if cursor.state in ("key", "string") and self._vocabulary.can_escape(allowed, reply, refused):
+            return None
+        wish = spelling[taken:].decode(errors="replace")
+        return Place(fields, tool, cursor, wish, not taken and self._vocabulary.may_end_number(allowed))
+
+    def for_push(self, place: Place, allowed: Allowed, plain: Allowed) -> Allowed:
+        """The choices in place of a refused token. They may begin any number, allowed or not."""
+        vocabulary = self._vocabulary
+        if place.is_before_number and _QUOTED_MINUS.match(place.wish):
+            return vocabulary.number_starts & vocabulary.starting([b"-"])
+        if place.is_before_number and (allowed & vocabulary.number_starts).any():
+            return plain | vocabulary.number_starts
+        if (
+            place.is_in_string
+            and not place.wish
+            and (closing := allowed & vocabulary.beginning_with(b'"')).any()
+        ):
+            return closing
+        return plain
+
+    def refusal_of_last_number(self, reply: list[int]) -> ValueRefused:
+        found = self._json_at_end(reply)
+        assert found
+        return Place(*found, wish=",", may_end_number=True).refusal_of_number()
+
+    def check_drafts(self, reply: list[int]) -> None:
+        """Arguments that came before their tool's name, and did not suit it, were written again."""
+        if not self._constraint.tools:
+            return
+        reading = self._read(reply)
+        for number, draft in reading.splitter.drafts.items():
+            with contextlib.suppress(RecursionError):
+                first, second = (
+                    json.loads(text, parse_int=Decimal, parse_float=Decimal)
+                    for text in (draft, reading.arguments[number - 1])
+                )
+                self._compare(reading.names[number - 1], [], first, second)
+
+    def _compare(self, tool: str, path: Path, first: Any, second: Any) -> None:
+        if first == second:
+            return
+        parts, limits = self._fields[tool].at(path), ""
+        match first, second:
+            case dict(), dict():
+                for key in filter(second.__contains__, first):
+                    self._compare(tool, [*path, key], first[key], second[key])
+            case list(), list() if len(first) == len(second):
+                for index, pair in enumerate(zip(first, second, strict=True)):
+                    self._compare(tool, [*path, index], *pair)
+            case list(), list():
+                limits = list_limits(parts)
+            case Decimal() | list() | None, Decimal():
+                limits = number_limits(parts)
+            case str() | list() | None, str():
+                limits = string_limits(parts)
+        if limits:
+            raise _refusal(tool, path, limits)
+
+    def _json_at_end(self, reply: list[int]) -> tuple[Fields, str, Cursor] | None:
+        """Its schema, its tool's name if it has one, and a cursor that the caller may move."""
+        reading, tools = self._read(reply), list(self._constraint.tools)
+        splitter, tool = reading.splitter, reading.names[-1] if reading.names else ""
+        if splitter.unnamed_arguments is not None:  # Among several tools, no schema holds them yet.
+            fields, tool = (self._fields[tools[0]], tools[0]) if len(tools) == 1 else (Fields({}), "")
+            return fields, tool, Cursor(splitter.unnamed_arguments)
+        if splitter.is_thinking or (splitter.has_reached_calls and not tool) or tool not in self._fields:
+            return None
+        return self._fields[tool], tool, copy.copy(reading.cursor)
+
+    def _read(self, reply: list[int]) -> _Reading:
+        if reply[: len(self._reading.tokens)] != self._reading.tokens:
+            self._reading = _Reading(self._constraint)
+        new = reply[len(self._reading.tokens) :]
+        self._reading.feed(b"".join(map(self._vocabulary.spell, new)))
+        self._reading.tokens += new
+        return self._reading
+
+
+def _refusal(tool: str, path: Path, limits: str) -> ValueRefused:
+    name = "".join(f"[{step}]" if isinstance(step, int) else f".{step}" for step in path).removeprefix(".")
+    field = f"'{name[-_LONGEST_NAME:]}'" if path else "the arguments" if tool else "the answer"
+    call = f" in its call of '{tool}'" if tool else ""
+    return ValueRefused(f"what the model wrote for {field}{call} breaks the schema: it must be {limits}")

@@ -1,0 +1,174 @@
+"""A schema's limits on each field, in words: for the prompt, and for the error if the model breaks one."""
+
+import contextlib
+import json
+from collections import deque
+from collections.abc import Iterable, Iterator
+
+from msgspec import UNSET
+
+from shoal.model.text.cursor import Path
+from shoal.model.text.fields import Json
+from shoal.model.text.parsing.rules import Rules, TooIntricate
+from shoal.model.text.parsing.schemas import Document, Keywords, Schema, kind_of
+from shoal.model.text.parsing.strings import FORMATS
+
+_CHARACTERS_A_WORD = 10  # English has about 6, and a model overshoots.
+_FORMAT_HINTS = {
+    "date": "YYYY-MM-DD",
+    "time": "hh:mm:ssZ",
+    "date-time": "YYYY-MM-DDThh:mm:ssZ",
+    "uri": "a full address, such as https://...",
+    "duration": "in ISO 8601, such as PT1H30M",
+}
+_LONGEST_LIMIT = 300  # Characters. An enum or a pattern may have far more.
+
+
+class Fields(Document):
+    def __init__(self, root: Json) -> None:
+        super().__init__(root, False, Rules())
+
+    def at(self, path: Path) -> list[Keywords]:
+        """Every part of the schema that may apply to this value, whichever of its choices are taken."""
+        self._rules = Rules()  # Each look has the same budget, so that none depends on those before.
+        with contextlib.suppress(TooIntricate):
+            parts = self._parts([self.root])
+            for step in path:
+                parts = self._parts(inner for part in parts for inner in _within(part, step))
+            return parts
+        return []
+
+    def limits_keys(self, parts: list[Keywords]) -> bool:
+        """By a pattern or a length, and not only by listing them."""
+        names = self._parts(part.propertyNames for part in parts)
+        return bool(string_limits(names)) or any(part.patternProperties for part in parts)
+
+    def sentences(self) -> Iterator[str]:
+        """One for each limited field. A small model heeds them better than the schema's keywords."""
+        seen: set[int] = set()
+        unseen = deque([("The answer", self.root)])
+        with contextlib.suppress(TooIntricate):
+            while unseen:
+                name, schema = unseen.popleft()
+                parts = self._parts([schema])
+                numbers = number_limits([part for part in parts if _bounds(part) or part.enum])
+                if limits := " or ".join(filter(None, [numbers, string_limits(parts), list_limits(parts)])):
+                    may_be_null = any("null" in _types(part) for part in parts)
+                    hint = next(filter(None, map(_hint, parts)), "")
+                    yield f"{name} must be {limits}{hint}{', or null' if may_be_null else ''}."
+                for part in parts:
+                    if id(part) not in seen:
+                        seen.add(id(part))
+                        unseen += ((_to_json(key), inner) for key, inner in part.properties.items())
+                        unseen.append((f"Each item of {name}", part.items))
+
+    def _parts(self, schemas: Iterable[Schema]) -> list[Keywords]:
+        found: dict[int, Keywords] = {}
+        unseen = deque(schemas)
+        while unseen:
+            self._rules.spend()
+            schema = unseen.popleft()
+            if isinstance(schema, dict) and id(schema) not in found:
+                found[id(schema)] = part = self._keywords(schema)
+                unseen += [self._target(part.ref), *part.allOf, *(part.anyOf or []), *(part.oneOf or [])]
+        return list(found.values())
+
+
+def _within(part: Keywords, step: str | int) -> list[Schema]:
+    if isinstance(step, int):
+        return [part.prefixItems[step] if step < len(part.prefixItems) else part.items]
+    return [part.properties.get(step, part.additionalProperties), *part.patternProperties.values()]
+
+
+def number_limits(parts: list[Keywords]) -> str:
+    """Empty if no part speaks of numbers."""
+    return _joined(map(_number, parts))
+
+
+def string_limits(parts: list[Keywords]) -> str:
+    """An enum of strings or lists is no limit here, since its purpose is to make the model choose."""
+    return _joined(_string(part) for part in parts if part.enum is None)
+
+
+def list_limits(parts: list[Keywords]) -> str:
+    return _joined(_list(part) for part in parts if part.enum is None)
+
+
+def key_limits(parts: list[Keywords]) -> str:
+    return _joined(map(_keys, parts))
+
+
+def _number(part: Keywords) -> str:
+    if part.enum is not None:
+        has_numbers = any(kind_of(value) in ("integer", "number") for value in part.enum)
+        return f"one of {_to_json(part.enum)}" if has_numbers else ""
+    if "integer" in _types(part) and "number" not in _types(part):
+        return f"an integer {_bounds(part)}".strip()
+    return f"a decimal number {_bounds(part)}".strip() if "number" in _types(part) or _bounds(part) else ""
+
+
+def _bounds(part: Keywords) -> str:
+    low, high = part.minimum, part.maximum
+    words = []
+    if part.exclusiveMinimum is not False:
+        words.append(f"above {low if part.exclusiveMinimum is True else part.exclusiveMinimum}")
+    if part.exclusiveMaximum is not False:
+        words.append(f"below {high if part.exclusiveMaximum is True else part.exclusiveMaximum}")
+    if low is not None and high is not None:
+        words.append(f"from {low} to {high}")
+    elif low is not None or high is not None:
+        words.append(f"of at most {high}" if low is None else f"of at least {low}")
+    return (" and ".join(words) + (f" in steps of {part.multipleOf}" if part.multipleOf else "")).strip()
+
+
+def _string(part: Keywords) -> str:
+    words = [_count(part.minLength, part.maxLength, "characters")]
+    words += [f"in the format {part.format}"] if part.format in FORMATS else []
+    words += [f"that matches {part.pattern}"] if part.pattern else []
+    return " ".join(["a string", *filter(None, words)]) if any(words) else ""
+
+
+def _hint(part: Keywords) -> str:
+    """A model can't count characters, and forgets the parts of a format that people leave out."""
+    if part.format in _FORMAT_HINTS:
+        return f", written as {_FORMAT_HINTS[part.format]}"
+    words = (part.maxLength or 0) // _CHARACTERS_A_WORD
+    if words < 3 or part.pattern or part.format or part.minLength > words:
+        return ""
+    return f", so keep it very short: {'one sentence, ' if 10 < words <= 30 else ''}under {words} words"
+
+
+def _list(part: Keywords) -> str:
+    most = len(part.prefixItems) if part.items is False and part.maxItems is None else part.maxItems
+    count = _count(part.minItems, most, "items")
+    return count and f"a list {count}"
+
+
+def _keys(part: Keywords) -> str:
+    words = [_count(part.minProperties, part.maxProperties, "keys")]
+    if part.propertyNames is not UNSET:
+        words.append(f"whose keys meet {_to_json(part.propertyNames)}")
+    if part.patternProperties:
+        words.append(f"whose keys match {' or '.join(part.patternProperties)}")
+    return " ".join(["an object", *filter(None, words)]) if any(words) else ""
+
+
+def _count(least: int, most: int | None, unit: str) -> str:
+    if most is None:
+        return f"of at least {least} {unit}" if least else ""
+    if least == most:
+        return f"of {most} {unit}"
+    return f"of {least} to {most} {unit}" if least else f"of at most {most} {unit}"
+
+
+def _types(part: Keywords) -> list[str]:
+    return [part.type] if isinstance(part.type, str) else list(part.type or [])
+
+
+def _joined(limits: Iterable[str]) -> str:
+    text = " or ".join(dict.fromkeys(filter(None, limits)))
+    return text if len(text) <= _LONGEST_LIMIT else f"{text[:_LONGEST_LIMIT]}..."
+
+
+def _to_json(value: object) -> str:
+    return json.dumps(value, ensure_ascii=False)
