@@ -1,10 +1,15 @@
-"""What a `listen` address means, and which callers are limited as one."""
+"""What a `listen` address means, how a caller's is read, and which callers are limited as one."""
 
+import re
+from collections.abc import Iterable
 from ipaddress import IPv4Address, IPv6Address, ip_address
 
 Address = IPv4Address | IPv6Address
 
 EVERY_ADDRESS = "::"  # Of IPv4 too.
+UNKNOWN = IPv6Address("100::")  # A caller whose proxy names no address. No host has this one (RFC 6666).
+
+_FOR = re.compile(r"(?:^|;)\s*for=([^;]+)", re.IGNORECASE)
 
 
 def bind_host(listen: str) -> str | None:
@@ -24,6 +29,28 @@ def is_loopback(host: str) -> bool:
     except ValueError:
         return f".{host}".endswith(".localhost")
     return (getattr(address, "ipv4_mapped", None) or address).is_loopback
+
+
+def forwarded_for(headers: Iterable[tuple[str, str]]) -> str:
+    """The hops that proxies name, with commas between. Only the first kind of header that is there counts."""
+    found: dict[str, list[str]] = {"x-forwarded-for": [], "forwarded": [], "x-real-ip": []}
+    for name, value in headers:
+        if name.lower() in found:
+            found[name.lower()] += value.split(",")
+    found["forwarded"] = [hop[1] if (hop := _FOR.search(each)) else "unknown" for each in found["forwarded"]]
+    return next((",".join(hops) for hops in found.values() if hops), "")
+
+
+def read_address(text: str) -> Address:
+    """Without any quotes, brackets, port or zone, and as IPv4 if it is mapped."""
+    text = text.strip().strip('"')
+    for host in (text, text.rpartition(":")[0]):
+        try:
+            address = ip_address(host.strip("[]").partition("%")[0])
+        except ValueError:
+            continue
+        return (address.ipv4_mapped or address) if isinstance(address, IPv6Address) else address
+    return UNKNOWN
 
 
 def block_of(address: Address) -> Address:

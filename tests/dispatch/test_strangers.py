@@ -190,7 +190,8 @@ def test_only_a_trusted_proxy_may_name_a_devices_address():
     domains = Domains(["10.0.0.0/8"], None)
     assert str(domains.observe("203.0.113.9", "198.51.100.1")) == "203.0.113.9"
     assert str(domains.observe("10.0.0.1", "192.0.2.1, 198.51.100.1, 10.0.0.2")) == "198.51.100.1"
-    assert str(domains.observe("::ffff:10.0.0.1", "nonsense")) == "10.0.0.1"
+    assert str(domains.observe("::ffff:10.0.0.1", "")) == "10.0.0.1"
+    assert str(domains.observe("::ffff:10.0.0.1", "nonsense")) == "100::"
 
 
 def test_a_domain_is_the_longest_known_prefix_or_else_a_wide_block(tmp_path):

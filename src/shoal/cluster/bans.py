@@ -8,7 +8,7 @@ from typing import Annotated, Self
 import msgspec
 from msgspec.structs import replace
 
-from shoal.addresses import Address
+from shoal.addresses import UNKNOWN, Address
 from shoal.errors import BadInput
 from shoal.ledger.labels import likeness, tidy
 from shoal.wire.messages import ID_CHARS, MAX_NAME_CHARS
@@ -34,6 +34,8 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
         return type(self)(devices, self.networks | other.networks, self.blanked | other.blanked, rebound)
 
     def has_address(self, address: Address) -> bool:
+        if address == UNKNOWN:  # It may be any of them.
+            return bool(self.networks)
         return any(int(address) >> shift in starts for shift, starts in self._starts[address.version].items())
 
     def shown(self, device: str, label: str) -> str:

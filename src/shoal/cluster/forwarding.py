@@ -1,9 +1,9 @@
 """A device's address, when proxies or the cluster's own relay stand between."""
 
 import hmac
-from ipaddress import IPv6Address, ip_address, ip_network
+from ipaddress import ip_network
 
-from shoal.addresses import Address
+from shoal.addresses import UNKNOWN, Address, read_address
 
 
 class Forwarding:
@@ -15,15 +15,12 @@ class Forwarding:
         """The last address on the way here that is not one of our own proxies."""
         relayed, _, _ = forwarded.partition(";")
         if self._relay_secret and forwarded.isascii() and hmac.compare_digest(forwarded, self.vouch(relayed)):
-            return _parse(relayed)
-        address = _parse(peer)
-        for hop in reversed(forwarded.split(",")):
-            if not self.is_proxy(address):
+            return read_address(relayed)
+        address = read_address(peer)
+        for hop in reversed(forwarded.split(",")) if forwarded else ():
+            if address == UNKNOWN or not self.is_proxy(address):
                 break
-            try:
-                address = _parse(hop.strip())
-            except ValueError:
-                break
+            address = read_address(hop)
         return address
 
     def is_proxy(self, address: Address) -> bool:
@@ -33,8 +30,3 @@ class Forwarding:
         """An X-Forwarded-For that dispatchers believe, whoever brings it."""
         assert self._relay_secret
         return f"{address};{hmac.digest(self._relay_secret, address.encode(), 'sha256').hex()}"
-
-
-def _parse(text: str) -> Address:
-    address = ip_address(text)
-    return (address.ipv4_mapped or address) if isinstance(address, IPv6Address) else address

@@ -13,7 +13,7 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from shoal.addresses import EVERY_ADDRESS, Address, block_of
+from shoal.addresses import EVERY_ADDRESS, Address, block_of, forwarded_for
 from shoal.cluster.arrival import check_open, dialled_s
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.hello import until_hello
@@ -72,7 +72,7 @@ class PublicPort:
     async def _pace(
         self, request: web.Request, handler: Handler, visit: Visit, was_new: bool
     ) -> web.StreamResponse:
-        forwarded = ",".join(request.headers.getall("X-Forwarded-For", []))
+        forwarded = forwarded_for(request.headers.items())
         visit.address = self._forwarding.observe(request.remote or "", forwarded)
         stranger = self._stranger(visit.address)
         if self._has_key(request):

@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
-from shoal.addresses import EVERY_ADDRESS
+from shoal.addresses import EVERY_ADDRESS, forwarded_for
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import MAX_FRAME_BYTES
 
@@ -130,7 +130,7 @@ async def serve(
     """`accept` gets each connection, its peer's address and its X-Forwarded-For header."""
 
     def upgrade(request: picows.WSUpgradeRequest) -> Socket:
-        forwarded = ",".join(request.headers.getall("X-Forwarded-For", []))
+        forwarded = forwarded_for(request.headers.items())
         return Socket(lambda connection: accept(connection, connection.peer_address, forwarded))
 
     family = socket.AF_INET6 if ":" in host else socket.AF_INET

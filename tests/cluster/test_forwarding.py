@@ -1,0 +1,41 @@
+"""However a trusted proxy writes a caller's address, a ban finds it."""
+
+from ipaddress import ip_address
+
+import pytest
+
+from shoal.addresses import forwarded_for
+from shoal.cluster.bans import Bans
+from shoal.cluster.forwarding import Forwarding
+
+FORWARDING = Forwarding(["10.0.0.0/8"], b"secret")
+
+
+def caller(*lines, peer="10.0.0.1"):
+    return FORWARDING.observe(peer, forwarded_for(line.split(": ") for line in lines))
+
+
+@pytest.mark.parametrize("header", ["X-Forwarded-For: {}", "x-real-ip: {}", 'Forwarded: by=_a;For="{}";a=b'])
+def test_each_spelling_is_the_same_caller(header):
+    spellings = {
+        "192.0.2.7": ["{}", "{}:80", "::ffff:{}", "::ffff:{}:80", "[::ffff:{}]:50123"],
+        "2001:db8::7": ["{}", "[{}]", "[{}]:80", "{}:50123", "{}%eth0", "[{}%2]:80"],
+    }
+    for address, forms in spellings.items():
+        for line in (header.format(form.format(address)) for form in forms):
+            lines = header.format("198.51.100.1"), line, header.format("10.0.0.2:443")
+            assert caller(line) == caller(*lines) == ip_address(address), line
+            assert caller(line, peer="203.0.113.9") == ip_address("203.0.113.9")
+
+
+def test_a_caller_cannot_outbid_its_proxy_with_another_header():
+    lines = "Forwarded: for=198.51.100.1", "X-Real-IP: 198.51.100.1", "X-Forwarded-For: 192.0.2.7"
+    assert caller(*lines) == ip_address("192.0.2.7")
+
+
+@pytest.mark.parametrize("hop", ["unknown", "_hidden", "unix:", "192.0.2", "", "é"])
+def test_an_unreadable_caller_is_under_every_ban_also_through_the_relay(hop):
+    address = caller(f"X-Forwarded-For: 198.51.100.1,{hop}")
+    assert FORWARDING.observe("127.0.0.1", FORWARDING.vouch(str(address))) == address
+    assert Bans().with_ban("192.0.2.7", True).has_address(address)
+    assert not Bans().has_address(address)
