@@ -14,7 +14,9 @@ from shoal.model.text.parsing.rules import Rules, Unsupported
 
 WHOLE_DIGITS = 20  # Beyond those of the bounds.
 _MOST_REMAINDERS = 100  # Each costs a terminal for each place.
-_LARGEST_DIVISOR = 10**8  # llguidance divides in 32 bits,
+_LARGEST_DENOMINATOR = 2048  # It bounds the remainders at each decimal that lead to a multiple.
+_LARGEST_DIVISOR = 10**5  # llguidance searches through the remainders,
+_LARGEST_SCALE = 10**8  # adds decimals up in 32 bits,
 _EXACT_FLOATS = Decimal(10**15)  # and holds its bounds in floats.
 _ZEROS = r"/(\.0+)?/"
 
@@ -30,14 +32,14 @@ def multiples(rules: Rules, step: Fraction, within: Range) -> str | None:
     within = Range(low, high)
     if within.is_empty:
         return None
-    for places in range(MAX_DIGITS, -MAX_DIGITS, -1):
-        if (scaled := step / Fraction(10) ** places).denominator == 1:
-            break
-    else:
+    if 10**MAX_DIGITS % step.denominator:
         raise Unsupported(f"a 'multipleOf' has more than {MAX_DIGITS} decimals")
-    divisor = int(scaled)
-    if (divisor if places >= 0 else step.numerator) > _MOST_REMAINDERS or divisor > _MOST_REMAINDERS**2:
-        return _by_llguidance(rules, step, within, divisor * 10 ** max(places, 0))
+    divisor, places = int(step * 10**MAX_DIGITS), -MAX_DIGITS
+    while not divisor % 10:
+        divisor, places = divisor // 10, places + 1
+    has_few_fractions = divisor <= _MOST_REMAINDERS**2 or step.denominator <= _LARGEST_DENOMINATOR
+    if (divisor if places >= 0 else step.numerator) > _MOST_REMAINDERS or not has_few_fractions:
+        return _by_llguidance(rules, step, within, divisor, places)
     longest = WHOLE_DIGITS + max([0, *(bound.value.adjusted() for bound in within if bound)])
     form = _sizes(rules, divisor, places, longest)
     return signed(rules, within, lambda _: form)
@@ -88,12 +90,17 @@ def _sizes(rules: Rules, divisor: int, places: int, longest: int) -> str:
     return rules.either([below_one, *digits((whole(d % of_whole, longest - 1) for d in range(10)), first=1)])
 
 
-def _by_llguidance(rules: Rules, step: Fraction, within: Range, divisor: int) -> str:
+def _by_llguidance(rules: Rules, step: Fraction, within: Range, divisor: int, places: int) -> str:
     """It allows a fraction only as many decimals as the step has."""
-    low = max(within.low.value, -_EXACT_FLOATS) if within.low else -_EXACT_FLOATS
-    high = min(within.high.value, _EXACT_FLOATS) if within.high else _EXACT_FLOATS
+    low = within.low.value if within.low else -_EXACT_FLOATS
+    high = within.high.value if within.high else _EXACT_FLOATS
     is_whole = step.denominator == 1
-    if divisor <= _LARGEST_DIVISOR and low <= high:
+    if not is_whole:  # It allows no zero after a bound's last decimal. No multiple lies so near.
+        margin = Decimal(10) ** places
+        low, high = low - margin if low < 0 else low, high + margin if high > 0 else high
+    low, high = max(low, -_EXACT_FLOATS), min(high, _EXACT_FLOATS)
+    fits = divisor * 10 ** max(places, 0) <= _LARGEST_DIVISOR and not _LARGEST_SCALE % step.denominator
+    if fits and low <= high and all(Decimal(repr(float(bound))) == bound for bound in (low, high)):
         schema = {"type": "integer" if is_whole else "number", "multipleOf": float(step)}
         body = f"%json {json.dumps(schema | {'minimum': float(low), 'maximum': float(high)})}"
         if not LLMatcher.validate_grammar(f"start: {body}"):

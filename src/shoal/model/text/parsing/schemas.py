@@ -15,10 +15,15 @@ Schema = Any  # As the client sent it.
 Kind = Literal["null", "boolean", "integer", "number", "string", "array", "object"]
 Count = Annotated[int, Meta(ge=0)]
 
-_UNENFORCED = (
-    *("not", "if", "contains", "uniqueItems", "dependencies", "dependentRequired", "dependentSchemas"),
-    *("unevaluatedItems", "unevaluatedProperties", "$dynamicRef", "$recursiveRef"),
-)
+# These limit no value, nor does a name that begins with "x-". Any other that `Keywords` lacks is refused.
+_ANNOTATIONS = {
+    *("$schema", "$id", "id", "$anchor", "$dynamicAnchor", "$recursiveAnchor", "$vocabulary", "$comment"),
+    *("$defs", "definitions", "components", "title", "description", "default", "examples", "deprecated"),
+    *("readOnly", "writeOnly", "contentEncoding", "contentMediaType", "contentSchema"),
+    *("example", "discriminator", "externalDocs", "xml", "propertyOrdering", "name", "errorMessage"),
+    *("markdownDescription", "enumDescriptions", "enumNames"),
+}
+_OTHER_NAMES = {"x-nullable": "nullable", "divisibleBy": "multipleOf"}  # Swagger 2's and draft 3's.
 _KINDS: dict[type, Kind] = {
     type(None): "null",
     bool: "boolean",
@@ -36,6 +41,7 @@ class Keywords(msgspec.Struct, rename=lambda name: "$ref" if name == "ref" else 
     anyOf: list[Schema] | None = None
     oneOf: list[Schema] | None = None
     type: Kind | list[Kind] | None = None
+    nullable: bool = False  # OpenAPI's. A `Document` spells it out as a choice.
     enum: list[Any] | None = None
     const: Any = UNSET
     minimum: int | float | None = None
@@ -175,16 +181,22 @@ class Document:
         if not isinstance(schema, dict):
             self.forgo("a schema must be an object or a boolean")
             return Keywords()
-        for name in _UNENFORCED:
-            if name in schema and (name, schema[name]) != ("uniqueItems", False):
-                self.forgo(f"'{name}' can't be enforced")
         valid = {}
-        for name, value in schema.items():
-            try:
-                msgspec.convert({name: value}, Keywords)
-                valid[name] = value
-            except msgspec.ValidationError as error:
-                self.forgo(error)
+        for written, value in schema.items():
+            name = _OTHER_NAMES.get(written, written)
+            if name in Keywords.__struct_encode_fields__:
+                try:
+                    msgspec.convert({name: value}, Keywords)
+                    valid[name] = value
+                except msgspec.ValidationError as error:
+                    self.forgo(error)
+            elif not (
+                name in _ANNOTATIONS or name.startswith("x-") or (name, value) == ("uniqueItems", False)
+            ):
+                self.forgo(f"'{name[:100]}' can't be enforced")
+        # Null passes the other keywords too. A model that may not write it would make up a value.
+        if valid.pop("nullable", False):
+            return Keywords(anyOf=[valid, {"type": "null"}])
         return msgspec.convert(valid, Keywords)
 
     def _target(self, reference: str | None) -> Schema:

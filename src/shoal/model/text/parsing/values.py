@@ -22,6 +22,10 @@ MAX_KEYS = 2500  # That one object lists. A mask takes quadratic time.
 MAX_KEY_PATTERNS = 3  # With more, a key may match only one.
 _LONGEST = 2**20  # No context holds more tokens.
 _NOT_NULL = {"type": ["boolean", "number", "string", "array", "object"]}
+_INTEGER_FORMATS = {  # OpenAPI's.
+    **{f"int{n}": Keywords(minimum=-(2 ** (n - 1)), maximum=2 ** (n - 1) - 1) for n in (8, 16, 32, 64)},
+    **{f"uint{n}": Keywords(minimum=0, maximum=2**n - 1) for n in (8, 16, 32, 64)},
+}
 
 T = TypeVar("T")
 
@@ -139,6 +143,7 @@ class Values:
             return self._string([Keywords(minLength=least, maxLength=most)], texts)
 
     def _number(self, case: Case, is_integer: bool) -> str | None:
+        case = case + [_INTEGER_FORMATS[each.format] for each in case if each.format in _INTEGER_FORMATS]
         lows = [bound for each in case for bound in _bounds(each.minimum, each.exclusiveMinimum)]
         highs = [bound for each in case for bound in _bounds(each.maximum, each.exclusiveMaximum)]
         steps = [each.multipleOf for each in case if each.multipleOf]
