@@ -87,7 +87,7 @@ async def load(coordinator: LocalCoordinator) -> None:
 async def main(folder: Path) -> None:
     make_toy(folder / "model", context=131_072)
     overrides = {"roles": ["front", "engine"], "modules": {"engine": "benchmarks.front.paced_engine"}}
-    coordinator = LocalCoordinator(plan_cluster(folder, [overrides])[0], new_secret())
+    coordinator = LocalCoordinator(plan_cluster(folder, [overrides | {"api_keys": False}])[0], new_secret())
     coordinator.bootstrap()
     try:
         await wait_until_ready([coordinator])

@@ -36,6 +36,7 @@ async def three_fronts(tls: bool) -> AsyncIterator[list[LocalCoordinator]]:
         folder, secret = Path(scratch), new_secret()
         make_toy(folder / "model")
         overrides = {
+            "api_keys": False,
             "roles": ["front", "engine"],
             "modules": {"engine": "benchmarks.front.paced_engine"},
             "store_cache_gb": 0.25,

@@ -80,7 +80,9 @@ async def test_chats_go_on_while_the_leader_is_frozen_or_killed(up, tmp_path):
 async def test_a_coordinator_joins_takes_cells_and_leaves_and_the_map_outlasts_the_store(up):
     cluster = up("--coordinators", 3, "--workers", 4, away_s=8)
     founder = load_settings(cluster.folder / "c0" / "shoal.toml")
-    settings = plan_coordinator(cluster.folder, "c3", {"store_members": founder.store_members})
+    settings = plan_coordinator(
+        cluster.folder, "c3", {"store_members": founder.store_members, "api_keys": False}
+    )
     newcomer = LocalCoordinator(settings, read_private(founder.secret_file))
     newcomer.start()
     try:

@@ -41,7 +41,7 @@ def test_secrets_are_private_and_a_later_coordinator_joins_the_same_store(tmp_pa
         assert path.name == "ca.pem" or not path.stat().st_mode & 0o077, path
     assert not list(tmp_path.glob("*/ca.key"))
     second, fourth = (load_settings(tmp_path / name / "shoal.toml") for name in ("c1", "c3"))
-    assert (second.url, second.peer_host, second.needs_keys) == ("https://b.example:8600", "10.0.0.2", True)
+    assert (second.url, second.peer_host, second.api_keys) == ("https://b.example:8600", "10.0.0.2", True)
     assert (fourth.store_members, fourth.count("store")) == (second.store_members, 0)
     assert fourth.secret_file.read_text() == second.secret_file.read_text()
 

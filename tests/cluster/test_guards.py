@@ -28,7 +28,7 @@ OPEN = (
     r"|/v1/(status|traffic|directory|volunteers|credits.*|deeds/.*|volunteer-keys/.*)"
 )
 SETTINGS = {
-    "loopback": ({}, False),
+    "loopback": ({}, True),
     "keys": ({"api_keys": True}, True),
     "no keys": ({"api_keys": False}, False),
     "a proxy": ({"front_url": "https://chat.example"}, True),
@@ -85,22 +85,8 @@ async def test_each_route_needs_its_key(tmp_path, monkeypatch, settings, chats_n
 
 async def test_only_a_private_coordinators_own_machine_publishes_without_the_key(tmp_path):
     model = make_toy(tmp_path / "toy", layers=1, experts=8)
-    async with running(tmp_path / "private") as private, running(tmp_path / "keyed", api_keys=True) as keyed:
+    async with running(tmp_path / "private", api_keys=False) as private, running(tmp_path / "keyed") as keyed:
         for coordinator, key in ((private, "a-guess"), (keyed, None)):
             with pytest.raises(BadInput, match="admin key"):
                 await publish(tmp_path / "toy", coordinator.url, key)
         assert await publish(tmp_path / "toy", private.url) == model.version
-
-
-async def test_a_proxy_does_not_open_a_private_coordinator_to_other_machines(tmp_path):
-    strangers = [
-        {"X-Forwarded-For": "127.0.0.1, 192.0.2.5"},
-        {"X-Real-IP": "2001:db8::1"},
-        {"Forwarded": 'proto=https;for="[2001:db8::1]:4711"'},
-    ]
-    async with running(tmp_path / "private") as private, running(tmp_path / "open", api_keys=False) as opened:
-        path = "/v1/chat/completions"
-        for headers in strangers:
-            assert await status_of("POST", private.url + path, headers) == 403
-            assert await status_of("POST", opened.url + path, headers) == 400
-        assert await status_of("POST", private.url + path, {"X-Forwarded-For": "::1, 127.0.0.1"}) == 400

@@ -45,11 +45,11 @@ def test_a_bad_setting_is_refused_by_name(tmp_path, line, named):
 
 def test_off_loopback_tls_and_keys_are_on_until_each_is_turned_off(tmp_path):
     private = load(tmp_path, LEAST)
-    assert (private.uses_tls, private.needs_keys) == (False, False)
+    assert (private.uses_tls, private.api_keys) == (False, True)
     public = load(tmp_path, LEAST + 'listen = "0.0.0.0"\nca_file = "ca"\ncert_file = "cert"')
-    assert (public.uses_tls, public.needs_keys, public.ca_file) == (True, True, tmp_path / "ca")
+    assert (public.uses_tls, public.api_keys, public.ca_file) == (True, True, tmp_path / "ca")
     plain = load(tmp_path, LEAST + 'listen = "0.0.0.0"\ntls = false')
-    assert (plain.uses_tls, plain.needs_keys) == (False, True)
+    assert (plain.uses_tls, plain.api_keys) == (False, True)
 
 
 def test_every_process_has_ports_of_its_own(tmp_path):

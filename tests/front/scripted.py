@@ -296,7 +296,7 @@ class Rig:
                 await asyncio.sleep(0.01)
 
     def _role(self, name: str, overrides: dict[str, Any]) -> SimpleNamespace:
-        settings = plan_coordinator(self.folder, name, overrides)
+        settings = plan_coordinator(self.folder, name, {"api_keys": False} | overrides)
         settings.secret_file.parent.mkdir()
         write_private(settings.secret_file, "s" * 64)
 

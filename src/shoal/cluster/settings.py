@@ -13,7 +13,7 @@ import msgspec
 import tomli_w
 from msgspec import Meta
 
-from shoal.addresses import is_loopback, local_host
+from shoal.addresses import local_host
 from shoal.cores import usable_cores
 from shoal.durable import write_private
 from shoal.errors import BadInput
@@ -61,7 +61,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     first_port: Port = 8610
 
     tls: bool | None = None
-    api_keys: bool | None = None
+    api_keys: bool = True
     ca_file: Path | None = None
     cert_file: Path | None = None  # With its key, in one file.
     public_cert_file: Path | None = None
@@ -125,12 +125,6 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     @property
     def uses_tls(self) -> bool:
         return not self.on_loopback if self.tls is None else self.tls
-
-    @property
-    def needs_keys(self) -> bool:
-        """Whether chats need an API key. By default they do if other machines can reach the front."""
-        is_proxied = self.front_url and not is_loopback(urlsplit(self.front_url).hostname or "")
-        return bool(is_proxied or not self.on_loopback) if self.api_keys is None else self.api_keys
 
     @property
     def local_host(self) -> str:

@@ -87,7 +87,7 @@ class ReadRoutes:
         return json_response({"chats": self._overview(), **leaders})
 
     async def _recent_traffic(self, request: web.Request) -> web.Response:
-        about = {"chats": len(self._completions.open), "needs_key": self._role.settings.needs_keys}
+        about = {"chats": len(self._completions.open), "needs_key": self._role.settings.api_keys}
         window = self._traffic.window()
         gaps = {"gap_bounds_s": GAP_BOUNDS_S, "gap_counts": window.gap_counts}
         name = self._role.settings.name

@@ -64,7 +64,7 @@ class Front:
         self._answers = answers = Answers(store, unsaved_dir, self._bulletins.heirs)
         self._bulletins.on_bequest = answers.inherit
         self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
-        accounts = Accounts(store, role.settings.needs_keys, role.secret("api keys"), lambda: role.bans)
+        accounts = Accounts(store, role.settings.api_keys, role.secret("api keys"), lambda: role.bans)
         self._records = Records(store, unsaved_dir)
         self._usage = Usage(store, role.settings.name)
         prompts = Prompts(role.library, engines)

@@ -6,8 +6,7 @@ browser reaches it. Withholding CORS headers would not do then, since a plain PO
 """
 
 import ipaddress
-import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from urllib.parse import urlsplit
 
 from shoal.addresses import is_loopback
@@ -17,10 +16,8 @@ from shoal.front.errors import ApiError
 # No stranger can register a name that ends so, nor one without a dot.
 _PRIVATE_ENDINGS = (".localhost", ".local", ".internal", ".home.arpa")
 _DEFAULT_PORTS = {"http": 80, "https": 443}
-_FORWARDED_FOR = re.compile(r'\bfor="?([^";,]+)', re.IGNORECASE)
 
 _Site = tuple[str, str, int | None]  # Scheme, host and port.
-_Headers = Iterable[tuple[str, str]]
 
 
 def _site(url: str) -> _Site:
@@ -42,19 +39,10 @@ def _address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
         return None
 
 
-def _callers(headers: _Headers) -> Iterator[str]:
-    """The hosts that proxies say a request has come from."""
-    for name, value in headers:
-        if name.lower() in ("x-forwarded-for", "x-real-ip", "forwarded"):
-            named = _FORWARDED_FOR.findall(value) if name.lower() == "forwarded" else value.split(",")
-            for caller in filter(None, map(str.strip, named)):
-                yield caller if _address(caller) else _site(f"//{caller}")[1]
-
-
 class Sites:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
-        self.allows_all = settings.needs_keys or "*" in settings.allowed_origins
+        self.allows_all = settings.api_keys or "*" in settings.allowed_origins
         self.follow([])
 
     def follow(self, front_urls: Iterable[str]) -> None:
@@ -69,14 +57,6 @@ class Sites:
             return _refusal("does not answer under that host name")
         if origin is not None and not self._is_our_page(_site(origin), host):
             return _refusal("does not serve other sites' pages")
-        return None
-
-    def proxy_refusal(self, headers: _Headers) -> ApiError | None:
-        """Keys are off by default only because no other machine can call. A proxy ends that."""
-        is_off_by_default = self._settings.api_keys is None and not self._settings.needs_keys
-        if is_off_by_default and not all(map(is_loopback, _callers(headers))):
-            message = "This cluster needs no keys, so it serves only its own machine. Set `api_keys`."
-            return ApiError(403, "origin_not_allowed", message)
         return None
 
     def _is_our_name(self, name: str) -> bool:

@@ -69,7 +69,7 @@ async def main(role: Role) -> None:
         port = PublicPort(Forwarding(role.settings.trusted_proxies, None), uploads.is_operators)
         public = _file_server(role, keeper.is_slice, port.pace)
         public.add_subapp("/publish", uploads.app)
-        if role.settings.on_loopback and not role.settings.needs_keys:
+        if role.settings.on_loopback and not role.settings.api_keys:
             await stack.enter_async_context(local_key.offering(uploads.local_key, role.settings.publish_url))
         runner = await _set_up(public, stack)
         await stack.enter_async_context(port.listening(runner, listen, role.public_port, role.public_tls))

@@ -72,7 +72,7 @@ def _plan(scenario: Scenario, options: BenchOptions, folder: Path, proxied: bool
     sessions = sum(kind.sessions for kind in scenario.chats)
     needed = math.ceil(sessions / SESSIONS_PER_CORE + scenario.device_count / DEVICES_PER_CORE)
     cores = options.cores or min(needed, int(usable_cores() * COORDINATORS_SHARE))
-    common = parts.common_settings(scenario, folder)
+    common = parts.common_settings(scenario, folder) | {"api_keys": False}
     common |= {"cores": max(2, cores // scenario.coordinators), "trusted_proxies": ["127.0.0.0/8"]}
     hosts: list[Json] = [proxied_hosts(index) if proxied else {} for index in range(scenario.coordinators)]
     if cores >= PINNING_CORES:

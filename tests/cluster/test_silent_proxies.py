@@ -1,4 +1,4 @@
-"""On loopback, chats need no key. And a proxy that adds no header looks like a local client."""
+"""A proxy that adds no header looks like a local client, so chats need a key on loopback too."""
 
 import asyncio
 import contextlib
@@ -16,9 +16,6 @@ async def copy(reader, writer):
             writer.write(data)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/publishing-without-the-admin-key.md"
-)
 async def test_a_tunnel_does_not_open_a_private_coordinators_chats(tmp_path):
     async with running(tmp_path) as private:
         ended = asyncio.Event()
