@@ -221,6 +221,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An idle worker uploaded old claims for ever](bugs/claims-deferred-for-ever.md)
 - [An old backup took the secret of a trial](bugs/an-old-backup-took-a-trials-secret.md)
 - [Anybody could replace the model](bugs/publishing-without-the-admin-key.md)
+- [Callers behind proxies escaped bans and keys](bugs/callers-behind-proxies.md)
+- [Keywords were ignored, and steps overflowed](bugs/keywords-and-steps.md)
 - [Backups and copies that were not whole](bugs/backups-that-were-not-whole.md)
 - [Bans that could not be saved were not saved again](bugs/bans-were-not-saved-again.md)
 - [Cached scored prompts made a front give up a healthy engine](bugs/cached-scores-stall-engine.md)
