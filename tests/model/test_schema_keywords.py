@@ -43,6 +43,13 @@ def test_other_dialects_are_honoured(vocabulary, schema, good, bad):
     assert [text for text in good + bad if allows(vocabulary, grammar, f"[{text}]")] == good
 
 
+def test_the_root_is_never_null(vocabulary):
+    schema = {"type": "object", "nullable": True}
+    assert not allows(vocabulary, grammar_of(schema, False), "null")
+    with pytest.raises(BadInput, match="nullable"):
+        vocabulary.check(grammar_of(schema))
+
+
 def test_any_other_constraint_of_any_draft_is_refused_by_name(vocabulary):
     names = {name for draft in DRAFTS for name in draft.VALIDATORS} | {"maxlength", "formatMinimum"}
     for name in names - {*Keywords.__struct_encode_fields__, "divisibleBy"}:

@@ -196,7 +196,9 @@ class Document:
                 self.forgo(f"'{name[:100]}' can't be enforced")
         # Null passes the other keywords too. A model that may not write it would make up a value.
         if valid.pop("nullable", False):
-            return Keywords(anyOf=[valid, {"type": "null"}])
+            if schema is not self.root:  # A tool's arguments stay an object.
+                return Keywords(anyOf=[valid, {"type": "null"}])
+            self.forgo("'nullable' can't be enforced at the root")
         return msgspec.convert(valid, Keywords)
 
     def _target(self, reference: str | None) -> Schema:
