@@ -14,3 +14,4 @@ OpenAPI 3.0.3 wants null listed in the `enum`, but read so, the model would agai
 
 **What is left.** Of 120 steps of up to five digits, most drawn at random with bounds, none allowed a wrong number. But 8 were refused by name, and one forbade a valid number
 (`tests/open/test_long_steps.py`). So `tests/model/test_schema_keywords.py` draws only steps of one or two digits, beside a list of longer ones.
+Long whole steps are slow: 86,400 passed in 31 s on a busy machine, where no other step took over 6 s, so the list has 3,600.

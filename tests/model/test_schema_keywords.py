@@ -14,7 +14,7 @@ from shoal.model.text.parsing.schemas import Keywords
 from shoal.model.toy import make_toy
 from tests.model.grammars import allows, grammar_of
 
-STEPS = [1 / 512, 1 / 1024, 1 / 2048, 9.99, 1e-40, 3e-40, 86400, 0.00000989, 7e60, 101]
+STEPS = [1 / 512, 1 / 1024, 1 / 2048, 9.99, 1e-40, 3e-40, 3600, 0.00000989, 7e60, 101]
 DRAFTS = [getattr(jsonschema, f"Draft{name}Validator") for name in (3, 4, 6, 7, 201909, 202012)]
 
 

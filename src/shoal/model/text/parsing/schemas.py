@@ -183,7 +183,7 @@ class Document:
             return Keywords()
         valid = {}
         for written, value in schema.items():
-            name = _OTHER_NAMES.get(written, written)
+            name: str = _OTHER_NAMES.get(written) or written
             if name in Keywords.__struct_encode_fields__:
                 try:
                     msgspec.convert({name: value}, Keywords)
