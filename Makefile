@@ -1,7 +1,5 @@
 PYTHON ?= python3
 PORT ?= 8600
-# Many tests start whole clusters, so each test process gets a few cores.
-JOBS ?= $(shell $(PYTHON) -c "import os; print(max(2, os.cpu_count() // 4))")
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(CURDIR)/.tools/mongo/bin
 
 UV := .venv/bin/uv
@@ -9,14 +7,14 @@ INSTALL := $(UV) pip install --quiet --python .venv/bin/python
 COMPILE := $(UV) pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate pyproject.toml
 KERNELS := $(wildcard src/shoal/*/native/*.[ch])
 
-.PHONY: run test lint tools lock wasm
+.PHONY: run test lint tools bytecode lock wasm
 
 run: .venv/run
 	@scripts/run-demo.sh $(PORT)
 
-test: lint tools
-	.venv/bin/pytest -n $(JOBS) --dist loadgroup --durations 10 -m "not alone"
-	.venv/bin/pytest -m alone
+test:
+	$(MAKE) --no-print-directory --jobs lint tools bytecode
+	.venv/bin/python scripts/run_tests.py
 
 lint: .venv/test
 	.venv/bin/ruff check .
@@ -26,6 +24,10 @@ lint: .venv/test
 
 tools:
 	scripts/install-test-tools.sh
+
+# Else every test process would compile the same libraries at once. PyTorch has a file for Python 3.12 alone.
+bytecode: .venv/test
+	.venv/bin/python -m compileall -q -j 0 -x /py312_ .venv/lib src checks
 
 lock: $(UV)
 	$(COMPILE) --extra coordinator -o requirements/run.txt

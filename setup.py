@@ -28,6 +28,7 @@ def files(pattern: str, folder: Path = NATIVE) -> list[str]:
 
 setup(
     cmdclass={"build_ext": BuildKernels},
+    options={"build_ext": {"parallel": True}},
     ext_modules=[
         Extension(
             f"shoal.model._{part}_kernels",

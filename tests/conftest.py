@@ -24,6 +24,13 @@ def pytest_configure():
     os.environ.update(OPENBLAS_THREAD_TIMEOUT="4", OMP_WAIT_POLICY="passive")
 
 
+def pytest_collection_modifyitems(items):
+    """Tests of half a minute or more start first, so that none holds up the end. `--durations` finds them."""
+    longest = Path(__file__).with_name("longest.txt").read_text().splitlines()
+    ranks = {name: rank for rank, name in enumerate(longest)}
+    items.sort(key=lambda item: ranks.get(item.nodeid.partition("[")[0], len(ranks)))
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_fixture_setup(fixturedef, request):
     """A shared fixture's folders go when it does, as a test's own do, unless a test has failed meanwhile."""
