@@ -62,7 +62,9 @@ def test_the_commands_copy_a_store_and_warn_before_restoring(tmp_path):
     assert declined.exit_code == 1 and "acknowledged credit may be lost" in declined.output
     assert "not a readable backup" in shoal_store("restore", old, "--config", new, "--yes").output
     assert "Restored 3 records" in shoal_store("restore", file, "--config", new, "--yes").output
-    assert "only into an empty store" in shoal_store("restore", file, "--config", new, "--yes").output
+    assert (
+        "only into an empty store" in shoal_store("restore", file, "--config", new, "--yes", "--trial").output
+    )
     assert "no `store_members`" in shoal_store("force-start", "--config", new).output
 
 

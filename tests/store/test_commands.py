@@ -16,6 +16,7 @@ from shoal.durable import write_private
 from shoal.store import backup
 from shoal.store.sqlite import SqliteStore
 from tests.store.test_backup import put, shoal_store
+from tests.store.test_replacing import contents, kept_in
 
 pytestmark = pytest.mark.cluster
 
@@ -47,6 +48,8 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
         stray = subprocess.run([*serve, tmp_path / "a.toml"], capture_output=True, text=True, check=False)
         assert "already running" in stray.stderr
         assert "Restored 1 records" in shoal_store("restore", tmp_path / "backup", *config, "--yes").output
+        assert "set-aside" in shoal_store("restore", tmp_path / "backup", *config, "--yes").output
+        assert "already running" in shoal_store("set-aside", tmp_path / "backup", *config).output
         assert "nothing to force" in shoal_store("force-start", *config, "--yes").output
         assert "already" in shoal_store("replace", *config).output
         second.terminate()
@@ -61,6 +64,11 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
         for process in first, second:
             process.terminate()
             process.wait()
+    before = contents(tmp_path / "a" / "store")
+    assert "not a readable backup" in shoal_store("set-aside", tmp_path / "a.toml", *config).output
+    assert contents(tmp_path / "a" / "store") == before
+    assert contents(kept_in(shoal_store("set-aside", tmp_path / "again", *config)) / "store") == before
+    assert before and not (tmp_path / "a" / "store").exists()
 
 
 @pytest.mark.timeout(1800)  # Each of its steps has its own patience.

@@ -11,7 +11,7 @@ import pytest
 from shoal.cluster import bans
 from shoal.cluster.settings import parse_settings
 from shoal.cluster.steward import testimony
-from shoal.cluster.stores import place_mark, secret_mark
+from shoal.cluster.stores import secret_mark
 from shoal.durable import write_private
 from shoal.store import election, forcing, guard, keys, mark
 from shoal.store.backup import NotEmpty, back_up, restore
@@ -52,7 +52,6 @@ class Coordinator:
             is_new=lambda: not self.witness.path.exists(),
             secret=lambda: secret_mark(settings),
             tally=process and Tally(store, settings.dir, name, process),
-            place=place_mark(settings),
         )
         self.store = Guarded(store, expected, may_name=True)
         self._testimony = testimony.Testimony(self.store, settings, epoch)
@@ -153,7 +152,7 @@ async def test_a_restored_store_succeeds_the_old_one_and_gets_its_later_bans_and
 async def test_a_folder_from_a_restore_drill_stops_no_other_coordinator(tmp_path, drilled_as, joins_as, host):
     live, first = await used_store(tmp_path)
     await back_up(live, tmp_path / "backup", "credit/", "credit/head")
-    await restore(copy := MemoryStore(), tmp_path / "backup")
+    await restore(copy := MemoryStore(), tmp_path / "backup", trial=True)
     (spare := tmp_path / "spare").mkdir()
     await Coordinator(spare, drilled_as, copy, host=host).serve()
     (spare / drilled_as).rename(spare / joins_as)

@@ -14,17 +14,14 @@ from shoal.cluster import bans, rebinding
 from shoal.cluster.library import Library
 from shoal.cluster.origin.depot import Depot
 from shoal.cluster.origin.keeper import Keeper
-from shoal.cluster.settings import parse_settings
 from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, read_saved, without_hosts
-from shoal.cluster.steward import testimony
 from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.cluster.steward.service import Steward
-from shoal.cluster.stores import place_mark
 from shoal.front import shares
 from shoal.front.accounts import Accounts
 from shoal.front.errors import ApiError
 from shoal.ledger import deeds
-from shoal.store import election, guard, keys, mark, pace
+from shoal.store import election, guard, keys, mark
 from shoal.store.backup import back_up, restore, verify
 from shoal.store.base import StoreAway, upsert
 from shoal.store.sqlite import SqliteStore
@@ -44,9 +41,9 @@ async def is_served(coordinator):
     return False
 
 
-async def restored_copy(store, folder):
+async def restored_copy(store, folder, trial=False):
     await back_up(store, folder / "backup", "credit/", "credit/head")
-    await restore(copy := MemoryStore(), folder / "backup", change=without_hosts)
+    await restore(copy := MemoryStore(), folder / "backup", change=without_hosts, trial=trial)
     return copy
 
 
@@ -187,59 +184,6 @@ async def test_a_coordinator_that_joined_after_a_restore_warns_others_of_the_sto
     assert not await is_served(first)
 
 
-@pytest.mark.parametrize(
-    ("host", "beats_meanwhile", "is_a_drill"),
-    [
-        ("spare", 10, True),
-        ("spare", 5, True),
-        ("spare", 4, False),
-        ("spare", 0, False),
-        ("shared", 10, False),
-    ],
-)
-async def test_a_restore_in_a_live_coordinators_folder_is_a_drill_only_if_the_others_went_on_elsewhere(
-    tmp_path, host, beats_meanwhile, is_a_drill
-):
-    live, first = await used_store(tmp_path)
-    other = Coordinator(tmp_path, "b", live)
-    copy = await restored_copy(live, tmp_path)
-    for each in [other] * 20 + [first]:
-        await each.serve()
-    for _ in range(10):
-        await Coordinator(tmp_path, "a", copy, host=host).serve()
-    for _ in range(beats_meanwhile):
-        await other.serve()
-    assert not await is_served(Coordinator(tmp_path, "a", live))
-    assert await is_served(other) == is_a_drill
-
-
-@pytest.mark.parametrize("restarts", [0, 1, 2 * pace.PAUSES_KEPT])
-@pytest.mark.parametrize("is_a_drill", [False, True])
-async def test_what_others_served_while_a_coordinator_was_away_makes_no_drill_of_its_restore(
-    tmp_path, monkeypatch, is_a_drill, restarts
-):
-    async def serve(beats, *coordinators):
-        for _ in range(beats):
-            clock.now_s += testimony.BEAT_S
-            for each in coordinators:
-                await each.serve()
-
-    assert pace.MAX_BEATS_A_S * testimony.BEAT_S >= 1
-    clock = SimpleNamespace(now_s=2e9, time=lambda: clock.now_s)
-    monkeypatch.setattr(mark, "time", clock)
-    monkeypatch.setattr("os.fsync", lambda descriptor: None)
-    old, _ = await used_store(tmp_path)
-    await serve(200, other := Coordinator(tmp_path, "b", old))
-    clock.now_s += 60
-    restored = Coordinator(tmp_path, "a", await restored_copy(old, tmp_path), host="new")
-    await serve(200, restored, *[other] * is_a_drill)
-    for _ in range(restarts):
-        clock.now_s += 11
-        await serve(5, other)
-    assert not await is_served(Coordinator(tmp_path, "a", old))
-    assert await is_served(other) == is_a_drill
-
-
 async def test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else(tmp_path):
     live, first = await used_store(tmp_path)
     other = Coordinator(tmp_path, "b", live)
@@ -247,7 +191,9 @@ async def test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else(tm
     for each in other, first:
         await each.serve()
     for _ in range(2):
-        await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+        await restore(
+            copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read(), trial=True
+        )
         for _ in range(5):
             await Coordinator(tmp_path, "a", copy, host="spare").serve()
             await other.serve()
@@ -260,38 +206,14 @@ async def test_two_drills_at_different_places_stop_no_other_coordinator(tmp_path
     other = await Coordinator(tmp_path, "b", live).serve()
     await back_up(live, tmp_path / "backup", "credit/", "credit/head")
     for host in "spare", "another":
-        await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+        await restore(
+            copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read(), trial=True
+        )
         for _ in range(5):
             await Coordinator(tmp_path, "a", copy, host=host).serve()
             await other.serve()
     await is_served(Coordinator(tmp_path, "a", live))
     assert await is_served(other)
-
-
-@pytest.mark.parametrize(("beats_meanwhile", "is_a_drill"), [(5, True), (4, False)])
-def test_a_folder_that_kept_only_one_store_from_before_is_judged_as_it_was(beats_meanwhile, is_a_drill):
-    seen = msgspec.json.decode(
-        """{"id": "copy", "past": ["live"], "beats": {"a": 4}, "place": "spare",
-        "left": {"id": "live", "beats": {"a": 1, "b": 1}}, "beats_between": {"a": 6}}""",
-        type=mark.Seen,
-    )
-    seen = mark.seen_at("spare", mark.Mark("copy", beats=seen.beats), seen)
-    live = mark.Mark("live", beats={"a": 1, "b": 1 + beats_meanwhile})
-    assert live.is_behind(seen) and seen.may_accuse(live, "a", "home") != is_a_drill
-
-
-@pytest.mark.parametrize("place", ["spare", "another"])
-@pytest.mark.parametrize(("beats_meanwhile", "is_a_drill"), [(6, True), (5, False)])
-def test_such_a_folder_takes_what_it_kept_into_its_next_store(place, beats_meanwhile, is_a_drill):
-    left = mark.Mark("live", beats={"a": 1, "b": 1})
-    seen = mark.Seen(
-        "copy", past=frozenset(["live"]), beats={"a": 4}, place="spare", left=left, beats_between={"a": 6}
-    )
-    seen = mark.seen_at(place, mark.Mark("next", beats={"a": 2}), seen)
-    seen = msgspec.json.decode(mark.encode(seen), type=mark.Seen)
-    live = mark.Mark("live", beats={"a": 1, "b": 1 + beats_meanwhile})
-    assert live.is_behind(seen) and seen.may_accuse(live, "a", "home") != is_a_drill
-    assert seen.may_accuse(live, "a", "spare")
 
 
 async def test_a_second_real_restore_does_not_make_the_first_pass_for_a_drill(tmp_path):
@@ -306,16 +228,6 @@ async def test_a_second_real_restore_does_not_make_the_first_pass_for_a_drill(tm
             await Coordinator(tmp_path, "a", copy, host="new").serve()
     assert not await is_served(Coordinator(tmp_path, "a", old))
     assert not await is_served(absent)
-
-
-def test_a_stores_place_is_its_hosts_and_database_alone(tmp_path):
-    def place(uri):
-        return place_mark(
-            parse_settings({"name": "a", "dir": "a", "secret_file": "s", "store_uri": uri}, tmp_path)
-        )
-
-    assert place("mongodb://ada:old@x,y/live") == place("mongodb://ada:new@y,x/live?tls=true")
-    assert len({place(f"mongodb://{rest}") for rest in ("x,y/live", "x,y/drill", "x,z/live")}) == 3
 
 
 def state_with(version, serial):

@@ -6,19 +6,21 @@ import logging
 import re
 import signal
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
 import click
 
-from shoal.cluster import rebinding
+from shoal.cluster import rebinding, replacing
 from shoal.cluster.library import Library
 from shoal.cluster.secrets import in_use
 from shoal.cluster.settings import Settings, load_settings
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, without_hosts
 from shoal.cluster.stores import (
+    EMBEDDED_NAME,
+    is_embedded,
     lacks_embedded,
     make_embedded,
     member_settings,
@@ -44,6 +46,8 @@ VOIDS = """This can void two promises, for whatever was written {since}:
 Volunteers' terms go back too, unless they were ended. You may need `shoal model publish` again.
 An identity from 0.1 that has moved since must run `shoal identity move` again.
 Every API key is suspended: it may have been revoked. Later bans hold if a coordinator still has them."""
+REAL = "This restore is real: it replaces the cluster's store, wherever that is. To rehearse, give `--trial`."
+TRIAL = "This is a trial. A folder that has served it must be emptied before it serves the live store."
 OUSTS = """The store is served under a secret that {file} lacks.
 If that is the right one and any coordinator or site still has it, copy it here instead: nothing is then lost.
 If you go on, every coordinator that has it is refused, and the request ids used under it get 409."""
@@ -55,6 +59,7 @@ config_option = click.option(
     callback=lambda context, option, path: load_settings(path),
     help="This coordinator's settings.",
 )
+backup_argument = click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 yes_option = click.option("--yes", is_flag=True, help="Go on without asking.")
 
 
@@ -177,18 +182,61 @@ def back_up(file: Path, config: Settings) -> None:
 
 
 @command.command()
-@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@backup_argument
+def verify(file: Path) -> None:
+    """Check that the backup FILE is whole. It needs no cluster, and changes nothing."""
+    backup.verify(file)
+    click.echo(f"Read {backup.count_in(file)} records in {file}, and found no damage.")
+
+
+@command.command("set-aside")
+@backup_argument
 @config_option
+def set_aside(file: Path, config: Settings) -> None:
+    """Verify the backup FILE, then move this stopped coordinator's store aside. Each member needs it."""
+    backup.verify(file)
+    _set_aside(config)
+
+
+def _set_aside(config: Settings) -> None:
+    with own_folder(config.dir):
+        if kept := _run(replacing.set_aside(config)):
+            click.echo(f"The old store is kept in {kept}.")
+        if is_embedded(config):
+            make_embedded(config)
+
+
+def _check_replaceable(file: Path, config: Settings, trial: bool) -> None:
+    if lacks_embedded(config):
+        return
+    if trial:
+        raise BadInput("a trial goes only into an empty store, and these settings name one that is not")
+    if config.store_members:
+        raise BadInput(
+            "a backup goes only into an empty store: run `shoal store set-aside` on each stopped member"
+        )
+    if is_embedded(config) and file.samefile(config.dir / EMBEDDED_NAME):
+        raise BadInput(f"{file} is the store itself: copy {EMBEDDED_NAME}* elsewhere, and restore that copy")
+
+
+@command.command()
+@backup_argument
+@config_option
+@click.option("--trial", is_flag=True, help="Rehearse in an empty store. The live one stays in force.")
 @yes_option
-def restore(file: Path, config: Settings, yes: bool) -> None:
-    """Fill an empty store from the backup FILE. A replicated one runs under `shoal store serve`."""
+def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
+    """Verify the backup FILE, move the old store aside, and fill a new one.
+
+    Members first need `shoal store set-aside`, and then run under `shoal store serve --bootstrap`.
+    """
+    if is_in_the_way := _run(replacing.is_in_the_way(config, backup.verify(file))):
+        _check_replaceable(file, config, trial)
     click.echo(VOIDS.format(since="after the backup began"))
+    click.echo(TRIAL if trial else REAL)
     if not yes:
         click.confirm("Restore?", abort=True)
-    if lacks_embedded(config):
-        backup.verify(file)
-        with own_folder(config.dir):
-            make_embedded(config)
+    if is_in_the_way:
+        _set_aside(config)
     seen = mark.Witness(config.dir).read()
 
     def later() -> dict[str, bytes]:
@@ -201,7 +249,7 @@ def restore(file: Path, config: Settings, yes: bool) -> None:
         return {}
 
     count = _with_store(
-        config, lambda store: backup.restore(store, file, seen, without_hosts, later), guarded=False
+        config, lambda store: backup.restore(store, file, seen, without_hosts, later, trial), guarded=False
     )
     click.echo(f"Restored {count} records.")
     _tell_of_suspended_keys(config)
@@ -295,9 +343,14 @@ def _with_store(config: Settings, work: Callable[[Store], Awaitable[T]], *, guar
         store = open_guarded(config, may_name=False) if guarded else open_store(config)
         try:
             return await work(store)
-        except StoreAway as error:
-            raise click.ClickException(str(error)) from None
         finally:
             await store.close()
 
-    return asyncio.run(run())
+    return _run(run())
+
+
+def _run(work: Coroutine[None, None, T]) -> T:
+    try:
+        return asyncio.run(work)
+    except StoreAway as error:
+        raise click.ClickException(str(error)) from None

@@ -1,9 +1,7 @@
 """The store that a coordinator's settings describe."""
 
-import hashlib
 import logging
 import os
-import re
 import sqlite3
 from pathlib import Path
 
@@ -50,7 +48,6 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
         forced_start=lambda: forcing.named_by(store),
         tally=None if is_embedded(settings) else Tally(store, settings.dir, settings.name, process, BEATS),
-        place=place_mark(settings),
         traces=lambda: in_use(settings.secret_file).traces if settings.store_uri else (),
     )
     guarded = Guarded(store, expected, may_name=may_name)
@@ -61,15 +58,6 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
 
 def secret_mark(settings: Settings) -> str:
     return derive(settings.secret_file, "store mark")[:8].hex()
-
-
-def place_mark(settings: Settings) -> str:
-    """Stands for the store's addresses, in any order, and under any password or options."""
-    if settings.store_uri:
-        parts = re.split("[,/]", settings.store_uri.partition("?")[0].partition("://")[2].rpartition("@")[2])
-    else:
-        parts = [f"{each.host}:{each.first_port}" for each in settings.store_members.values()]
-    return hashlib.sha256(" ".join(sorted(parts)).encode()).hexdigest()[:16] if parts else ""
 
 
 def spare_bytes(settings: Settings, folder: Path) -> int:

@@ -94,6 +94,7 @@ async def restore(
     seen: Mark | None = None,
     change: Change = _unchanged,
     later: Callable[[], dict[str, bytes]] = dict,
+    trial: bool = False,
 ) -> int:
     """`seen` is the last mark of the store that this one succeeds. `later` records replace the backup's.
 
@@ -104,6 +105,8 @@ async def restore(
     new = mark.successor(mark.new_id(), mark.decode(own) if own else None, seen, await mark.read(store))
     if seen and seen.founded and not own:  # The backup is older than that store, and its secret may be too.
         new = msgspec.structs.replace(new, secret="")
+    if trial:
+        new = new.as_trial()
 
     def after_setback(key: str, value: bytes) -> bytes | None:
         if key == mark.KEY:
@@ -120,7 +123,7 @@ async def restore(
         yield {mark.KEY: mark.encode(msgspec.structs.replace(new, past=past))}
 
     await _fill(store, batches, rewritten=(keys.PREFIX, election.KEY, mark.KEY))
-    return _count_in(path)
+    return count_in(path)
 
 
 def verify(path: Path) -> str:
@@ -178,7 +181,7 @@ async def copy_into(store: Store, path: Path, change: Change = _unchanged) -> in
     """Fill an empty store, and return how many records it got. An interrupted copy may be repeated."""
     await _claim_empty(store, path)
     await _fill(store, lambda: (_changed(some, change) for some in _batches(path)))
-    return _count_in(path)
+    return count_in(path)
 
 
 async def is_held(store: Store, path: Path) -> bool:
@@ -247,7 +250,7 @@ def _count(db: sqlite3.Connection) -> int:
     return int(db.execute("SELECT count(*) FROM records WHERE key != ?", [mark.KEY]).fetchone()[0])
 
 
-def _count_in(path: Path) -> int:
+def count_in(path: Path) -> int:
     with _reading(path) as db:
         return _count(db)
 
@@ -272,9 +275,7 @@ async def _claim_empty(store: Store, path: Path) -> None:
     if claim is None:
         raise NotEmpty("a backup goes only into an empty store, before any coordinator has run on it")
     if claim.value != digest:
-        raise BadInput(
-            "a backup goes only into an empty store, and this one holds part of another: remove it"
-        )
+        raise BadInput("a backup goes only into an empty store, and this one holds part of another")
 
 
 async def _copy_guarded(

@@ -46,7 +46,6 @@ class Expectation:
     is_forced: Callable[[], bool] = lambda: False  # Its member has yet to tell the store of a forced start.
     forced_start: Callable[[], str | None] = lambda: None  # As the store's primary names it.
     tally: Tally | None = None
-    place: str = ""  # As the witness has it.
     traces: Callable[[], Sequence[str]] = tuple  # As a lineage has them, if the store needs one.
 
 
@@ -154,7 +153,7 @@ class Guarded:
             await mark.set_back(store, start)  # Its members do so too, but clients get in before that.
             found = await mark.read(store) or found
         if seen and found.is_behind(seen) and expected.shared and not found.doubted:
-            if not seen.may_accuse(found, expected.name, expected.place):
+            if not seen.may_accuse(found, expected.name):
                 raise NotTheLatest(
                     f"the store is behind {expected.witness.path}. If that folder comes from a clone or "
                     f"a trial, stop this coordinator and empty it. Otherwise put the latest back, or {FORCE}"

@@ -7,10 +7,11 @@ These hold for any history of a shared store, as `tests/store/test_histories.py`
 
 - A folder never serves a store that lacks a write which it confirmed there, or one that it has moved on from.
 - If it meets such a store, nobody serves that until it is forced, unless it only left it for trials.
-- Trials of a restore stop no other coordinator, and nothing else has a store refused that lost nothing.
+- Declared trials stop no other coordinator, and nothing else has a store refused that lost nothing.
 """
 
 import asyncio
+import itertools
 import os
 import secrets
 import time
@@ -24,11 +25,11 @@ from msgspec.structs import asdict, replace
 from shoal.durable import write_whole
 from shoal.store import election, keys, summed
 from shoal.store.base import Store, scan_all, update
-from shoal.store.pace import Pace
 
 KEY = "mark"
 RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
 TRIED = "tried/"  # In `past`, before a name that a forced start stands for. No store need have had it.
+TRIAL = "trial/"  # In `past`, before a declared trial's identity. A beat of 0.2.1 would drop a new field.
 
 
 class Mark(msgspec.Struct, frozen=True):
@@ -40,7 +41,13 @@ class Mark(msgspec.Struct, frozen=True):
     beats: dict[str, int] = {}
     owed: bool = False  # The keys must be suspended and the epoch raised before it serves.
     doubted: bool = False  # A coordinator has seen it further on.
-    paces: dict[str, Pace] = {}  # A beat of the first build of 0.2.1 drops them all.
+
+    @property
+    def is_trial(self) -> bool:
+        return TRIAL + self.id in self.past
+
+    def as_trial(self) -> "Mark":
+        return replace(self, past=self.past | {TRIAL + self.id})
 
     def is_behind(self, seen: "Mark") -> bool:
         if self.id != seen.id:
@@ -56,88 +63,30 @@ class Mark(msgspec.Struct, frozen=True):
     def has_had(self, setback: str) -> bool:
         return setback == self.id or not self.past.isdisjoint((setback, TRIED + setback))
 
-    def beats_since(self, name: str, earlier: int, since_s: int) -> int:
-        """At most: those after that coordinator's `earlier` count which can also be after that time."""
-        count, pace = self.beats[name], self.paces.get(name)
-        return min(count - earlier, pace.most_beats_since(since_s, count) if pace else count)
-
-
-class Stay(msgspec.Struct, frozen=True):
-    """A store that a folder has served, as it last saw it."""
-
-    id: str
-    place: str | None  # None if it is not known.
-    beats: dict[str, int]
-    begun: int = 0
-    since_s: int = 0  # When the folder first served it, if that is known.
-
 
 class Seen(Mark, frozen=True):
     """A mark as one coordinator's folder has it."""
 
-    place: str = ""  # Stands for the store's addresses. Empty for SQLite.
-    since_s: int = 0  # As a stay has it.
-    stays: tuple[Stay, ...] = ()  # In the stores before this one, in order.
-    # In place of `stays`, the first build of 0.2.1 kept one store, and the beats in those after it.
-    left: Mark | None = None
-    beats_between: dict[str, int] = {}
+    replaced: frozenset[str] = frozenset()  # The `past` of the last store that it served, trials aside.
 
-    @property
-    def stay(self) -> Stay:
-        return Stay(self.id, self.place, self.beats, self.begun, self.since_s)
-
-    @property
-    def all_stays(self) -> tuple[Stay, ...]:
-        """In either layout, and with this one."""
-        if self.left is None:
-            return *self.stays, self.stay
-        between = Stay("", self.place, self.beats_between)
-        return Stay(self.left.id, None, self.left.beats), between, *self.stays, self.stay
-
-    def may_accuse(self, found: Mark, name: str, place: str) -> bool:
-        """Not if the folder of the coordinator `name` has it from a clone, or from trials of a restore.
-
-        A store was restored in earnest if that was in the old one's place, or else if one of the old one's
-        coordinators has served it, unless the others went on with the old one meanwhile.
-        """
-        if name not in self.beats:
-            return False
-        if self.id == found.id:
-            return True
-        left, later = self._since(found)
-        if any(each.place == place or (left and each.place == left.place) for each in later):
-            return True
-        if all(each.beats.keys().isdisjoint(found.beats) for each in later):
-            return False
-        if left is None:
-            return True
-        # The folder may have been away for long before the restore, and their beats of that time say nothing.
-        others = (
-            found.beats_since(other, left.beats.get(other, 0), later[0].since_s)
-            for other in found.beats.keys() - {name}
-        )
-        # Beats stand for time, but a slower store has fewer of them.
-        return 2 * max(others, default=0) < sum(each.beats.get(name, 0) for each in later)
-
-    def _since(self, found: Mark) -> tuple[Stay | None, list[Stay]]:
-        """This folder's stay in that store, if it had one, and those in the stores that came after it."""
-        stays = list(self.all_stays)
-        for index, each in enumerate(stays):
-            if each.id == found.id:
-                return each, stays[index + 1 :]
-        return None, [*(each for each in self.stays if each.begun > found.begun), stays[-1]]
+    def may_accuse(self, found: Mark, name: str) -> bool:
+        """Not if the folder of the coordinator `name` is a clone's, or left that store only for trials."""
+        return name in self.beats and (found.id == self.id or found.id in self.replaced)
 
 
-def seen_at(place: str, mark: Mark, last: Seen | None) -> Seen:
+def seen_after(last: Seen | None, mark: Mark) -> Seen:
     """For this folder, the store succeeds all that it has seen, even if the restore knew nothing of those."""
-    seen = Seen(**asdict(mark), place=place, since_s=int(time.time()))
-    if last is None:
-        return seen
-    past = mark.past | last.past
-    if last.id == mark.id:
-        seen = replace(seen, past=past, since_s=last.since_s, stays=last.stays)
-        return replace(seen, left=last.left, beats_between=last.beats_between)
-    return replace(seen, past=past | {last.id}, stays=last.all_stays)
+    last = last or Seen(mark.id)
+    past = mark.past | last.past | ({last.id} - {mark.id})
+    return Seen(**asdict(replace(mark, past=past)), replaced=last.replaced if mark.is_trial else past)
+
+
+def _decode_seen(value: bytes) -> Seen:
+    """In 0.2.1 nobody could declare a trial. Only a store whose place another took was surely replaced."""
+    fields = msgspec.json.decode(value)
+    stays = [*fields.get("stays", ()), fields]
+    replaced = {old["id"] for old, new in itertools.combinations(stays, 2) if old["place"] == new["place"]}
+    return msgspec.convert({"replaced": replaced} | fields, Seen)
 
 
 def new_id() -> str:
@@ -175,9 +124,7 @@ async def beat(store: Store, name: str, of: Mark, secret: str) -> Mark | None:
     while (record := await store.get(KEY)) and (mark := decode(record.value)).id == of.id:
         if mark.is_behind(of):
             break
-        count, now_s = mark.beats.get(name, 0), int(time.time())
-        pace = mark.paces.get(name, Pace(now_s)).after_beat(count, now_s)
-        mark = replace(mark, beats=mark.beats | {name: count + 1}, paces=mark.paces | {name: pace})
+        mark = replace(mark, beats=mark.beats | {name: mark.beats.get(name, 0) + 1})
         mark = replace(mark, secret=mark.secret or secret)  # An old backup names none.
         if await store.cas(KEY, record.revision, encode(mark)):
             return mark
@@ -201,6 +148,8 @@ async def set_back(
 
     def owing(mark: Mark | None) -> bytes:
         new = successor(name, mark, seen)
+        if mark and mark.is_trial:
+            new = new.as_trial()
         return encode(replace(new, owed=True, secret=secret or new.secret))
 
     def succeeded(value: bytes) -> bytes:
@@ -243,7 +192,7 @@ class Witness:
             value = summed.checked(self.path.read_bytes())
         except OSError:
             return None
-        return msgspec.json.decode(value, type=Seen) if value else None
+        return _decode_seen(value) if value else None
 
     async def save(self, mark: Mark) -> None:
         await asyncio.to_thread(write_whole, self.path, summed.with_sum(encode(mark)))

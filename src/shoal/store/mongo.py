@@ -8,9 +8,11 @@ import ssl
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
+from urllib.parse import unquote_plus
 
 import pymongo
 from bson import ObjectId
+from pymongo import UpdateOne
 from pymongo.errors import BulkWriteError, ConfigurationError, PyMongoError
 from pymongo.read_concern import ReadConcern
 
@@ -27,7 +29,8 @@ WATCH_PRIMARY_S = 0.05
 # Each lane is a connection, so nothing waits in the driver's pool, where its time would be running.
 READ_LANES, INSERT_LANES, OTHER_LANES = 8, 8, 16
 BATCH_RECORDS, BATCH_BYTES = 512, 1 << 20
-DUPLICATE_KEY = 11000
+DUPLICATE_KEY, IMMUTABLE_FIELD, DATABASE_DIFFERS_IN_CASE = 11000, 66, 13297
+MAX_NAME_BYTES = 63
 FORCED_TAG = "shoal-forced-start"
 
 Q = TypeVar("Q")
@@ -57,6 +60,23 @@ def follow_certificate(client: pymongo.AsyncMongoClient[Document], options: dict
         )
 
 
+def _check_database(uri: str) -> None:
+    """The driver would drop a dot and all after it in silence, and it names no database that it refuses."""
+    place = uri.partition("://")[2].partition("?")[0].rpartition("@")[2]
+    name = unquote_plus(place.partition("/")[2])
+    if name == "local":
+        fault = "MongoDB does not replicate it"
+    elif "." in name:
+        fault = f"a name has no dots. Records that were stored under it are in {name.partition('.')[0]!r}"
+    elif found := re.search(r'[ "$/\\\0]', name):
+        fault = f"a name has no {found[0]!r}"
+    elif len(name.encode()) > MAX_NAME_BYTES:
+        fault = f"a name has at most {MAX_NAME_BYTES} bytes"
+    else:
+        return
+    raise BadInput(f"`store_uri` cannot name the database {name!r}: {fault}")
+
+
 class MongoStore:
     """`options` are PyMongo's. Concerns and retries are fixed here, whatever the URI says.
 
@@ -68,6 +88,7 @@ class MongoStore:
     """
 
     def __init__(self, uri: str, **options: Any) -> None:
+        _check_database(uri)
         try:
             self._client: pymongo.AsyncMongoClient[Document] = pymongo.AsyncMongoClient(
                 uri,
@@ -148,23 +169,35 @@ class MongoStore:
     async def put_all_if(self, key: str, revision: int, values: dict[str, bytes]) -> None:
         for each in values.items():
             check_size(*each)
-        documents = [
-            {"_id": name, "value": value, "revision": first_revision()} for name, value in values.items()
+        # This changes nothing if the record matches. Otherwise it fails, and so ends the ordered command.
+        fence = UpdateOne({"_id": key, "revision": revision}, {"$setOnInsert": {"_id": 0}}, upsert=True)
+        inserts = [
+            UpdateOne({"_id": name}, {"$setOnInsert": Record(value, first_revision())._asdict()}, upsert=True)
+            for name, value in values.items()
         ]
-        pipeline: list[Document] = [
-            {"$match": {"_id": key, "revision": revision}},
-            {"$project": {"each": {"$literal": documents}}},
-            {"$unwind": "$each"},
-            {"$replaceWith": "$each"},
-            {"$merge": {"into": self._records.name, "whenMatched": "keepExisting"}},
-        ]
-        # The record is then earlier in this very member's log, so no member has these without it.
-        own = self._records.with_options(read_concern=ReadConcern("local"))
-        await self._alone(lambda: own.aggregate(pipeline))
+
+        async def attempt() -> None:
+            try:
+                # The record is earlier in this very member's log, so no member has these without it.
+                await self._records.bulk_write([fence, *inserts])
+            except BulkWriteError as error:
+                if [each["code"] for each in error.details["writeErrors"]] != [IMMUTABLE_FIELD]:
+                    raise
+
+        await self._alone(attempt)
 
     async def delete_if(self, key: str, revision: int) -> bool:
         outcome = await self._alone(lambda: self._records.delete_one({"_id": key, "revision": revision}))
         return bool(outcome.deleted_count)
+
+    async def rename(self, name: str) -> None:
+        """Moves all records at once to a collection with that new name, which leaves the store empty."""
+
+        async def attempt() -> None:
+            if name not in await self._records.database.list_collection_names():  # By an earlier attempt.
+                await self._records.rename(name)
+
+        await self._alone(attempt)
 
     async def close(self) -> None:
         with pymongo.timeout(ATTEMPT_S):
@@ -263,6 +296,8 @@ async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
                 try:
                     return await attempt()
                 except (PyMongoError, Overtaken, TimeoutError) as error:
+                    if getattr(error, "code", None) == DATABASE_DIFFERS_IN_CASE:
+                        raise StoreAway(f"`store_uri` cannot name that database: {brief(error)}") from error
                     cause = error
                 await asyncio.sleep(RETRY_PAUSE_S)
     raise StoreAway(f"the store is away: {brief(cause)}") from cause

@@ -30,6 +30,11 @@ def exists(path: Path) -> bool:
     return path.exists() and path.stat().st_size > 0
 
 
+def files(path: Path) -> list[Path]:
+    """All that belong together. The main one is first: without it, nothing serves the rest."""
+    return [path, Path(f"{path}-wal"), Path(f"{path}-shm"), _count_file(path)]
+
+
 def turn(path: Path, timeout_s: float) -> FileLock:
     """A commit may go on to checkpoint, outside SQLite's write lock. Before 3.51.3, a write at that
     moment can be lost (sqlite.org/wal.html#walresetbug), so writers hold this lock across both."""
@@ -49,7 +54,7 @@ def connect(path: Path, timeout_s: float = 5.0, *, create: bool = False) -> sqli
             _count_file(path).unlink(missing_ok=True)
             path.touch(mode=0o600)
         _make_for_owner(path)
-        acknowledged = _noted_count(path)
+        acknowledged = noted_count(path)
         db = sqlite3.connect(path, timeout=timeout_s, isolation_level=None)
         on_failure.callback(db.close)
         db.execute("PRAGMA journal_mode = WAL")
@@ -122,7 +127,7 @@ def _count_file(path: Path) -> Path:
     return Path(f"{path}-count")
 
 
-def _noted_count(path: Path) -> int:
+def noted_count(path: Path) -> int:
     try:
         noted = _count_file(path).read_bytes()
     except FileNotFoundError:

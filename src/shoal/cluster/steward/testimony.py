@@ -9,7 +9,7 @@ import msgspec
 from shoal.cluster import bans, rebinding
 from shoal.cluster.settings import Settings
 from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY, later_time
-from shoal.cluster.stores import is_embedded, place_mark, secret_mark
+from shoal.cluster.stores import is_embedded, secret_mark
 from shoal.durable import write_whole
 from shoal.store import election, mark
 from shoal.store.base import Store, StoreAway, update, upsert
@@ -122,7 +122,7 @@ class Testimony:
                 await self._save(counted)
 
     async def _save(self, found: Mark) -> None:
-        self._seen = seen = mark.seen_at(place_mark(self._settings), found, self._seen)
+        self._seen = seen = mark.seen_after(self._seen, found)
         try:
             await self._witness.save(seen)
         except OSError as error:
