@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import shutil
 import sqlite3
+import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -157,23 +158,21 @@ def _connect(path: Path, options: str) -> sqlite3.Connection:
     return sqlite3.connect(f"{path.absolute().as_uri()}?{options}", uri=True)
 
 
-def _connect_to_read(path: Path) -> sqlite3.Connection:
-    """Its folder may be read-only, and SQLite would make the missing files of a WAL there."""
-    if not Path(f"{path.resolve()}-wal").exists():
-        return _connect(path, "immutable=1")
-    if Path(f"{path.resolve()}-shm").exists():
-        return _connect(path, "mode=ro")
-    db = _connect(path, "mode=ro&vfs=unix-none")
-    db.execute("PRAGMA locking_mode = EXCLUSIVE")  # This keeps the WAL's index in memory.
-    return db
-
-
 @contextlib.contextmanager
 def _reading(path: Path) -> Iterator[sqlite3.Connection]:
+    """Its folder may be read-only, and must keep its files. SQLite would make a WAL's missing index there."""
+    file = path.resolve()
+    has_wal = Path(f"{file}-wal").exists()
     try:
-        with contextlib.closing(_connect_to_read(path)) as db:
-            yield db
-    except (sqlite3.Error, UnicodeDecodeError) as error:
+        with contextlib.ExitStack() as stack:
+            if has_wal and not Path(f"{file}-shm").exists():
+                folder = stack.enter_context(tempfile.TemporaryDirectory())
+                shutil.copy(f"{file}-wal", folder)
+                file = Path(shutil.copy(file, folder))
+            yield stack.enter_context(
+                contextlib.closing(_connect(file, "mode=ro" if has_wal else "immutable=1"))
+            )
+    except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
         raise BadInput(f"{path} is not a readable backup: {error}") from None
 
 
