@@ -64,6 +64,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Upgrading a fleet that nobody can order about](upgrades.md)
 - [What a replaced secret can still do](replaced-secrets.md)
 - [Copies of a secret don't vote](copies-of-a-secret.md)
+- [The operator says what a restore is](declared-restores.md)
 - [What a row costs an engine](engine-cost.md)
 - [What the emulator costs, and where a layer's time goes](emulator.md)
 - [What the fixes of 0.2.1 cost](cost-of-0.2.1.md)

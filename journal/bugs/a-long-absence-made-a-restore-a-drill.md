@@ -14,5 +14,5 @@ When their store came back, it refused that only for itself. The two served it, 
 **Cost.** The mark grows by 20 to 120 bytes or so for each coordinator. Clocks now matter in this one judgement. If all the others' are behind by more than about half of a drill's length, it counts as real,
 and stops the cluster until `force-start`.
 
-**Still open.** The old mistake remains if another's clock was ahead by more than the outage and half of the restored store's service (`tests/open/test_restores_and_clocks.py`).
+**Left open,** until [trials were declared](../declared-restores.md). The old mistake remains if another's clock was ahead by more than the outage and half of the restored store's service.
 A count alone can't tell the two cases apart. It also remains while a coordinator of `fd5caab` serves the old store, since its beats drop the times.
