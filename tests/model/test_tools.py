@@ -250,9 +250,9 @@ MARKUP = [
     "<low_tide>",
 ]
 DATA = ['[{"name": "tide", "at": 6}]', '{"name": "ls", "arguments": []}', '{"arguments": {}}', "a <function>"]
-CALL_TAGS = ["<tool_call >", "\n<TOOL_CALL>", "<|tool|", "<function_call>", "<no_tool>", "So <tool-call>"]
+CALL_TAGS = ["<tool_call >", "\n<TOOL_CALL>", "<|tool|", "<function_call>", "So <tool-call>"]
 MARKUP += CALL_TAGS
-MISSPELLED = [f"{tag}get_tide" for tag in CALL_TAGS]
+MISSPELLED = ["<no_tool>", *(f"{tag}get_tide" for tag in CALL_TAGS)]
 DISGUISED = [
     '<get_tide at="6">',
     '[{"name": "get_tide", "arguments": {}}]',

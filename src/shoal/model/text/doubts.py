@@ -26,11 +26,12 @@ NEAR_TAG = 2.5  # How far a token's logit may be below the best, if the model co
 _TO_NAME = rb"""\w* (?: \W*\{[^<]*?" | \W+ (?:(?:name|function|invoke)\W+)* )"""
 # Arguments that come first may be too long to hold, so they stand for the name.
 _CALLED = rb"""(?: %s \L<tools>\W | \w*\W*\{\s*"arguments" )""" % _TO_NAME
-# As a tag, a tool's name of one word is more likely an answer.
+# As a tag, a tool's name of one word is more likely an answer. `<no_tool>` stands in place of a call.
 _CALL = rb"""<tool[ _-]?call %s | (?<=(?:\A|</think>)\s*)(?:
     <[|/ ]?(?: (?:[a-z]+_)*(?:tool|function(?=call|[_=-])) %s | \L<long_names>[\s/>(] )
     | \[?tool_call(?=[>\[\]]) %s
     | <tool_call>\W*\{\s*"name"\s*:\s*"(?P<any_name>[^"]+)"
+    | <(?P<any_name>no_tool)
     | (?:<\w+>\s*)? (?:\[\s*)? \{\s*"(?:
         (?:name|function|tool)"\s*:\s*"\L<tools>"\s*,\s*"(?:arguments|parameters)
         | arguments"\s*:\s*\{.*?"name"\s*:\s*"\L<tools>
