@@ -48,6 +48,7 @@ A further sentence, to copy values even if they don't fit, changed none of the 1
 - **Only the likeliest token causes an error.** Otherwise any unlucky draw at temperature 1 would. Its gain was not measured by itself.
 - **`1,250` in a last field.** The comma could also lead to a key too many, which must stay harmless. The model goes on for one token, and a digit there is an error. Otherwise the comma is taken back, for two passes.
 - **A string's beginning is not forced.** That might turn `Austin` into `TX`, but it would as well drop the 0 of a postcode.
+- **An enum of strings stays forced,** since choosing is its purpose, but not its digits. A model-run trial had a rate of `"14400"` come back as `"19200"`.
 - **Leading zeros are an error.** The prototype stripped them from the text, which would no longer match its tokens' scores. None of the 14 errors had this cause.
 - **Arguments before a tool's name** are written again if they don't suit it. A second try could turn 650 into 500, so the two are compared when the reply ends.
 - **Several choices.** A refused choice waits for those before it, or the message would depend on which was quicker. An engine sends all its checked tokens before the error, since they may hold a stop string.

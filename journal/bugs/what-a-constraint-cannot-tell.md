@@ -1,5 +1,7 @@
 # What a constraint cannot tell (open)
 
+The numbers and the XML below were settled in 0.3.0, by [a rule in place of the guesses](../values-are-the-models.md). Quoted calls are still open.
+
 **Found by** reviews of [the tokens in doubt](small-numbers-were-changed.md) (model-run), and repeated on Granite 3.1 1B. Each reply meets its schema.
 
 ## 150 under a maximum of 100 becomes 15

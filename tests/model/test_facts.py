@@ -62,6 +62,10 @@ def refusal(options):
             (NUMBER, wish, "a decimal number")
             for wish in ("1,250", "2,5", "1 250", "1_000", "7/2", "9 / 4", "5k", "2 million", ".5", "12:30")
         ),
+        *(
+            ({"enum": ["9600", "19200"]}, wish, 'one of ["9600", "19200"]')
+            for wish in ('"14400"', '"96"', '"300"', '"9600.5"')
+        ),
         (TEXT | {"maxLength": 8}, '"4471902856"', "of at most 8 characters"),
         (TEXT | {"maxLength": 2}, '"ab\nc"', "of at most 2 characters"),
         (TEXT | {"minLength": 6}, '"KX7Q"', "of at least 6 characters"),
@@ -166,7 +170,12 @@ def test_a_calls_arguments_are_values_too(monkeypatch, dialect, wish):
 @pytest.mark.parametrize("others", [{}, {"note": closed()}])
 @pytest.mark.parametrize(
     ("schema", "first", "second"),
-    [(DOSE, 650, 500), (TEXT | {"maxLength": 2}, '"abc"', '"ab"'), (INTEGERS | {"maxItems": 1}, [1, 2], [1])],
+    [
+        (DOSE, 650, 500),
+        ({"enum": ["96"]}, '"14"', '"96"'),
+        (TEXT | {"maxLength": 2}, '"abc"', '"ab"'),
+        (INTEGERS | {"maxItems": 1}, [1, 2], [1]),
+    ],
 )
 def test_arguments_that_come_before_their_name_are_not_mended_by_a_second_try(
     monkeypatch, schema, first, second, others

@@ -16,11 +16,19 @@ from typing import Any
 from shoal.model.text.constraints import Constraint
 from shoal.model.text.cursor import Cursor, Path
 from shoal.model.text.grammar import Allowed, Vocabulary
-from shoal.model.text.limits import Fields, key_limits, list_limits, number_limits, string_limits
+from shoal.model.text.limits import (
+    Fields,
+    digit_limits,
+    key_limits,
+    list_limits,
+    number_limits,
+    string_limits,
+)
 from shoal.model.text.markup import Splitter
 from shoal.model.text.parsing.schemas import Keywords
 
 _NUMBER_START = re.compile("[-0-9.\u2212]")
+_DIGITS = re.compile("[0-9]+")
 _QUOTED_MINUS = re.compile(r"[\"'$(]+-")
 _NO_SINGLE_VALUE = re.compile(
     r"[nN\[]"
@@ -82,6 +90,8 @@ class Place:
                 return number_limits(self._parts())
             case "before" if self._is_before_value and _NO_SINGLE_VALUE.match(wish):
                 return number_limits(self._parts()) or string_limits(self._parts())
+            case "string" if wish[:1].isdigit() or cursor.written[-1].isdigit():
+                return string_limits(self._parts()) or digit_limits(self._parts())
             case "string":
                 return string_limits(self._parts())
             case "word" if is_number and not self._may_end_number:
@@ -223,6 +233,8 @@ class Facts:
                 limits = list_limits(parts)
             case Decimal() | list() | None, Decimal():
                 limits = number_limits(parts)
+            case str() | Decimal(), str() if _DIGITS.findall(str(first)) not in ([], _DIGITS.findall(second)):
+                limits = string_limits(parts) or digit_limits(parts)
             case str() | list() | None, str():
                 limits = string_limits(parts)
         if limits:

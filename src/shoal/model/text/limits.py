@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 from collections import deque
 from collections.abc import Iterable, Iterator
 
@@ -88,6 +89,12 @@ def number_limits(parts: list[Keywords]) -> str:
 def string_limits(parts: list[Keywords]) -> str:
     """An enum of strings or lists is no limit here, since its purpose is to make the model choose."""
     return _joined(_string(part) for part in parts if part.enum is None)
+
+
+def digit_limits(parts: list[Keywords]) -> str:
+    """An enum of strings with digits. Those are a number's, as in "9600", and so are the model's."""
+    enums = (part.enum for part in parts if part.enum)
+    return _joined(f"one of {_to_json(enum)}" for enum in enums if re.search("[0-9]", str(enum)))
 
 
 def list_limits(parts: list[Keywords]) -> str:
