@@ -14,7 +14,8 @@ a proxy says has come from one is refused until `api_keys` is set.
 
 **What is left.** A proxy that adds no header, rewrites `Host` and is not named in `front_url` can't be told from a local client.
 It opens chats, but not publishing or any other operator's route. Its request equals a local one byte for byte, so any fix would end the keyless local use.
-Keys have since become [the default](callers-behind-proxies.md).
+Keys have since become [the default](callers-behind-proxies.md). That change first deleted the refusal of forwarded requests too, which opened
+`shoal up` behind any tunnel. The refusal is back as `local_only`, which `shoal up` sets, so no coordinator has to guess that it is private.
 
 **Test.** `tests/cluster/test_guards.py` takes the routes from the running roles, so a new one fails it until it is given a class.
 

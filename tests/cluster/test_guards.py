@@ -90,3 +90,17 @@ async def test_only_a_private_coordinators_own_machine_publishes_without_the_key
             with pytest.raises(BadInput, match="admin key"):
                 await publish(tmp_path / "toy", coordinator.url, key)
         assert await publish(tmp_path / "toy", private.url) == model.version
+
+
+@pytest.mark.parametrize(("settings", "status"), [({}, 403), ({"api_keys": False}, 400)])
+async def test_a_proxy_opens_shoal_up_to_other_machines_only_if_asked(up, settings, status):
+    strangers = [
+        {"X-Forwarded-For": "127.0.0.1, 192.0.2.5"},
+        {"X-Forwarded-For": "127.0.0.1", "X-Real-IP": "2001:db8::1"},
+        {"X-Real-IP": "2001:db8::1"},
+        {"Forwarded": 'proto=https;for="[2001:db8::1]:4711"'},
+    ]
+    url = up("--workers", 1, **settings).urls[0] + "/v1/chat/completions"
+    for headers in strangers:
+        assert await status_of("POST", url, headers) == status
+    assert await status_of("POST", url, {"X-Forwarded-For": "::1, 127.0.0.1"}) == 400

@@ -280,8 +280,8 @@ class LoopbackCluster:
 
     def _defaults(self) -> dict[str, Any]:
         defaults = {"drain_s": DRAIN_S, "engine_threads": self._threads()}
-        if not self._wishes.settings.keys() & {"listen", "front_url"}:  # These may invite other machines.
-            defaults["api_keys"] = False
+        if not self._wishes.settings.keys() & {"listen", "front_url", "api_keys"}:  # These say who may call.
+            defaults |= {"api_keys": False, "local_only": True}
         if not self._is_toy() and "cores" not in self._wishes.settings:
             count = 2 if usable_cores() >= CORES_FOR_TWO * self._choices.coordinators else 1
             defaults |= {"engines": count, "dispatchers": count}

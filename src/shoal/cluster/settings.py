@@ -62,6 +62,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     tls: bool | None = None
     api_keys: bool = True
+    # Refuses what a proxy says has come from another machine. It is off, since keys guard a cluster.
+    # `shoal up` turns it on in their place (journal/bugs/publishing-without-the-admin-key.md).
+    local_only: bool = False
     ca_file: Path | None = None
     cert_file: Path | None = None  # With its key, in one file.
     public_cert_file: Path | None = None

@@ -103,6 +103,10 @@ async def openai_errors(request: web.Request, handler: Handler) -> web.StreamRes
     try:
         if refusal := _site_refusal(request):
             raise refusal
+        if request.method == "POST" and (
+            refusal := request.app[SITES].proxy_refusal(request.headers.items())
+        ):
+            raise refusal
         if request.method == "OPTIONS":
             return web.Response(status=204, headers=_PREFLIGHT)
         return await handler(request)

@@ -9,7 +9,7 @@ import ipaddress
 from collections.abc import Iterable
 from urllib.parse import urlsplit
 
-from shoal.addresses import is_loopback
+from shoal.addresses import forwarded_for, is_loopback, read_address
 from shoal.cluster.settings import Settings
 from shoal.front.errors import ApiError
 
@@ -57,6 +57,14 @@ class Sites:
             return _refusal("does not answer under that host name")
         if origin is not None and not self._is_our_page(_site(origin), host):
             return _refusal("does not serve other sites' pages")
+        return None
+
+    def proxy_refusal(self, headers: Iterable[tuple[str, str]]) -> ApiError | None:
+        """Each header counts by itself, since a caller can add those that its proxy does not write."""
+        hops = (hop for header in headers for hop in forwarded_for([header]).split(",") if hop)
+        if self._settings.local_only and not all(read_address(hop).is_loopback for hop in hops):
+            message = "This cluster needs no keys, so it serves only its own machine. Set `api_keys`."
+            return ApiError(403, "origin_not_allowed", message)
         return None
 
     def _is_our_name(self, name: str) -> bool:
