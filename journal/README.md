@@ -5,6 +5,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 ## Decisions and measurements
 
 - [A constraint that leaves valid calls alone](valid-calls.md)
+- [A constraint never changes a value](values-are-the-models.md)
 - [A device's identity, and the ids that were hashes of secrets](device-identity.md)
 - [A GPU trunk that is not in the product](gpu-trunk.md)
 - [A paged cache, and attention over long contexts](paged-cache.md)
