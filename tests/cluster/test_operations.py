@@ -313,3 +313,19 @@ async def test_a_key_ends_for_good_although_nobody_has_used_the_next(site):
     await eventually(lambda: note.read_text() != noted)
     write_private(path, first.text())
     assert "old copy" in site.admin("keys", "list", key=first.admin_key, check=False)
+
+
+async def test_a_folder_that_knows_of_no_later_key_takes_no_replaced_one(site):
+    site.init(HOSTS[0])
+    path = site.folder / "c0" / "secret"
+    first = read_secrets(path)
+    shoal("rotate", "admin-key", site.folder)
+    await site.found()
+    await site.stop()
+    write_private(path, first.text())
+    (site.folder / "c0" / "data" / "known-secrets").unlink()
+    await site.start()
+    for command in ("keys", "create", "eve"), ("model", "publish", site.root / "toy"):
+        assert "has been replaced" in site.admin(*command, key=first.admin_key, check=False)
+    shoal("rotate", "admin-key", site.folder)
+    assert "eve" not in site.admin("keys", "list").split()

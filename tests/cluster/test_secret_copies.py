@@ -145,3 +145,23 @@ def test_commands_that_are_cut_short_at_any_write_can_be_run_again(tmp_path, mon
     latest, *others = map(read_secrets, tmp_path.glob("c*/secret"))
     assert others == [latest] * 2 and latest.descends_from(first)
     assert (tmp_path / "admin.key").read_text() == latest.admin_key != first.admin_key
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda text: new_secret(),
+        lambda text: text[1:],
+        lambda text: text.replace('"name":"', '"name":"0'),
+        lambda text: text.replace('"honoured":1', '"honoured":3'),
+    ],
+    ids=["foreign", "no longer JSON", "name", "honoured"],
+)
+def test_a_lone_copy_that_is_wrong_is_neither_used_nor_rotated(tmp_path, damage, change):
+    up(tmp_path, 1)
+    rotate(tmp_path, lambda secrets: secrets.rotated().rotated(honour_tickets=True))
+    path = tmp_path / "c0" / "secret"
+    path.write_text(damage(path.read_text()))
+    check_refused(tmp_path, lambda folder: rotate(folder, change), path)
+    check_refused(tmp_path, lambda folder: up(folder, 1), path)

@@ -21,6 +21,7 @@ import psutil
 import uvloop
 
 from shoal.cluster import secrets, tls
+from shoal.cluster.admin_keys import note_replaced_forever
 from shoal.cluster.bans import Bans, read_bans
 from shoal.cluster.library import Library
 from shoal.cluster.process import handover
@@ -97,7 +98,7 @@ class Role:
         return open_guarded(self.settings, may_name=True, process=self.name)
 
     @cached_property
-    def _store(self) -> Store:
+    def store(self) -> Store:
         return self.open_store()
 
     def dial_steward(self, follow: Follow, on_news: Callable[[News], None]) -> StewardLink:
@@ -122,7 +123,7 @@ class Role:
         """The version for a new request. A map that the steward has not confirmed may name a retired one."""
         if time.monotonic() - self.confirmed_at < MAP_TRUSTED_S:
             return self.map.serving if self.map else None
-        record = await self._store.get(STATE_KEY)
+        record = await self.store.get(STATE_KEY)
         serving = msgspec.msgpack.decode(record.value, type=State).map.serving if record else None
         return serving if self.map and serving in self.map.versions else None
 
@@ -162,7 +163,7 @@ class Role:
             tasks.create_task(self._versions.run())
             tasks.create_task(renew_forever())
             if self.kind == "origin":  # One process is enough, and no chat waits for this one.
-                tasks.create_task(secrets.follow_admin_key(self.settings))
+                tasks.create_task(note_replaced_forever(self.store, self.settings))
             tasks.create_task(self._watch_threads())
             await self._report_forever()
 

@@ -3,7 +3,6 @@
 The file is one random text until its first rotation, and a JSON `Secrets` afterwards.
 """
 
-import asyncio
 import contextlib
 import hashlib
 import hmac
@@ -29,7 +28,6 @@ MIN_SECRET_CHARS = 32
 # The third tells a store from another cluster's.
 LASTING_PURPOSES = {"seeds", "api keys", "store mark"}
 GRACE_S = 2 * 86_400  # Devices may claim work for a day.
-LOOK_S = 1.0
 KNOWN_NAME = "known-secrets"
 _WHOLE_TRACE = re.compile(r"\w{64}-\w{64}|admin-\w{64}-\w{64}-\w{32}")
 
@@ -42,7 +40,7 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     honoured: int = 0  # Of how many of those the operator chose to honour the tickets.
     name: str = ""  # Of the cluster to its devices, once that has changed.
     retired_admins: list[str] = []  # A trace of each replaced admin key. Rotations before 0.3.0 left none.
-    checksum: str = ""  # Of the history, and so of every secret here. It comes with `retired_admins`.
+    checksum: str = ""  # Of all but the times of retirement. It comes with `retired_admins`.
 
     @classmethod
     def unchanged(cls, text: str) -> Self:
@@ -95,12 +93,18 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         return any(trace.startswith((self._cluster_trace, *noted)) for trace in set(traces) - self.history)
 
     def has_had(self, admin_key: str) -> bool:
-        return any(trace.endswith(f"-{_digest(admin_key.encode())}") for trace in self.history)
+        return admin_key == self.admin_key or key_digest(admin_key) in self.replaced_keys
+
+    @property
+    def replaced_keys(self) -> set[str]:
+        """The digests of the earlier admin keys."""
+        traces = {self.unrotated()._admin_trace, *self.retired_admins}
+        return {trace.rpartition("-")[2] for trace in traces} - {key_digest(self.admin_key)}
 
     @property
     def _admin_trace(self) -> str:
         """It names the secret beside which the key was used."""
-        return f"admin-{self.traces[-1]}-{_digest(self.admin_key.encode())}"
+        return f"admin-{self.traces[-1]}-{key_digest(self.admin_key)}"
 
     @property
     def _cluster_trace(self) -> str:
@@ -123,7 +127,8 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         ).with_checksum()
 
     def with_checksum(self) -> Self:
-        return replace(self, checksum=_digest(" ".join(sorted(self.history)).encode()))
+        fields = [*sorted(self.history), self.name, str(self.honoured)]
+        return replace(self, checksum=_digest(" ".join(fields).encode()))
 
     def text(self) -> str:
         return self.founding if self == self.unrotated() else msgspec.json.encode(self).decode()
@@ -176,6 +181,10 @@ def keep(secret_file: Path, secrets: Secrets) -> None:
 
 
 def admin_key(settings: Settings) -> str:
+    return followed(settings).admin_key
+
+
+def followed(settings: Settings) -> Secrets:
     """A running coordinator follows its file to a descendant, and never back."""
     path = settings.secret_file
     secrets = read_secrets(path)
@@ -187,15 +196,11 @@ def admin_key(settings: Settings) -> str:
             _followed[path] = secrets
             with contextlib.suppress(OSError):  # A key can be replaced on a full disk too.
                 add_known(settings.dir, secrets)
-    return secrets.admin_key
+    return secrets
 
 
-async def follow_admin_key(settings: Settings) -> None:
-    """So that a key ends for good even if nobody uses the next one."""
-    while True:
-        await asyncio.sleep(LOOK_S)
-        with contextlib.suppress(BadInput):  # Whoever next gives a key is told.
-            admin_key(settings)
+def key_digest(admin_key: str) -> str:
+    return _digest(admin_key.encode())
 
 
 def refuse_outdated(settings: Settings, secrets: Secrets) -> None:

@@ -9,6 +9,7 @@ import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.origin.depot import CHUNK_BYTES, Depot, Interrupted
 from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.origin.slice_routes import FILE
@@ -28,7 +29,7 @@ class Uploads:
     """Three PUTs: `<version>` offers a manifest, `<version>/<file>` a file, `<version>/wanted` commits."""
 
     def __init__(self, role: Role, depot: Depot, keeper: Keeper) -> None:
-        self._depot, self._keeper, self._store = depot, keeper, role.open_store()
+        self._depot, self._keeper, self._store = depot, keeper, role.store
         self._settings = role.settings
         self.local_key = os.urandom(32).hex()
         guard = require_key(self._keys, "the admin key: give it with --admin-key")
@@ -43,8 +44,14 @@ class Uploads:
     def _keys(self) -> list[str]:
         return [admin_key(self._settings), self.local_key]
 
+    async def _refuse_replaced(self, request: web.Request) -> None:
+        """Files need no such check, since only those of an offered version are taken."""
+        if await is_replaced(self._store, request.headers["Authorization"].removeprefix("Bearer ")):
+            raise web.HTTPUnauthorized(text=REPLACED)
+
     async def _offer(self, request: web.Request) -> web.Response:
         """Answers with the files that are missing, and how many bytes of each have arrived."""
+        await self._refuse_replaced(request)
         version, depot = request.match_info["version"], self._depot
         self._keeper.offer(version)
         if not await depot.verify(version):
@@ -66,6 +73,7 @@ class Uploads:
         return web.Response()
 
     async def _commit(self, request: web.Request) -> web.Response:
+        await self._refuse_replaced(request)
         version = request.match_info["version"]
         for name in self._manifest(request).files():
             if not await self._depot.verify(name):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from shoal.cluster.secrets import Secrets, add_known
 from shoal.cluster.settings import Settings
-from shoal.cluster.site.copies import check_finished, data_dirs, latest_secret, secret_copies
+from shoal.cluster.site.copies import check_admin_key, check_finished, data_dirs, latest_secret, secret_copies
 from shoal.cluster.site.deployment import check_one_authority, homes_in, write_authority, write_certificate
 from shoal.durable import write_private
 from shoal.errors import BadInput
@@ -16,6 +16,8 @@ def rotate(folder: Path, change: Callable[[Secrets], Secrets]) -> None:
     homes = _coordinators(folder)
     paths, data = secret_copies(folder, homes), data_dirs(homes)
     latest = latest_secret(paths, data)
+    if data:  # Its one copy may be wrong, and after a new key `shoal up` could no longer tell.
+        check_admin_key(folder / "admin.key", paths[0], latest)
     changed = change(latest)
     if changed.current == latest.current:
         check_finished(paths, latest, admin_key_too=False)
