@@ -9,7 +9,9 @@ Address = IPv4Address | IPv6Address
 EVERY_ADDRESS = "::"  # Of IPv4 too.
 UNKNOWN = IPv6Address("100::")  # A caller whose proxy names no address. No host has this one (RFC 6666).
 
-_FOR = re.compile(r"(?:^|;)\s*for=([^;]+)", re.IGNORECASE)
+# A hop of `Forwarded` is read whole, since its quoted `host` is the caller's own text.
+_VALUE = r'(?>"[^"\\]*"|[^"\\;]*)'
+_FOR = re.compile(rf"(?>(?:[\w -]+={_VALUE};)*?\s*for=({_VALUE}))(?:;[\w -]+={_VALUE})*[; ]*", re.IGNORECASE)
 
 
 def bind_host(listen: str) -> str | None:
@@ -37,7 +39,9 @@ def forwarded_for(headers: Iterable[tuple[str, str]]) -> str:
     for name, value in headers:
         if name.lower() in found:
             found[name.lower()] += value.split(",")
-    found["forwarded"] = [hop[1] if (hop := _FOR.search(each)) else "unknown" for each in found["forwarded"]]
+    found["forwarded"] = [
+        hop[1] if (hop := _FOR.fullmatch(each)) else "unknown" for each in found["forwarded"]
+    ]
     return next((",".join(hops) for hops in found.values() if hops), "")
 
 

@@ -39,3 +39,11 @@ def test_an_unreadable_caller_is_under_every_ban_also_through_the_relay(hop):
     assert FORWARDING.observe("127.0.0.1", FORWARDING.vouch(str(address))) == address
     assert Bans().with_ban("192.0.2.7", True).has_address(address)
     assert not Bans().has_address(address)
+
+
+@pytest.mark.parametrize("line", ['Forwarded: for=192.0.2.7;host="{}"', 'Forwarded: host="{}";for=192.0.2.7'])
+@pytest.mark.parametrize(
+    "host", ["a,for={}", "a;for={}", "a;for={};b=", 'a\\";for={};b=\\"', 'a,for={};b=\\"']
+)
+def test_a_host_name_of_the_callers_choosing_hides_no_address(line, host):
+    assert Bans().with_ban("192.0.2.7", True).has_address(caller(line.format(host.format("198.51.100.1"))))
