@@ -15,6 +15,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Checking every result](checking-results.md)
 - [Convoys for busy layers](convoys.md)
 - [Credit](credit.md)
+- [The time that the tests take](test-time.md)
 - [Credit that was minted, and credit that was lost](minted-and-lost-credit.md)
 - [Receipts on disk](receipts.md)
 - [Damaged files and hung roles](damage-and-hangs.md)
