@@ -225,3 +225,13 @@ def test_the_commands_make_a_toy_and_answer_from_it(toy, tmp_path):
     assert completion["shoal"]["logits_digest"] == answer.digest.hex()
     assert completion["system_fingerprint"] == toy.version
     assert result.exit_code == 2 and "line 3" in result.stderr and "seed" in result.stderr
+
+
+def test_a_toy_with_deepseeks_trunk_has_its_attention_and_speaks_in_words(tmp_path):
+    model = make_toy(tmp_path, layers=1, experts=16, architecture="deepseek_v3_trunk")
+    shape, trunk = model.manifest.architecture, Trunk(model)
+    assert (shape.heads, trunk.kv_bytes_per_token, shape.shared_intermediate) == (128, 584, 2048)
+    hidden = trunk.embed([3, 1, 4])
+    trunk.advance([(trunk.new_cache(3), hidden, 0, 0, None)])
+    logits = trunk.logits([(hidden, bytes(hidden.nbytes))])
+    assert logits.shape == (3, 2229) and (logits.argmax(axis=1) < len(toy_words())).all()

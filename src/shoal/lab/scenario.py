@@ -72,7 +72,7 @@ class ModelShape(StrictTable, frozen=True, kw_only=True):
     hot_experts: Share
     hot_share: Share
     hot_layout: Literal["scattered", "adjacent"] = "scattered"
-    architecture: Literal["plain", "deepseek_v3"] = "plain"
+    architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain"
     full_hidden: Width
     full_intermediate: Width
 

@@ -1,12 +1,15 @@
 """Toy models: any shape, with random weights that follow from a seed, the same on every machine."""
 
 import math
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 import numpy as np
 
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
 from shoal.model.experts.slices import encode_slice
@@ -22,7 +25,7 @@ from shoal.model.format import (
     SliceInfo,
 )
 from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
-from shoal.model.toy_trunk import ROUTER_GAIN, SWIGLU_RMS, toy_ends, toy_layer
+from shoal.model.toy_trunk import DEEPSEEK_V3, ROUTER_GAIN, SWIGLU_RMS, toy_ends, toy_layer
 from shoal.model.trunk.noise import NOISE_RMS, noise, shuffled
 from shoal.model.trunk.weights import Layer, Weights, encode_weights
 
@@ -32,6 +35,7 @@ MAX_EXPERT_BYTES = 16 * 2**30
 
 _HEAD_DIM = 16
 _SKEW_SAMPLES = 4096
+_MOST_THREADS = 16  # Each holds a layer a few times over.
 
 
 class _Skew(msgspec.Struct, frozen=True):
@@ -60,14 +64,18 @@ def make_toy(
     hot_share: float = 0.4,
     hot_layout: Literal["scattered", "adjacent"] = "scattered",
     context: int = 8192,
-    architecture: Literal["plain", "deepseek_v3"] = "plain",
+    architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain",
 ) -> Model:
     """Each router sends `hot_share` of its picks to `hot_experts` of the layer, or all they can take."""
     shape = _architecture(layers, experts, top_k, hidden, intermediate, context)
     if architecture == "deepseek_v3":
         shape = _like_deepseek(shape)
+    elif architecture == "deepseek_v3_trunk":
+        shape = _with_deepseeks_trunk(shape)
     elif architecture != "plain":
-        raise BadInput(f"architecture must be 'plain' or 'deepseek_v3', not {architecture!r}")
+        raise BadInput(
+            f"architecture must be 'plain', 'deepseek_v3' or 'deepseek_v3_trunk', not {architecture!r}"
+        )
     skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
     if experts_per_slice < 1:
         raise BadInput(f"experts_per_slice must be at least 1, not {experts_per_slice}")
@@ -76,7 +84,10 @@ def make_toy(
         (first, min(experts_per_slice, experts - first)) for first in range(0, experts, experts_per_slice)
     ]
     floor = _floor(shape)
-    toy_layers = [toy_layer(f"{seed} layer {index}", shape, index, floor) for index in range(shape.depth)]
+
+    def make_layer(index: int) -> Layer:
+        return toy_layer(f"{seed} layer {index}", shape, index, floor)
+
     return writer.finish(
         Manifest(
             name="shoal-toy",
@@ -87,7 +98,7 @@ def make_toy(
                 for layer in range(layers)
             ],
             floors=[floor] * layers,
-            layers=_add_layers(writer, str(seed), shape, toy_layers, skew),
+            layers=_add_layers(writer, str(seed), shape, make_layer, skew),
             ends=writer.add(encode_weights(toy_ends(str(seed), shape))),
             tokenizer=writer.add(toy_tokenizer()),
             chat=CHAT,
@@ -119,7 +130,7 @@ def vary_toy(base: Model, out: Path | str, *, seed: int, changed: float = 1.0) -
         msgspec.structs.replace(
             old,
             slices=[[replacements.get(info, info) for info in layer] for layer in old.slices],
-            layers=_add_layers(writer, label, shape, Weights.load(base).layers, skew),
+            layers=_add_layers(writer, label, shape, Weights.load(base).layers.__getitem__, skew),
             made_from={**old.made_from, "seed": seed, "base": base.version},
         )
     )
@@ -170,6 +181,22 @@ def _like_deepseek(shape: Architecture) -> Architecture:
     )
 
 
+def _with_deepseeks_trunk(shape: Architecture) -> Architecture:
+    """With fewer layers than its 58, the dense layers and the vocabulary shrink in proportion."""
+    share = shape.layers / DEEPSEEK_V3.layers
+    return msgspec.structs.replace(
+        _like_deepseek(shape),
+        heads=DEEPSEEK_V3.heads,
+        head_dim=DEEPSEEK_V3.head_dim,
+        vocab=round(share * DEEPSEEK_V3.vocab),
+        attention_scale=DEEPSEEK_V3.attention_scale,
+        dense_layers=round(share * DEEPSEEK_V3.dense_layers),
+        dense_intermediate=DEEPSEEK_V3.dense_intermediate,
+        shared_intermediate=DEEPSEEK_V3.shared_intermediate,
+        latent=DEEPSEEK_V3.latent,
+    )
+
+
 def _floor(shape: Architecture) -> int:
     """As calibration would find it: two below the exponent that the most heavily gated expert needs."""
     usual_peak = 4 * SWIGLU_RMS * math.sqrt(hadamard_block(shape.intermediate)) / shape.top_k
@@ -194,13 +221,14 @@ def _add_slice(
 
 
 def _add_layers(
-    writer: FolderWriter, label: str, shape: Architecture, layers: list[Layer], skew: _Skew
+    writer: FolderWriter, label: str, shape: Architecture, make_layer: Callable[[int], Layer], skew: _Skew
 ) -> list[FileInfo]:
     """Writes the layers, with a bias for the hot experts in each router."""
     hot_count = max(round(skew.hot_experts * shape.experts), skew.hot_experts > 0)
     lead = _lead_for_share(shape, hot_count, skew.hot_share)
-    files = []
-    for index, layer in enumerate(layers):
+
+    def add(index: int) -> FileInfo:
+        layer = make_layer(index)
         if routing := layer.routing:
             order = shuffled(f"{label} hot {index}", shape.experts)
             first = order[0] % (shape.experts - hot_count + 1)
@@ -208,8 +236,10 @@ def _add_layers(
             bias = np.zeros(shape.experts, np.float32)
             bias[hot] = lead
             layer = layer._replace(routing=routing._replace(router=routing.router._replace(bias=bias)))
-        files.append(writer.add(encode_weights(layer)))
-    return files
+        return writer.add(encode_weights(layer))
+
+    with ThreadPoolExecutor(min(usable_cores(), _MOST_THREADS)) as threads:
+        return list(threads.map(add, range(shape.depth)))
 
 
 def _lead_for_share(shape: Architecture, hot_count: int, share: float) -> float:

@@ -5,12 +5,33 @@ import math
 import numpy as np
 
 from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
-from shoal.model.format import Architecture
+from shoal.model.format import Architecture, Latent, SigmoidRouter
 from shoal.model.toy_text import toy_words
 from shoal.model.trunk.noise import NOISE_RMS, float_noise, random_linear
 from shoal.model.trunk.rope import rope_frequencies, rope_table
 from shoal.model.trunk.weights import ABSENT, Ends, Layer, Linear, build_layer
 
+DEEPSEEK_V3 = Architecture(
+    layers=58,
+    experts=256,
+    top_k=8,
+    hidden=7168,
+    intermediate=2048,
+    heads=128,
+    kv_heads=1,
+    head_dim=64,
+    vocab=129_280,
+    context=163_840,
+    norm_epsilon=1e-6,
+    attention_scale=1 / math.sqrt(128 + 64),  # Without YaRN's factor.
+    qk_norm=False,
+    renormalize_gates=True,
+    dense_layers=3,
+    dense_intermediate=18_432,
+    shared_intermediate=2048,
+    latent=Latent(query_rank=1536, rank=512, key_dim=128, value_dim=128),
+    sigmoid_router=SigmoidRouter(groups=8, top_groups=4),
+)
 SWIGLU_RMS = 0.6  # Of silu(g) * u, for standard normal g and u.
 ROUTER_GAIN = 0.5  # Low, so that every chosen expert has a gate that matters.
 

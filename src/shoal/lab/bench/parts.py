@@ -25,10 +25,11 @@ from shoal.lab.fleet.launch import Fleet
 from shoal.lab.fleet.records import read_records
 from shoal.lab.fleet.roster import draw_roster, prefix_table
 from shoal.lab.fleet.scale import Scale
-from shoal.lab.load.audit import audit, combine
+from shoal.lab.load.audit import audit, combine, trunk_bytes
 from shoal.lab.load.records import Conversation, Timing
 from shoal.lab.load.sessions import LoadPlan, play_shard
 from shoal.lab.scenario import CoordinatorEvent, Scenario
+from shoal.memory import usable_memory_bytes
 from shoal.model.format import Model
 
 log = logging.getLogger(__name__)
@@ -36,6 +37,7 @@ log = logging.getLogger(__name__)
 UNTHROTTLED_GBIT = 1e6
 SESSIONS_PER_PROCESS = 500
 AUDIT_BATCH = 4  # Conversations to a task.
+AUDIT_MEMORY_SHARE = 1 / 4  # For the copies of the trunk, one in each process.
 
 
 @dataclass(frozen=True)
@@ -168,8 +170,12 @@ class Clients:
         # The longest go first, so that no core is left with one at the end.
         todo = sorted(self._conversations, key=lambda each: -sum(turn.max_tokens for turn in each.turns))
         batches = [todo[first : first + AUDIT_BATCH] for first in range(0, len(todo), AUDIT_BATCH)]
-        with open_pool(max(1, min(usable_cores(), len(batches) // AUDIT_BATCH))) as pool:
-            findings = combine(await asyncio.gather(*(pool.run(audit, run.versions, b) for b in batches)))
+        each_bytes = sum(trunk_bytes(Model.open(folder)) for folder in run.versions)
+        fitting = int(AUDIT_MEMORY_SHARE * usable_memory_bytes() / each_bytes)
+        processes = max(1, min(usable_cores(), len(batches) // AUDIT_BATCH, fitting))
+        with open_pool(processes) as pool:
+            audits = (pool.run(audit, run.versions, each, usable_cores() // processes) for each in batches)
+            findings = combine(await asyncio.gather(*audits))
         slices = slices_by_version(run.versions)
         record = ClientsRecord(
             run.scenario, clock.time_zero, self._part, self._parts, self._timings, findings, slices

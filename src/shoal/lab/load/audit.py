@@ -13,13 +13,15 @@ from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.text.request import Request, parse_request
 from shoal.model.toy import toy_words
+from shoal.model.trunk.forward import fastest_kernels
 
 MAX_EXAMPLES = 10
+MOST_NUMPY_BYTES = 1 << 28  # NumPy would take hours over a larger trunk, so the C kernels stand in for it.
 
 
-def audit(versions: Sequence[Path], conversations: Sequence[Conversation]) -> Findings:
+def audit(versions: Sequence[Path], conversations: Sequence[Conversation], threads: int = 1) -> Findings:
     """A reference keeps the sequence that it saw last, so a conversation's earlier turns cost nothing."""
-    references = _load_references(tuple(versions))
+    references = _load_references(tuple(versions), threads)
     return combine(
         [
             _audit_turn(references, parse_request(msgspec.json.encode(each.body(number)), "chat"), turn)
@@ -38,9 +40,19 @@ def combine(findings: Sequence[Findings]) -> Findings:
     )
 
 
+def trunk_bytes(model: Model) -> int:
+    return sum(info.size_bytes for info in (*model.manifest.layers, model.manifest.ends))
+
+
 @functools.lru_cache(maxsize=1)
-def _load_references(versions: tuple[Path, ...]) -> dict[str, Reference]:
-    return {model.version: Reference(model, compute=expert.compute) for model in map(Model.open, versions)}
+def _load_references(versions: tuple[Path, ...], threads: int) -> dict[str, Reference]:
+    return {model.version: _load_reference(model, threads) for model in map(Model.open, versions)}
+
+
+def _load_reference(model: Model, threads: int) -> Reference:
+    if trunk_bytes(model) <= MOST_NUMPY_BYTES:
+        return Reference(model, compute=expert.compute)
+    return Reference(model, functools.partial(fastest_kernels, threads=threads), expert.compute)
 
 
 @functools.cache

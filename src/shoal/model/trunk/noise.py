@@ -29,7 +29,7 @@ def shuffled(label: str, count: int) -> NDArray[np.intp]:
 def random_linear(label: str, outputs: int, inputs: int, gain: float) -> Linear:
     """Each output's RMS is `gain` times the input's."""
     rows = noise(label, outputs, inputs)
-    lengths = np.sqrt((rows.astype(np.int64) ** 2).sum(axis=1) * hadamard_block(inputs))
+    lengths = np.sqrt(np.einsum("ij,ij->i", rows, rows, dtype=np.int64) * hadamard_block(inputs))
     return Linear.from_rows(rows, (gain / lengths).astype(np.float32))
 
 
