@@ -5,10 +5,12 @@ import numpy as np
 from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.dialect import TAGGED
 from shoal.model.text.doubts import TakeBack
+from shoal.model.text.facts import Facts, ValueRefused
 from shoal.model.text.grammar import Follower, Vocabulary
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.options import Options
 from shoal.model.text.sampler import Sampler
+from shoal.model.text.steps import has_long_steps
 from shoal.model.toy_text import toy_words
 
 
@@ -25,7 +27,14 @@ def allows(vocabulary, grammar, text):
     """As a whole reply."""
     options = Options(grammar=grammar)
     allowed = Follower(vocabulary, options).allowed_after(spelled(text))
-    return allowed is not None and bool(allowed[vocabulary.end_tokens(options)[0]])
+    if allowed is None or not allowed[vocabulary.end_tokens(options)[0]]:
+        return False
+    try:
+        if has_long_steps(grammar):
+            Facts(vocabulary, Constraint.unpack(grammar)).check_steps(spelled(text))
+    except ValueRefused:
+        return False
+    return True
 
 
 def writes(vocabulary, options, tokens):

@@ -15,6 +15,7 @@ from shoal.model.toy import make_toy
 from tests.model.grammars import allows, grammar_of
 
 STEPS = [1 / 512, 1 / 1024, 1 / 2048, 9.99, 1e-40, 3e-40, 3600, 0.00000989, 7e60, 101]
+STEPS += [20.46, 0.000291, 86400, 2**20, 99999989, 1.23e-7, 1.2345678e-33, 1.01e30]
 DRAFTS = [getattr(jsonschema, f"Draft{name}Validator") for name in (3, 4, 6, 7, 201909, 202012)]
 
 
@@ -57,10 +58,10 @@ def test_any_other_constraint_of_any_draft_is_refused_by_name(vocabulary):
             vocabulary.check(grammar_of({"items": {name: True}}))
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SHOAL_FUZZ_SEEDS", 40))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SHOAL_FUZZ_SEEDS", 80))))
 def test_a_step_allows_what_exact_fractions_allow(vocabulary, seed):
     rng = random.Random(seed)
-    drawn = float(f"{rng.randrange(1, 100)}e{rng.randint(-40, 9)}")
+    drawn = float(f"{rng.randrange(1, 10 ** rng.choice([2, 2, 5, 8]))}e{rng.randint(-40, 9)}")
     schema = {"type": "number", "multipleOf": STEPS[seed] if seed < len(STEPS) else drawn}
     step, times = Fraction(repr(schema["multipleOf"])), sorted(rng.sample(range(-3000, 9000, 3), 2))
     for name, count in zip(("exclusiveMinimum", "maximum"), times, strict=True):
@@ -83,7 +84,7 @@ def test_a_step_allows_what_exact_fractions_allow(vocabulary, seed):
             assert any(allows(vocabulary, grammar, each) for each in spellings) == fits(text), (schema, text)
 
 
-@pytest.mark.parametrize("step", [99999989, 1.23e-7, 1.2345678e-33, 1.01e30])
-def test_a_step_that_would_overflow_is_refused_by_name(vocabulary, step):
+@pytest.mark.parametrize("step", [100000007, 1 / 3, 1.23e-39])
+def test_a_step_beyond_the_limits_is_refused_by_name(vocabulary, step):
     with pytest.raises(BadInput, match="multipleOf"):
         vocabulary.check(grammar_of({"multipleOf": step}))

@@ -26,6 +26,7 @@ from shoal.model.text.limits import (
 )
 from shoal.model.text.markup import Splitter
 from shoal.model.text.parsing.schemas import Keywords
+from shoal.model.text.steps import Steps
 
 _NUMBER_START = re.compile("[-0-9.\u2212]")
 _DIGITS = re.compile("[0-9]+")
@@ -146,13 +147,15 @@ class _Reading:
         self.tokens: list[int] = []
         self.splitter = Splitter(constraint.markup)
         self.cursor = Cursor()  # In the last call's arguments, or else in the content.
+        self.content = ""  # Only if a schema holds it.
         self.names: list[str] = []
         self.arguments: list[str] = []  # One for each name.
         self._has_json_content = constraint.content is not None
         self._decode = codecs.getincrementaldecoder("utf-8")(errors="replace").decode
 
-    def feed(self, spelling: bytes) -> None:
-        for kind, text in self.splitter.feed(self._decode(spelling)):
+    def feed(self, spelling: bytes, is_last: bool = False) -> None:
+        parts = self.splitter.feed(self._decode(spelling))
+        for kind, text in parts + (self.splitter.finish() if is_last else []):
             if kind == "call":
                 self.cursor = Cursor()
                 self.names.append(text)
@@ -161,6 +164,7 @@ class _Reading:
                 self.cursor.feed(text)
                 self.arguments[-1] += text
             elif kind == "content" and self._has_json_content:
+                self.content += text
                 self.cursor.feed(text)
 
 
@@ -217,6 +221,15 @@ class Facts:
                     for text in (draft, reading.arguments[number - 1])
                 )
                 self._compare(reading.names[number - 1], [], first, second)
+
+    def check_steps(self, reply: list[int]) -> None:
+        """Of a whole reply. Calls in an open thought show only once it has ended."""
+        reading = _Reading(self._constraint)
+        reading.feed(b"".join(map(self._vocabulary.spell, reply)), is_last=True)
+        for tool, text in list(zip(reading.names, reading.arguments, strict=True)) or [("", reading.content)]:
+            fields = self._fields.get(tool)
+            if fields and (path := Steps(fields.root).first_miss(text)) is not None:
+                raise _refusal(tool, path, number_limits(fields.at(path)) or "simple enough to check")
 
     def _compare(self, tool: str, path: Path, first: Any, second: Any) -> None:
         if first == second:

@@ -35,7 +35,7 @@ class Fields(Document):
         with contextlib.suppress(TooIntricate):
             parts = self._parts([self.root])
             for step in path:
-                parts = self._parts(inner for part in parts for inner in _within(part, step))
+                parts = self._parts(inner for part in parts for inner in within(part, step))
             return parts
         return []
 
@@ -75,7 +75,7 @@ class Fields(Document):
         return list(found.values())
 
 
-def _within(part: Keywords, step: str | int) -> list[Schema]:
+def within(part: Keywords, step: str | int) -> list[Schema]:
     if isinstance(step, int):
         return [part.prefixItems[step] if step < len(part.prefixItems) else part.items]
     return [part.properties.get(step, part.additionalProperties), *part.patternProperties.values()]

@@ -21,6 +21,7 @@ from shoal.model.text.facts import Facts
 from shoal.model.text.grammar import Allowed, Follower, Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.text.scores import least_of_best, score
+from shoal.model.text.steps import has_long_steps
 from shoal.model.trunk import native
 from shoal.model.trunk.sampling import MIN_TEMPERATURE, chain, sample
 from shoal.model.trunk.softmax import EXP, softmax_levels
@@ -110,6 +111,8 @@ class Sampler:
         self.doubts.check(tokens, position, token)
         if token in self._end_tokens and self._facts:
             self._facts.check_drafts(reply)
+        if token in self._end_tokens and has_long_steps(self._options.grammar):  # Also for a toy.
+            Facts(self._vocabulary, Constraint.unpack(self._options.grammar)).check_steps(reply)
         return token
 
     def _replace(

@@ -1,13 +1,10 @@
 """The numbers that are multiples of a step, with any count of zeros at the end of their fractions."""
 
 import functools
-import json
 import math
 from collections.abc import Iterable
 from decimal import Decimal
 from fractions import Fraction
-
-from llguidance import LLMatcher
 
 from shoal.model.text.parsing.numbers import MAX_DIGITS, Bound, Range, signed
 from shoal.model.text.parsing.rules import Rules, Unsupported
@@ -15,15 +12,26 @@ from shoal.model.text.parsing.rules import Rules, Unsupported
 WHOLE_DIGITS = 20  # Beyond those of the bounds.
 _MOST_REMAINDERS = 100  # Each costs a terminal for each place.
 _LARGEST_DENOMINATOR = 2048  # It bounds the remainders at each decimal that lead to a multiple.
-_LARGEST_DIVISOR = 10**5  # llguidance searches through the remainders,
-_LARGEST_SCALE = 10**8  # adds decimals up in 32 bits,
-_EXACT_FLOATS = Decimal(10**15)  # and holds its bounds in floats.
+_MOST_DIGITS = 8  # A step with more is likelier a rounded fraction, such as a third, than meant as written.
 _ZEROS = r"/(\.0+)?/"
 
 
 def common_step(steps: Iterable[float]) -> Fraction:
     tops, bottoms = zip(*(Decimal(repr(step)).as_integer_ratio() for step in steps), strict=True)
     return Fraction(math.lcm(*tops), math.gcd(*bottoms))
+
+
+def is_long(written: float) -> bool:
+    """Whether a grammar leaves this step to `steps`, which divides once the reply is whole."""
+    step = common_step([written])
+    if 10**MAX_DIGITS % step.denominator:
+        return False
+    return _digits_and_places(step)[0] < 10**_MOST_DIGITS and not _has_few_remainders(step)
+
+
+def step_in_grammar(written: float) -> float:
+    """Of a long step, it is the worth of its last digit."""
+    return float(f"1e{_digits_and_places(common_step([written]))[1]}") if is_long(written) else written
 
 
 def multiples(rules: Rules, step: Fraction, within: Range) -> str | None:
@@ -34,15 +42,24 @@ def multiples(rules: Rules, step: Fraction, within: Range) -> str | None:
         return None
     if 10**MAX_DIGITS % step.denominator:
         raise Unsupported(f"a 'multipleOf' has more than {MAX_DIGITS} decimals")
+    if not _has_few_remainders(step):
+        raise Unsupported("a 'multipleOf' has too many digits")
+    longest = WHOLE_DIGITS + max([0, *(bound.value.adjusted() for bound in within if bound)])
+    form = _sizes(rules, *_digits_and_places(step), longest)
+    return signed(rules, within, lambda _: form)
+
+
+def _digits_and_places(step: Fraction) -> tuple[int, int]:
     divisor, places = int(step * 10**MAX_DIGITS), -MAX_DIGITS
     while not divisor % 10:
         divisor, places = divisor // 10, places + 1
+    return divisor, places
+
+
+def _has_few_remainders(step: Fraction) -> bool:
+    divisor, places = _digits_and_places(step)
     has_few_fractions = divisor <= _MOST_REMAINDERS**2 or step.denominator <= _LARGEST_DENOMINATOR
-    if (divisor if places >= 0 else step.numerator) > _MOST_REMAINDERS or not has_few_fractions:
-        return _by_llguidance(rules, step, within, divisor, places)
-    longest = WHOLE_DIGITS + max([0, *(bound.value.adjusted() for bound in within if bound)])
-    form = _sizes(rules, divisor, places, longest)
-    return signed(rules, within, lambda _: form)
+    return (divisor if places >= 0 else step.numerator) <= _MOST_REMAINDERS and has_few_fractions
 
 
 def _first(step: Fraction, low: Bound) -> Bound:
@@ -88,21 +105,3 @@ def _sizes(rules: Rules, divisor: int, places: int, longest: int) -> str:
 
     below_one = f'"0" {rules.either(ending(0)) if decimals else _ZEROS}'
     return rules.either([below_one, *digits((whole(d % of_whole, longest - 1) for d in range(10)), first=1)])
-
-
-def _by_llguidance(rules: Rules, step: Fraction, within: Range, divisor: int, places: int) -> str:
-    """It allows a fraction only as many decimals as the step has."""
-    low = within.low.value if within.low else -_EXACT_FLOATS
-    high = within.high.value if within.high else _EXACT_FLOATS
-    is_whole = step.denominator == 1
-    if not is_whole:  # It allows no zero after a bound's last decimal. No multiple lies so near.
-        margin = Decimal(10) ** places
-        low, high = low - margin if low < 0 else low, high + margin if high > 0 else high
-    low, high = max(low, -_EXACT_FLOATS), min(high, _EXACT_FLOATS)
-    fits = divisor * 10 ** max(places, 0) <= _LARGEST_DIVISOR and not _LARGEST_SCALE % step.denominator
-    if fits and low <= high and all(Decimal(repr(float(bound))) == bound for bound in (low, high)):
-        schema = {"type": "integer" if is_whole else "number", "multipleOf": float(step)}
-        body = f"%json {json.dumps(schema | {'minimum': float(low), 'maximum': float(high)})}"
-        if not LLMatcher.validate_grammar(f"start: {body}"):
-            return rules.rule(rules.rule(body) + r" /\.0+/?" * is_whole)
-    raise Unsupported("a 'multipleOf' has too many digits")

@@ -46,6 +46,10 @@ class Range(NamedTuple):
         low = max(lows, key=lambda bound: (bound.value, not bound.is_included), default=None)
         return cls(low, min(highs, default=None))
 
+    def holds(self, value: Decimal) -> bool:
+        point = Bound(value, True)
+        return not (Range(self.low, point).is_empty or Range(point, self.high).is_empty)
+
     @property
     def is_empty(self) -> bool:
         low, high = self

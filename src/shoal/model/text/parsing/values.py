@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import regex
 from msgspec import UNSET
 
-from shoal.model.text.parsing.multiples import common_step, multiples
+from shoal.model.text.parsing.multiples import common_step, multiples, step_in_grammar
 from shoal.model.text.parsing.numbers import Bound, Range, number
 from shoal.model.text.parsing.objects import Draft, Members, ObjectRule
 from shoal.model.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
@@ -143,13 +143,10 @@ class Values:
             return self._string([Keywords(minLength=least, maxLength=most)], texts)
 
     def _number(self, case: Case, is_integer: bool) -> str | None:
-        case = case + [_INTEGER_FORMATS[each.format] for each in case if each.format in _INTEGER_FORMATS]
-        lows = [bound for each in case for bound in _bounds(each.minimum, each.exclusiveMinimum)]
-        highs = [bound for each in case for bound in _bounds(each.maximum, each.exclusiveMaximum)]
-        steps = [each.multipleOf for each in case if each.multipleOf]
+        steps = [step_in_grammar(each.multipleOf) for each in case if each.multipleOf]
         step = common_step(steps + [1] * is_integer) if steps else None
         is_integer = is_integer or step == 1
-        within = Range.within(lows, highs, is_integer)
+        within = range_of(case, is_integer)
         if within.is_empty:
             return None
         if step and within.low and within.low == within.high:
@@ -239,6 +236,13 @@ class Values:
                 found.append(self._string(each, texts or None))
         usable = list(filter(None, found))
         return self._rules.either(usable) if len(usable) > 1 else next(iter(usable), None)
+
+
+def range_of(case: Case, is_integer: bool = False) -> Range:
+    case = case + [_INTEGER_FORMATS[each.format] for each in case if each.format in _INTEGER_FORMATS]
+    lows = [bound for each in case for bound in _bounds(each.minimum, each.exclusiveMinimum)]
+    highs = [bound for each in case for bound in _bounds(each.maximum, each.exclusiveMaximum)]
+    return Range.within(lows, highs, is_integer)
 
 
 def _for_key(case: Case, name: str | None, matched: Sequence[str], known: dict[str, str]) -> list[Schema]:
