@@ -17,7 +17,7 @@ KINDS = {"oneOf": [closed(kind={"const": "a"}, n=PRICE), closed(kind={"const": "
         (NUMBER | {"multipleOf": 20.46, "maximum": 169899.84}, "20.46", "20.47", "x"),
         (NUMBER | {"multipleOf": 0.000291, "maximum": 0.075951}, "-0.002910", "-0.002911", "x"),
         (BLOCKS | {"nullable": True}, "3145728", "3145729", "x"),
-        ({"items": PRICE}, '[19.980, "a", 999]', "[19.98, 20]", "x[1]"),
+        ({"items": PRICE}, "[19.980, 999]", "[19.98, 20]", "x[1]"),
         ({"patternProperties": {"^p": PRICE}}, '{"p1": 9.99}', '{"p1": 9.98}', "x.p1"),
         ({"anyOf": [PRICE, BLOCKS]}, "1048576", "1048577", "x"),
         ({"anyOf": [PRICE, {"maximum": 5}]}, "4", "6", "x"),
