@@ -160,3 +160,14 @@ def test_a_database_that_cannot_hold_a_store_is_refused_by_name(name):
     with pytest.raises(BadInput) as refusal:
         MongoStore(f"mongodb://127.0.0.1:{reserve_ports(1)}/{name}")
     assert name in str(refusal.value)
+
+
+def test_another_clusters_backup_moves_no_store_aside(tmp_path, crashed):
+    write_private(tmp_path / "secret", "s" * 32)
+    theirs, file = MemoryStore(), tmp_path / "theirs"
+    asyncio.run(theirs.put_if_absent(mark.KEY, mark.encode(mark.Mark("theirs", secret="another"))))
+    asyncio.run(back_up(theirs, file, "credit/", "credit/head"))
+    before = contents(tmp_path)
+    for done in shoal_store("restore", file, *crashed), shoal_store("set-aside", file, *crashed[1:]):
+        assert done.exit_code and "another cluster's secret" in done.output
+    assert contents(tmp_path) == before

@@ -195,7 +195,16 @@ def verify(file: Path) -> None:
 def set_aside(file: Path, config: Settings) -> None:
     """Verify the backup FILE, then move this stopped coordinator's store aside. Each member needs it."""
     backup.verify(file)
+    _check_own(file, config)
     _set_aside(config)
+
+
+def _check_own(file: Path, config: Settings) -> None:
+    if (own := backup.read(file, mark.KEY)) and mark.decode(own).secret not in ("", secret_mark(config)):
+        raise BadInput(
+            f"{file} was made under another cluster's secret, and not under {config.secret_file}. "
+            "If that secret is lost, restore the backup into an empty store"
+        )
 
 
 def _set_aside(config: Settings) -> None:
@@ -217,6 +226,7 @@ def _check_replaceable(file: Path, config: Settings, trial: bool) -> None:
         )
     if is_embedded(config) and file.samefile(config.dir / EMBEDDED_NAME):
         raise BadInput(f"{file} is the store itself: copy {EMBEDDED_NAME}* elsewhere, and restore that copy")
+    _check_own(file, config)
 
 
 @command.command()
