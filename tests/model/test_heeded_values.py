@@ -9,16 +9,21 @@ from shoal.model.text.fields import RequestError
 from shoal.model.text.request import lowest_revision
 from shoal.model.text.transcript import Transcript
 from tests.model.grammars import spelled
-from tests.model.test_tools import ALWAYS_THINKS, HELLO, TAGS, THINKS, TOOLS, TURNS, prepare, toy  # noqa: F401
+from tests.model.test_tools import ALWAYS_THINKS, HELLO, LISTS, TAGS, THINKS, TOOLS, TURNS, prepare, toy  # noqa: F401
 
 (USER,), SYSTEM = HELLO["messages"], {"role": "system", "content": "brief"}
 CALL = {"id": "1", "function": {"name": "tide", "arguments": "{}"}}
 CALLED = {"role": "assistant", "tool_calls": [CALL]}
+RESULT = {"role": "tool", "content": "low"}
 
 
 @pytest.fixture
 def ask(toy):  # noqa: F811
     return lambda template, **body: prepare(toy, template, body, stop_tokens=[0])
+
+
+def without(role):
+    return TURNS.replace("in messages", f"in messages if turn.role != '{role}'")
 
 
 def writing(call):
@@ -49,7 +54,12 @@ def test_a_template_with_another_form_of_calls_serves_only_chats_without_tools(a
 
 @pytest.mark.parametrize(
     "template",
-    [TURNS, TAGS, writing("<tool_call>{{ f | tojson }}"), '{{ tools }} <tool_call>\n{"name": …' + TURNS],
+    [
+        TURNS,
+        TAGS,
+        "{{ tools }}" + writing("<tool_call>{{ f | tojson }}"),
+        '{{ tools }} <tool_call>\n{"name": …' + TURNS,
+    ],
 )
 def test_a_template_with_the_common_form_or_none_takes_tools(ask, template):
     assert ask(template, tools=TOOLS)[2].markup.openers == ("<tool_call>",)
@@ -64,6 +74,30 @@ def test_a_system_message_that_the_template_drops_is_refused(ask):
         ask(only_first, messages=[USER, SYSTEM])
     with pytest.raises(RequestError, match="no system message"):
         ask(only_first.replace("loop.first", "false"), messages=[SYSTEM, USER])
+
+
+def test_a_system_message_that_a_later_one_would_replace_is_refused(ask):
+    only_last = "{{ messages | selectattr('role', 'eq', 'system') | list | last }}" + without("system")
+    assert ask(only_last, messages=[USER, SYSTEM])[2].prompt
+    with pytest.raises(RequestError, match="only one system message"):
+        ask(only_last, messages=[SYSTEM, USER, SYSTEM])
+    with pytest.raises(RequestError, match="only as the first"):
+        ask(only_last, messages=[USER, SYSTEM], tools=TOOLS)
+
+
+@pytest.mark.parametrize(
+    ("template", "body", "cause"),
+    [
+        (without("system"), {"tools": TOOLS}, "shows no tools"),
+        (TAGS.replace("{{ tools | tojson }}", ""), {"tools": TOOLS}, "shows no tools"),
+        (LISTS.replace(TURNS, without("tool")), {"messages": [USER, CALLED, RESULT]}, "no results"),
+    ],
+)
+def test_tools_or_results_that_the_template_drops_are_refused(ask, template, body, cause):
+    assert ask(template)[2].prompt
+    with pytest.raises(RequestError, match=cause) as refusal:
+        ask(template, **body)
+    assert refusal.value.param == min(body)
 
 
 def test_a_special_token_stops_the_reply(ask):
@@ -98,6 +132,7 @@ def said(**fields):
         (THINKS, switched(enable_thinking=True, thinking=False), "differ"),
         (THINKS, switched(thinking_budget=0), "has no 'thinking_budget'"),
         (THINKS, switched(turn=1), "has no 'turn'"),
+        (TURNS, {"parallel_tool_calls": "false", "tools": TOOLS}, "'parallel_tool_calls' is invalid"),
         (TURNS, said(images=["abcd"]), "'images'"),
         (TURNS, said(partial=True), "'partial'"),
         (TURNS, said(reasoning_details=[{"text": "hm"}]), "'reasoning_details'"),

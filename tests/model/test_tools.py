@@ -348,8 +348,11 @@ def test_the_prompt_says_when_an_order_of_keys_is_fixed(toy):
 def test_a_tool_that_is_too_large_loses_only_its_own_constraint(toy):
     huge = {"properties": {"a": {"enum": [f"{at:090}" for at in range(5000)]}}}
     body = {"tools": [*TOOLS, {"type": "function", "function": {"name": "huge", "parameters": huge}}]}
-    assert answer_if_allowed(toy, TAGS.replace("tools | tojson", "1"), body, CALL.replace("depth", "huge"))
-    assert not answer_if_allowed(toy, TAGS.replace("tools | tojson", "1"), body, CALL.replace("sea", "lake"))
+    template = TAGS.replace(
+        "tools | tojson", "(tools or [])[:1]"
+    )  # The context has no room for the huge one.
+    assert answer_if_allowed(toy, template, body, CALL.replace("depth", "huge"))
+    assert not answer_if_allowed(toy, template, body, CALL.replace("sea", "lake"))
 
 
 @pytest.mark.parametrize(

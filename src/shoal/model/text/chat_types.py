@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from shoal.model.text.fields import Json, RequestError, check_nested
+from shoal.model.text.fields import Json, RequestError, check_nested, convert
 
 Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.:/-]{1,128}\Z")]
 Message = dict[str, Any]  # As chat templates take it: `role`, `content`, and what tools add.
@@ -151,6 +151,7 @@ def check_places(given: Json) -> None:
         for call in message.get("tool_calls") or []:
             _check_filled(call, {"function", *_NOTES})
             _check_filled(call["function"], {"name", "description", "arguments", "parsed_arguments"})
+    convert("parallel_tool_calls", given.get("parallel_tool_calls"), bool | None)
     if wanted := given.get("response_format"):
         has_schema = wanted["type"] == "json_schema"
         check_nested("response_format", wanted, ["type", *["json_schema"] * has_schema])

@@ -5,13 +5,15 @@ from collections.abc import Iterator
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
-from shoal.model.text.body import Request
-from shoal.model.text.chat_types import Arguments, Message
+from shoal.model.text.body import Extras, Request, Tools
+from shoal.model.text.chat_types import Arguments, Function, Message
+from shoal.model.text.conversation import encode_conversation
 from shoal.model.text.dialect import TAGGED, Dialect, dialect_of
 from shoal.model.text.fields import RequestError
 from shoal.model.text.tokenizer import Text
 
 _OFFERED, _CALLED, _SAID, _ARGUMENTS = "probe_offered", "probe_called", "probe_said", '{"a":1}'
+_CALL_ID = "123456789"  # Some templates check its length.
 _SCHEMA = {"type": "object", "properties": {"a": {"type": "integer", "description": "A"}}, "required": ["a"]}
 _TOOLS = [{"type": "function", "function": {"name": _OFFERED, "description": "B", "parameters": _SCHEMA}}]
 _QUESTION: Message = {"role": "user", "content": "?"}
@@ -23,6 +25,9 @@ class _Habits(NamedTuple):
     has_known_calls: bool
     drops_first_system: bool
     drops_later_system: bool
+    drops_earlier_system: bool  # If another follows.
+    drops_tools: bool
+    drops_results: bool
 
 
 _HABITS = WeakKeyDictionary[Text, _Habits]()
@@ -31,16 +36,22 @@ _HABITS = WeakKeyDictionary[Text, _Habits]()
 def refusal_by_template(request: Request, text: Text) -> RequestError | None:
     """Nothing of this is noted at an import, so it holds for a model of any age."""
     if text not in _HABITS:
-        turns = [_SYSTEM, _QUESTION, {"role": "assistant", "content": "."}]
-        _HABITS[text] = _Habits(has_known_calls(text), _drops_system(text, []), _drops_system(text, turns))
+        _HABITS[text] = _habits(text)
     habits, param = _HABITS[text], request.prompt_param
     if (request.offers_tools or request.has_used_tools) and not habits.has_known_calls:
         message = "tools are not supported for this model: its chat template has an unknown form of calls"
         return RequestError(message, "tools" if request.offers_tools else param)
-    are_system = [message["role"] == "system" for message in request.messages]
-    if habits.drops_first_system and any(are_system[:1]):
+    if habits.drops_tools and request.offers_tools:
+        return RequestError("this model's chat template shows no tools", "tools")
+    roles = [message["role"] for message in request.messages]
+    if habits.drops_results and "tool" in roles:
+        return RequestError("this model's chat template shows no results of tools", param)
+    if habits.drops_first_system and "system" in roles[:1]:
         return RequestError("this model's chat template shows no system message", param)
-    if habits.drops_later_system and any(are_system[1:]):
+    if habits.drops_earlier_system and roles.count("system") > 1:
+        return RequestError("this model's chat template shows only one system message", param)
+    would_replace_tools = habits.drops_earlier_system and request.offers_tools
+    if (habits.drops_later_system or would_replace_tools) and "system" in roles[1:]:
         return RequestError("this model's chat template shows a system message only as the first", param)
     return None
 
@@ -55,15 +66,33 @@ def has_known_calls(text: Text) -> bool:
     return dialect is not TAGGED or not knows_tools or bool(_JSON_EXAMPLE.search(offer))
 
 
-def _drops_system(text: Text, earlier: list[Message]) -> bool:
-    shown = _shown(text, [*earlier, _SYSTEM | {"content": _SAID}, _QUESTION])
-    return bool(shown) and _SAID not in shown
+def _habits(text: Text) -> _Habits:
+    said, turns = _SYSTEM | {"content": _SAID}, [_QUESTION, {"role": "assistant", "content": "."}]
+    result = {"role": "tool", "tool_call_id": _CALL_ID, "content": _SAID}
+    return _Habits(
+        has_known_calls=has_known_calls(text),
+        drops_first_system=_drops(text, [said, _QUESTION]),
+        drops_later_system=_drops(text, [_SYSTEM, *turns, said, _QUESTION]),
+        drops_earlier_system=_drops(text, [said, *turns, _SYSTEM, _QUESTION]),
+        drops_tools=_drops(text, [_QUESTION], tool=_SAID),
+        drops_results=_drops(text, [*next(_calling()), result], tool=_CALLED),
+    )
+
+
+def _drops(text: Text, messages: list[Message], tool: str = "") -> bool:
+    """Whether the prompt lacks `_SAID`. A template that refuses the messages drops nothing in silence."""
+    functions = [Function(name=tool, description="B", parameters=_SCHEMA)]
+    tools = Tools(functions, [tool], is_required=False, is_parallel=True) if tool else None
+    try:
+        return _SAID not in text.show(encode_conversation(text, messages, Extras(tools=tools), []))
+    except RequestError:
+        return False
 
 
 def _calling() -> Iterator[list[Message]]:
-    """Templates differ in how they want a call's arguments and its content. Some check its id's length."""
+    """Templates differ in how they want a call's arguments and its content."""
     for arguments in (Arguments(_ARGUMENTS), Arguments(_ARGUMENTS).parsed()):
-        call = {"id": "123456789", "type": "function", "function": {"name": _CALLED, "arguments": arguments}}
+        call = {"id": _CALL_ID, "type": "function", "function": {"name": _CALLED, "arguments": arguments}}
         for content in ("", None):
             yield [_QUESTION, {"role": "assistant", "content": content, "tool_calls": [call]}]
 
