@@ -46,7 +46,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Request ids](request-ids.md)
 - [Restores, rotation and growth](operators.md)
 - [Split proofs](split-proofs.md)
-- [Tests that were changed for 0.2.1](changed-tests.md)
+- [Tests that were changed for 0.2.1 and 0.3.0](changed-tests.md)
 - [The black-box check, with a greedy account](bystanders.md), and [with a herd and true errors](surges.md)
 - [The browser's worker](browser-worker.md)
 - [The cost of a row at real width](rows-at-real-width.md)

@@ -1,4 +1,4 @@
-# Tests that were changed for 0.2.1
+# Tests that were changed for 0.2.1 and 0.3.0
 
 A fault test that is itself wrong is replaced with one as strict, and someone who did not write the change checks it.
 An independent review (model-run) read each test and check that lost or changed lines from `bd04b3a` to `111b93d`, and the last edits before those.
@@ -168,3 +168,22 @@ That review wrote the stricter judge, the old id's revision and the three cases,
 | Can it fail a right system where the old one did not? | Hardly. In three runs of the two tests, the only deadlines of up to 3 s that lost their excuse were those at the last freeze, where no burst comes |
 
 All eight such errors in six records came while the greedy account was at that very front. A rule that asks for that beside the hit store passes all eight, and the check now has that rule, as the review gave it.
+
+## 0.3.0: secrets, the store, credit, proxies and the front
+
+An independent review (model-run) read each test and check of these parts that lost or changed lines since `8a0946a`.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_up_folder`: three of damaged secrets | They asked for the vote. Two now ask for a refusal that changes no file | Stricter. `rotate` gets all 12 inputs, where it had one |
+| `test_restores`: five of the guess at a trial; `test_mark`; `test_histories` | A trial is now declared | Yes, for declared trials. **Not for a folder of 0.2.1 that served a restore elsewhere.** If it meets the old store before it has served under 0.3.0, it refuses that for itself alone |
+| `test_backup` | Only a trial needs an empty store | Yes. `test_replacing` shows that a real restore keeps the old store. It lacked another cluster's backup, which replaced the live store before it was refused. That has a fix and a test now |
+| `test_minting` | A right claim of a declined call is paid | Yes, for the new rule. It wants the exact balance after four claims |
+| The check `credit: declined`, and its doctor | The same reason. These claims now count under `at most once`, `all work` and `final` | Yes. It held for 167 claims in one run with `--faults=nodes`, and noticed the first and the last being doctored. That run shared four cores, and broke `ends: true errors` twice |
+| `test_strongbox` | Looks in the new folders, and loses all that was not synced. No cluster evicts another's receipts | Stricter (broken) |
+| `test_shelf` | No longer counts another cluster's receipts in memory | Yes. `test_strongbox` finds them on the disk (broken) |
+| `tests/open/`: a loss of power, and a plain rotation | They failed as expected, and now assert the documented limits | They ask for less than before, since no witness of that work is left. The other open tests of these parts moved, and pass |
+| `test_herds`, `test_silent_line` | Three wanted 429 for one request, and now set the herd's size to one. Two wanted a guess at who used up a deadline | Yes. The real size has its own tests (broken). One deadline grew from 0.5 to 2 s |
+| `test_guards` | Keys are the default, and the test of forwarded requests was deleted | **It was not.** `shoal up` served strangers behind any proxy. The refusal and its test are back |
+| `test_strangers`, `test_settings` | An unreadable hop is not the proxy; loopback needs keys | Stricter |
+| The front's rig, `test_coordinators`, `test_deployment`, `test_shared_failures` | State the former default, or follow a new name | Yes |
