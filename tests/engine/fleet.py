@@ -98,7 +98,7 @@ class Fleet:
             step(engine, self.now)
             return
         for is_urgent in {True, False} - self._out.keys():
-            if batch := engine.ready.plan_replies() if is_urgent else engine.plan_prompts(self.now):
+            if batch := engine.schedule(is_urgent, self.now):
                 self._out[is_urgent] = batch
         engine.release(self.now)
 

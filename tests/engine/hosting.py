@@ -28,11 +28,11 @@ def make_engine(models, kv_bytes=1 << 30, drafter=None, **rules):
 def commit(engine, batch, now):
     compute(batch)
     batch.took_s = UNIT_S * batch.weight
-    engine.commit(batch, now)
+    engine.update(batch, now)
 
 
 def step(engine, now):
     """Computes all that can be computed."""
-    while batch := engine.ready.plan_replies() or engine.plan_prompts(now):
+    while batch := engine.schedule(True, now) or engine.schedule(False, now):
         commit(engine, batch, now)
     engine.release(now)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from shoal.engine.chat import Timing
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.rules import Rules
 from tests.engine.drafters import Oracle
@@ -17,7 +18,7 @@ STRIDE_S = 0.2
 
 def release_at(cadence, sampled_at, last_released_at):
     tape = SimpleNamespace(sampled_at=[sampled_at], released=0, prompt_tokens=0)
-    chat = SimpleNamespace(tape=tape, released_at=last_released_at, last_gap_s=0.0, mean_burst=1.0)
+    chat = SimpleNamespace(tape=tape, timing=Timing(last_released_at))
     return cadence.release_at(chat, False)
 
 
@@ -64,7 +65,7 @@ def test_gaps_stretch_while_many_are_late_and_hardly_after_one_stall():
         cadence = cadence_after([STRIDE_S] * 100, [0.5] * 100)
         for share in late_shares:
             for gap in range(100):
-                cadence.add_gap(SimpleNamespace(released_at=0.0, mean_burst=1.0), gap >= 100 * share, 1.0)
+                cadence.add_gap(SimpleNamespace(timing=Timing(0.0)), gap >= 100 * share, 1.0)
             cadence.review(0)
         return release_at(cadence, 7.0, 7.0) - 7.0
 

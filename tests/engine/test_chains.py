@@ -159,7 +159,7 @@ def test_a_network_that_is_slow_only_under_load_does_not_shut_drafts_out():
         for _ in range(600):
             fleet.now += 1.5 * TURN_S
             fleet.turn()
-        assert fleet.engine._chats.door.headroom.of_idle > 2
+        assert fleet.engine._budget.headroom.of_idle > 2
         return sum(len(reply.tokens) for reply in replies)
 
     assert tokens_of(drafted_fleet(acceptance=0.8, chance=0.8)) > 1.5 * tokens_of(Fleet())
@@ -224,7 +224,9 @@ def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
     drafting, rng = Drafting(Rules(), None, ()), random.Random(0)
     for _ in range(200):
         drafts = rng.choice([0, 0, 0, 1, 3])
-        drafting.add_stride(SimpleNamespace(drafts=drafts), 1 + slowing * drafts + rng.gauss(0, 0.2))
+        drafting.add_stride(
+            SimpleNamespace(drafts=SimpleNamespace(count=drafts)), 1 + slowing * drafts + rng.gauss(0, 0.2)
+        )
     drafting.review(Conditions(0.0, 1.0, 1.0, 0.0, 0.0), 1.0, 1.0)
     assert least < drafting.bar < most
 

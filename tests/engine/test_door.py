@@ -164,7 +164,7 @@ def test_a_batch_of_prompts_keeps_to_its_budget_and_replies_do_not_wait_for_it()
     fleet.run_until(lambda: reply.tokens and not fleet._out)
     for _ in range(40):
         ask(fleet, 90)
-    batch = fleet._out[False] = fleet.engine.plan_prompts(fleet.now)
+    batch = fleet._out[False] = fleet.engine.schedule(False, fleet.now)
     assert Rules().prompt_budget_s / 2 < batch.expected_s <= Rules().prompt_budget_s
     fleet.stalled = batch
     fleet.finish(reply)

@@ -6,7 +6,7 @@ import re
 import numpy as np
 import pytest
 
-from shoal.engine.plan.scheduler import Scheduler
+from shoal.engine.plan.passes import Passes
 from shoal.model.text.doubts import Doubts
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.request import Resolved
@@ -149,8 +149,8 @@ def test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back(monkeypat
     script(monkeypatch, {CALL: 160, CALL[1:]: 150, "Low.": 140})
     reply, heard = Held(NO_CALLS), []
     wasted = sum(taken.wasted for taken in taken_back)
-    settle = Scheduler._settle
-    monkeypatch.setattr(Scheduler, "_settle", lambda *step: (settle(*step), step[1].say_progress()))
+    settle = Passes._settle
+    monkeypatch.setattr(Passes, "_settle", lambda *step: (settle(*step), step[1].say_progress()))
     monkeypatch.setattr(reply, "send", lambda message: (heard.append(message), Held.send(reply, message)))
     finish(Fleet(), reply)
     before = itertools.takewhile(lambda message: not isinstance(message, Token), heard)

@@ -19,7 +19,7 @@ def batch_of(advance, expected_s=0.01):
 async def test_only_a_tiny_batch_runs_on_the_event_loop():
     done = asyncio.Queue()
     runner = CpuRunner("test", done.put_nowait, None)
-    service = SimpleNamespace(_engine=SimpleNamespace(commit=lambda batch, now: done.put_nowait(batch)))
+    service = SimpleNamespace(_engine=SimpleNamespace(update=lambda batch, now: done.put_nowait(batch)))
     for expected_s in 0.0001, 0.01:
         EngineService._run(
             service, batch_of(lambda steps: threading.current_thread(), expected_s), runner, 0.001

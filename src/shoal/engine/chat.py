@@ -1,5 +1,6 @@
 """A chat, and its passes: runs of tokens on their way through the layers."""
 
+import enum
 import math
 from collections import deque
 from collections.abc import Callable
@@ -48,7 +49,44 @@ class GuessRecord:
         return min((self.kept + math.sqrt(self.kept) / 2 + prior * weight) / (self.expected + weight), 1.0)
 
 
+class Status(enum.Enum):
+    """Only the door sets it. A reply that outgrows its memory waits again."""
+
+    OUTSIDE = enum.auto()  # It is new, or has ended.
+    QUEUED = enum.auto()  # In its lane.
+    NEEDS_MEMORY = enum.auto()  # In its lane, where it has been first and did not fit.
+    AWAITS_PREFIX = enum.auto()  # In no lane, while another chat reads what it starts with.
+    RUNNING = enum.auto()  # Only now it has passes, and memory is promised to it.
+
+
+class DraftState:
+    __slots__ = ("chances", "count", "guesser", "is_open", "record")
+
+    def __init__(self) -> None:
+        self.is_open = False  # The drafter has been told of the chat.
+        self.guesser: Guesser | None = None
+        self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
+        self.count = 0  # In the present stride.
+        self.record = GuessRecord()
+
+
+class Timing(msgspec.Struct, gc=False):
+    """What the release buffer knows of a chat."""
+
+    released_at: float  # When its last token left. Infinite before the first.
+    release_at: float = math.inf  # When its next one will, if that is checked.
+    checked_at: float | None = None
+    stride_start: tuple[float, int] = 0.0, 0  # When its newest real token set out, and how many were sampled.
+    last_gap_s: float = 0.0  # Its last stride, divided by that stride's burst.
+    mean_burst: float = 1.0
+
+
 class Chat:
+    """While it runs, sequence.settled <= fed <= tape.drafted, and its passes end at `fed` without a hole.
+
+    `read_until` stays as it was when the chat was let in. The door feeds it only that far.
+    """
+
     def __init__(self, request: Start, sequence: Sequence) -> None:
         self.request, self.sequence = request, sequence
         self.tape, self.version = sequence.tape, sequence.version
@@ -66,10 +104,10 @@ class Chat:
         self.untold_taken_back = 0  # Tokens.
         self.unheard_since: float | None = None
 
+        self.status = Status.OUTSIDE
         self.turn = Turn()
         self.new_tokens = 0  # Those that had no KV when it joined its lane, or was let in.
         self.cached_tokens = 0
-        self.lacks_memory = False  # It has been first in its lane, and did not fit.
         self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.
         self.said_read = 0  # How far its listeners know it to be read.
         self.made = 0  # How many tokens have passed their check, with those that its constraint holds.
@@ -78,19 +116,9 @@ class Chat:
         self.fed = 0  # How many tokens have KV or a pass.
         self.passes: deque[Pass] = deque()  # In order, until they are checked.
 
-        self.is_drafted = False  # The drafter has been told of it.
-        self.guesser: Guesser | None = None
-        self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
-        self.drafts = 0  # In its present stride.
-        self.record = GuessRecord()
-
-        self.stride_start = 0.0, 0  # When its newest real token left, and how many were sampled by then.
-        self.last_gap_s = 0.0  # Its last stride, divided by that stride's burst.
-        self.mean_burst = 1.0
-        self.checked_at: float | None = None
+        self.drafts = DraftState()
         # The reader of a reply that has moved here has waited long enough.
-        self.released_at = -math.inf if self.is_under_way else math.inf
-        self.release_at = math.inf  # When its next one will, if that is checked.
+        self.timing = Timing(released_at=-math.inf if self.is_under_way else math.inf)
 
     @property
     def is_under_way(self) -> bool:

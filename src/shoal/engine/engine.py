@@ -1,10 +1,8 @@
 """The one door to an engine's logic, which does no I/O and takes the time as an argument.
 
-Its host passes in links, messages and ticks. Then it plans a batch, runs it anywhere, and commits it.
-
-    plan     All replies that are ready make one batch. Prompts make another, in their turn, within a budget.
-    run      Each kind has its own thread, so a reply waits for no prompt. A quick batch runs on the loop.
-    commit   Each pass's rows go to its layer's dispatcher as one job. The last layer samples tokens.
+Its host passes in links, messages and ticks. Then it schedules a batch, runs it anywhere, and updates the
+engine with it, as plan/scheduler.py tells. Replies and prompts have a thread each, so a reply waits for no
+prompt. A quick batch runs on the loop.
 
 It runs ahead on unchecked sums. A lie and a rejected draft both truncate a chat's tape, and only what is
 checked is released, shared or mirrored. A silent dispatcher's jobs go to the standby too.
@@ -22,7 +20,6 @@ from shoal.engine.plan.chats import Chats
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Peer, Routes
 from shoal.engine.rules import TICK_S, Rules
-from shoal.engine.run.batch import Batch
 from shoal.engine.version import Version
 from shoal.model.text.body import REVISION
 from shoal.model.text.options import Options
@@ -46,7 +43,8 @@ class Engine:
         self._rules = rules
         self._routes = Routes()
         self._chats = chats = Chats(kv_bytes, rules, self._routes, drafter, wake)
-        self._scheduler, self._jobs = chats.scheduler, chats.scheduler.jobs
+        scheduler = chats.scheduler
+        self._budget, self._jobs = scheduler.budget, scheduler.jobs
         self._peers: dict[Link, Peer] = {}
         self._watchers: dict[Link, Watch] = {}
         self._others: dict[Link, Load] = {}  # The other engines' last reports.
@@ -54,7 +52,8 @@ class Engine:
         self._ticks = 0
         self._reviewed_at: float | None = None
         self._busy = self._stranded_s = 0.0
-        self.ready, self.commit = chats.scheduler.ready, chats.scheduler.commit
+        self.schedule, self.update = scheduler.schedule, scheduler.update
+        self.ready, self.prompts_due_at = scheduler.ready, scheduler.prompts_due_at
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
             Start: self._on_start,
             Stop: chats.stop,
@@ -74,7 +73,7 @@ class Engine:
     def follow(self, versions: set[str], cells: list[Cell], engines: int, now: float) -> None:
         """The cluster's map has changed."""
         self._chats.retire(versions, now)
-        self._chats.door.window.engines = max(engines, 1)
+        self._budget.window.engines = max(engines, 1)
         self._routes.follow(cells)
 
     def on_dispatcher(self, name: str, link: Link) -> Callable[[list[FromDispatcher], float], None]:
@@ -103,22 +102,12 @@ class Engine:
         else:
             self._handlers[type(message)](link, message, now)
 
-    def plan_prompts(self, now: float) -> Batch | None:
-        """Only one such batch may be out at a time. It may run beside one of `ready.plan_replies`."""
-        door = self._chats.door
-        if door.due_at <= now or self._scheduler.moved:
-            door.admit(now)
-        return self.ready.plan_prompts() if self.ready.prompts else None
-
     def release(self, now: float) -> float:
         """Sends the tokens whose time has come. Returns when there will be more to do unasked."""
         outlet = self._chats.outlet
         if outlet.due_at <= now:
             outlet.release_due(now)
         return min(outlet.due_at, self.ready.look_at_parked(now)) if self.ready.parked else outlet.due_at
-
-    def prompts_due_at(self) -> float:
-        return -math.inf if self.ready.prompts or self._scheduler.moved else self._chats.door.due_at
 
     def tick(self, now: float, busy: float = 0.0) -> None:
         """Every TICK_S. `busy` is the share of its processors' time that the process has just used."""
@@ -140,16 +129,16 @@ class Engine:
             waiting=len(door.waiting),
             backlog_tokens=door.backlog_tokens,
             wait_s=door.longest_wait_s,
-            retry_after_s=door.headroom.wait_s(door.room),
-            work_tokens=self._scheduler.work_tokens,
+            retry_after_s=self._budget.headroom.wait_s(door.room),
+            work_tokens=chats.scheduler.passes.work_tokens,
             capacity_tokens_per_s=self._gauge.tokens_per_s,
             layer_s=[self._jobs.layer_s[layer] for layer in range(self._gauge.layers)],
             busy=self._busy,
-            slowdown=door.window.slowdown,
-            is_holding=door.window.is_holding,
+            slowdown=self._budget.window.slowdown,
+            is_holding=self._budget.window.is_holding,
             stride_s=chats.pace.stride_s,
             is_slow=chats.pace.is_slow,
-            share=door.window.share,
+            share=self._budget.window.share,
             lacks_memory=door.lacks_memory,
             idle_layer_s=self._gauge.row_s,
             fullness=self._routes.fullness(),

@@ -123,9 +123,9 @@ class EngineService:
         engine, rules, now = self._engine, self._rules, monotonic()
         self._outgoing.is_due = True
         try:
-            if self._replies.is_free and (batch := engine.ready.plan_replies()):
+            if self._replies.is_free and (batch := engine.schedule(True, now)):
                 self._run(batch, self._replies, rules.inline_replies_s)
-            if self._prompts.is_free and (batch := engine.plan_prompts(now)):
+            if self._prompts.is_free and (batch := engine.schedule(False, now)):
                 self._outgoing.flush()  # Replies' rows don't wait for it.
                 self._run(batch, self._prompts, rules.inline_prompts_s)
             due_at = engine.release(now)
@@ -148,13 +148,13 @@ class EngineService:
     def _run(self, batch: Batch, runner: CpuRunner, inline_s: float) -> None:
         if batch.expected_s < inline_s:
             compute(batch)
-            self._engine.commit(batch, monotonic())
+            self._engine.update(batch, monotonic())
         else:
             runner.run(batch)
 
     def _commit(self, batch: Batch) -> None:
         self._step_soon()
-        self._engine.commit(batch, monotonic())
+        self._engine.update(batch, monotonic())
 
     def _on_alarm(self, due_at: float) -> None:
         if self._alarm_at == due_at:

@@ -66,17 +66,17 @@ class Cadence:
         """Returns how long it counts as."""
         stride_s = min(stride_s, PAUSE_STRIDES * self.stride_s or stride_s)
         self.strides.add(stride_s, now)
-        chat.last_gap_s = stride_s / burst
+        chat.timing.last_gap_s = stride_s / burst
         burst = min(burst, self._rules.most_drafts + 1)
         weight = 1 / LEAST_SAMPLES
-        chat.mean_burst += max(weight, 1 / (self._bursts + 1)) * (burst - chat.mean_burst)
+        chat.timing.mean_burst += max(weight, 1 / (self._bursts + 1)) * (burst - chat.timing.mean_burst)
         self._bursts += 1
         self.mean_burst += max(weight / 8, 1 / self._bursts) * (burst - self.mean_burst)
         return stride_s
 
     def add_gap(self, chat: Chat, was_held: bool, now: float) -> None:
         self._gaps += 1
-        self._late_gaps += not was_held and now - chat.released_at > self._longest_gap_s(chat)
+        self._late_gaps += not was_held and now - chat.timing.released_at > self._longest_gap_s(chat)
 
     def review(self, now: float) -> None:
         rules = self._rules
@@ -107,12 +107,14 @@ class Cadence:
         rules, tape = self._rules, chat.tape
         if not rules.paced:
             return -math.inf
-        last_at = chat.released_at
-        usual_gap_s = min(self.stride_s / chat.mean_burst, chat.last_gap_s, rules.longest_first_delay_s)
+        last_at = chat.timing.released_at
+        usual_gap_s = min(
+            self.stride_s / chat.timing.mean_burst, chat.timing.last_gap_s, rules.longest_first_delay_s
+        )
         soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / 2
         if is_complete:
             return soonest
-        burstiness = min(chat.mean_burst - 1, 1)
+        burstiness = min(chat.timing.mean_burst - 1, 1)
         burst_s = burstiness * min(self.stride_s, rules.longest_stride_s)
         if last_at == math.inf:
             delay_s = self.first_delay_s + rules.first_burst_strides * burst_s
@@ -122,5 +124,5 @@ class Cadence:
         return max(soonest, min(sampled_at + delay_s, last_at + self._longest_gap_s(chat)))
 
     def _longest_gap_s(self, chat: Chat) -> float:
-        stretch = 1 + self._stretch + min(chat.mean_burst - 1, 1) * self._rules.burst_stretch
-        return self._long_stride_s * stretch / chat.mean_burst
+        stretch = 1 + self._stretch + min(chat.timing.mean_burst - 1, 1) * self._rules.burst_stretch
+        return self._long_stride_s * stretch / chat.timing.mean_burst

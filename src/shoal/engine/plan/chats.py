@@ -1,8 +1,6 @@
 """An engine's chats, from their start to their end: joining, resuming, refusing and stopping them."""
 
-import math
 from collections.abc import Callable, Collection, Mapping
-from statistics import fmean
 from typing import Literal
 
 from shoal.engine.chat import Chat, Recipient
@@ -11,14 +9,10 @@ from shoal.engine.kv.mirror import Copies, FirstCopy, Holds, Mirrors, NextCopy
 from shoal.engine.kv.pages import Pages
 from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
-from shoal.engine.plan.cadence import Cadence, quantile
-from shoal.engine.plan.door import Door
-from shoal.engine.plan.drafting import Conditions, Drafting
-from shoal.engine.plan.headroom import Strides
+from shoal.engine.plan.cadence import quantile
 from shoal.engine.plan.outlet import Outlet
 from shoal.engine.plan.pace import Pace
 from shoal.engine.plan.scheduler import Scheduler
-from shoal.engine.plan.window import Replies
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
@@ -37,10 +31,8 @@ class Chats:
         self.pages = Pages(kv_bytes)
         self.mirrors = Mirrors(rules)
         self._copies = Copies(self.pages, self.versions)
-        self._cadence = Cadence(rules)
-        self._drafting = Drafting(rules, drafter, self.by_key)
-        self.scheduler = Scheduler(rules, routes, self.pages, self._cadence, self._drafting, self)
-        self.door = Door(rules, self.pages, self.scheduler)
+        self.scheduler = scheduler = Scheduler(rules, routes, self.pages, drafter, self.by_key, self)
+        self.door, self._cadence = scheduler.door, scheduler.cadence
         self.outlet = Outlet(self._cadence, self._end)
         self.pace = Pace(rules)
         self._rules, self._wake = rules, wake
@@ -88,7 +80,7 @@ class Chats:
             self.mirrors.follow(chat.sequence, change.mirror)
 
     def send_copies(self) -> None:
-        computed = self.scheduler.work_tokens - self._copied_work_tokens
+        computed = self.scheduler.passes.work_tokens - self._copied_work_tokens
         self._copied_work_tokens += computed
         token_bytes = max((version.trunk.kv_bytes_per_token for version in self.versions.values()), default=0)
         self.mirrors.send_copies(computed * token_bytes)
@@ -128,16 +120,7 @@ class Chats:
             if chat.unheard_since is not None and now - chat.unheard_since > self._rules.unheard_s:
                 self._end(chat, now)
         self.pages.expire(now - self._rules.idle_kept_s)
-        self._cadence.review(now)
-        self._review_drafts(gauge, busy, others, elapsed_s)
-        stride_s, ready = self._cadence.stride_s, self.scheduler.ready
-        door, jobs = self.door, self.scheduler.jobs
-        strides = Strides(stride_s, self._cadence.mean_burst, jobs.quickest_s, ready.costs[True].batch_s)
-        door.headroom.review(gauge, strides, door.running, door.starting, elapsed_s)
-        replies = Replies(jobs.reply_jobs, jobs.away_s + jobs.inside_s, door.headroom.idle_stride_s)
-        queue = door.backlog_tokens if door.waiting or door.window.is_holding else 0
-        door.window.review(gauge, replies, queue, others, elapsed_s)
-        door.review(elapsed_s, now)
+        self.scheduler.review(gauge, busy, others, elapsed_s, now)
 
     def even_out(self, others: Mapping[Link, Load], elapsed_s: float, now: float) -> None:
         """Those move that have just had a token, since a move costs the reader a whole pass."""
@@ -147,8 +130,10 @@ class Chats:
         heirs = {
             link for link, load in others.items() if load.room and not (load.is_slow or load.lacks_memory)
         }
-        replies = [chat for chat in self.by_key.values() if chat.released_at <= now and not chat.sampled_all]
-        for chat in sorted(replies, key=lambda chat: -chat.released_at):
+        replies = [
+            chat for chat in self.by_key.values() if chat.timing.released_at <= now and not chat.sampled_all
+        ]
+        for chat in sorted(replies, key=lambda chat: -chat.timing.released_at):
             if moves and self.mirrors.hand_over(chat.sequence, heirs):
                 moves -= 1
                 self._fail(chat, "busy", now)
@@ -169,21 +154,21 @@ class Chats:
             "waiting_chats": len(self.door.waiting),
             "refusals_total": self._refusals,
             "door_wait_seconds": self.door.longest_wait_s,
-            "window_tokens": self.door.window.allowances[True].tokens,
-            "window_share": self.door.window.share,
-            "reply_slowdown": self.door.window.slowdown,
+            "window_tokens": self.scheduler.budget.window.allowances[True].tokens,
+            "window_share": self.scheduler.budget.window.share,
+            "reply_slowdown": self.scheduler.budget.window.slowdown,
             "kv_bytes": self.pages.used_bytes,
             "kv_promised_bytes": self.pages.promised_bytes,
             "tokens_total": self.outlet.released_tokens,
-            "work_tokens_total": self.scheduler.work_tokens,
+            "work_tokens_total": self.scheduler.passes.work_tokens,
             "recomputed_tokens_total": self.door.recomputed_tokens,
-            "rollbacks_total": self.scheduler.rollbacks,
+            "rollbacks_total": self.scheduler.passes.rollbacks,
             "layer_jobs_total": self.scheduler.jobs.reply_jobs,
             "layer_away_seconds_total": self.scheduler.jobs.away_s,
             "layer_inside_seconds_total": self.scheduler.jobs.inside_s,
-            "drafts_total": self._drafting.drafts,
-            "drafts_kept_total": self._drafting.kept_drafts,
-            "draft_bar": min(self._drafting.bar, 1.0),
+            "drafts_total": self.scheduler.drafting.drafts,
+            "drafts_kept_total": self.scheduler.drafting.kept_drafts,
+            "draft_bar": min(self.scheduler.drafting.bar, 1.0),
             "stride_seconds": self._cadence.stride_s,
             "stride_lateness": self.pace.lateness,
             "release_delay_seconds": self._cadence.delay_s,
@@ -210,21 +195,6 @@ class Chats:
 
     def on_late_drafts(self) -> None:
         self._wake()
-
-    def _review_drafts(
-        self, gauge: FleetUnits, busy: float, others: Collection[Load], elapsed_s: float
-    ) -> None:
-        door, ready, stride_s = self.door, self.scheduler.ready, self._cadence.stride_s
-        wait_s = fmean([door.longest_wait_s, *(load.wait_s for load in others)])
-        waiting = wait_s / (self._rules.full_wait_strides * stride_s or math.inf)
-        seen = Conditions(
-            max(gauge.fullness, gauge.busy, busy, waiting),
-            door.headroom.of_idle,
-            self._cadence.mean_burst,
-            ready.trunk_share(gauge.row_s),
-            ready.costs[True].batch_s / (gauge.row_s or math.inf),
-        )
-        self._drafting.review(seen, stride_s, elapsed_s)
 
     def _open(self, request: Start, version: Version, now: float) -> Chat:
         """Goes on from the front's tokens or from an earlier attempt here, whichever got further."""

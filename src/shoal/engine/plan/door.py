@@ -7,12 +7,11 @@ Short ones have their own lane and a quicker pace, and leave long ones a share.
 import math
 from typing import NamedTuple
 
-from shoal.engine.chat import Chat, Turn
+from shoal.engine.chat import Chat, Status, Turn
 from shoal.engine.kv.pages import Pages
-from shoal.engine.plan.headroom import Headroom
+from shoal.engine.plan.budget import Budget
 from shoal.engine.plan.lane import Lane
-from shoal.engine.plan.scheduler import Scheduler
-from shoal.engine.plan.window import PromptWindow
+from shoal.engine.plan.passes import Passes
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Queued
 
@@ -23,17 +22,15 @@ class Lanes(NamedTuple):
 
 
 class Door:
-    def __init__(self, rules: Rules, pages: Pages, scheduler: Scheduler) -> None:
-        self.headroom = Headroom(rules)
-        self.window = PromptWindow(rules)
+    def __init__(self, rules: Rules, pages: Pages, passes: Passes, budget: Budget) -> None:
         self.due_at = math.inf  # When `admit` may be able to do more.
         self.running = 0
         self.lacks_memory = False  # At the last review.
         self.waiting: dict[Chat, float] = {}  # With when each was last told.
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
-        self._rules, self._pages, self._scheduler = rules, pages, scheduler
+        self._rules, self._pages, self._passes, self._budget = rules, pages, passes, budget
         self._lanes: dict[str, Lanes] = {}  # By version, so that one without holders holds up no other.
-        self._sharing: list[Chat] = []  # They wait, outside their lanes, for a prefix that is being read.
+        self._sharing: list[Chat] = []  # Those that await a prefix.
         self._kept: dict[bytes, tuple[float, Turn]] = {}  # For a retry, each with its expiry.
 
     @property
@@ -44,7 +41,7 @@ class Door:
     @property
     def room(self) -> float:
         """How many more chats it would not refuse."""
-        headroom = self.headroom
+        headroom = self._budget.headroom
         return headroom.most_chats - self.running - self.starting if headroom.is_overloaded else math.inf
 
     @property
@@ -64,7 +61,7 @@ class Door:
         if patience_s == math.inf or chat.is_under_way:
             return None
         if self.room < 1:
-            return self.headroom.wait_s(self.room)
+            return self._budget.headroom.wait_s(self.room)
         chat.turn = self._turn(chat, now)
         lane = self._lane(chat)
         wait_s = self._time_s(lane, lane.tokens_ahead(chat.turn.due))
@@ -81,32 +78,33 @@ class Door:
         self.waiting[chat] = now
         self._join(chat, now)
         self.admit(now)
-        if not chat.sequence.running:
+        if chat.status is not Status.RUNNING:
             self._tell(chat, self.wait_s(chat), now)
 
     def leave(self, chat: Chat, now: float) -> None:
+        status, chat.status = chat.status, Status.OUTSIDE
         if self.waiting.pop(chat, None) is not None:
             self._kept[chat.request.key] = now + self._rules.place_kept_s, chat.turn
-            if chat in self._sharing:
+            if status is Status.AWAITS_PREFIX:
                 self._sharing.remove(chat)
             else:
                 self._lane(chat).leave(chat)
-        elif chat.sequence.running:
-            self._scheduler.stop(chat)
+        elif status is Status.RUNNING:
+            self._passes.stop(chat)
             self._pages.rest(chat.sequence, now)
             self._lane(chat).recount(chat)
             self.running -= 1
-            self.headroom.on_end()
+            self._budget.headroom.on_end()
         self._try_again()
 
     def wait_s(self, chat: Chat) -> float:
         lane = self._lane(chat)
-        if chat in self._sharing:
+        if chat.status is Status.AWAITS_PREFIX:
             return self._time_s(lane, chat.unread_tokens)
         return self._time_s(lane, lane.tokens_ahead(chat.turn.due) - chat.new_tokens)
 
     def admit(self, now: float) -> None:
-        self.due_at, moved = math.inf, self._scheduler.moved
+        self.due_at, moved = math.inf, self._passes.moved
         while moved:
             chat = moved.pop()
             self._lane(chat).recount(chat)
@@ -118,14 +116,14 @@ class Door:
         for short, long in self._lanes.values():
             is_held |= self._fill(long, short.flying_tokens, now) | self._fill(short, 0, now)
         if not is_held:
-            self.window.on_free()
+            self._budget.window.on_free()
 
     def review(self, elapsed_s: float, now: float) -> None:
         self._kept = {key: kept for key, kept in self._kept.items() if kept[0] >= now}
         self.lacks_memory = any(lane.lacks_memory for lane in self._every_lane())
         stale_at = now - self._rules.notice_period_s
         for lane in self._every_lane():
-            lane.review(elapsed_s, self.window.allowances[lane.is_long].tokens)
+            lane.review(elapsed_s, self._budget.window.allowances[lane.is_long].tokens)
             for chat, ahead in lane.with_tokens_ahead():
                 if self.waiting[chat] <= stale_at:
                     self._tell(chat, self._time_s(lane, ahead), now)
@@ -144,7 +142,7 @@ class Door:
 
     def _fill(self, lane: Lane, beside_tokens: int, now: float) -> bool:
         """Starts passes while the window allows, beside others in flight. Returns whether any is held."""
-        rules, allowance = self._rules, self.window.allowances[lane.is_long]
+        rules, allowance = self._rules, self._budget.window.allowances[lane.is_long]
         least_tokens = rules.pass_tokens * (1 if lane.is_long else 2)  # These never wait for the window.
         taken_tokens = min(beside_tokens, (1 - rules.long_share) * allowance.tokens)
         while lane.waiting or lane.unfed:
@@ -154,19 +152,19 @@ class Door:
                 return True
             if not (chat := self._next_to_read(lane, now)):
                 break
-            fed = self._scheduler.read(chat)
+            fed = self._passes.read(chat)
             lane.on_fed(chat, fed)
             allowance.spend(fed, now)
         return False
 
     def _next_to_read(self, lane: Lane, now: float) -> Chat | None:
         """A long prompt that waits for the trunk is not passed, since that would not be any quicker."""
-        can_read = self._scheduler.can_read
+        can_read = self._passes.can_read
         first = next((chat for chat in lane.unfed if lane.is_long or can_read(chat)), None)
         while lane.waiting and not lane.lacks_memory and not (first and first.turn <= lane.waiting[0].turn):
             chat = lane.waiting[0]
             short, long = self._lanes[chat.version.id]
-            if self.running + 1 > self.headroom.most_chats and not chat.is_under_way:
+            if self.running + 1 > self._budget.headroom.most_chats and not chat.is_under_way:
                 break
             if lane is short and long.lacks_memory and self._is_starving(long) and not chat.is_under_way:
                 break
@@ -176,15 +174,15 @@ class Door:
             self._reuse(chat, now)
             if self._pages.prefixes.is_being_read(chat.sequence):
                 lane.leave(chat)
-                self._sharing.append(chat)
+                self._await_prefix(chat)
             elif self._let_in(chat, now):
                 lane.leave(chat)
                 del self.waiting[chat]
-                lane.passed_tokens, chat.lacks_memory = 0, False
+                lane.passed_tokens = 0
                 long.passed_tokens += long.lacks_memory * self._tokens_to_promise(chat)
                 return chat
             else:
-                lane.lacks_memory = chat.lacks_memory = True
+                lane.lacks_memory, chat.status = True, Status.NEEDS_MEMORY
         return first if first and can_read(first) else None
 
     def _reuse(self, chat: Chat, now: float) -> None:
@@ -204,7 +202,7 @@ class Door:
 
     def _must_yield(self, long: Lane, short: Lane) -> bool:
         """The same the other way round. A chat with few new tokens may need the most memory of all."""
-        if not (short.waiting and short.waiting[0].lacks_memory):
+        if not (short.waiting and short.waiting[0].status is Status.NEEDS_MEMORY):
             return False
         return short.waiting[0].is_under_way or not self._is_starving(long)
 
@@ -212,23 +210,30 @@ class Door:
         sequence = chat.sequence
         if not self._pages.run(sequence, self._tokens_to_promise(chat)):
             return False
+        chat.status = Status.RUNNING
         self.running += 1
         chat.cached_tokens = min(sequence.settled, len(sequence.given))
         if chat.is_under_way:
             self.recomputed_tokens += chat.unread_tokens - 1
         chat.say_started()
-        self._scheduler.begin(chat, now)
+        self._passes.begin(chat, now)
         self._lane(chat).recount(chat)
         return True
 
     def _join(self, chat: Chat, now: float) -> None:
         """The lane that suits what it still lacks, unless another chat is reading that."""
         if self._pages.prefixes.is_being_read(chat.sequence):
-            self._sharing.append(chat)
+            self._await_prefix(chat)
             return
         if chat.turn.is_long != (chat.unread_tokens > self._rules.short_prompt_tokens):
             chat.turn = self._turn(chat, now)
+        if chat.status is not Status.NEEDS_MEMORY:
+            chat.status = Status.QUEUED
         self._lane(chat).join(chat)
+
+    def _await_prefix(self, chat: Chat) -> None:
+        chat.status = Status.AWAITS_PREFIX
+        self._sharing.append(chat)
 
     def _turn(self, chat: Chat, now: float) -> Turn:
         is_long, request = chat.unread_tokens > self._rules.short_prompt_tokens, chat.request
@@ -257,7 +262,7 @@ class Door:
         return min(chat.most_tokens, chat.sequence.known + self._rules.promised_tokens)
 
     def _time_s(self, lane: Lane, tokens: int) -> float:
-        tokens_per_s = self.window.gauge.tokens_per_s
+        tokens_per_s = self._budget.window.gauge.tokens_per_s
         return tokens * max(lane.token_s, 1 / tokens_per_s if tokens_per_s else 0.0)
 
     def _tell(self, chat: Chat, wait_s: float, now: float) -> None:

@@ -78,20 +78,20 @@ class Drafting:
         self.splits_chains = is_cheap and self._fullness < rules.drafts_end_at / 2
 
     def add_stride(self, chat: Chat, of_usual: float) -> None:
-        self._slowing.add(chat.drafts, min(of_usual, self._rules.most_drafts + 1))
-        chat.drafts = 0
+        self._slowing.add(chat.drafts.count, min(of_usual, self._rules.most_drafts + 1))
+        chat.drafts.count = 0
 
     def open(self, chat: Chat) -> None:
         """A drafter may read the whole prompt, so it hears of a chat only once drafts are wanted."""
         if self._drafter and self.is_wanted and chat.most_tokens - chat.sequence.known > 2:
-            chat.is_drafted = True
+            chat.drafts.is_open = True
             try:
-                chat.guesser = self._drafter.open(chat.request)
+                chat.drafts.guesser = self._drafter.open(chat.request)
             except Exception:
                 log.exception("the drafter failed")
 
     def close(self, chat: Chat) -> None:
-        guesser, chat.guesser = chat.guesser, None
+        guesser, chat.drafts.guesser = chat.drafts.guesser, None
         try:
             if guesser:
                 guesser.close()
@@ -99,15 +99,15 @@ class Drafting:
             log.exception("the drafter failed")
 
     def ask(self, chat: Chat, offer: Offer) -> None:
-        if not chat.is_drafted:
+        if not chat.drafts.is_open:
             self.open(chat)
         most = min(self._rules.most_drafts, chat.most_tokens - chat.tape.sampled - 1)
-        chat.record.fade(CHAT_MEMORY)
+        chat.drafts.record.fade(CHAT_MEMORY)
         self._record.fade(ENGINE_MEMORY)
         bar = self.bar / self._trust(chat)
-        if chat.guesser and most > 0 and bar <= 1:
+        if chat.drafts.guesser and most > 0 and bar <= 1:
             try:
-                chat.guesser.guess(chat.tape.tokens, most, bar, offer)
+                chat.drafts.guesser.guess(chat.tape.tokens, most, bar, offer)
             except Exception:
                 log.exception("the drafter failed")
                 self.close(chat)
@@ -124,14 +124,14 @@ class Drafting:
                 break
             chain.append(Guess(int(token), chance))
         self.drafts += len(chain)
-        chat.drafts = len(chain)
+        chat.drafts.count = len(chain)
         return chain
 
     def judge(self, chat: Chat, chance: float, kept: bool) -> None:
         self.kept_drafts += kept
-        for record in chat.record, self._record:
+        for record in chat.drafts.record, self._record:
             record.kept += kept
             record.expected += chance
 
     def _trust(self, chat: Chat) -> float:
-        return chat.record.trust(self._record.trust(1.0, DOUBT), DOUBT)
+        return chat.drafts.record.trust(self._record.trust(1.0, DOUBT), DOUBT)

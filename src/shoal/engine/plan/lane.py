@@ -10,7 +10,7 @@ from bisect import bisect_left, insort
 from collections.abc import Iterator
 from operator import attrgetter
 
-from shoal.engine.chat import Chat
+from shoal.engine.chat import Chat, Status
 from shoal.engine.rules import REMEMBERED_S
 
 _turn_of = attrgetter("turn")
@@ -66,7 +66,7 @@ class Lane:
 
     def recount(self, chat: Chat) -> None:
         """A chat that it has let in has been fed, has settled, has been cut back, or has stopped."""
-        is_reading = chat.sequence.running and chat.sequence.settled < chat.read_until
+        is_reading = chat.status is Status.RUNNING and chat.sequence.settled < chat.read_until
         flying = min(chat.fed, chat.read_until) - chat.sequence.settled if is_reading else 0
         self.flying_tokens += flying - self._flying.pop(chat, 0)
         if flying:

@@ -20,7 +20,7 @@ class Outlet:
     def release_due(self, now: float) -> None:
         while self._alarms and self._alarms[0][0] <= now:
             due_at, _, chat = heapq.heappop(self._alarms)
-            if chat.release_at == due_at:
+            if chat.timing.release_at == due_at:
                 self._release_one(chat, True, now)
                 self.release(chat, now)
         self.due_at = self._alarms[0][0] if self._alarms else math.inf
@@ -35,8 +35,8 @@ class Outlet:
         while tape.released < tape.checked:
             due_at = self._cadence.release_at(chat, is_complete)
             if due_at > now:
-                if due_at < chat.release_at:
-                    chat.release_at = due_at
+                if due_at < chat.timing.release_at:
+                    chat.timing.release_at = due_at
                     heapq.heappush(self._alarms, (due_at, next(self._serial), chat))
                     self.due_at = self._alarms[0][0]
                 return
@@ -49,11 +49,11 @@ class Outlet:
             self._release_one(chat, False, now)
 
     def stop(self, chat: Chat) -> None:
-        chat.release_at = math.inf
+        chat.timing.release_at = math.inf
 
     def _release_one(self, chat: Chat, was_held: bool, now: float) -> None:
         self._cadence.add_gap(chat, was_held, now)
         chat.tape.released += 1
-        chat.released_at, chat.release_at = now, math.inf
+        chat.timing.released_at, chat.timing.release_at = now, math.inf
         self.released_tokens += 1
         chat.tell()

@@ -1,0 +1,260 @@
+"""Moves each chat's passes through the layers, and commits what comes of them.
+
+Nothing is settled, and so released, shared or mirrored, until every result under it is checked,
+and its sampler can no longer take it back.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import Protocol
+
+from shoal.engine.chat import Chat, Pass
+from shoal.engine.drafter import Guess
+from shoal.engine.kv.pages import Pages
+from shoal.engine.plan.cadence import Cadence
+from shoal.engine.plan.drafting import Drafting
+from shoal.engine.plan.ready import Ready
+from shoal.engine.remote.jobs import Jobs
+from shoal.engine.remote.routes import Routes
+from shoal.engine.rules import Rules
+from shoal.engine.run.batch import Batch
+from shoal.model.text.sampler import Pick
+from shoal.model.trunk.forward import PAGE_TOKENS
+
+
+class Events(Protocol):
+    def on_checked(self, chat: Chat, now: float) -> None:
+        """More of its tokens are."""
+
+    def on_outgrown(self, chat: Chat, now: float) -> None:
+        """It has no memory for its next token, and no pass."""
+
+    def on_grammar_failed(self, chat: Chat, now: float) -> None: ...
+
+    def on_cut_in_doubt(self, chat: Chat, now: float) -> None:
+        """Its last tokens are in doubt, and this engine can't hold the ones that would tell."""
+
+    def on_late_drafts(self) -> None:
+        """There is work to plan, though no message has come."""
+
+
+class Passes:
+    def __init__(
+        self, rules: Rules, routes: Routes, pages: Pages, cadence: Cadence, drafting: Drafting, events: Events
+    ) -> None:
+        self.ready = Ready(rules)
+        self.jobs = Jobs(routes, self, self.ready.add)
+        self.moved: set[Chat] = set()  # Their prompts have, so the door may be able to send more.
+        self.rollbacks = 0
+        self.work_tokens = 0
+        self._rules, self._pages, self._cadence = rules, pages, cadence
+        self._drafting, self._events = drafting, events
+
+    def begin(self, chat: Chat, now: float) -> None:
+        """A chat is let in. The door feeds its prompt, unless that is little enough to go as a reply."""
+        settled = chat.sequence.settled
+        chat.fed, chat.said_read, chat.new_tokens = settled, settled, chat.unread_tokens
+        is_reply = chat.new_tokens <= (self._rules.pass_tokens if chat.is_under_way else 1)
+        chat.read_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
+        chat.timing.mean_burst = self._cadence.mean_burst
+        self._drafting.open(chat)
+        self._reply(chat, now)
+
+    def can_read(self, chat: Chat) -> bool:
+        """Not while two of its passes still wait for the trunk."""
+        return len(chat.passes) < 2 or chat.passes[-2].layer > 0
+
+    def read(self, chat: Chat) -> int:
+        """Starts the prompt's next pass, if it has one. Returns its tokens."""
+        if chat.fed >= chat.read_until:
+            return 0
+        start, end = chat.fed, min(chat.fed + self._rules.pass_tokens, chat.read_until)
+        # A scored prompt's tokens go on the tape like drafts that are always right.
+        chat.tape.tokens += chat.sequence.given[chat.tape.drafted : end + 1]
+        self._start_pass(chat, end)
+        return end - start
+
+    def stop(self, chat: Chat) -> None:
+        self._cut_back(chat, chat.sequence.settled, chat.tape.checked)
+        self._drafting.close(chat)
+        chat.drafts.is_open = False
+        self.moved.discard(chat)
+
+    def commit(self, batch: Batch, now: float) -> None:
+        self.ready.costs[batch.is_urgent].learn(batch)
+        for pass_, rows in zip(batch.advancing, batch.rows):  # noqa: B905  A keyword slows the call.
+            if not pass_.live:
+                continue
+            layer = pass_.layer
+            pass_.layer, pass_.mixed = layer + 1, None
+            if pass_.following:
+                self._let_follow(pass_.following, layer)
+            if layer == 0 and not pass_.is_reply:
+                self.moved.add(pass_.chat)
+            if pass_.layer < pass_.version.layers:
+                self.jobs.ask(pass_, layer, rows, now)
+            elif pass_.scored:
+                # The last layer's experts feed nothing but the logits.
+                row_bytes = len(rows) // (pass_.end - pass_.start)
+                self.jobs.ask(pass_, layer, rows[-row_bytes * pass_.scored :], now)
+            else:
+                self._finish(pass_, now)
+        for index, sampling in enumerate(batch.samplings):
+            if sampling.pass_.live:
+                self._commit_picks(sampling.pass_, batch.picks[index], now)
+
+    def on_checked(self, pass_: Pass, now: float) -> None:
+        if pass_.finished_at is not None:
+            if pass_.is_reply:
+                self._cadence.lags.add(now - pass_.finished_at, now)
+            self._settle(pass_.chat, now)
+
+    def on_wrong(self, pass_: Pass, now: float) -> None:
+        chat = pass_.chat
+        self.rollbacks += 1
+        # Its first token stays, unless that is only a draft.
+        tokens = pass_.start + (pass_.start < chat.tape.sampled)
+        self._cut_back(chat, pass_.start, max(tokens, chat.tape.checked))
+        self.moved.add(chat)
+        self._reply(chat, now)
+
+    def _reply(self, chat: Chat, now: float) -> None:
+        """Starts a pass for the newest token and its drafts, if that token has none."""
+        tape = chat.tape
+        if not chat.read_until <= chat.fed < tape.sampled or chat.sampled_all:
+            return
+        if tape.sampled - tape.checked >= self._rules.most_unchecked_tokens and chat.passes:
+            return
+        if not self._pages.promise(chat.sequence, tape.sampled):
+            if not chat.passes:
+                self._events.on_outgrown(chat, now)
+            return
+        chat.timing.stride_start = now, tape.sampled
+        if self._drafting.is_wanted:
+            self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
+        self._start_chain(chat)
+
+    def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
+        tape = chat.tape
+        if (
+            not (guesses and chat.drafts.guesser and tape.sampled == tape.drafted == position)
+            or chat.sampled_all
+        ):
+            return
+        if chat.passes and chat.passes[-1].failed:
+            return
+        chain = self._drafting.cut(chat, guesses)
+        if chain and self._pages.promise(chat.sequence, position + len(chain)):
+            tape.tokens += [guess.token for guess in chain]
+            chat.drafts.chances = {at: guess.chance for at, guess in enumerate(chain, position)}
+            if chat.fed == position:  # They are late, and follow the newest token through the layers.
+                self._start_chain(chat)
+                self._events.on_late_drafts()
+
+    def _start_chain(self, chat: Chat) -> None:
+        tape = chat.tape
+        if chat.drafts.chances and self._drafting.splits_chains:
+            for end in range(max(tape.sampled, chat.fed + 1), tape.drafted):
+                self._start_pass(chat, end)
+        self._start_pass(chat, tape.drafted)
+
+    def _start_pass(self, chat: Chat, end: int) -> None:
+        self._pages.grow(chat.sequence, end)
+        pass_ = Pass.of(chat, chat.fed, end)
+        if chat.passes and (previous := chat.passes[-1]).finished_at is None:
+            pass_.previous, previous.following = previous, pass_
+        if pass_.previous is None or pass_.previous.layer > 0:
+            self.ready.add(pass_)
+        chat.passes.append(pass_)
+        chat.fed = end
+
+    def _commit_picks(self, pass_: Pass, picks: list[Pick], now: float) -> None:
+        chat, tape = pass_.chat, pass_.chat.tape
+        was_drafted = False
+        for pick in picks:
+            was_drafted = tape.append(pick, now)
+            if chance := chat.drafts.chances.pop(tape.sampled - 1, None):
+                self._drafting.judge(chat, chance, was_drafted)
+        rejected = pass_.scored - len(picks)
+        if not picks:
+            pass_.failed = True
+            self._cut_back(chat, pass_.end, tape.drafted)
+        elif rejected or not was_drafted or chat.sampled_all:
+            pass_.end -= rejected
+            self._cut_back(chat, pass_.end, tape.sampled)
+            if rejected:
+                self.jobs.keep(pass_, rejected)
+            if pass_.is_reply:
+                self._end_stride(chat, now)
+        elif pass_.following:
+            self._let_follow(pass_.following, pass_.layer)
+        self._reply(chat, now)
+        self._finish(pass_, now)
+
+    def _end_stride(self, chat: Chat, now: float) -> None:
+        """The newest real token and its drafts have yielded all that they will."""
+        began_at, sampled = chat.timing.stride_start
+        stride_s = self._cadence.add_stride(chat, now - began_at, chat.tape.sampled - sampled, now)
+        if usual_s := self._cadence.stride_s:
+            self._drafting.add_stride(chat, stride_s / usual_s)
+
+    def _let_follow(self, following: Pass, layer: int) -> None:
+        """The pass before it has left this layer."""
+        if following.layer == layer and (following.mixed is not None or layer == 0):
+            self.ready.add(following)
+
+    def _finish(self, pass_: Pass, now: float) -> None:
+        pass_.finished_at = now
+        if following := pass_.following:
+            pass_.following = following.previous = None
+        if not pass_.jobs:
+            self.on_checked(pass_, now)
+
+    def _settle(self, chat: Chat, now: float) -> None:
+        sequence, tape, passes = chat.sequence, chat.tape, chat.passes
+        was_settled, was_checked = sequence.settled, tape.checked
+        while passes and passes[0].finished_at is not None and not passes[0].jobs:
+            if passes[0].failed and (taken := passes[0].taken_back):
+                chat.sampler.doubts.take_back(taken)
+                chat.untold_taken_back += taken.wasted + 1  # The token before them is read again too.
+                chat.made, chat.wasted = taken.position, chat.wasted + passes[0].end - taken.position
+                self._cut_back(chat, taken.position - 1, taken.position)
+                self.moved.add(chat)
+            elif passes[0].failed:
+                self._events.on_grammar_failed(chat, now)
+                return
+            else:
+                kept = chat.made = passes.popleft().end + 1
+                if passes or not chat.is_over:
+                    kept = chat.sampler.doubts.kept(tape.tokens, kept)
+                sequence.settled, tape.checked = max(sequence.settled, kept - 1), max(tape.checked, kept)
+        self.work_tokens += sequence.settled - was_settled
+        if was_settled < chat.read_until:
+            self.moved.add(chat)
+        if was_settled < chat.read_until or was_settled // PAGE_TOKENS < sequence.settled // PAGE_TOKENS:
+            self._pages.prefixes.publish(sequence)
+        self._reply(chat, now)
+        if tape.checked > was_checked:
+            chat.wasted, chat.said_read = 0, min(chat.said_read, tape.checked)
+            self._time_checks(chat, tape.checked - max(was_checked, len(sequence.given)), now)
+            self._events.on_checked(chat, now)
+        if tape.checked < tape.sampled and not passes and chat.sampled_all:
+            self._events.on_cut_in_doubt(chat, now)
+
+    def _time_checks(self, chat: Chat, tokens: int, now: float) -> None:
+        for _ in range(tokens):
+            if chat.timing.checked_at is not None:
+                self._cadence.unpaced_gaps.add(now - chat.timing.checked_at, now)
+            chat.timing.checked_at = now
+
+    def _cut_back(self, chat: Chat, fed: int, tokens: int) -> None:
+        """Abandons the passes from position `fed` on, and all but so many tokens."""
+        while chat.passes and chat.passes[-1].start >= fed:
+            pass_ = chat.passes.pop()
+            pass_.live = False
+            self.jobs.cancel(pass_)
+            if pass_.previous:
+                pass_.previous.following = None
+        chat.fed = fed
+        chat.drafts.chances.clear()
+        chat.tape.truncate(tokens)
