@@ -144,7 +144,10 @@ class Script:
 
 
 def make_files(rng, count, hidden=64, intermediate=32):
-    return [encode_slice(0, 4 * i, **random_tensors(rng, 4, hidden, intermediate)) for i in range(count)]
+    return [
+        encode_slice(0, 4 * i, **random_tensors(rng, 4, hidden, intermediate), rounded=i % 2 == 0)
+        for i in range(count)
+    ]
 
 
 def load(files):

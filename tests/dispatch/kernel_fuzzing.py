@@ -97,6 +97,20 @@ def fuzz_results(spoiler, numbers):
             spoiler.call(expert_kernels.add_sums, vectors, hidden)
 
 
+def fuzz_compact_proofs(spoiler, numbers):
+    slices = random_slices(numbers, 32, spoiler.rng.choice([16, 48]))
+    checker, keys = checker_for(slices)
+    work, binding = encode_work(wild_work(numbers, slices, 5)), exactly(numbers.bytes(76))
+    exact = exactly(compute(slices, work)[1])
+    proof = exactly(expert_kernels.compact(slices, work, exact, binding) or b"")
+    check = partial(expert_kernels.compact_terms, checker._r1)
+    for _ in range(5):
+        spoiler.call(expert_kernels.compact, slices, work, exact, binding)
+        spoiler.call(check, keys, work, proof, binding)
+    for _ in range(40):
+        spoiler.call(lambda mangled: check(keys, work, mangled, binding), proof)
+
+
 def fuzz(seed):
     """Returns how many calls were refused."""
     spoiler = Spoiler(random.Random(seed))
@@ -106,4 +120,5 @@ def fuzz(seed):
     for path in expert_kernels.paths():
         expert_kernels.use_path(path)
         fuzz_results(spoiler, np.random.default_rng(seed))
+        fuzz_compact_proofs(spoiler, np.random.default_rng(seed))
     return spoiler.refused

@@ -32,8 +32,13 @@ def random_tensors(rng: np.random.Generator, experts: int, hidden: int, intermed
 def random_slices(
     rng: np.random.Generator, hidden: int, intermediate: int, count: int = 2, experts: int = 4
 ) -> tuple[Slice, ...]:
+    """Every other one is rounded, from the first."""
     return tuple(
-        Slice.from_bytes(encode_slice(0, i * experts, **random_tensors(rng, experts, hidden, intermediate)))
+        Slice.from_bytes(
+            encode_slice(
+                0, i * experts, **random_tensors(rng, experts, hidden, intermediate), rounded=i % 2 == 0
+            )
+        )
         for i in range(count)
     )
 

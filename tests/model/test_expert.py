@@ -39,7 +39,10 @@ def test_the_known_answer():
         self_test(lambda slices, work: compute(slices, work[:20] + b"\0" + work[21:]))
 
 
-def test_the_result_is_near_that_of_ordinary_floats(toy):
+@pytest.mark.parametrize(("rounded", "error"), [(False, 0.02), (True, 0.03)])
+def test_the_result_is_near_that_of_ordinary_floats(toy, rounded, error, monkeypatch):
+    for held in toy:
+        monkeypatch.setattr(held, "rounded", rounded)
     work = random_work(np.random.default_rng(1), toy, 1, 8)._replace(floor=-20)
     (row,) = work.rows
     expected = np.zeros(64)
@@ -49,7 +52,7 @@ def test_the_result_is_near_that_of_ordinary_floats(toy):
         active = hadamard(gate / (1 + np.exp(-gate)) * up)
         expected += held.down[offset] @ active * held.down_scales[offset] * weight
     found = expert_numpy.evaluate(toy, work)[0][0] * 2.0**work.floor
-    assert np.linalg.norm(found - expected) < 0.02 * np.linalg.norm(expected)
+    assert np.linalg.norm(found - expected) < error * np.linalg.norm(expected)
 
 
 @pytest.mark.usefixtures("path")

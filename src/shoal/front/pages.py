@@ -8,6 +8,7 @@ from aiohttp.typedefs import Handler
 
 from shoal.front.http import json_response
 from shoal.model.experts import expert
+from shoal.model.experts.compact import KNOWN_BINDING, compact
 from shoal.version import __version__
 
 WEB = Path(__file__).with_name("web")
@@ -36,9 +37,10 @@ def _known_call() -> dict[str, bytes]:
     expert.self_test()
     (held,), work = expert.known_call()
     arrays = held.gate_up, held.gate_up_scales, held.down, held.down_scales, held.sigmoid
-    file = expert.encode_slice(held.layer, held.first_expert, *arrays)
+    file = expert.encode_slice(held.layer, held.first_expert, *arrays, rounded=held.rounded)
     sums, proofs = expert.compute((held,), work)
-    return {"slice": file, "work": work, "sums": sums, "proofs": proofs}
+    made = {"sums": sums, "proofs": proofs, "compact": compact((held,), work, proofs, KNOWN_BINDING)}
+    return {"slice": file, "work": work, "binding": KNOWN_BINDING, **made}
 
 
 async def _serve_known_call(request: web.Request) -> web.Response:

@@ -17,14 +17,14 @@ from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.experts import expert_native
-from shoal.model.experts.expert_numpy import find_expert, read_call
+from shoal.model.experts.expert_numpy import find_expert, read_call, rounding_shift, squared_length
 from shoal.model.experts.packing import pack
 from shoal.model.experts.slices import Slice
 from shoal.model.experts.work import SUMS, Work
 
 # These mirror expert.cu.
 _EXPERT = struct.Struct("<4Qf")  # a Piece is this, and then:
-_PICK = struct.Struct("<2f2i4x")
+_PICK = struct.Struct("<2f3i")
 _CALL = struct.Struct("<7Q4i")
 _MAX_BATCH = 8
 _LINES_PER_BLOCK = 16
@@ -156,9 +156,11 @@ def compute(slices: tuple[Slice, ...], work: bytes) -> tuple[bytes, bytes]:
 
 def _plan(slices: tuple[Slice, ...], call: Work) -> _Plan:
     picks = [(number, row.scale, pick) for number, row in enumerate(call.rows) for pick in row.picks]
+    squares = [squared_length(row.values) for row in call.rows]
     by_expert: dict[int, list[bytes]] = {}
     for index, (number, scale, (expert, gate)) in enumerate(picks):
-        by_expert.setdefault(expert, []).append(_PICK.pack(scale, gate, number, index))
+        step = 1 << rounding_shift(find_expert(slices, expert)[0], squares[number], gate)
+        by_expert.setdefault(expert, []).append(_PICK.pack(scale, gate, number, index, step))
     pieces: list[bytes] = []
     batches: list[int] = []
     for expert, packed_picks in by_expert.items():

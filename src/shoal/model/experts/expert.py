@@ -15,7 +15,7 @@ __all__ = ["Compute", "Slice", "WrongArithmetic", "compute", "encode_slice", "se
 
 Compute = Callable[[tuple[Slice, ...], bytes], tuple[bytes, bytes]]
 
-_KNOWN_ANSWER = "bc90549c88c1e62e683e035fd49fb1ce89248cba55e2fc66fa3651d32bca6207"
+_KNOWN_ANSWER = "24c5e73935d93d205db17e5e58eed18715a601a97ff9e59a22ea72e072117f7c"
 
 
 class WrongArithmetic(RuntimeError):
@@ -40,7 +40,7 @@ def self_test(backend: Compute = compute) -> None:
         raise WrongArithmetic("the experts' arithmetic failed its known-answer test")
 
 
-def known_call() -> tuple[tuple[Slice, ...], bytes]:
+def known_call(*, rounded: bool = True) -> tuple[tuple[Slice, ...], bytes]:
     """Full-range values, since int8 libraries may saturate, at scales that reach both clamps of the shift."""
     experts, hidden, intermediate = 2, 208, 96
     gate_up = _noise("gate_up", experts, 2 * intermediate, hidden)
@@ -53,6 +53,7 @@ def known_call() -> tuple[tuple[Slice, ...], bytes]:
         down=_noise("down", experts, hidden, intermediate),
         down_scales=np.array([0.003, 0.007], np.float32),
         sigmoid=np.arange(SIGMOID_SIZE, dtype=np.float32) / np.float32(SIGMOID_SIZE),
+        rounded=rounded,
     )
     values = _noise("rows", 7, hidden)
     values[0] = -128

@@ -3,7 +3,8 @@
 With the primitives of arithmetic.py, a row is `values, scale = quant(rot(x), 8)`. One expert for it is:
 
     acc  = gate_up . values                                  int32: this is the piece's proof
-    g, u = clip(f32(acc) * gate_up_scales * scale, +-2^40)
+    q    = (acc + (2^s >> 1)) >> s                           s is the piece's shift: see `rounding_shift`
+    g, u = clip(f32(q << s) * gate_up_scales * scale, +-2^40)
     h    = g * SIG[rint(clip(g * 256, +-4096)) + 4096] * u   SIG is the sigmoid's table, from the slice
     t    = rot(h) * down_scale * gate
     k    = clip(ex(t) - 7, floor, floor + 24)                floor is a constant of the layer
@@ -26,6 +27,7 @@ from shoal.model.experts.slices import ExpertRange, Slice
 from shoal.model.experts.work import SUMS, Work, read_work
 
 MAX_SHIFT = 24
+MAX_ROUNDING_SHIFT = 15
 MAX_ACTIVATION = np.float32(2.0**40)  # far above any real one; it keeps every later step finite
 MAX_ROW_TERMS = 2**17  # of a row's experts times `intermediate`: its sum then fits packing.SUM_BITS
 MAX_CALL_VALUES = 2**26  # in the sums and proofs together: it bounds the memory that a call takes
@@ -84,14 +86,41 @@ def batches(held: Sequence[Held], work: Work) -> Iterator[ExpertPieces[Held]]:
         yield ExpertPieces(holder, offset, pieces, rows, values, scales, gates)
 
 
+def squared_length(values: NDArray[np.int8]) -> float:
+    wide = values.astype(np.float64)
+    return float(wide @ wide)
+
+
+def rounding_shift(holder: ExpertRange, squares: float, gate: float) -> int:
+    """The largest s up to 15 with 2 * 4^s * gate^2 <= the row's squared length, or else 0.
+
+    That leaves about six bits of an accumulator, and fewer where the gate is small. Both sides are exact in
+    float64. Slices of the first revision are not rounded.
+    """
+    shifts = range(MAX_ROUNDING_SHIFT, 0, -1) if holder.rounded else ()
+    return next((shift for shift in shifts if 2 * 4**shift * gate * gate <= squares), 0)
+
+
+def rounding_shifts(batch: ExpertPieces[Held]) -> Vector:
+    """[pieces, 1]"""
+    pieces = zip(map(squared_length, batch.values), batch.gates[:, 0].tolist(), strict=True)
+    return np.array([[rounding_shift(batch.holder, squares, gate)] for squares, gate in pieces], np.int64)
+
+
+def round_off(accumulators: Vector, shifts: Vector) -> Vector:
+    """In steps of 2^shift. Ties round up."""
+    return (accumulators + (1 << shifts >> 1)) >> shifts
+
+
 def activate(batch: ExpertPieces[Held], accumulators: Vector, floor: int) -> tuple[NDArray[np.int8], Vector]:
     """From the gate and up products to the input of `down`, in units of 2^(floor + shift).
 
     accumulators: [pieces, 2 * intermediate] -> [pieces, intermediate], and shifts: [pieces, 1]
     """
-    holder = batch.holder
+    holder, shifts = batch.holder, rounding_shifts(batch)
+    rounded = round_off(accumulators, shifts) << shifts
     with np.errstate(over="ignore"):  # each infinity is clipped at once
-        scaled = accumulators.astype(np.float32) * holder.gate_up_scales[batch.offset] * batch.scales
+        scaled = rounded.astype(np.float32) * holder.gate_up_scales[batch.offset] * batch.scales
         scaled = scaled.clip(-MAX_ACTIVATION, MAX_ACTIVATION)
         gate, up = scaled[:, : holder.intermediate], scaled[:, holder.intermediate :]
         steps = np.rint((gate * np.float32(TABLE_STEPS)).clip(-SIGMOID_MIDDLE, SIGMOID_MIDDLE))

@@ -2,7 +2,7 @@
 
 For secret vectors r1 and r2, an expert's keys are r1 . gate_up and r2 . down. Accumulators are right if
 r1 . accumulators = key1 . input, and a sum is right if r2 . sum = the sum of key2 . activations.
-A wrong result passes with chance 1 / P, at a cost linear in the widths instead of quadratic.
+A wrong result passes with chance 2^-60, at a cost linear in the widths instead of quadratic.
 
 P is 2^61 - 1, and the limits on widths keep any error below it. r1 and r2 come from the cluster's secret by
 SHAKE-256. From a piece's checked accumulators, the cheap middle steps give its term: key2 . (down's input) <<
@@ -18,7 +18,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
-from shoal.model.experts import expert_native
+from shoal.model.experts import compact_numpy, expert_native
 from shoal.model.experts.expert_numpy import common_shape
 from shoal.model.experts.proof_numpy import P, Residues, SliceKeys
 from shoal.model.experts.slices import Slice, take, view_tensors
@@ -60,8 +60,17 @@ class Checker:
         self._require_shape(keys)
         return keys
 
-    def terms(self, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes | memoryview) -> list[int] | None:
-        """For each piece, r2 . (its output) mod P; or None if the proofs are malformed or wrong."""
+    def terms(
+        self, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes | memoryview, binding: bytes = b""
+    ) -> list[int] | None:
+        """For each piece, r2 . (its output) mod P; or None if the proofs are malformed or wrong.
+
+        They may be compact only if the call had a nonce. `binding` is then that nonce and the ticket.
+        """
+        if binding and proofs[:1] == compact_numpy.MARK:
+            kernels = expert_native.kernels if expert_native.BUILT else compact_numpy
+            terms: list[int] | None = kernels.compact_terms(self._r1, keys, work, proofs, binding)
+            return terms
         return _backend.terms(self._r1, keys, work, proofs)
 
     def read_sums(self, sums: bytes | memoryview, rows: int) -> list[tuple[bytes, int]] | None:

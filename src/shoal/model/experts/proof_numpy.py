@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import hadamard
-from shoal.model.experts.expert_numpy import activate, batches, common_shape, read_call
+from shoal.model.experts.expert_numpy import activate, batches, common_shape, find_expert, read_call
 from shoal.model.experts.packing import PROOF_BITS, SUM_BITS, Vector, pack, split, unpack, unpack_all
 from shoal.model.experts.slices import ExpertRange, Tensors, take
+from shoal.model.experts.work import Work
 
 P = 2**61 - 1
 
@@ -27,7 +28,7 @@ class SliceKeys(ExpertRange):
         self.native = self.hold(self.gate_up, self.down, keys=True)
 
 
-def _dot(residues: Residues, vector: NDArray[Any]) -> int:
+def dot(residues: NDArray[Any], vector: NDArray[Any]) -> int:
     return int(sum(map(operator.mul, residues.tolist(), vector.tolist())) % P)
 
 
@@ -39,33 +40,44 @@ def project(secret: bytes, weights: NDArray[np.int8]) -> bytes:
     return np.array((sums << places.astype(object)).sum(axis=0) % P, "<u8").tobytes()
 
 
+def read_secret(r1: bytes, keys: tuple[SliceKeys, ...]) -> Vector:
+    secret = np.frombuffer(r1, "<i8")
+    if len(secret) != 2 * common_shape(keys)[1]:
+        raise BadInput("the keys are of another shape than the secret")
+    return secret
+
+
+def true_residues(keys: tuple[SliceKeys, ...], call: Work) -> list[int]:
+    """For each piece, r1 . accumulators, by its key."""
+    found = ((row, *find_expert(keys, expert)) for row in call.rows for expert, _ in row.picks)
+    return [dot(holder.gate_up[offset], row.values) for row, holder, offset in found]
+
+
+def terms_of(keys: tuple[SliceKeys, ...], call: Work, accumulators: Vector) -> list[int]:
+    """From accumulators that are known to be right, rounded or not."""
+    found = [0] * len(accumulators)
+    for batch in batches(keys, call):
+        values, shifts = activate(batch, accumulators[batch.pieces], call.floor)
+        for i, piece in enumerate(batch.pieces):
+            found[piece] = (dot(batch.holder.down[batch.offset], values[i]) << int(shifts[i, 0])) % P
+    return found
+
+
 def terms(
     r1: bytes, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes | memoryview
 ) -> list[int] | None:
     call = read_call(keys, work)
-    secret = np.frombuffer(r1, "<u8")
-    if len(secret) != 2 * common_shape(keys)[1]:
-        raise BadInput("the keys are of another shape than the secret")
-    by_expert = list(batches(keys, call))
-    found = [0] * sum(len(row.picks) for row in call.rows)
-    unpacked = unpack_all(bytes(proofs), len(found), len(secret), PROOF_BITS)
-    if unpacked is None:
+    secret, expected = read_secret(r1, keys), true_residues(keys, call)
+    unpacked = unpack_all(bytes(proofs), len(expected), len(secret), PROOF_BITS)
+    if unpacked is None or [dot(secret, vector) for _, vector in unpacked] != expected:
         return None
-    for batch in by_expert:
-        accumulators = np.array([unpacked[piece][1] for piece in batch.pieces])
-        values, shifts = activate(batch, accumulators, call.floor)
-        gate_up_key, down_key = batch.holder.gate_up[batch.offset], batch.holder.down[batch.offset]
-        for i, piece in enumerate(batch.pieces):
-            if _dot(secret, accumulators[i]) != _dot(gate_up_key, batch.values[i]):
-                return None
-            found[piece] = (_dot(down_key, values[i]) << int(shifts[i, 0])) % P
-    return found
+    return terms_of(keys, call, np.array([vector for _, vector in unpacked]))
 
 
 def read_sums(r2: bytes, sums: bytes | memoryview, rows: int) -> list[tuple[bytes, int]] | None:
     secret = np.frombuffer(r2, "<u8")
     unpacked = unpack_all(bytes(sums), rows, len(secret), SUM_BITS)
-    return None if unpacked is None else [(packed, _dot(secret, vector)) for packed, vector in unpacked]
+    return None if unpacked is None else [(packed, dot(secret, vector)) for packed, vector in unpacked]
 
 
 def add_sums(sums: list[bytes], hidden: int) -> bytes:

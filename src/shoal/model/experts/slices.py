@@ -19,6 +19,7 @@ from shoal.model.experts.work import MAX_FACTOR
 WIDTH_STEP = 16
 MAX_WIDTH = 2**15  # accumulators then fit int32
 MAX_EXPERTS = 2**16
+ROUNDING_REVISION = 2  # of the arithmetic: from this one on, accumulators are rounded
 
 Tensors = Mapping[str, NDArray[Any]]
 
@@ -65,12 +66,20 @@ def _shared_table(data: bytes) -> Floats:
     return table
 
 
+def _layout_tensor(layout: tuple[int, ...], rounded: bool) -> NDArray[np.int32]:
+    return np.array([*layout, ROUNDING_REVISION] if rounded else layout, np.int32)
+
+
 class ExpertRange:
     """What a slice and the keys that check it have in common: all but the weights."""
 
     def __init__(self, tensors: Tensors) -> None:
-        layout: list[int] = take(tensors, "layout", np.int32, 5).tolist()
-        self.layer, self.first_expert, self.experts, self.hidden, self.intermediate = layout
+        # The revision lengthens the layout, so that a worker which does not know it refuses the file.
+        self.rounded = "layout" in tensors and tensors["layout"].size > 5
+        layout: list[int] = take(tensors, "layout", np.int32, 6 if self.rounded else 5).tolist()
+        self.layer, self.first_expert, self.experts, self.hidden, self.intermediate = layout[:5]
+        if self.rounded and layout[5] != ROUNDING_REVISION:
+            raise BadInput(f"the experts need revision {layout[5]} of the arithmetic")
         if self.layer < 0 or not 0 <= self.first_expert < self.first_expert + self.experts <= MAX_EXPERTS:
             raise BadInput(f"no layer {self.layer} has {self.experts} experts from {self.first_expert} on")
         for width in (self.hidden, self.intermediate):
@@ -90,7 +99,7 @@ class ExpertRange:
             return None
         arrays = gate_up, down, self.gate_up_scales, self.down_scales, self.sigmoid
         return expert_native.kernels.hold(
-            keys, self.first_expert, self.experts, self.hidden, self.intermediate, *arrays
+            keys, self.rounded, self.first_expert, self.experts, self.hidden, self.intermediate, *arrays
         )
 
     @property
@@ -99,7 +108,7 @@ class ExpertRange:
 
     def common_tensors(self) -> Tensors:
         return {
-            "layout": np.array(self.layout, np.int32),
+            "layout": _layout_tensor(self.layout, self.rounded),
             "gate_up_scales": self.gate_up_scales,
             "down_scales": self.down_scales,
             "sigmoid": self.sigmoid,
@@ -136,6 +145,8 @@ def encode_slice(
     down: NDArray[np.int8],
     down_scales: Floats,
     sigmoid: Floats,
+    *,
+    rounded: bool = False,
 ) -> bytes:
     """The file of a slice. The same arguments give the same bytes.
 
@@ -143,7 +154,7 @@ def encode_slice(
     down: [experts, hidden, intermediate], with a scale for each expert.
     """
     given: Tensors = {
-        "layout": np.array([layer, first_expert, *down.shape], np.int32),
+        "layout": _layout_tensor((layer, first_expert, *down.shape), rounded),
         "gate_up": gate_up,
         "gate_up_scales": gate_up_scales,
         "down": down,

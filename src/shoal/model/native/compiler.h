@@ -31,6 +31,7 @@
 #ifdef SHOAL_GNU_C
 
 #define SHOAL_UNROLL_SIX _Pragma("GCC unroll 6")
+#define SHOAL_UNROLL_ALL _Pragma("GCC unroll 64")
 #define shoal_copy __builtin_memcpy
 #define shoal_fill __builtin_memset
 #define shoal_prefetch_line __builtin_prefetch
@@ -44,6 +45,7 @@ SHOAL_INLINE unsigned shoal_bit_length(uint64_t value) {
 #include <string.h>
 
 #define SHOAL_UNROLL_SIX
+#define SHOAL_UNROLL_ALL
 #define shoal_copy memcpy
 #define shoal_fill memset
 #ifdef SHOAL_X86

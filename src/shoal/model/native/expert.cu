@@ -14,6 +14,7 @@ struct Piece {
     const float *scales, *sigmoid;
     float down_scale, scale, gate;
     int row, index;  // `index` is the piece's place in the work
+    int step;        // to which its accumulators are rounded: a power of two
 };
 
 struct Call {
@@ -132,7 +133,8 @@ __device__ float swiglu(const Call &call, const Piece &piece, int at) {
     const i64 *accumulators = call.proofs + piece.index * 2 * call.intermediate;
     float halves[2];
     for (int half = 0; half < 2; half++, at += call.intermediate) {
-        const float scaled = times(times(__int2float_rn(accumulators[at]), piece.scales[at]), piece.scale);
+        const int rounded = ((int)accumulators[at] + piece.step / 2) & -piece.step;
+        const float scaled = times(times(__int2float_rn(rounded), piece.scales[at]), piece.scale);
         halves[half] = clip(scaled, pow2(40));
     }
     const int step = __float2int_rn(clip(times(halves[0], 256), 4096));

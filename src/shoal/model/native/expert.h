@@ -15,12 +15,36 @@
 #define SHOAL_WANTS_SUMS 1
 #define SHOAL_WIDTH_STEP 16
 #define SHOAL_MAX_WIDTH 32768
+#define SHOAL_MAX_ROUNDING_SHIFT 15
 #define SHOAL_TILE_LINES 4
 #define SHOAL_PACKED_HEADER 4
+#define SHOAL_CACHE_LINE 64
+
+typedef struct {
+    const uint8_t *data;
+    size_t size;
+} ShoalBytes;
+
+SHOAL_INLINE ShoalBytes shoal_span(const uint8_t *start, const uint8_t *end) {
+    return (ShoalBytes){start, (size_t)(end - start)};
+}
+
+/* The caller's memory, for a kernel that learns on its way how much it needs. It reserves at most once. */
+typedef struct ShoalMemory {
+    bool (*reserve)(struct ShoalMemory *memory, size_t size);
+    void *start;
+} ShoalMemory;
+
+SHOAL_INLINE void *shoal_carve(uintptr_t *next, size_t size) {
+    const uintptr_t start = (*next + SHOAL_CACHE_LINE - 1) / SHOAL_CACHE_LINE * SHOAL_CACHE_LINE;
+    *next = start + size;
+    return (void *)start;
+}
 
 /* A slice, or its keys: then gate_up and down are one line of uint64_t for each expert. */
 typedef struct {
     size_t first_expert, experts, hidden, intermediate;
+    size_t rounded; /* 1 if its accumulators are, or else 0 */
     const void *gate_up, *down;
     const float *gate_up_scales, *down_scales, *sigmoid;
 } ShoalHolder;
@@ -31,6 +55,7 @@ typedef struct {
     size_t row;
     const int8_t *values;
     float scale, gate;
+    unsigned rounding_shift; /* set only for compact proofs */
 } ShoalPiece;
 
 /* One vector to be multiplied by a matrix, and where its product goes. */
@@ -125,6 +150,11 @@ typedef struct {
     const char *name;
     /* Does one of a phase's `parts`. The parts of a phase may run at the same time. */
     void (*run)(const ShoalCall *call, ShoalPhase phase, size_t part, size_t parts);
+    /* The compact proof, in `memory`, of a call whose pieces were read. Empty if there can be none. */
+    ShoalBytes (*compact)(const ShoalCall *call, ShoalBytes exact, ShoalBytes binding, ShoalMemory *memory);
+    /* As `terms`, for a compact proof. */
+    bool (*compact_terms)(const ShoalCall *call, const uint64_t *r1, ShoalBytes proof, ShoalBytes binding,
+                          ShoalMemory *memory, uint64_t *terms);
     /* Whether the proofs are right. If so, `terms` has each piece's r2 . output. The call's holders are keys.
      */
     bool (*terms)(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
@@ -150,5 +180,6 @@ extern const ShoalPath shoal_path_portable, shoal_path_avx2, shoal_path_avx512, 
 /* This build's paths, slowest first, and how many of them this processor can run. */
 extern const ShoalPath *const shoal_paths[];
 size_t shoal_usable_paths(void);
+bool shoal_has_sha_extensions(void);
 
 #endif

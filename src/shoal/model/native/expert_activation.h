@@ -19,17 +19,31 @@ SHOAL_INLINE void shoal_prefetch_scales(const ShoalPiece *piece) {
     shoal_prefetch(piece->holder->down_scales + piece->offset, sizeof(float));
 }
 
+/* expert_numpy.rounding_shifts, for one piece. */
+SHOAL_INLINE unsigned shoal_rounding_shift(const ShoalPiece *piece) {
+    if (!piece->holder->rounded) return 0;
+    int32_t squares = 0;
+    for (size_t i = 0; i < piece->holder->hidden; i++) squares += piece->values[i] * piece->values[i];
+    unsigned shift = 0;
+    double needed = 8.0 * piece->gate * piece->gate;
+    for (; shift < SHOAL_MAX_ROUNDING_SHIFT && needed <= squares; needed *= 4) shift++;
+    return shift;
+}
+
 /* expert_numpy.activate, for one piece. `floats` has room for 2 * intermediate. Returns the shift. */
-SHOAL_INLINE int shoal_activate(const ShoalPiece *piece, const int64_t *restrict accumulators, int floor,
-                                float *restrict floats, int8_t *restrict values) {
+SHOAL_INLINE int shoal_activate(const ShoalPiece *piece, const int64_t *restrict accumulators,
+                                unsigned rounding_shift, int floor, float *restrict floats,
+                                int8_t *restrict values) {
     const ShoalHolder *holder = piece->holder;
     const size_t n = holder->intermediate / SHOAL_WIDTH_STEP * SHOAL_WIDTH_STEP; /* no loop needs a tail */
     const float *restrict scales = holder->gate_up_scales + piece->offset * 2 * n;
     const float *restrict sigmoid = holder->sigmoid + SHOAL_SIGMOID_MIDDLE;
     const float scale = piece->scale, down_scale = holder->down_scales[piece->offset], gate = piece->gate;
+    const uint32_t step = UINT32_C(1) << rounding_shift;
 
     for (size_t i = 0; i < 2 * n; i++) {
-        floats[i] = shoal_clip((float)(int32_t)accumulators[i] * scales[i] * scale, SHOAL_MAX_ACTIVATION);
+        const int32_t rounded = (int32_t)(((uint32_t)accumulators[i] + step / 2) & (0 - step));
+        floats[i] = shoal_clip((float)rounded * scales[i] * scale, SHOAL_MAX_ACTIVATION);
     }
     for (size_t start = 0; start < n; start += SHOAL_LOOKUPS) {
         const size_t count = n - start < SHOAL_LOOKUPS ? n - start : SHOAL_LOOKUPS;

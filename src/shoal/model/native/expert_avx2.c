@@ -8,6 +8,8 @@
 #define PATH_NAME "avx2"
 #define TARGET AVX2
 #define TILE_OPERANDS 2
+#define LANE_BITS 2
+#define MULTIPLY_HALVES(a, b) ((Lanes)_mm256_mul_epu32((__m256i)(a), (__m256i)(b)))
 
 TARGET SHOAL_INLINE __m256i widen(const int8_t *values) {
     return _mm256_cvtepi8_epi16(_mm_loadu_si128((const __m128i *)values));

@@ -10,6 +10,8 @@
 #define TARGET SHOAL_TARGET("avx2,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")
 #define TILE_OPERANDS 4
 #define MULTIPLIES_WIDE_LANES
+#define LANE_BITS 3
+#define MULTIPLY_HALVES(a, b) ((Lanes)_mm512_mul_epu32((__m512i)(a), (__m512i)(b)))
 
 typedef __m512i Dots[TILE_OPERANDS][SHOAL_TILE_LINES];
 

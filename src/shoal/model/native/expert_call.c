@@ -9,7 +9,6 @@
 #define MAX_FACTOR 0x1p16f
 #define MAX_ROW_TERMS (1 << 17)
 #define MAX_CALL_VALUES (1 << 26)
-#define CACHE_LINE 64
 
 static size_t read_u16(const uint8_t *data) { return (size_t)data[0] | (size_t)data[1] << 8; }
 
@@ -80,31 +79,25 @@ ShoalStatus shoal_read_pieces(ShoalCall *call, ShoalPiece *pieces) {
     return pieces_left ? SHOAL_BAD_ROWS : SHOAL_OK;
 }
 
-static void *carve(uintptr_t *next, size_t size) {
-    const uintptr_t start = (*next + CACHE_LINE - 1) / CACHE_LINE * CACHE_LINE;
-    *next = start + size;
-    return (void *)start;
-}
-
 /* Places the call's arrays from `next` on, and returns their end. */
 static uintptr_t lay_out(ShoalCall *call, uintptr_t next, size_t parts) {
     const size_t pieces = call->piece_count, accumulators = 2 * call->intermediate;
-    call->pieces = carve(&next, pieces * sizeof(ShoalPiece));
-    call->order = carve(&next, pieces * sizeof(uint32_t));
-    call->inputs = carve(&next, pieces * sizeof(ShoalOperand));
-    call->activations = carve(&next, pieces * sizeof(ShoalOperand));
-    call->input_totals = carve(&next, call->rows * sizeof(int32_t));
-    call->input_values = carve(&next, call->rows * call->hidden);
-    call->activation_values = carve(&next, pieces * call->intermediate);
-    call->proofs = carve(&next, pieces * accumulators * sizeof(int64_t));
-    call->sums = carve(&next, call->rows * call->hidden * sizeof(int64_t));
-    call->rooms = carve(&next, parts * shoal_call_room_bytes(call));
+    call->pieces = shoal_carve(&next, pieces * sizeof(ShoalPiece));
+    call->order = shoal_carve(&next, pieces * sizeof(uint32_t));
+    call->inputs = shoal_carve(&next, pieces * sizeof(ShoalOperand));
+    call->activations = shoal_carve(&next, pieces * sizeof(ShoalOperand));
+    call->input_totals = shoal_carve(&next, call->rows * sizeof(int32_t));
+    call->input_values = shoal_carve(&next, call->rows * call->hidden);
+    call->activation_values = shoal_carve(&next, pieces * call->intermediate);
+    call->proofs = shoal_carve(&next, pieces * accumulators * sizeof(int64_t));
+    call->sums = shoal_carve(&next, call->rows * call->hidden * sizeof(int64_t));
+    call->rooms = shoal_carve(&next, parts * shoal_call_room_bytes(call));
     return next;
 }
 
 size_t shoal_scratch_bytes(const ShoalCall *call, size_t parts) {
     ShoalCall copy = *call;
-    return lay_out(&copy, 0, parts) + CACHE_LINE;
+    return lay_out(&copy, 0, parts) + SHOAL_CACHE_LINE;
 }
 
 /* Shell's sort: short, in place, and quick for the few pieces of most calls. */

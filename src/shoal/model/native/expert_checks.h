@@ -17,9 +17,23 @@ SHOAL_INLINE void prefetch_keys(const ShoalCall *call, const ShoalPiece *piece) 
     shoal_prefetch(key_of(piece->holder->down, piece, intermediate), intermediate * sizeof(uint64_t));
 }
 
+/* r1 . accumulators, by the key. */
+SHOAL_INLINE uint64_t true_residue(const ShoalCall *call, const ShoalPiece *piece) {
+    return dot_bytes(key_of(piece->holder->gate_up, piece, call->hidden), piece->values, call->hidden);
+}
+
+/* r2 . output, from the accumulators in the scratch. */
+SHOAL_INLINE uint64_t term_of(const ShoalCall *call, const ShoalPiece *piece, unsigned rounding_shift,
+                              ShoalCheckScratch scratch) {
+    const int shift =
+        shoal_activate(piece, scratch.vector, rounding_shift, call->floor, scratch.floats, scratch.values);
+    const uint64_t *down_key = key_of(piece->holder->down, piece, call->intermediate);
+    return times_power_of_two(dot_bytes(down_key, scratch.values, call->intermediate), shift);
+}
+
 TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
                          ShoalCheckScratch scratch, uint64_t *out) {
-    const size_t hidden = call->hidden, intermediate = call->intermediate;
+    const size_t intermediate = call->intermediate;
     for (size_t i = 0; i < call->piece_count && i < PIECES_AHEAD; i++) prefetch_keys(call, call->pieces + i);
     for (size_t i = 0; i < call->piece_count; i++) {
         const ShoalPiece *piece = &call->pieces[i];
@@ -28,12 +42,8 @@ TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_
         if (!used) return false;
         proofs += used;
         size -= used;
-        const uint64_t expected =
-            dot_bytes(key_of(piece->holder->gate_up, piece, hidden), piece->values, hidden);
-        if (dot_proof(r1, scratch.vector, 2 * intermediate) != expected) return false;
-        const int shift = shoal_activate(piece, scratch.vector, call->floor, scratch.floats, scratch.values);
-        const uint64_t *down_key = key_of(piece->holder->down, piece, intermediate);
-        out[i] = times_power_of_two(dot_bytes(down_key, scratch.values, intermediate), shift);
+        if (dot_proof(r1, scratch.vector, 2 * intermediate) != true_residue(call, piece)) return false;
+        out[i] = term_of(call, piece, shoal_rounding_shift(piece), scratch);
     }
     return size == 0;
 }

@@ -1,6 +1,7 @@
 /* shoal.model._expert_kernels: Python's way in. _expert_kernels.pyi has the signatures. */
 #include <Python.h>
 
+#include "expert_sha256.h"
 #include "expert_threads.h"
 
 #define WEIGHTS_PER_THREAD \
@@ -19,6 +20,7 @@ static const char *const COMPLAINTS[] = {
 };
 
 static const char MALFORMED_SUM[] = "a sum is malformed";
+static const char OTHER_SHAPE[] = "the keys are of another shape than the secret";
 static const char SLICE[] = "slice", KEYS[] = "keys";
 static const ShoalPath *path;
 static PyObject *bad_input, *native_name;
@@ -71,8 +73,8 @@ static PyObject *hold(PyObject *Py_UNUSED(module), PyObject *args) {
     if (!held) return PyErr_NoMemory();
     Py_buffer *arrays = held->arrays;
     Py_ssize_t first, experts, hidden, intermediate;
-    int keys;
-    if (!PyArg_ParseTuple(args, "pnnnny*y*y*y*y*", &keys, &first, &experts, &hidden, &intermediate,
+    int keys, rounded;
+    if (!PyArg_ParseTuple(args, "ppnnnny*y*y*y*y*", &keys, &rounded, &first, &experts, &hidden, &intermediate,
                           &arrays[0], &arrays[1], &arrays[2], &arrays[3], &arrays[4])) {
         PyMem_Free(held);
         return NULL;
@@ -83,8 +85,8 @@ static PyObject *hold(PyObject *Py_UNUSED(module), PyObject *args) {
                       arrays[1].len == (int64_t)experts * intermediate * (keys ? 8 : hidden) &&
                       arrays[2].len == (int64_t)experts * intermediate * 8 && arrays[3].len == experts * 4 &&
                       arrays[4].len == SHOAL_SIGMOID_SIZE * 4;
-    held->holder = (ShoalHolder){first,         experts,       hidden,        intermediate, arrays[0].buf,
-                                 arrays[1].buf, arrays[2].buf, arrays[3].buf, arrays[4].buf};
+    held->holder = (ShoalHolder){first,         experts,       hidden,        intermediate,  rounded,
+                                 arrays[0].buf, arrays[1].buf, arrays[2].buf, arrays[3].buf, arrays[4].buf};
     PyObject *capsule = fits ? PyCapsule_New(held, keys ? KEYS : SLICE, drop_capsule)
                              : refuse("the experts' arrays do not match their shape");
     if (!capsule) free_held(held);
@@ -178,7 +180,7 @@ static PyObject *list_of(const uint64_t *numbers, size_t count) {
 }
 
 static PyObject *check_call(ShoalCall *call, const uint64_t *r1, size_t length, const Py_buffer *proofs) {
-    if (length != 2 * call->intermediate) return refuse("the keys are of another shape than the secret");
+    if (length != 2 * call->intermediate) return refuse(OTHER_SHAPE);
     const size_t pieces = call->piece_count;
     const size_t room_bytes = shoal_room_bytes(length);
     uint8_t *memory = allocate(room_bytes + length * (4 + 1) + pieces * (8 + sizeof(ShoalPiece)));
@@ -205,6 +207,79 @@ FASTCALL(terms) {
         open_call(&open, args[1], KEYS, args[2]) ? check_call(&open.call, r1, length, &proofs) : NULL;
     close_call(&open);
     PyBuffer_Release(&proofs);
+    return result;
+}
+
+typedef struct {
+    ShoalMemory memory;
+    bool ran_out;
+} Heap;
+
+static bool reserve(ShoalMemory *memory, size_t size) {
+    memory->start = PyMem_RawMalloc(size);
+    ((Heap *)memory)->ran_out = !memory->start;
+    return memory->start;
+}
+
+static ShoalBytes bytes_of(const Py_buffer *buffer) { return (ShoalBytes){buffer->buf, (size_t)buffer->len}; }
+
+static PyObject *compact_call(ShoalCall *call, ShoalBytes exact, ShoalBytes binding) {
+    ShoalPiece *pieces = allocate(call->piece_count * sizeof *pieces);
+    Heap heap = {{reserve, NULL}, false};
+    PyObject *result = NULL;
+    if (pieces && is_ok(shoal_read_pieces(call, pieces))) {
+        const ShoalBytes proof = path->compact(call, exact, binding, &heap.memory);
+        if (proof.size) result = PyBytes_FromStringAndSize((const char *)proof.data, (Py_ssize_t)proof.size);
+        else result = heap.ran_out ? PyErr_NoMemory() : Py_NewRef(Py_None);
+    }
+    PyMem_RawFree(heap.memory.start);
+    PyMem_Free(pieces);
+    return result;
+}
+
+static PyObject *compact(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *slices, *work, *result = NULL;
+    Py_buffer exact, binding;
+    if (!PyArg_ParseTuple(args, "OOy*y*", &slices, &work, &exact, &binding)) return NULL;
+    OpenCall open;
+    if (open_call(&open, slices, SLICE, work)) {
+        result = compact_call(&open.call, bytes_of(&exact), bytes_of(&binding));
+    }
+    close_call(&open);
+    PyBuffer_Release(&exact);
+    PyBuffer_Release(&binding);
+    return result;
+}
+
+static PyObject *check_compact_call(ShoalCall *call, const uint64_t *r1, size_t length, ShoalBytes proof,
+                                    ShoalBytes binding) {
+    if (length != 2 * call->intermediate) return refuse(OTHER_SHAPE);
+    uint64_t *terms = allocate(call->piece_count * (sizeof *terms + sizeof(ShoalPiece)));
+    Heap heap = {{reserve, NULL}, false};
+    PyObject *result = NULL;
+    if (terms && is_ok(shoal_read_pieces(call, (ShoalPiece *)(terms + call->piece_count)))) {
+        const bool right = path->compact_terms(call, r1, proof, binding, &heap.memory, terms);
+        if (right) result = list_of(terms, call->piece_count);
+        else result = heap.ran_out ? PyErr_NoMemory() : Py_NewRef(Py_None);
+    }
+    PyMem_RawFree(heap.memory.start);
+    PyMem_Free(terms);
+    return result;
+}
+
+static PyObject *compact_terms(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *secret, *keys, *work, *result = NULL;
+    Py_buffer proof, binding;
+    if (!PyArg_ParseTuple(args, "OOOy*y*", &secret, &keys, &work, &proof, &binding)) return NULL;
+    OpenCall open;
+    size_t length;
+    const uint64_t *r1;
+    if (open_call(&open, keys, KEYS, work) && (r1 = read_residues(secret, &length))) {
+        result = check_compact_call(&open.call, r1, length, bytes_of(&proof), bytes_of(&binding));
+    }
+    close_call(&open);
+    PyBuffer_Release(&proof);
+    PyBuffer_Release(&binding);
     return result;
 }
 
@@ -388,6 +463,8 @@ static PyMethodDef METHODS[] = {
     FAST_METHOD(add_sums),
     FAST_METHOD(mix_totals),
     FAST_METHOD(project),
+    {"compact", compact, METH_VARARGS, NULL},
+    {"compact_terms", compact_terms, METH_VARARGS, NULL},
     {"pack_all", pack_all, METH_VARARGS, NULL},
     {"hold", hold, METH_VARARGS, NULL},
     {"paths", paths, METH_NOARGS, NULL},
@@ -405,6 +482,7 @@ PyMODINIT_FUNC PyInit__expert_kernels(void) {
     Py_DECREF(errors);
     if (!bad_input || !(native_name = PyUnicode_InternFromString("native"))) return NULL;
     shoal_fill_runs();
+    shoal_hashes_in_hardware = shoal_has_sha_extensions();
     path = shoal_paths[shoal_usable_paths() - 1];
     return PyModule_Create(&MODULE);
 }

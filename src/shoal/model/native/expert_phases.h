@@ -97,7 +97,9 @@ TARGET static void activate(const ShoalCall *call, Span places, uint8_t *room) {
         int64_t *accumulators = call->inputs[place].product;
         if (call->wants & SHOAL_WANTS_SUMS) {
             int8_t *values = call->activation_values + place * intermediate;
-            const int shift = shoal_activate(piece, accumulators, call->floor, (float *)room, values);
+            const unsigned rounding = shoal_rounding_shift(piece);
+            const int shift =
+                shoal_activate(piece, accumulators, rounding, call->floor, (float *)room, values);
             call->activations[place] = (ShoalOperand){
                 .values = values,
                 .total = total_of(values, intermediate),

@@ -13,9 +13,10 @@
 #define SAVES_REGISTERS (1u << 27) /* in leaf 1 */
 #define YMM_STATE 0x06u
 #define ZMM_STATE 0xe6u
-#define AVX2_AND_BMI2 (1u << 5 | 1u << 8) /* in leaf 7, as the next two */
+#define AVX2_AND_BMI2 (1u << 5 | 1u << 8) /* in leaf 7, as the next three */
 #define AVX512_F_DQ_BW_VL (1u << 16 | 1u << 17 | 1u << 30 | 1u << 31)
 #define AVX512_VNNI (1u << 11)
+#define SHA (1u << 29)
 
 const ShoalPath *const shoal_paths[] = {&shoal_path_portable, &shoal_path_avx2, &shoal_path_avx512};
 
@@ -44,6 +45,8 @@ SHOAL_TARGET("xsave") size_t shoal_usable_paths(void) {
     return has_all(features.c, AVX512_VNNI) ? 3 : 2;
 }
 
+bool shoal_has_sha_extensions(void) { return read_leaf(0).a >= 7 && has_all(read_leaf(7).b, SHA); }
+
 #elif defined(SHOAL_ARM)
 
 #if defined(__linux__)
@@ -68,4 +71,8 @@ const ShoalPath *const shoal_paths[] = {&shoal_path_portable};
 
 size_t shoal_usable_paths(void) { return 1; }
 
+#endif
+
+#ifndef SHOAL_X86
+bool shoal_has_sha_extensions(void) { return false; }
 #endif

@@ -1,4 +1,7 @@
 /* Dot products modulo P = 2^61 - 1, compiled for each path: see expert_path.h. */
+#ifndef SHOAL_EXPERT_RESIDUES_H
+#define SHOAL_EXPERT_RESIDUES_H
+
 #include "expert.h"
 
 #define P ((UINT64_C(1) << 61) - 1)
@@ -84,3 +87,5 @@ SHOAL_INLINE uint64_t dot_proof(const uint64_t *residues, const int64_t *vector,
     return dot_sum(residues, vector, length);
 #endif
 }
+
+#endif

@@ -78,6 +78,7 @@ TARGET static size_t unpack(const uint8_t *data, size_t size, size_t length, uns
     read_rests(body + planes * length, end, length, bits % 8, rests);
     const Parts parts = {body, (const uint8_t *)rests, highs, bits % 8, shift};
     switch (planes) {
+    case 0: join(parts, 0, length, vector); break;
     case 1: join(parts, 1, length, vector); break;
     case 2: join(parts, 2, length, vector); break;
     case 3: join(parts, 3, length, vector); break;
@@ -86,6 +87,13 @@ TARGET static size_t unpack(const uint8_t *data, size_t size, size_t length, uns
     const Encoding canonical = encoding_of(vector, length);
     const bool right = canonical.bits == bits && canonical.shift == shift && canonical.value_bits <= max_bits;
     return right ? packed_bytes : 0;
+}
+
+/* As unpack, and moves `rest` past the vector. Returns whether it was well formed. */
+TARGET SHOAL_INLINE bool take_vector(ShoalBytes *rest, size_t length, unsigned max_bits, int64_t *vector) {
+    const size_t used = unpack(rest->data, rest->size, length, max_bits, vector);
+    rest->data += used, rest->size -= used;
+    return used;
 }
 
 #endif

@@ -5,7 +5,7 @@ import { fromBase64, fromJson, toHex, viewOf } from "./bytes.js";
 
 const PAGE_BYTES = 65536;
 const LINE_BYTES = 64;
-const HOLDER_WORDS = 9;
+const HOLDER_WORDS = 10;
 const ARRAYS = ["gate_up", "down", "gate_up_scales", "down_scales", "sigmoid"]; // As in ShoalHolder.
 
 export const aligned = (address) => Math.ceil(address / LINE_BYTES) * LINE_BYTES;
@@ -45,11 +45,15 @@ export class Kernels {
     const tensors = fromJson(file.subarray(8, bodyAt));
     const offsetOf = (name) => bodyAt + tensors[name].data_offsets[0];
     const [layer, ...shape] = [0, 4, 8, 12, 16].map((at) => view.getInt32(offsetOf("layout") + at, true));
-    return { address, size, layer, shape, offsets: ARRAYS.map(offsetOf) };
+    const rounded = tensors.layout.shape[0] > 5;
+    return { address, size, layer, shape: [...shape, Number(rounded)], offsets: ARRAYS.map(offsetOf) };
   }
 
-  /** Returns the sums and the proofs, or null if the work is malformed. The memory from `free` on is used. */
-  compute(slices, work, free) {
+  /**
+   * Returns the sums and the proofs, or null if the work is malformed. With the call's `binding`, it also has
+   * `compact` proofs if it can. The memory from `free` on is used.
+   */
+  compute(slices, work, free, binding) {
     const holdersAt = free + 4 * slices.length;
     const words = Uint32Array.from([
       ...slices.map((_, index) => holdersAt + 4 * HOLDER_WORDS * index),
@@ -67,7 +71,15 @@ export class Kernels {
       gather(out.byteOffset);
       return out.slice();
     };
-    return { sums: take(this.#exports.gather_sums), proofs: take(this.#exports.gather_proofs) };
+    const [sums, proofs] = [this.#exports.gather_sums, this.#exports.gather_proofs].map(take);
+    return { sums, proofs, compact: binding && this.#compact(binding, scratchAt + scratchBytes) };
+  }
+
+  #compact(binding, free) {
+    this.bytes(free, binding.length).set(binding);
+    const found = viewOf(this.bytes(this.#exports.compact_proofs(free, binding.length, free + binding.length), 8));
+    const [address, size] = [0, 4].map((at) => found.getUint32(at, true));
+    return size ? this.bytes(address, size).slice() : null;
   }
 
   /** Hashes the bytes from `address` on as they arrive. Both functions take how many are there by now. */
@@ -78,11 +90,12 @@ export class Kernels {
   }
 
   #testAgainst(known) {
-    const [file, work, sums, proofs] = [known.slice, known.work, known.sums, known.proofs].map(fromBase64);
+    const [file, work, binding] = [known.slice, known.work, known.binding].map(fromBase64);
     const address = this.firstAddress;
     this.bytes(address, file.length).set(file);
-    const got = this.compute([this.describe(address, file.length)], work, aligned(address + file.length));
-    if (!got || toHex(got.sums) !== toHex(sums) || toHex(got.proofs) !== toHex(proofs)) {
+    const got = this.compute([this.describe(address, file.length)], work, aligned(address + file.length), binding);
+    const isRight = (part) => got?.[part] && toHex(got[part]) === toHex(fromBase64(known[part]));
+    if (!["sums", "proofs", "compact"].every(isRight)) {
       throw new Error("This browser's arithmetic failed the known-answer test, so it can't volunteer.");
     }
   }
