@@ -94,4 +94,7 @@ SHOAL_INLINE size_t row_bytes(const Trunk *trunk) {
 typedef void (*PartWork)(const void *job, size_t part, size_t thread);
 void trunk_spread(const Trunk *trunk, PartWork work, const void *job, size_t parts, size_t products);
 
+/* So much memory, or NULL. It is the calling thread's until it asks again. */
+void *trunk_scratch(size_t bytes);
+
 #endif

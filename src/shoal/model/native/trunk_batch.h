@@ -7,7 +7,6 @@
 #define CACHE_LINE 64
 #define BLOCK (16 * PANEL) /* outputs of a projection that one thread takes at a time */
 #define TILE_QUERIES 8     /* of a run of rows attend together, so that the keys are read once for all */
-#define OWN_BYTES (32 << 10) /* of scratch on the stack, since malloc is slow in a busy engine's heap */
 #define TILE_HEADS 32      /* of one row attend to the latents together */
 
 /* One thread's, for the queries of a tile. */
@@ -33,8 +32,6 @@ typedef struct {
     float *latent_scales; /* [count, heads, 2] */
     size_t tile_starts[MAX_BATCH_ROWS + 1], tiles;
     AttentionScratch attention[MAX_THREADS];
-    void *allocated; /* unless the scratch fits `own` */
-    char own[OWN_BYTES];
 } Batch;
 
 KERNEL float *outputs_of(const Batch *batch, size_t row) { return batch->outputs + row * batch->trunk->widest; }
@@ -76,7 +73,6 @@ TARGET static void lay_out(Batch *batch, Arena *arena) {
     }
 }
 
-/* The caller frees `allocated`. */
 TARGET static bool open_batch(Batch *batch, const Trunk *trunk, const Row *rows, size_t count) {
     batch->trunk = trunk;
     batch->rows = rows;
@@ -87,9 +83,7 @@ TARGET static bool open_batch(Batch *batch, const Trunk *trunk, const Row *rows,
     }
     Arena measure = {0};
     lay_out(batch, &measure);
-    const size_t bytes = measure.next + CACHE_LINE;
-    batch->allocated = bytes > OWN_BYTES ? malloc(bytes) : NULL;
-    void *memory = bytes > OWN_BYTES ? batch->allocated : batch->own;
+    void *memory = trunk_scratch(measure.next + CACHE_LINE);
     lay_out(batch, &(Arena){(uintptr_t)memory});
     return memory != NULL;
 }

@@ -79,7 +79,6 @@ TARGET static bool advance(const Trunk *trunk, size_t layer, const Row *rows, si
         if (batch.layer->router.outputs) route(&batch);
         if (batch.layer->down.inputs) add_swiglu(&batch);
     }
-    free(batch.allocated);
     return true;
 }
 
@@ -96,6 +95,5 @@ TARGET static bool logits(const Trunk *trunk, const Row *rows, size_t count) {
         set_normed_input(&batch, row, hidden, trunk->norm);
     }
     project_into(&batch, &trunk->head, (float *)rows->out, trunk->vocab);
-    free(batch.allocated);
     return true;
 }
