@@ -1,5 +1,7 @@
 /* A pool of threads, on Python's portable locks. Include it in one file of a module.
- * Threads soon sleep between jobs: the cores are shared with other processes. */
+ *
+ * The cores are shared with other processes. So no thread is pinned or spins for long, nobody waits for a
+ * helper that has not come, and those that have come take over its parts. Several jobs may run at once. */
 #pragma once
 #include <Python.h>
 #include <stdatomic.h>
@@ -7,30 +9,29 @@
 #include <time.h>
 
 #define POOL_MAX_THREADS 64
+#define POOL_MAX_JOBS 4     /* at once. Any more get no help */
 #define POOL_SPIN_NS 100000 /* about what it takes to wake a thread */
+#define POOL_OWN_LINE _Alignas(64)
 
-/* `thread` is below the number of threads asked for, so it can index scratch memory. */
+/* `thread` is below the number of threads asked for, so it can index the job's scratch memory. */
 typedef void (*PoolWork)(const void *job, size_t part, size_t thread);
 
-/* Both locks are signals: they are held, except from a release until the other side's acquire. */
+/* ---- Signals, for which one thread waits ---- */
+
+enum { POOL_QUIET, POOL_RAISED, POOL_ASLEEP };
+
 typedef struct {
-    PyThread_type_lock start, done;
-} PoolHelper;
+    POOL_OWN_LINE atomic_int state;
+    PyThread_type_lock lock; /* held, except from when a sleeper is woken until it runs */
+} PoolSignal;
 
-static struct {
-    atomic_flag in_use; /* guards all the rest */
-    PoolHelper helpers[POOL_MAX_THREADS];
-    size_t helper_count;
-    PoolWork work;
-    const void *job;
-    size_t parts;
-    atomic_size_t next_part;
-} pool = {.in_use = ATOMIC_FLAG_INIT};
+static bool pool_prepare(PoolSignal *signal) {
+    if (!signal->lock && (signal->lock = PyThread_allocate_lock())) PyThread_acquire_lock(signal->lock, WAIT_LOCK);
+    return signal->lock != NULL;
+}
 
-static void pool_take_parts(size_t thread) {
-    for (size_t part; (part = atomic_fetch_add(&pool.next_part, 1)) < pool.parts;) {
-        pool.work(pool.job, part, thread);
-    }
+static void pool_raise(PoolSignal *signal) {
+    if (atomic_exchange(&signal->state, POOL_RAISED) == POOL_ASLEEP) PyThread_release_lock(signal->lock);
 }
 
 static unsigned long long pool_now_ns(void) {
@@ -40,52 +41,117 @@ static unsigned long long pool_now_ns(void) {
 }
 
 /* The phases of a call follow each other within microseconds, so a thread spins a moment before it sleeps. */
-static bool pool_await(PyThread_type_lock signal) {
-    for (const unsigned long long start = pool_now_ns(); pool_now_ns() - start < POOL_SPIN_NS;) {
-        if (PyThread_acquire_lock(signal, NOWAIT_LOCK)) return true;
+static void pool_await(PoolSignal *signal) {
+    const unsigned long long start = pool_now_ns();
+    while (atomic_load(&signal->state) == POOL_QUIET && pool_now_ns() - start < POOL_SPIN_NS) continue;
+    int quiet = POOL_QUIET;
+    if (atomic_compare_exchange_strong(&signal->state, &quiet, POOL_ASLEEP)) {
+        PyThread_acquire_lock(signal->lock, WAIT_LOCK);
     }
-    return PyThread_acquire_lock(signal, WAIT_LOCK);
+    atomic_store(&signal->state, POOL_QUIET);
+}
+
+/* ---- Jobs ---- */
+
+/* Each thread begins with its own range of the parts, so that it reads memory in order. */
+typedef struct {
+    POOL_OWN_LINE atomic_size_t next;
+    size_t end;
+} PoolRange;
+
+enum { POOL_OWNED = 1, POOL_OPEN = 2, POOL_ONE_HELPER = 4 };
+
+typedef struct {
+    /* The sum of those. Helpers enter only while it is open, and the rest is rewritten only once all have left. */
+    POOL_OWN_LINE atomic_int state;
+    atomic_size_t next_to_call;
+    PoolSignal all_left;
+    PoolWork work;
+    const void *argument;
+    size_t threads;
+    PoolRange ranges[POOL_MAX_THREADS];
+} PoolJob;
+
+static struct {
+    atomic_flag is_hiring;
+    atomic_size_t helpers;
+    PoolSignal calls[POOL_MAX_THREADS]; /* by thread. Thread 0 is a job's owner */
+    PoolJob jobs[POOL_MAX_JOBS];
+} pool = {.is_hiring = ATOMIC_FLAG_INIT};
+
+static void pool_take_parts(PoolJob *job, size_t thread) {
+    /* Waking a thread takes a system call, so those that are awake share that too. */
+    for (size_t other; (other = atomic_fetch_add(&job->next_to_call, 1)) < job->threads;) {
+        pool_raise(&pool.calls[other]);
+    }
+    for (size_t i = 0; i < job->threads; i++) {
+        PoolRange *range = &job->ranges[(thread + i) % job->threads];
+        while (atomic_load(&range->next) < range->end) {
+            const size_t part = atomic_fetch_add(&range->next, 1);
+            if (part < range->end) job->work(job->argument, part, thread);
+        }
+    }
+}
+
+static void pool_visit(PoolJob *job, size_t thread) {
+    int state = atomic_load(&job->state);
+    do {
+        if (!(state & POOL_OPEN)) return;
+    } while (!atomic_compare_exchange_weak(&job->state, &state, state + POOL_ONE_HELPER));
+    if (thread < job->threads) pool_take_parts(job, thread);
+    if (atomic_fetch_sub(&job->state, POOL_ONE_HELPER) == POOL_OWNED + POOL_ONE_HELPER) pool_raise(&job->all_left);
 }
 
 static void pool_help(void *argument) {
-    const PoolHelper *helper = argument;
-    while (pool_await(helper->start)) {
-        pool_take_parts(1 + (size_t)(helper - pool.helpers));
-        PyThread_release_lock(helper->done);
+    PoolSignal *call = argument;
+    for (;;) {
+        pool_await(call);
+        for (size_t i = 0; i < POOL_MAX_JOBS; i++) pool_visit(&pool.jobs[i], (size_t)(call - pool.calls));
     }
-}
-
-static bool pool_take_signal(PyThread_type_lock *lock) {
-    if (!*lock && (*lock = PyThread_allocate_lock())) PyThread_acquire_lock(*lock, WAIT_LOCK);
-    return *lock != NULL;
 }
 
 /* Returns how many helpers there are, of those wanted. */
 static size_t pool_hire(size_t wanted) {
-    for (; pool.helper_count < wanted; pool.helper_count++) {
-        PoolHelper *helper = &pool.helpers[pool.helper_count];
-        if (!pool_take_signal(&helper->start) || !pool_take_signal(&helper->done) ||
-            PyThread_start_new_thread(pool_help, helper) == PYTHREAD_INVALID_THREAD_ID) {
-            return pool.helper_count;
+    if (atomic_load(&pool.helpers) < wanted && !atomic_flag_test_and_set(&pool.is_hiring)) {
+        for (size_t thread = atomic_load(&pool.helpers) + 1; thread <= wanted; thread++) {
+            PoolSignal *call = &pool.calls[thread];
+            if (!pool_prepare(call) || PyThread_start_new_thread(pool_help, call) == PYTHREAD_INVALID_THREAD_ID) break;
+            atomic_store(&pool.helpers, thread);
         }
+        atomic_flag_clear(&pool.is_hiring);
     }
-    return wanted;
+    const size_t helpers = atomic_load(&pool.helpers);
+    return Py_MIN(helpers, wanted);
+}
+
+static PoolJob *pool_own_job(void) {
+    for (PoolJob *job = pool.jobs; job < pool.jobs + POOL_MAX_JOBS; job++) {
+        int unused = 0;
+        if (!atomic_compare_exchange_strong(&job->state, &unused, POOL_OWNED)) continue;
+        if (pool_prepare(&job->all_left)) return job;
+        atomic_store(&job->state, 0);
+    }
+    return NULL;
 }
 
 /* Does every part of a job, on the caller's thread and up to threads - 1 others. Needs no GIL. */
-static void pool_run(PoolWork work, const void *job, size_t parts, size_t threads) {
-    if (threads < 2 || atomic_flag_test_and_set(&pool.in_use)) {
-        for (size_t part = 0; part < parts; part++) work(job, part, 0);
+static void pool_run(PoolWork work, const void *argument, size_t parts, size_t threads) {
+    PoolJob *job = threads < 2 ? NULL : pool_own_job();
+    if (!job) {
+        for (size_t part = 0; part < parts; part++) work(argument, part, 0);
         return;
     }
-    const size_t helpers = pool_hire(Py_MIN(threads, POOL_MAX_THREADS) - 1);
-    pool.work = work, pool.job = job, pool.parts = parts;
-    atomic_store(&pool.next_part, 0);
-    for (size_t i = 0; i < helpers; i++) PyThread_release_lock(pool.helpers[i].start);
-    pool_take_parts(0);
-    /* A helper that has not woken is not waited for: its core may be busy, or it was lost in a fork. */
-    for (size_t i = 0; i < helpers; i++) {
-        if (!PyThread_acquire_lock(pool.helpers[i].start, NOWAIT_LOCK)) pool_await(pool.helpers[i].done);
+    job->work = work;
+    job->argument = argument;
+    job->threads = 1 + pool_hire(Py_MIN(threads, POOL_MAX_THREADS) - 1);
+    for (size_t i = 0; i < job->threads; i++) {
+        atomic_store_explicit(&job->ranges[i].next, parts * i / job->threads, memory_order_relaxed);
+        job->ranges[i].end = parts * (i + 1) / job->threads;
     }
-    atomic_flag_clear(&pool.in_use);
+    atomic_store(&job->next_to_call, 1);
+    atomic_fetch_add(&job->state, POOL_OPEN);
+    pool_take_parts(job, 0);
+    atomic_fetch_sub(&job->state, POOL_OPEN);
+    while (atomic_load(&job->state) != POOL_OWNED) pool_await(&job->all_left);
+    atomic_store(&job->state, 0);
 }

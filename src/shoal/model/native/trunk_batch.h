@@ -5,9 +5,10 @@
 #include "trunk_floats.h"
 
 #define CACHE_LINE 64
-#define BLOCK (16 * PANEL) /* outputs of a projection that one thread takes at a time */
+#define BLOCK (4 * PANEL)  /* outputs of a projection that one thread takes at a time */
 #define TILE_QUERIES 8     /* of a run of rows attend together, so that the keys are read once for all */
 #define TILE_HEADS 32      /* of one row attend to the latents together */
+#define READING_ROWS 5     /* reading a weight from memory takes as long as so many rows' products */
 
 /* One thread's, for the queries of a tile. */
 typedef struct {
@@ -100,6 +101,10 @@ TARGET static void set_normed_input(Batch *batch, size_t row, const float *x, co
     set_input(batch, row, batch->vector, batch->trunk->hidden);
 }
 
+KERNEL size_t projection_products(const Batch *batch, const Linear *linear) {
+    return (READING_ROWS + batch->count) * linear->outputs * linear->inputs;
+}
+
 TARGET static void project_block(const void *job, size_t block, size_t thread) {
     Projection part = *(const Projection *)job;
     const size_t first = block * BLOCK;
@@ -110,7 +115,7 @@ TARGET static void project_block(const void *job, size_t block, size_t thread) {
 TARGET static void project_into(Batch *batch, const Linear *linear, float *outputs, size_t output_step) {
     const Projection job = {linear, batch->count, batch->inputs, batch->trunk->widest, batch->input_scales, 1,
                             outputs, output_step};
-    const size_t products = batch->count * linear->outputs * linear->inputs;
+    const size_t products = projection_products(batch, linear);
     trunk_spread(batch->trunk, project_block, &job, whole_parts(linear->outputs, BLOCK), products);
 }
 

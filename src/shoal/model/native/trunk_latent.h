@@ -142,12 +142,11 @@ TARGET static void expand_values(const void *job, size_t head, size_t thread) {
 /* From the rows' inputs to their heads' outputs. */
 TARGET static void latent_attention(Batch *batch) {
     const Trunk *trunk = batch->trunk;
-    const size_t latent_values = batch->count * trunk->heads * trunk->rank;
     const size_t tiles = batch->count * whole_parts(trunk->heads, TILE_HEADS);
     project(batch, &batch->layer->compress);
     for (size_t row = 0; row < batch->count; row++) place_latent(batch, row);
     project(batch, &batch->layer->queries);
-    trunk_spread(trunk, move_queries, batch, trunk->heads, latent_values * trunk->key_dim);
+    trunk_spread(trunk, move_queries, batch, trunk->heads, projection_products(batch, &batch->layer->keys));
     trunk_spread(trunk, attend_to_latents, batch, tiles, attention_products(batch));
-    trunk_spread(trunk, expand_values, batch, trunk->heads, latent_values * trunk->value_dim);
+    trunk_spread(trunk, expand_values, batch, trunk->heads, projection_products(batch, &batch->layer->values));
 }
