@@ -9,6 +9,7 @@
 #define TILE_QUERIES 8     /* of a run of rows attend together, so that the keys are read once for all */
 #define TILE_HEADS 32      /* of one row attend to the latents together */
 #define READING_ROWS 5     /* reading a weight from memory takes as long as so many rows' products */
+#define FLOAT_PRODUCTS 256 /* and the float steps of one value as long as so many products */
 
 /* One thread's, for the queries of a tile. */
 typedef struct {
@@ -28,7 +29,7 @@ typedef struct {
     int16_t *inputs;    /* of the next projection: [count, widest] */
     float input_scales[MAX_BATCH_ROWS];
     float *outputs;     /* of the last one: [count, widest] */
-    float *vector;      /* scratch for one row: [widest] */
+    float *vectors;     /* each thread's scratch for one row: [threads, widest] */
     int16_t *latents;   /* what each row and head has in the latent's space: [count, heads, rank + head_dim] */
     float *latent_scales; /* [count, heads, 2] */
     size_t tile_starts[MAX_BATCH_ROWS + 1], tiles;
@@ -55,7 +56,7 @@ TARGET static void lay_out(Batch *batch, Arena *arena) {
     const size_t heads = trunk->rank ? batch->count * trunk->heads : 0;
     batch->inputs = carve(arena, batch->count * trunk->widest, sizeof(int16_t));
     batch->outputs = carve(arena, batch->count * trunk->widest, sizeof(float));
-    batch->vector = carve(arena, trunk->widest, sizeof(float));
+    batch->vectors = carve(arena, trunk->threads * trunk->widest, sizeof(float));
     batch->latents = carve(arena, heads * (trunk->rank + trunk->head_dim), sizeof(int16_t));
     batch->latent_scales = carve(arena, heads * 2, sizeof(float));
 
@@ -89,16 +90,33 @@ TARGET static bool open_batch(Batch *batch, const Trunk *trunk, const Row *rows,
     return memory != NULL;
 }
 
-/* Makes x the row's input to the next projection, and leaves rot(x) in `vector`. */
-TARGET static void set_input(Batch *batch, size_t row, const float *x, size_t n) {
-    shoal_rot(x, batch->vector, n);
-    int16_t *input = batch->inputs + row * batch->trunk->widest;
-    batch->input_scales[row] = shoal_quant_i16(batch->vector, input, n, 16);
+/* All that one row needs between two projections. */
+typedef void (*RowWork)(Batch *batch, size_t row, float *vector);
+
+typedef struct {
+    Batch *batch;
+    RowWork work;
+} RowJob;
+
+static void work_on_row(const void *argument, size_t row, size_t thread) {
+    const RowJob *job = argument;
+    job->work(job->batch, row, job->batch->vectors + thread * job->batch->trunk->widest);
 }
 
-TARGET static void set_normed_input(Batch *batch, size_t row, const float *x, const float *weight) {
-    rms_norm(x, weight, batch->trunk->norm_epsilon, batch->vector, batch->trunk->hidden);
-    set_input(batch, row, batch->vector, batch->trunk->hidden);
+KERNEL void for_each_row(Batch *batch, RowWork work) {
+    const size_t products = batch->count * batch->trunk->hidden * FLOAT_PRODUCTS;
+    trunk_spread(batch->trunk, work_on_row, &(RowJob){batch, work}, batch->count, products);
+}
+
+/* Makes x the row's input to the next projection, and leaves rot(x) in its place. */
+TARGET static void set_input(Batch *batch, size_t row, float *x, size_t n) {
+    shoal_rot(x, x, n);
+    batch->input_scales[row] = shoal_quant_i16(x, batch->inputs + row * batch->trunk->widest, n, 16);
+}
+
+TARGET static void set_normed_input(Batch *batch, size_t row, const float *x, const float *weight, float *vector) {
+    rms_norm(x, weight, batch->trunk->norm_epsilon, vector, batch->trunk->hidden);
+    set_input(batch, row, vector, batch->trunk->hidden);
 }
 
 KERNEL size_t projection_products(const Batch *batch, const Linear *linear) {
@@ -121,17 +139,4 @@ TARGET static void project_into(Batch *batch, const Linear *linear, float *outpu
 
 KERNEL void project(Batch *batch, const Linear *linear) {
     project_into(batch, linear, batch->outputs, batch->trunk->widest);
-}
-
-/* Projects the last outputs, and adds the result to the hidden state. */
-TARGET static void add_projection(Batch *batch, const Linear *linear) {
-    for (size_t row = 0; row < batch->count; row++) {
-        set_input(batch, row, outputs_of(batch, row), linear->inputs);
-    }
-    project(batch, linear);
-    for (size_t row = 0; row < batch->count; row++) {
-        float *restrict hidden = batch->rows[row].hidden;
-        const float *outputs = outputs_of(batch, row);
-        for (size_t i = 0; i < linear->outputs; i++) hidden[i] += outputs[i];
-    }
 }

@@ -44,6 +44,14 @@ KERNEL void place_heads(const Batch *batch, size_t index, size_t width) {
     }
 }
 
+TARGET static void place_row(Batch *batch, size_t row, float *vector) {
+    if (batch->trunk->head_dim == NARROW_HEAD) {
+        place_heads(batch, row, NARROW_HEAD);
+    } else {
+        place_heads(batch, row, batch->trunk->head_dim);
+    }
+}
+
 /* From the queries in `inputs` to their scores. The values' scales go to `page_scales`. */
 KERNEL void score_keys(Stretches s, const AttentionScratch *scratch, size_t queries, size_t width) {
     const size_t span = whole_panels(s.end);
@@ -129,13 +137,7 @@ KERNEL void find_tiles(Batch *batch) {
 TARGET static void grouped_attention(Batch *batch) {
     const Trunk *trunk = batch->trunk;
     project(batch, &batch->layer->qkv);
-    for (size_t row = 0; row < batch->count; row++) {
-        if (trunk->head_dim == NARROW_HEAD) {
-            place_heads(batch, row, NARROW_HEAD);
-        } else {
-            place_heads(batch, row, trunk->head_dim);
-        }
-    }
+    for_each_row(batch, place_row);
     find_tiles(batch);
     trunk_spread(trunk, attend_part, batch, batch->tiles * trunk->kv_heads, attention_products(batch));
 }

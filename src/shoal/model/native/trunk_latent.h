@@ -17,7 +17,7 @@ KERNEL float *latent_scales_of(const Batch *batch, size_t row, size_t head) {
 }
 
 /* Stores the row's latent and RoPE key, and makes its compressed query the next input. */
-TARGET static void place_latent(Batch *batch, size_t index) {
+TARGET static void place_latent(Batch *batch, size_t index, float *vector) {
     const Trunk *trunk = batch->trunk;
     const Row *row = &batch->rows[index];
     float *query = outputs_of(batch, index), *latent = query + trunk->query_rank, *key = latent + trunk->rank;
@@ -144,7 +144,7 @@ TARGET static void latent_attention(Batch *batch) {
     const Trunk *trunk = batch->trunk;
     const size_t tiles = batch->count * whole_parts(trunk->heads, TILE_HEADS);
     project(batch, &batch->layer->compress);
-    for (size_t row = 0; row < batch->count; row++) place_latent(batch, row);
+    for_each_row(batch, place_latent);
     project(batch, &batch->layer->queries);
     trunk_spread(trunk, move_queries, batch, trunk->heads, projection_products(batch, &batch->layer->keys));
     trunk_spread(trunk, attend_to_latents, batch, tiles, attention_products(batch));
