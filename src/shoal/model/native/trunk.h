@@ -6,6 +6,7 @@
 
 #include "arithmetic.h"
 
+#define CACHE_LINE 64
 #define PANEL 16
 #define PAGE_TOKENS 64
 #define MAX_HEAD_DIM 256

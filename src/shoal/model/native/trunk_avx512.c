@@ -5,7 +5,7 @@
 #include "trunk.h"
 
 #define TARGET __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
-#define TILE_LANES 16
+#define TILE_LANES 24
 
 typedef __m512i Lanes;
 typedef __m512i Pairs;
@@ -14,8 +14,11 @@ TARGET SHOAL_INLINE Pairs load_pairs(const int8_t *weights) {
     return _mm512_cvtepi8_epi16(_mm256_loadu_si256((const __m256i *)weights));
 }
 
+/* Around the intrinsic, GCC copies each sum to another register and back. */
 TARGET SHOAL_INLINE Lanes multiply_add(Lanes sums, Pairs weights, const int16_t *pair) {
-    return _mm512_dpwssd_epi32(sums, weights, _mm512_broadcastd_epi32(_mm_loadu_si32(pair)));
+    const __m512i inputs = _mm512_broadcastd_epi32(_mm_loadu_si32(pair));
+    __asm__("vpdpwssd %2, %1, %0" : "+v"(sums) : "v"(inputs), "v"(weights));
+    return sums;
 }
 
 TARGET SHOAL_INLINE Lanes load_lanes(const int32_t *sums) { return _mm512_loadu_si512(sums); }

@@ -4,8 +4,7 @@
 
 #include "trunk_floats.h"
 
-#define CACHE_LINE 64
-#define BLOCK (4 * PANEL)  /* outputs of a projection that one thread takes at a time */
+#define BLOCK (TILE_PANELS * PANEL) /* outputs of a projection that one thread takes at a time */
 #define TILE_QUERIES 8     /* of a run of rows attend together, so that the keys are read once for all */
 #define TILE_HEADS 32      /* of one row attend to the latents together */
 #define READING_ROWS 5     /* reading a weight from memory takes as long as so many rows' products */

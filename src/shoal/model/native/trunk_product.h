@@ -9,13 +9,15 @@
 #include "trunk.h"
 
 #define KERNEL TARGET SHOAL_INLINE
-#define TILE_SIDE 4
+#define TILE_PANELS 4
+#define TILE_ROWS (TILE_LANES < 6 ? TILE_LANES : 6)
 #define EXACT_PAIRS 256 /* so many pairs of int8 x int16 products fit int32 */
+#define UNROLLED _Pragma("GCC unroll 24")
 
 /* sums[row][output] = inputs[row] . weights[output], or that much more. The sums must fit int32. */
 typedef struct {
     const int8_t *weights;
-    size_t panels, panel_step, pairs, pair_step; /* the steps are in bytes */
+    size_t panels, panel_step, pairs, pair_step; /* the steps are in bytes, and `pairs` is even */
     ptrdiff_t ahead;                             /* from these weights to those that are needed next */
     const int16_t *inputs;
     size_t rows, input_step;
@@ -24,50 +26,69 @@ typedef struct {
     bool adds;
 } Product;
 
+/* The tiles that meet the same weights each fetch a share of the next ones, so memory is read at an even pace. */
+typedef struct {
+    size_t panel, row;
+    ptrdiff_t ahead;
+    size_t pace; /* bytes fetched of each panel, for two pairs */
+} Tile;
+
 /* `panels` and `rows` are constants where this is inlined, so the sums stay in registers. */
-KERNEL void multiply_tile(const Product *p, size_t panel, size_t row, size_t panels, size_t rows) {
-    const int8_t *weights = p->weights + panel * p->panel_step;
-    const int16_t *inputs = p->inputs + row * p->input_step;
-    int32_t *sums = p->sums + row * p->sums_step + panel * PANEL;
+KERNEL void multiply_tile(const Product *p, Tile tile, size_t panels, size_t rows) {
+    const int8_t *weights = p->weights + tile.panel * p->panel_step;
+    const int16_t *inputs = p->inputs + tile.row * p->input_step, *end = inputs + 2 * p->pairs;
+    int32_t *sums = p->sums + tile.row * p->sums_step + tile.panel * PANEL;
     const size_t sums_step = p->sums_step;
-    Lanes lanes[TILE_SIDE * TILE_SIDE];
-#pragma GCC unroll 16
-    for (size_t at = 0; at < rows * panels; at++) {
-        lanes[at] = p->adds ? load_lanes(sums + at / panels * sums_step + at % panels * PANEL) : (Lanes){0};
-    }
-    for (size_t pair = 0; pair < p->pairs; pair++) {
-#pragma GCC unroll 4
-        for (size_t i = 0; i < panels; i++) {
-            const int8_t *at = weights + i * p->panel_step + pair * p->pair_step;
-            const Pairs loaded = load_pairs(at);
-            __builtin_prefetch((const void *)((uintptr_t)at + p->ahead), 0, 2);
-#pragma GCC unroll 4
-            for (size_t r = 0; r < rows; r++) {
-                Lanes *lane = &lanes[r * panels + i];
-                *lane = multiply_add(*lane, loaded, inputs + r * p->input_step + 2 * pair);
-            }
+    Lanes lanes[TILE_PANELS * TILE_ROWS];
+    UNROLLED for (size_t at = 0; at < rows * panels; at++) lanes[at] = (Lanes){0};
+    if (p->adds) {
+        UNROLLED for (size_t at = 0; at < rows * panels; at++) {
+            lanes[at] = load_lanes(sums + at / panels * sums_step + at % panels * PANEL);
         }
     }
-#pragma GCC unroll 16
-    for (size_t at = 0; at < rows * panels; at++) {
+    uintptr_t next = (uintptr_t)weights + tile.ahead;
+    do {
+        UNROLLED for (size_t i = 0; i < panels; i++) __builtin_prefetch((void *)(next + i * p->panel_step), 0, 2);
+        next += tile.pace;
+        UNROLLED for (size_t pair = 0; pair < 2; pair++, weights += p->pair_step, inputs += 2) {
+            Pairs loaded[TILE_PANELS];
+            UNROLLED for (size_t i = 0; i < panels; i++) loaded[i] = load_pairs(weights + i * p->panel_step);
+            UNROLLED for (size_t at = 0; at < rows * panels; at++) {
+                lanes[at] = multiply_add(lanes[at], loaded[at % panels], inputs + at / panels * p->input_step);
+            }
+        }
+    } while (inputs < end);
+    UNROLLED for (size_t at = 0; at < rows * panels; at++) {
         store_lanes(sums + at / panels * sums_step + at % panels * PANEL, lanes[at]);
     }
 }
 
-KERNEL void multiply_rows(const Product *p, size_t panel, size_t panels, size_t row, size_t rows) {
-    const size_t wide = smaller(TILE_SIDE, TILE_LANES / rows), end = panel + panels;
-    for (; panel + wide <= end; panel += wide) multiply_tile(p, panel, row, wide, rows);
-    for (; panel < end; panel++) multiply_tile(p, panel, row, 1, rows);
+KERNEL void multiply_rows(const Product *p, Tile tile, size_t rows) {
+    if (rows > TILE_ROWS) __builtin_unreachable();
+    const size_t wide = smaller(TILE_PANELS, TILE_LANES / rows), end = smaller(tile.panel + TILE_PANELS, p->panels);
+    for (; tile.panel + wide <= end; tile.panel += wide) multiply_tile(p, tile, wide, rows);
+    for (; wide > 1 && tile.panel < end; tile.panel++) multiply_tile(p, tile, 1, rows);
 }
 
 /* Every row meets a few panels while those are in the CPU's cache, so the weights are read once. */
 TARGET __attribute__((noinline)) static void multiply(const Product *p) {
-    for (size_t panel = 0; panel < p->panels; panel += TILE_SIDE) {
-        const size_t panels = smaller(TILE_SIDE, p->panels - panel);
-        size_t row = 0;
-        for (; row + 4 <= p->rows; row += 4) multiply_rows(p, panel, panels, row, 4);
-        for (; row + 2 <= p->rows; row += 2) multiply_rows(p, panel, panels, row, 2);
-        for (; row < p->rows; row++) multiply_rows(p, panel, panels, row, 1);
+    const size_t tiles = whole_parts(p->rows, TILE_ROWS), pace = whole_parts(2 * p->pair_step, tiles);
+    const size_t fewest_rows = p->rows / tiles, taller_tiles = p->rows % tiles;
+    for (size_t panel = 0; panel < p->panels; panel += TILE_PANELS) {
+        Tile tile = {panel, 0, p->ahead, pace};
+        for (size_t i = 0; i < tiles; i++) {
+            const size_t rows = fewest_rows + (i < taller_tiles);
+            switch (rows) {
+            case 1: multiply_rows(p, tile, 1); break;
+            case 2: multiply_rows(p, tile, 2); break;
+            case 3: multiply_rows(p, tile, 3); break;
+            case 4: multiply_rows(p, tile, 4); break;
+            case 5: multiply_rows(p, tile, 5); break;
+            default: multiply_rows(p, tile, 6);
+            }
+            tile.row += rows;
+            tile.ahead += pace * p->pairs / 2;
+        }
     }
 }
 
@@ -85,30 +106,32 @@ typedef struct {
 
 /* Gives `count` of the linear's outputs, from `first` on, as the first of the projection's. */
 TARGET static void project_range(const Projection *job, size_t first, size_t count) {
-    enum { WIDTH = TILE_SIDE * PANEL };
+    enum { WIDTH = TILE_PANELS * PANEL, PAIR_BYTES = 2 * PANEL };
     const Linear *linear = job->linear;
     const size_t pairs = linear->inputs / 2;
-    int32_t parts[MAX_BATCH_ROWS * WIDTH];
-    double sums[MAX_BATCH_ROWS * WIDTH]; /* each holds its sum exactly */
+    const bool needs_carry = pairs > EXACT_PAIRS;
+    _Alignas(CACHE_LINE) int32_t parts[MAX_BATCH_ROWS * WIDTH];
+    _Alignas(CACHE_LINE) double sums[MAX_BATCH_ROWS * WIDTH]; /* each holds its sum exactly */
     for (size_t done = 0; done < count; done += WIDTH) {
-        const size_t width = smaller(WIDTH, count - done);
+        const size_t width = smaller(WIDTH, count - done), step = whole_panels(width);
         for (size_t pair = 0; pair < pairs; pair += EXACT_PAIRS) {
-            multiply(&(Product){.weights = linear->panels + (first + done) * linear->inputs + pair * 2 * PANEL,
-                                .panels = whole_parts(width, PANEL), .panel_step = PANEL * linear->inputs,
-                                .pairs = smaller(EXACT_PAIRS, pairs - pair), .pair_step = 2 * PANEL,
-                                .ahead = WIDTH * linear->inputs,
+            const size_t next_pair = pair + EXACT_PAIRS < pairs ? pair + EXACT_PAIRS : TILE_PANELS * pairs;
+            multiply(&(Product){.weights = linear->panels + (first + done) * linear->inputs + pair * PAIR_BYTES,
+                                .panels = step / PANEL, .panel_step = pairs * PAIR_BYTES,
+                                .pairs = smaller(EXACT_PAIRS, pairs - pair), .pair_step = PAIR_BYTES,
+                                .ahead = (next_pair - pair) * PAIR_BYTES,
                                 .inputs = job->inputs + 2 * pair, .rows = job->rows,
-                                .input_step = job->input_step, .sums = parts, .sums_step = WIDTH});
-            for (size_t at = 0; at < job->rows * WIDTH; at += WIDTH) {
-                for (size_t i = at; i < at + width; i++) sums[i] = (pair ? sums[i] : 0) + parts[i];
-            }
+                                .input_step = job->input_step, .sums = parts, .sums_step = step});
+            if (!needs_carry) break;
+            for (size_t i = 0; i < job->rows * step; i++) sums[i] = (pair ? sums[i] : 0) + parts[i];
         }
         const float *scales = linear->scales + first + done, *bias = linear->bias + first + done;
-        for (size_t row = 0; row < job->rows; row++) {
+        for (size_t row = 0, at = 0; row < job->rows; row++, at += step) {
             float *restrict out = job->outputs + row * job->output_step + done;
             const float scale = job->scales[row * job->scale_step];
             for (size_t i = 0; i < width; i++) {
-                out[i] = (float)sums[row * WIDTH + i] * scales[i] * scale + bias[i];
+                const float sum = needs_carry ? (float)sums[at + i] : (float)parts[at + i];
+                out[i] = sum * scales[i] * scale + bias[i];
             }
         }
     }
