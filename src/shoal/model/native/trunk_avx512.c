@@ -6,6 +6,7 @@
 
 #define TARGET __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
 #define TILE_LANES 24
+#define HAS_BYTE_PRODUCTS 1
 
 typedef __m512i Lanes;
 typedef __m512i Pairs;
@@ -18,6 +19,14 @@ TARGET SHOAL_INLINE Pairs load_pairs(const int8_t *weights) {
 TARGET SHOAL_INLINE Lanes multiply_add(Lanes sums, Pairs weights, const int16_t *pair) {
     const __m512i inputs = _mm512_broadcastd_epi32(_mm_loadu_si32(pair));
     __asm__("vpdpwssd %2, %1, %0" : "+v"(sums) : "v"(inputs), "v"(weights));
+    return sums;
+}
+
+TARGET SHOAL_INLINE Pairs load_quads(const int8_t *weights) { return _mm512_loadu_si512(weights); }
+
+TARGET SHOAL_INLINE Lanes multiply_add_bytes(Lanes sums, Pairs weights, const void *quad) {
+    const __m512i inputs = _mm512_broadcastd_epi32(_mm_loadu_si32(quad));
+    __asm__("vpdpbusd %2, %1, %0" : "+v"(sums) : "v"(inputs), "v"(weights));
     return sums;
 }
 

@@ -6,7 +6,9 @@
 
 #define BLOCK (TILE_PANELS * PANEL) /* outputs of a projection that one thread takes at a time */
 #define TILE_QUERIES 8     /* of a run of rows attend together, so that the keys are read once for all */
-#define TILE_HEADS 32      /* of one row attend to the latents together */
+#define TILE_HEADS 32      /* of one row attend to the latents together, at most */
+#define RUN_TOKENS 256     /* of the latents are laid out as values at a time, */
+#define VALUES_STEP (4 * MAX_RANK + CACHE_LINE) /* with so many bytes for each word of them */
 #define READING_ROWS 5     /* reading a weight from memory takes as long as so many rows' products */
 #define FLOAT_PRODUCTS 256 /* and the float steps of one value as long as so many products */
 
@@ -15,9 +17,10 @@ typedef struct {
     float *scores;      /* [queries, span] */
     float *page_scales; /* [span]: a scale of each position */
     float *scales, *totals; /* [queries] */
-    int16_t *inputs;    /* [2 * queries, width or PAGE_TOKENS] */
+    int16_t *inputs;    /* [3 * queries, width or the tokens of a run] */
     int32_t *parts;     /* the same */
     double *sums;       /* [queries, width] */
+    void *values;       /* [RUN_TOKENS / 2, VALUES_STEP] */
 } AttentionScratch;
 
 typedef struct {
@@ -62,15 +65,16 @@ TARGET static void lay_out(Batch *batch, Arena *arena) {
     const size_t group = trunk->heads / trunk->kv_heads;
     const size_t rows = smaller(tile_rows(trunk), batch->count);
     const size_t queries = trunk->rank ? smaller(TILE_HEADS, group) : group * rows;
-    const size_t width = larger(PAGE_TOKENS, larger(trunk->rank, trunk->head_dim));
+    const size_t width = trunk->rank ? larger(RUN_TOKENS, trunk->rank) : larger(PAGE_TOKENS, trunk->head_dim);
     for (AttentionScratch *s = batch->attention; s < batch->attention + trunk->threads; s++) {
         s->scores = carve(arena, queries * batch->span, sizeof(float));
         s->page_scales = carve(arena, batch->span, sizeof(float));
         s->scales = carve(arena, queries, sizeof(float));
         s->totals = carve(arena, queries, sizeof(float));
-        s->inputs = carve(arena, 2 * queries * width, sizeof(int16_t));
-        s->parts = carve(arena, 2 * queries * width, sizeof(int32_t));
+        s->inputs = carve(arena, 3 * queries * width, sizeof(int16_t));
+        s->parts = carve(arena, 3 * queries * width, sizeof(int32_t));
         s->sums = carve(arena, queries * width, sizeof(double));
+        s->values = carve(arena, trunk->rank ? RUN_TOKENS / 2 : 0, VALUES_STEP);
     }
 }
 

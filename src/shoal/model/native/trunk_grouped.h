@@ -58,10 +58,7 @@ KERNEL void score_keys(Stretches s, const AttentionScratch *scratch, size_t quer
     for (size_t start = 0; start < s.end; start += PAGE_TOKENS) {
         const size_t slots = slots_at(s, start);
         const float *scales = scales_at(s, start);
-        const char *next_scales = (const char *)((uintptr_t)scales + to_next_page(s, start));
-        for (size_t at = 0; at < 2 * PAGE_TOKENS * sizeof(float); at += CACHE_LINE) {
-            __builtin_prefetch(next_scales + at, 0, 2);
-        }
+        prefetch_next_scales(s, start);
         multiply_keys(s, start, width, 0, width, scratch->inputs, queries, scratch->parts);
         for (size_t query = 0; query < queries; query++) {
             const int32_t *products = scratch->parts + query * PAGE_TOKENS;
@@ -97,8 +94,9 @@ KERNEL void attend_tile(const Batch *batch, size_t first, size_t rows, size_t he
         }
     }
     for (size_t start = 0; start < s.end; start += PAGE_TOKENS) {
-        const int8_t *values = keys_at(s, start) + PAGE_TOKENS * width;
-        sum_values(s, start, values, to_next_page(s, start), width, scratch, queries, span);
+        const Values values = {.words = keys_at(s, start) + PAGE_TOKENS * width, .word_step = 2 * width,
+                               .ahead = to_next_page(s, start), .tokens = PAGE_TOKENS, .width = width};
+        sum_values(values, start, scratch, queries, span);
     }
     for (size_t row = 0, query = 0; row < rows; row++) {
         float *restrict out = outputs_of(batch, first + row) + head * group * width;

@@ -70,6 +70,7 @@ KERNEL void score_latents(const Trunk *trunk, Stretches s, const int16_t *querie
     for (size_t start = 0; start < s.end; start += PAGE_TOKENS) {
         const size_t slots = slots_at(s, start);
         const float *latent_scales = scales_at(s, start), *key_scales = latent_scales + PAGE_TOKENS;
+        prefetch_next_scales(s, start);
         multiply_keys(s, start, width, 0, trunk->rank, queries, count, moved);
         multiply_keys(s, start, width, trunk->rank, trunk->head_dim, queries, count, turned);
         for (size_t query = 0, at = 0; query < count; query++, at += PAGE_TOKENS) {
@@ -84,16 +85,51 @@ KERNEL void score_latents(const Trunk *trunk, Stretches s, const int16_t *querie
     }
 }
 
-/* A page holds each latent once, laid out as keys. A word is two values of two tokens, in either layout. */
-KERNEL void lay_out_as_values(const int8_t *keys, size_t slots, size_t width, size_t rank, uint32_t *values) {
-    for (size_t pair = 0; pair < slots / 2; pair++, values += rank / 2) {
-        const int8_t *words = keys + 2 * pair / PANEL * PANEL * width + 2 * pair % PANEL * 2;
-        for (size_t i = 0; i < rank / 2; i++) {
-            uint32_t word;
-            memcpy(&word, words + i * 2 * PANEL, sizeof word);
-            values[i] = (word & 0xff0000ff) | (word >> 8 & 0xff00) | (word << 8 & 0xff0000);
+/* Two neighbouring values, of as many tokens as a word of weights has. */
+#if HAS_BYTE_PRODUCTS
+typedef uint64_t Block;
+#else
+typedef uint32_t Block;
+#endif
+
+/* From [tokens, 2] to [2, tokens]. */
+KERNEL Block transposed(Block block) {
+    const Block bytes = (block ^ block >> 8) & (Block)0x0000ff000000ff00;
+    block ^= bytes | bytes << 8;
+    const Block pairs = HAS_BYTE_PRODUCTS ? (block ^ block >> 16) & 0xffff0000 : 0;
+    return block ^ (pairs | pairs << 16);
+}
+
+/* A page holds each latent once, laid out as keys. This takes one panel of them. */
+KERNEL void lay_out_as_values(const int8_t *restrict keys, size_t rank, Block *restrict values) {
+    enum { WORDS = 2 * PANEL / sizeof(Block) };
+#pragma GCC ivdep
+    for (size_t pair = 0; pair < rank / 2; pair++) {
+        UNROLLED for (size_t word = 0; word < WORDS; word++) {
+            Block block;
+            memcpy(&block, keys + (pair * WORDS + word) * sizeof block, sizeof block);
+            values[word * VALUES_STEP / sizeof block + pair] = transposed(block);
         }
     }
+}
+
+KERNEL void sum_latents(const Trunk *trunk, Stretches s, size_t count, const AttentionScratch *scratch) {
+    const size_t span = whole_panels(s.end), word_tokens = sizeof(Block) / 2;
+    const Values values = {.words = scratch->values, .word_step = VALUES_STEP, .tokens = RUN_TOKENS,
+                           .width = trunk->rank, .meet_bytes = HAS_BYTE_PRODUCTS};
+    for (size_t start = 0; start < span; start += RUN_TOKENS) {
+        for (size_t at = start; at < smaller(start + RUN_TOKENS, span); at += PANEL) {
+            void *words = (char *)scratch->values + (at - start) / word_tokens * VALUES_STEP;
+            lay_out_as_values(keys_at(s, at) + at % PAGE_TOKENS * key_width(trunk), trunk->rank, words);
+        }
+        sum_values(values, start, scratch, count, span);
+    }
+}
+
+/* Fewer than the most, if some threads would have nothing to do. */
+KERNEL size_t tile_heads(const Batch *batch) {
+    const size_t share = whole_parts(batch->count * batch->trunk->heads, batch->trunk->threads);
+    return smaller(TILE_HEADS, larger(TILE_ROWS, share));
 }
 
 /* Replaces some of a row's queries by what they attend to, as inputs of a projection. */
@@ -101,8 +137,8 @@ TARGET static void attend_to_latents(const void *job, size_t part, size_t thread
     const Batch *batch = job;
     const Trunk *trunk = batch->trunk;
     const AttentionScratch *scratch = &batch->attention[thread];
-    const size_t tiles = whole_parts(trunk->heads, TILE_HEADS), row = part / tiles;
-    const size_t first = part % tiles * TILE_HEADS, count = smaller(TILE_HEADS, trunk->heads - first);
+    const size_t most = tile_heads(batch), tiles = whole_parts(trunk->heads, most), row = part / tiles;
+    const size_t first = part % tiles * most, count = smaller(most, trunk->heads - first);
     const Stretches s = stretches_of(batch, &batch->rows[row], 0);
     const size_t rank = trunk->rank, span = whole_panels(s.end);
     score_latents(trunk, s, latents_of(batch, row, first), latent_scales_of(batch, row, first), count, scratch);
@@ -115,11 +151,7 @@ TARGET static void attend_to_latents(const void *job, size_t part, size_t thread
         for (size_t i = 0; i < span; i++) weights[i] *= scratch->page_scales[i];
         scratch->scales[query] = 1;
     }
-    for (size_t start = 0; start < s.end; start += PAGE_TOKENS) {
-        uint32_t values[PAGE_TOKENS * MAX_RANK / sizeof(uint32_t)];
-        lay_out_as_values(keys_at(s, start), slots_at(s, start), key_width(trunk), rank, values);
-        sum_values(s, start, (const int8_t *)values, 0, rank, scratch, count, span);
-    }
+    sum_latents(trunk, s, count, scratch);
     for (size_t query = 0; query < count; query++) {
         const float down = 1 / (f * scratch->totals[query]);
         float attended[MAX_RANK];
@@ -142,7 +174,7 @@ TARGET static void expand_values(const void *job, size_t head, size_t thread) {
 /* From the rows' inputs to their heads' outputs. */
 TARGET static void latent_attention(Batch *batch) {
     const Trunk *trunk = batch->trunk;
-    const size_t tiles = batch->count * whole_parts(trunk->heads, TILE_HEADS);
+    const size_t tiles = batch->count * whole_parts(trunk->heads, tile_heads(batch));
     project(batch, &batch->layer->compress);
     for_each_row(batch, place_latent);
     project(batch, &batch->layer->queries);

@@ -3,8 +3,8 @@
 #include "trunk_batch.h"
 
 #define ATTENTION_BITS 22
-#define HALF_BITS 11   /* an attention weight is multiplied in two halves, each an int16 */
-#define EXACT_PAGES 64 /* the products of so many pages' halves and values fit int32 */
+#define HALF_BITS 11      /* an attention weight is multiplied as two int16 halves, or as three bytes */
+#define EXACT_TOKENS 4096 /* the products of so many of those with values fit int32 */
 
 /* One layer's and head's part of the first `end` positions of a sequence. */
 typedef struct {
@@ -19,7 +19,7 @@ KERNEL Stretches stretches_of(const Batch *batch, const Row *row, size_t head) {
     return (Stretches){row->pages, offset, offset + size - 2 * PAGE_TOKENS * sizeof(float), row->position + 1};
 }
 
-/* These take the position at which a page starts. */
+/* These take the position at which a page starts, though the first two take any of its positions. */
 KERNEL int8_t *keys_at(Stretches s, size_t start) { return s.pages[start / PAGE_TOKENS] + s.offset; }
 
 KERNEL float *scales_at(Stretches s, size_t start) {
@@ -31,6 +31,11 @@ KERNEL size_t slots_at(Stretches s, size_t start) { return whole_panels(smaller(
 KERNEL ptrdiff_t to_next_page(Stretches s, size_t start) {
     const size_t next = smaller(start + PAGE_TOKENS, s.end - 1);
     return (ptrdiff_t)((uintptr_t)keys_at(s, next) - (uintptr_t)keys_at(s, start));
+}
+
+KERNEL void prefetch_next_scales(Stretches s, size_t start) {
+    const char *scales = (const char *)((uintptr_t)scales_at(s, start) + to_next_page(s, start));
+    for (size_t at = 0; at < 2 * PAGE_TOKENS * sizeof(float); at += CACHE_LINE) __builtin_prefetch(scales + at, 0, 2);
 }
 
 /* Stores the key of the last position, and its two scales. */
@@ -47,34 +52,57 @@ KERNEL void multiply_keys(Stretches s, size_t start, size_t width, size_t first,
                           const int16_t *queries, size_t rows, int32_t *products) {
     multiply(&(Product){.weights = keys_at(s, start) + first * PANEL,
                         .panels = slots_at(s, start) / PANEL, .panel_step = PANEL * width,
-                        .pairs = count / 2, .pair_step = 2 * PANEL, .ahead = to_next_page(s, start),
+                        .words = count / 2, .word_step = 2 * PANEL, .ahead = to_next_page(s, start),
                         .inputs = queries + first, .rows = rows, .input_step = width,
                         .sums = products, .sums_step = PAGE_TOKENS});
 }
 
-/* Adds a page's values, [slots / 2, width, 2], to each query's sums. Their weights are rint(score * scale). */
-KERNEL void sum_values(Stretches s, size_t start, const int8_t *values, ptrdiff_t ahead, size_t width,
-                       const AttentionScratch *scratch, size_t queries, size_t span) {
-    const size_t slots = slots_at(s, start), page = start / PAGE_TOKENS;
-    for (size_t query = 0; query < queries; query++) {
-        const float *weights = scratch->scores + query * span + start, scale = scratch->scales[query];
-        int16_t *restrict high = scratch->inputs + 2 * query * PAGE_TOKENS, *restrict low = high + PAGE_TOKENS;
-        for (size_t i = 0; i < slots; i++) {
-            const int32_t whole = shoal_rint(weights[i] * scale);
-            high[i] = (int16_t)(whole >> HALF_BITS);
-            low[i] = (int16_t)(whole & ((1 << HALF_BITS) - 1));
+/* The values of a run of positions: [tokens / 2, width, 2], or [tokens / 4, width, 4] to meet bytes. */
+typedef struct {
+    const int8_t *words;
+    size_t word_step;
+    ptrdiff_t ahead;
+    size_t tokens, width; /* the last run may have fewer tokens */
+    bool meet_bytes;
+} Values;
+
+/* Writes the digits of rint(weight * scale), the lowest first, as rows of inputs. */
+KERNEL void split_weights(const float *restrict weights, float scale, size_t count, int16_t *restrict digits,
+                          size_t step, bool into_bytes) {
+    for (size_t i = 0; i < count; i++) {
+        const int32_t whole = shoal_rint(weights[i] * scale);
+        if (into_bytes) {
+            for (size_t d = 0; d < 3; d++) ((uint8_t *)(digits + d * step))[i] = (uint8_t)(whole >> 8 * d);
+        } else {
+            digits[i] = (int16_t)(whole & ((1 << HALF_BITS) - 1));
+            digits[step + i] = (int16_t)(whole >> HALF_BITS);
         }
     }
-    multiply(&(Product){.weights = values, .panels = width / PANEL, .panel_step = 2 * PANEL,
-                        .pairs = slots / 2, .pair_step = 2 * width, .ahead = ahead,
-                        .inputs = scratch->inputs, .rows = 2 * queries, .input_step = PAGE_TOKENS,
-                        .sums = scratch->parts, .sums_step = width, .adds = page % EXACT_PAGES});
-    if ((page + 1) % EXACT_PAGES && start + PAGE_TOKENS < s.end) return;
+}
+
+/* Adds the values from `start` on to each query's sums. Their weights are rint(score * scale). */
+KERNEL void sum_values(Values values, size_t start, const AttentionScratch *scratch, size_t queries, size_t span) {
+    const size_t digits = values.meet_bytes ? 3 : 2, word_tokens = values.meet_bytes ? 4 : 2;
+    const size_t slots = smaller(values.tokens, span - start), width = values.width;
+    const size_t step = 2 * values.tokens / word_tokens;
     for (size_t query = 0; query < queries; query++) {
-        const int32_t *high = scratch->parts + 2 * query * width, *low = high + width;
+        split_weights(scratch->scores + query * span + start, scratch->scales[query], slots,
+                      scratch->inputs + digits * query * step, step, values.meet_bytes);
+    }
+    const Product product = {.weights = values.words, .panels = width / PANEL, .panel_step = word_tokens * PANEL,
+                             .words = slots / word_tokens, .word_step = values.word_step, .ahead = values.ahead,
+                             .inputs = scratch->inputs, .rows = digits * queries, .input_step = step,
+                             .sums = scratch->parts, .sums_step = width, .adds = start % EXACT_TOKENS};
+    (values.meet_bytes ? multiply_bytes : multiply)(&product);
+    if ((start + slots) % EXACT_TOKENS && start + slots < span) return;
+    const double base = values.meet_bytes ? 1 << 8 : 1 << HALF_BITS;
+    for (size_t query = 0; query < queries; query++) {
+        const int32_t *parts = scratch->parts + digits * query * width;
         double *sums = scratch->sums + query * width;
         for (size_t i = 0; i < width; i++) {
-            sums[i] = (page < EXACT_PAGES ? 0 : sums[i]) + (double)high[i] * (1 << HALF_BITS) + low[i];
+            double sum = parts[(digits - 1) * width + i];
+            for (size_t d = digits - 1; d--;) sum = sum * base + parts[d * width + i];
+            sums[i] = start < EXACT_TOKENS ? sum : sums[i] + sum;
         }
     }
 }

@@ -2,7 +2,8 @@
  *
  * The including file defines TARGET; `Lanes`, 16 int32 sums; TILE_LANES, how many of those fit the
  * registers; `load_lanes` and `store_lanes`; `load_pairs` and `multiply_add`, which multiply two inputs into
- * 16 outputs; and `look_up`, which reads 16 entries of a table. */
+ * 16 outputs; and `look_up`, which reads 16 entries of a table. One that can multiply four unsigned bytes as
+ * quickly also defines HAS_BYTE_PRODUCTS, `load_quads` and `multiply_add_bytes`. */
 #pragma once
 #include <string.h>
 
@@ -14,10 +15,17 @@
 #define EXACT_PAIRS 256 /* so many pairs of int8 x int16 products fit int32 */
 #define UNROLLED _Pragma("GCC unroll 24")
 
-/* sums[row][output] = inputs[row] . weights[output], or that much more. The sums must fit int32. */
+#ifndef HAS_BYTE_PRODUCTS
+#define HAS_BYTE_PRODUCTS 0
+#define load_quads load_pairs
+#define multiply_add_bytes multiply_add
+#endif
+
+/* sums[row][output] = inputs[row] . weights[output], or that much more. The sums must fit int32.
+ * A word holds two inputs, or four if they are bytes. A panel has 16 outputs' weights for each word. */
 typedef struct {
     const int8_t *weights;
-    size_t panels, panel_step, pairs, pair_step; /* the steps are in bytes, and `pairs` is even */
+    size_t panels, panel_step, words, word_step; /* the steps are in bytes, and `words` is even */
     ptrdiff_t ahead;                             /* from these weights to those that are needed next */
     const int16_t *inputs;
     size_t rows, input_step;
@@ -30,13 +38,13 @@ typedef struct {
 typedef struct {
     size_t panel, row;
     ptrdiff_t ahead;
-    size_t pace; /* bytes fetched of each panel, for two pairs */
+    size_t pace; /* bytes fetched of each panel, for two words */
 } Tile;
 
-/* `panels` and `rows` are constants where this is inlined, so the sums stay in registers. */
-KERNEL void multiply_tile(const Product *p, Tile tile, size_t panels, size_t rows) {
+/* The last three are constants where this is inlined, so the sums stay in registers. */
+KERNEL void multiply_tile(const Product *p, Tile tile, size_t panels, size_t rows, bool of_bytes) {
     const int8_t *weights = p->weights + tile.panel * p->panel_step;
-    const int16_t *inputs = p->inputs + tile.row * p->input_step, *end = inputs + 2 * p->pairs;
+    const int16_t *inputs = p->inputs + tile.row * p->input_step, *end = inputs + 2 * p->words;
     int32_t *sums = p->sums + tile.row * p->sums_step + tile.panel * PANEL;
     const size_t sums_step = p->sums_step;
     Lanes lanes[TILE_PANELS * TILE_ROWS];
@@ -50,11 +58,16 @@ KERNEL void multiply_tile(const Product *p, Tile tile, size_t panels, size_t row
     do {
         UNROLLED for (size_t i = 0; i < panels; i++) __builtin_prefetch((void *)(next + i * p->panel_step), 0, 2);
         next += tile.pace;
-        UNROLLED for (size_t pair = 0; pair < 2; pair++, weights += p->pair_step, inputs += 2) {
+        UNROLLED for (size_t word = 0; word < 2; word++, weights += p->word_step, inputs += 2) {
             Pairs loaded[TILE_PANELS];
-            UNROLLED for (size_t i = 0; i < panels; i++) loaded[i] = load_pairs(weights + i * p->panel_step);
+            UNROLLED for (size_t i = 0; i < panels; i++) {
+                const int8_t *at = weights + i * p->panel_step;
+                loaded[i] = of_bytes ? load_quads(at) : load_pairs(at);
+            }
             UNROLLED for (size_t at = 0; at < rows * panels; at++) {
-                lanes[at] = multiply_add(lanes[at], loaded[at % panels], inputs + at / panels * p->input_step);
+                const int16_t *input = inputs + at / panels * p->input_step;
+                lanes[at] = of_bytes ? multiply_add_bytes(lanes[at], loaded[at % panels], input)
+                                     : multiply_add(lanes[at], loaded[at % panels], input);
             }
         }
     } while (inputs < end);
@@ -63,34 +76,38 @@ KERNEL void multiply_tile(const Product *p, Tile tile, size_t panels, size_t row
     }
 }
 
-KERNEL void multiply_rows(const Product *p, Tile tile, size_t rows) {
+KERNEL void multiply_rows(const Product *p, Tile tile, size_t rows, bool of_bytes) {
     if (rows > TILE_ROWS) __builtin_unreachable();
     const size_t wide = smaller(TILE_PANELS, TILE_LANES / rows), end = smaller(tile.panel + TILE_PANELS, p->panels);
-    for (; tile.panel + wide <= end; tile.panel += wide) multiply_tile(p, tile, wide, rows);
-    for (; wide > 1 && tile.panel < end; tile.panel++) multiply_tile(p, tile, 1, rows);
+    for (; tile.panel + wide <= end; tile.panel += wide) multiply_tile(p, tile, wide, rows, of_bytes);
+    for (; wide > 1 && tile.panel < end; tile.panel++) multiply_tile(p, tile, 1, rows, of_bytes);
 }
 
 /* Every row meets a few panels while those are in the CPU's cache, so the weights are read once. */
-TARGET __attribute__((noinline)) static void multiply(const Product *p) {
-    const size_t tiles = whole_parts(p->rows, TILE_ROWS), pace = whole_parts(2 * p->pair_step, tiles);
+KERNEL void multiply_panels(const Product *p, bool of_bytes) {
+    const size_t tiles = whole_parts(p->rows, TILE_ROWS), pace = whole_parts(2 * p->word_step, tiles);
     const size_t fewest_rows = p->rows / tiles, taller_tiles = p->rows % tiles;
     for (size_t panel = 0; panel < p->panels; panel += TILE_PANELS) {
         Tile tile = {panel, 0, p->ahead, pace};
         for (size_t i = 0; i < tiles; i++) {
             const size_t rows = fewest_rows + (i < taller_tiles);
             switch (rows) {
-            case 1: multiply_rows(p, tile, 1); break;
-            case 2: multiply_rows(p, tile, 2); break;
-            case 3: multiply_rows(p, tile, 3); break;
-            case 4: multiply_rows(p, tile, 4); break;
-            case 5: multiply_rows(p, tile, 5); break;
-            default: multiply_rows(p, tile, 6);
+            case 1: multiply_rows(p, tile, 1, of_bytes); break;
+            case 2: multiply_rows(p, tile, 2, of_bytes); break;
+            case 3: multiply_rows(p, tile, 3, of_bytes); break;
+            case 4: multiply_rows(p, tile, 4, of_bytes); break;
+            case 5: multiply_rows(p, tile, 5, of_bytes); break;
+            default: multiply_rows(p, tile, 6, of_bytes);
             }
             tile.row += rows;
-            tile.ahead += pace * p->pairs / 2;
+            tile.ahead += pace * p->words / 2;
         }
     }
 }
+
+TARGET __attribute__((noinline)) static void multiply(const Product *p) { multiply_panels(p, false); }
+
+TARGET __attribute__((noinline)) static void multiply_bytes(const Product *p) { multiply_panels(p, true); }
 
 /* Rows of 16-bit inputs, each with a scale, and where their outputs go. */
 typedef struct {
@@ -118,7 +135,7 @@ TARGET static void project_range(const Projection *job, size_t first, size_t cou
             const size_t next_pair = pair + EXACT_PAIRS < pairs ? pair + EXACT_PAIRS : TILE_PANELS * pairs;
             multiply(&(Product){.weights = linear->panels + (first + done) * linear->inputs + pair * PAIR_BYTES,
                                 .panels = step / PANEL, .panel_step = pairs * PAIR_BYTES,
-                                .pairs = smaller(EXACT_PAIRS, pairs - pair), .pair_step = PAIR_BYTES,
+                                .words = smaller(EXACT_PAIRS, pairs - pair), .word_step = PAIR_BYTES,
                                 .ahead = (next_pair - pair) * PAIR_BYTES,
                                 .inputs = job->inputs + 2 * pair, .rows = job->rows,
                                 .input_step = job->input_step, .sums = parts, .sums_step = step});
