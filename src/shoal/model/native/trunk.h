@@ -75,6 +75,12 @@ SHOAL_INLINE size_t larger(size_t a, size_t b) { return a > b ? a : b; }
 SHOAL_INLINE size_t whole_panels(size_t n) { return (n + PANEL - 1) / PANEL * PANEL; }
 SHOAL_INLINE size_t whole_parts(size_t n, size_t part) { return (n + part - 1) / part; }
 
+/* Rows of inputs that are an odd number of lines apart don't all fall into one set of the CPU's cache. */
+SHOAL_INLINE size_t step_of_inputs(size_t n) {
+    const size_t line = CACHE_LINE / sizeof(int16_t);
+    return (whole_parts(n, line) | 1) * line;
+}
+
 SHOAL_INLINE size_t depth(const Trunk *trunk) { return trunk->dense_layers + trunk->expert_layers; }
 
 /* A page has a stretch for each layer and head: keys, values and two scales a token. See kv_cache.py. */

@@ -32,13 +32,17 @@ typedef struct {
     float input_scales[MAX_BATCH_ROWS];
     float *outputs;     /* of the last one: [count, widest] */
     float *vectors;     /* each thread's scratch for one row: [threads, widest] */
-    int16_t *latents;   /* what each row and head has in the latent's space: [count, heads, rank + head_dim] */
+    int16_t *latents;   /* what each head has in the latent's space: [heads, rank + head_dim] a row */
     float *latent_scales; /* [count, heads, 2] */
     size_t tile_starts[MAX_BATCH_ROWS + 1], tiles;
     AttentionScratch attention[MAX_THREADS];
 } Batch;
 
 KERNEL float *outputs_of(const Batch *batch, size_t row) { return batch->outputs + row * batch->trunk->widest; }
+
+KERNEL size_t key_width(const Trunk *trunk) { return trunk->rank + trunk->head_dim; }
+
+KERNEL size_t latents_step(const Trunk *trunk) { return step_of_inputs(trunk->heads * key_width(trunk)); }
 
 KERNEL size_t tile_rows(const Trunk *trunk) { return larger(1, TILE_QUERIES * trunk->kv_heads / trunk->heads); }
 
@@ -59,7 +63,7 @@ TARGET static void lay_out(Batch *batch, Arena *arena) {
     batch->inputs = carve(arena, batch->count * trunk->widest, sizeof(int16_t));
     batch->outputs = carve(arena, batch->count * trunk->widest, sizeof(float));
     batch->vectors = carve(arena, trunk->threads * trunk->widest, sizeof(float));
-    batch->latents = carve(arena, heads * (trunk->rank + trunk->head_dim), sizeof(int16_t));
+    batch->latents = carve(arena, trunk->rank ? batch->count * latents_step(trunk) : 0, sizeof(int16_t));
     batch->latent_scales = carve(arena, heads * 2, sizeof(float));
 
     const size_t group = trunk->heads / trunk->kv_heads;

@@ -11,9 +11,7 @@ KERNEL void prefetch_context(const Batch *batch) {
     const Stretches s = stretches_of(batch, batch->rows, 0);
     const size_t bytes = batch->trunk->kv_heads * stretch_bytes(batch->trunk);
     if (batch->count > 1 || s.end / PAGE_TOKENS * bytes > MAX_PREFETCH_BYTES) return;
-    for (size_t start = 0; start < s.end; start += PAGE_TOKENS) {
-        for (size_t at = 0; at < bytes; at += CACHE_LINE) __builtin_prefetch(keys_at(s, start) + at, 0, 2);
-    }
+    for (size_t start = 0; start < s.end; start += PAGE_TOKENS) prefetch(keys_at(s, start), bytes);
 }
 
 KERNEL void store_head(Stretches s, const float *key, const float *value, size_t width) {

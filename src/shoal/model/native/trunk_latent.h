@@ -4,12 +4,10 @@
 
 #define LATENT_NORM_EPSILON 1e-6f
 #define BELOW_ONE (1 - 0x1p-22f)
-#define MOVED_ROWS 16 /* of one head are moved into the latent's space at once */
-
-KERNEL size_t key_width(const Trunk *trunk) { return trunk->rank + trunk->head_dim; }
+#define MOVED_ROWS 18 /* of one head are moved into the latent's space at once */
 
 KERNEL int16_t *latents_of(const Batch *batch, size_t row, size_t head) {
-    return batch->latents + (row * batch->trunk->heads + head) * key_width(batch->trunk);
+    return batch->latents + row * latents_step(batch->trunk) + head * key_width(batch->trunk);
 }
 
 KERNEL float *latent_scales_of(const Batch *batch, size_t row, size_t head) {
@@ -46,6 +44,8 @@ TARGET static void move_queries(const void *job, size_t head, size_t thread) {
         const size_t rows = smaller(MOVED_ROWS, batch->count - first);
         for (size_t i = 0, row = first; i < rows; i++, row++) {
             float *query = outputs_of(batch, row) + head * (key_dim + head_dim), *turned = query + key_dim;
+            prefetch(turned + head_dim, (key_dim + head_dim) * sizeof(float)); /* the next head's */
+            prefetch(latents_of(batch, row, head), rank * sizeof(int16_t));
             shoal_rot(query, query, key_dim);
             input_scales[i] = shoal_quant_i16(query, inputs + i * key_dim, key_dim, 16);
             rope(turned, trunk->rope + batch->rows[row].position * head_dim, head_dim);
@@ -165,9 +165,10 @@ TARGET static void expand_values(const void *job, size_t head, size_t thread) {
     const Batch *batch = job;
     const Trunk *trunk = batch->trunk;
     const Projection values = {&batch->layer->values, batch->count,
-                               latents_of(batch, 0, head), trunk->heads * key_width(trunk),
+                               latents_of(batch, 0, head), latents_step(trunk),
                                latent_scales_of(batch, 0, head), trunk->heads * 2,
                                batch->outputs + head * trunk->value_dim, trunk->widest};
+    for (size_t row = 0; row < batch->count; row++) prefetch(latents_of(batch, row, head), trunk->rank * sizeof(int16_t));
     project_range(&values, head * trunk->value_dim, trunk->value_dim);
 }
 

@@ -34,8 +34,7 @@ KERNEL ptrdiff_t to_next_page(Stretches s, size_t start) {
 }
 
 KERNEL void prefetch_next_scales(Stretches s, size_t start) {
-    const char *scales = (const char *)((uintptr_t)scales_at(s, start) + to_next_page(s, start));
-    for (size_t at = 0; at < 2 * PAGE_TOKENS * sizeof(float); at += CACHE_LINE) __builtin_prefetch(scales + at, 0, 2);
+    prefetch((void *)((uintptr_t)scales_at(s, start) + to_next_page(s, start)), 2 * PAGE_TOKENS * sizeof(float));
 }
 
 /* Stores the key of the last position, and its two scales. */

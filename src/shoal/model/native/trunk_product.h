@@ -121,6 +121,10 @@ typedef struct {
     size_t output_step;
 } Projection;
 
+KERNEL void prefetch(const void *from, size_t bytes) {
+    for (size_t at = 0; at < bytes; at += CACHE_LINE) __builtin_prefetch((const char *)from + at, 0, 2);
+}
+
 /* Gives `count` of the linear's outputs, from `first` on, as the first of the projection's. */
 TARGET static void project_range(const Projection *job, size_t first, size_t count) {
     enum { WIDTH = TILE_PANELS * PANEL, PAIR_BYTES = 2 * PANEL };
@@ -131,6 +135,9 @@ TARGET static void project_range(const Projection *job, size_t first, size_t cou
     _Alignas(CACHE_LINE) double sums[MAX_BATCH_ROWS * WIDTH]; /* each holds its sum exactly */
     for (size_t done = 0; done < count; done += WIDTH) {
         const size_t width = smaller(WIDTH, count - done), step = whole_panels(width);
+        const float *scales = linear->scales + first + done, *bias = linear->bias + first + done;
+        prefetch(scales, width * sizeof(float));
+        prefetch(bias, width * sizeof(float));
         for (size_t pair = 0; pair < pairs; pair += EXACT_PAIRS) {
             const size_t next_pair = pair + EXACT_PAIRS < pairs ? pair + EXACT_PAIRS : TILE_PANELS * pairs;
             multiply(&(Product){.weights = linear->panels + (first + done) * linear->inputs + pair * PAIR_BYTES,
@@ -142,7 +149,6 @@ TARGET static void project_range(const Projection *job, size_t first, size_t cou
             if (!needs_carry) break;
             for (size_t i = 0; i < job->rows * step; i++) sums[i] = (pair ? sums[i] : 0) + parts[i];
         }
-        const float *scales = linear->scales + first + done, *bias = linear->bias + first + done;
         for (size_t row = 0, at = 0; row < job->rows; row++, at += step) {
             float *restrict out = job->outputs + row * job->output_step + done;
             const float scale = job->scales[row * job->scale_step];

@@ -87,9 +87,7 @@ static size_t widest_of(const Layer *layer) {
                              layer->gate_up.outputs};
     size_t widest = 0;
     for (size_t i = 0; i < Py_ARRAY_LENGTH(widths); i++) widest = larger(widest, widths[i]);
-    /* Rows of inputs an odd number of lines apart don't all fall into one set of the CPU's cache. */
-    const size_t line = CACHE_LINE / sizeof(int16_t);
-    return (whole_parts(widest, line) | 1) * line;
+    return step_of_inputs(widest);
 }
 
 static void read_weights(PyObject *numbers, PyObject *layers, PyObject *ends, Trunk *trunk) {
