@@ -170,6 +170,23 @@ def test_threads_change_no_bit(build, latent):
     assert threaded == expected
 
 
+def test_more_callers_than_the_pool_has_room_for_share_its_threads():
+    latent = Latent(query_rank=256, rank=256, key_dim=64, value_dim=64)
+    sizes = {"layers": 2, "hidden": 2048, "heads": 35, "kv_heads": 1, "qk_norm": False, "latent": latent}
+    shape = random_shape(random.Random(0), **sizes, shared_intermediate=1024)
+    weights, build = random_weights("shared", shape), next(iter(BUILDS))
+
+    def outcome(trunk, seed):
+        sequences = [Sequence(shape, f"{seed} {length}", length) for length in (3, 300)]
+        run_in_any_order(trunk, sequences, random.Random(seed))
+        return [sequence.outcome(trunk) for sequence in sequences]
+
+    alone, threaded = NativeTrunk(weights, build), NativeTrunk(weights, build, threads=7)
+    with ThreadPoolExecutor(6) as callers:
+        together = list(callers.map(outcome, [threaded] * 6, range(6)))
+    assert together == [outcome(alone, seed) for seed in range(6)]
+
+
 @pytest.mark.parametrize("build", BUILDS)
 def test_the_largest_products_do_not_overflow(build):
     shape = random_shape(random.Random(0), layers=1, hidden=2048, vocab=16)

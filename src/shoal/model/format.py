@@ -2,8 +2,9 @@
 
 import hashlib
 import re
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Self
+from typing import Annotated, Self, TypeVar
 
 import msgspec
 
@@ -18,6 +19,7 @@ MAX_MANIFEST_BYTES = 16 * 2**20
 Hash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Size = Annotated[int, msgspec.Meta(ge=1)]
 Index = Annotated[int, msgspec.Meta(ge=0)]
+_Copy = TypeVar("_Copy", bytes, memoryview)
 
 # The ranges keep every integer sum exact, and every count within its field on the wire: least, most, step.
 _RANGES = {
@@ -211,8 +213,12 @@ def hash_file(path: Path) -> str:
 
 def read_verified(path: Path) -> bytes:
     """A file that is named by its hash. The copy is hashed, and not the file, which may yet change."""
+    return read_verified_with(Path.read_bytes, path)
+
+
+def read_verified_with(read: Callable[[Path], _Copy], path: Path) -> _Copy:
     try:
-        data = path.read_bytes()
+        data = read(path)
     except OSError as error:
         raise Damaged(path, f"cannot be read: {error.strerror}") from None
     if hashlib.sha256(data).hexdigest() != path.name:

@@ -34,7 +34,7 @@ class _Entry(msgspec.Struct):
     data_offsets: tuple[int, int]
 
 
-def view_tensors(data: bytes | mmap.mmap) -> Tensors:
+def view_tensors(data: bytes | memoryview | mmap.mmap) -> Tensors:
     """The tensors of a safetensors file, in place. The library's own readers copy them."""
     header_bytes = int.from_bytes(data[:8], "little")
     if header_bytes > _MAX_HEADER_BYTES:

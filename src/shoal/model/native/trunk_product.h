@@ -54,9 +54,10 @@ KERNEL void multiply_tile(const Product *p, Tile tile, size_t panels, size_t row
             lanes[at] = load_lanes(sums + at / panels * sums_step + at % panels * PANEL);
         }
     }
-    uintptr_t next = (uintptr_t)weights + tile.ahead;
+    const size_t fetch_step = larger(p->panel_step, CACHE_LINE); /* where panels interleave, two words of each fill a line */
+    uintptr_t next = (uintptr_t)p->weights + tile.panel * fetch_step + tile.ahead;
     do {
-        UNROLLED for (size_t i = 0; i < panels; i++) __builtin_prefetch((void *)(next + i * p->panel_step), 0, 2);
+        UNROLLED for (size_t i = 0; i < panels; i++) __builtin_prefetch((void *)(next + i * fetch_step), 0, 2);
         next += tile.pace;
         UNROLLED for (size_t word = 0; word < 2; word++, weights += p->word_step, inputs += 2) {
             Pairs loaded[TILE_PANELS];

@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 
 from shoal.model.arithmetic import SIGMOID_SIZE, Floats
 from shoal.model.experts.slices import take, view_tensors
-from shoal.model.format import Architecture, Model, read_verified
+from shoal.model.format import Architecture, Model, read_verified_with
 
 PANEL = 16
+CACHE_LINE = 64
 ABSENT: Floats = np.empty(0, np.float32)  # For a weight that the architecture has no use for.
 
 
@@ -187,9 +188,18 @@ def load_ends(path: Path, shape: Architecture) -> Ends:
     return build_ends(_File(path), shape)
 
 
+def _read_aligned(path: Path) -> memoryview:
+    """NumPy asks for huge pages. The panels come last in a file, so they are aligned if its end is."""
+    size = path.stat().st_size
+    memory = np.empty(size + CACHE_LINE, np.uint8)
+    copy = memory[-(memory.ctypes.data + size) % CACHE_LINE :][:size].data
+    with path.open("rb") as file:
+        return copy[: file.readinto(copy)].toreadonly()
+
+
 class _File:
     def __init__(self, path: Path) -> None:
-        self._tensors = view_tensors(read_verified(path))
+        self._tensors = view_tensors(read_verified_with(_read_aligned, path))
 
     def floats(self, name: str, *size: int) -> Floats:
         return take(self._tensors, name, np.float32, *size)
