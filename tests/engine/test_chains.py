@@ -139,6 +139,16 @@ def test_chains_shorten_as_the_fleet_fills_down_to_none():
     assert drafts[0] > 4 and 0 < drafts[2] < 2 and drafts[3] == 0
 
 
+@pytest.mark.parametrize("gauge", ["fullness", "busy"])
+@pytest.mark.parametrize(("level", "drafts"), [(0.76, 1), (0.92, 1), (0.95, 0.5)])
+def test_a_loaded_fleet_gets_one_draft_a_pass_and_then_fewer_by_degrees(gauge, level, drafts):
+    fleet = drafted_fleet(acceptance=0.7, chance=0.7, split_trunk_share=0.0)
+    fleet.health[gauge] = level
+    fleet.pass_time(10)
+    fleet.finish(fleet.start(Reply(max_tokens=200)))
+    assert fleet.metric("drafts_total") / passes(fleet) == pytest.approx(drafts, abs=0.05)
+
+
 def test_drafts_cost_nothing_where_rows_are_scarce_and_no_gauge_says_so():
     def tokens_of(fleet):
         fleet.finish(fleet.start(Reply(max_tokens=50)))
@@ -227,7 +237,7 @@ def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
         drafting.add_stride(
             SimpleNamespace(drafts=SimpleNamespace(count=drafts)), 1 + slowing * drafts + rng.gauss(0, 0.2)
         )
-    drafting.review(Conditions(0.0, 1.0, 1.0, 0.0, 0.0), 1.0, 1.0)
+    drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0))
     assert least < drafting.bar < most
 
 

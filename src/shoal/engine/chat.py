@@ -60,13 +60,14 @@ class Status(enum.Enum):
 
 
 class DraftState:
-    __slots__ = ("chances", "count", "guesser", "is_open", "record")
+    __slots__ = ("allowance", "chances", "count", "guesser", "is_open", "record")
 
     def __init__(self) -> None:
         self.is_open = False  # The drafter has been told of the chat.
         self.guesser: Guesser | None = None
         self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
-        self.count = 0  # In the present stride.
+        self.allowance = 0.0  # For the present stride. Its fraction is carried to the next.
+        self.count = 0  # How many that stride has.
         self.record = GuessRecord()
 
 

@@ -60,9 +60,10 @@ class Rules:
     # Drafts.
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
-    drafts_end_at: float = 0.95  # How full the fleet, its dispatchers or the engine are.
+    # By how full the fleet, its dispatchers or the engine are: chains shorten to one draft, then to none.
+    chains_shorten: tuple[float, float] = (0.35, 0.75)
+    drafts_end: tuple[float, float] = (0.93, 0.97)
     full_wait_strides: float = 4.0  # The fleet counts as full once prompts wait for so long.
-    bar_power: float = 5.0
     split_trunk_share: float = 1 / 100  # With few chats and so light a trunk, each draft has its own pass.
     computing_share: float = 1 / 8  # Once the trunk's batch takes this share of the devices' time,
     computing_chats: int = 2  # there are drafts only with so few chats.

@@ -1,7 +1,11 @@
-"""What an engine may ask of the fleet: how many chats, how many tokens of prompts, and which drafts."""
+"""What an engine may ask of the fleet: how many chats, how many tokens of prompts, and how many drafts."""
 
+import math
 from collections.abc import Collection
+from statistics import fmean
 from typing import NamedTuple
+
+import numpy as np
 
 from shoal.engine.plan.headroom import Headroom, Strides
 from shoal.engine.plan.window import PromptWindow, Replies
@@ -16,6 +20,8 @@ class Usage(NamedTuple):
     running: int
     starting: int  # Chats that wait for nothing but room.
     queued_tokens: int  # Unread ones, if any prompt waits.
+    wait_s: float  # For a prompt that came now.
+    busy: float  # The share of its processors' time.
     reply_jobs: int  # So far,
     reply_jobs_s: float  # and their time, away and inside.
     strides: Strides
@@ -25,8 +31,26 @@ class Budget:
     def __init__(self, rules: Rules) -> None:
         self.headroom = Headroom(rules)
         self.window = PromptWindow(rules)
+        self.drafts_a_pass = float(rules.most_drafts)
+        self._rules = rules
+        self._fullness = 0.0  # Of whatever is fullest.
 
     def review(self, gauge: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float) -> None:
         self.headroom.review(gauge, usage.strides, usage.running, usage.starting, elapsed_s)
         replies = Replies(usage.reply_jobs, usage.reply_jobs_s, self.headroom.idle_stride_s)
         self.window.review(gauge, replies, usage.queued_tokens, others, elapsed_s)
+        self._allow_drafts(gauge, usage, others, elapsed_s)
+
+    def _allow_drafts(
+        self, gauge: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float
+    ) -> None:
+        """They fade and never switch off at once, since every reader would then wait for a whole pass."""
+        rules, stride_s = self._rules, usage.strides.median_s
+        wait_s = fmean([usage.wait_s, *(load.wait_s for load in others)])
+        waiting = wait_s / (rules.full_wait_strides * stride_s or math.inf)
+        rise = min(max(gauge.fullness, gauge.busy, usage.busy, waiting), 1.0) - self._fullness
+        # A change shows a stride later. Drafts return slowly, or the window would blame prompts for them.
+        memory_s = 2 * stride_s + (rules.calm_memory_s if rise < 0 else 0.0)
+        self._fullness += rise * elapsed_s / (elapsed_s + memory_s or 1)
+        turns = [*rules.chains_shorten, *rules.drafts_end]
+        self.drafts_a_pass = float(np.interp(self._fullness, turns, [rules.most_drafts, 1, 1, 0]))

@@ -168,6 +168,7 @@ class Chats:
             "layer_inside_seconds_total": self.scheduler.jobs.inside_s,
             "drafts_total": self.scheduler.drafting.drafts,
             "drafts_kept_total": self.scheduler.drafting.kept_drafts,
+            "drafts_a_pass": self.scheduler.budget.drafts_a_pass,
             "draft_bar": min(self.scheduler.drafting.bar, 1.0),
             "stride_seconds": self._cadence.stride_s,
             "stride_lateness": self.pace.lateness,

@@ -2,7 +2,7 @@
 
 Rows slow every pass by about the share of it that is spent in queues, whatever is scarce. So a draft pays if
 its chance exceeds that share of what a row yields now. The bar is higher still if a draft slows its own pass
-by more, or if a gauge is nearly full.
+by more. The budget limits how many drafts a pass has, however sure they are.
 
 A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a job
 of their own.
@@ -41,7 +41,7 @@ class Slope:
 
 
 class Conditions(NamedTuple):
-    fullness: float  # Of whatever is fullest.
+    drafts_a_pass: float  # That the budget allows.
     of_idle: float  # A stride, over an idle fleet's.
     burst: float  # The tokens that a stride yields.
     row_share: float  # The trunk's time for a lone row, over the devices',
@@ -55,7 +55,7 @@ class Drafting:
         self.drafts = self.kept_drafts = 0
         self._rules, self._drafter, self._chats = rules, drafter, chats
         self._record = GuessRecord()
-        self._fullness = 0.0
+        self._drafts_a_pass = float(rules.most_drafts)
         self._most_chats = math.inf
         self._slowing = Slope()  # The share by which each draft lengthens a stride.
 
@@ -63,19 +63,15 @@ class Drafting:
     def is_wanted(self) -> bool:
         return self.bar <= 1 and len(self._chats) <= self._most_chats
 
-    def review(self, seen: Conditions, stride_s: float, elapsed_s: float) -> None:
-        rules, rise = self._rules, min(seen.fullness, 1.0) - self._fullness
-        # A change shows a stride later. Drafts return slowly, or the window would blame prompts for them.
-        memory_s = 2 * stride_s + (rise < 0) * rules.calm_memory_s
-        self._fullness += rise * elapsed_s / (elapsed_s + memory_s or 1)
-        risen = (self._fullness / rules.drafts_end_at) ** rules.bar_power
+    def review(self, seen: Conditions) -> None:
+        rules, self._drafts_a_pass = self._rules, seen.drafts_a_pass
         queueing = (1 - 1 / seen.of_idle) * seen.burst / (1 + self._slowing.mean_x)
-        self.bar = math.inf if risen >= 1 else max(rules.least_bar, queueing, self._slowing.value, risen)
+        self.bar = max(rules.least_bar, queueing, self._slowing.value) if seen.drafts_a_pass else math.inf
         # Where a pass is mostly computing, other chats fill its batches better than guesses, and for free.
         self._most_chats = rules.computing_chats if seen.batch_share > rules.computing_share else math.inf
         # A chain in one job waits for its slowest row at every layer, even if its first draft is wrong.
         is_cheap = len(self._chats) <= rules.few_chats and seen.row_share < rules.split_trunk_share
-        self.splits_chains = is_cheap and self._fullness < rules.drafts_end_at / 2
+        self.splits_chains = is_cheap and seen.drafts_a_pass > rules.most_drafts / 2
 
     def add_stride(self, chat: Chat, of_usual: float) -> None:
         self._slowing.add(chat.drafts.count, min(of_usual, self._rules.most_drafts + 1))
@@ -101,7 +97,8 @@ class Drafting:
     def ask(self, chat: Chat, offer: Offer) -> None:
         if not chat.drafts.is_open:
             self.open(chat)
-        most = min(self._rules.most_drafts, chat.most_tokens - chat.tape.sampled - 1)
+        chat.drafts.allowance = chat.drafts.allowance % 1 + self._drafts_a_pass
+        most = _most_drafts(chat)
         chat.drafts.record.fade(CHAT_MEMORY)
         self._record.fade(ENGINE_MEMORY)
         bar = self.bar / self._trust(chat)
@@ -114,11 +111,10 @@ class Drafting:
 
     def cut(self, chat: Chat, guesses: Sequence[Guess]) -> list[Guess]:
         """The start of the chain that is likely enough, by the drafter's chances and by its record."""
-        most = min(self._rules.most_drafts, chat.most_tokens - chat.tape.sampled - 1)
         trust = self._trust(chat)
         chain: list[Guess] = []
         all_right = 1.0
-        for token, chance in guesses[:most]:
+        for token, chance in guesses[: _most_drafts(chat)]:
             all_right *= trust * chance
             if not (0 <= token < chat.version.shape.vocab and 0 < chance <= 1 and all_right >= self.bar):
                 break
@@ -135,3 +131,7 @@ class Drafting:
 
     def _trust(self, chat: Chat) -> float:
         return chat.drafts.record.trust(self._record.trust(1.0, DOUBT), DOUBT)
+
+
+def _most_drafts(chat: Chat) -> int:
+    return min(int(chat.drafts.allowance), chat.most_tokens - chat.tape.sampled - 1)

@@ -13,7 +13,6 @@ A pass that has started is never held back again. `schedule` batches those whose
 
 import math
 from collections.abc import Collection, Sized
-from statistics import fmean
 
 from shoal.engine.drafter import Drafter
 from shoal.engine.kv.pages import Pages
@@ -47,7 +46,6 @@ class Scheduler:
         self.door = Door(rules, pages, self.passes, self.budget)
         self.ready, self.jobs = self.passes.ready, self.passes.jobs
         self.update = self.passes.commit
-        self._rules = rules
 
     def schedule(self, is_urgent: bool, now: float) -> Batch | None:
         """A batch of replies, which is urgent, or of prompts. One of each kind may be out at a time."""
@@ -67,23 +65,23 @@ class Scheduler:
         cadence, door, jobs = self.cadence, self.door, self.jobs
         cadence.review(now)
         batch_s = self.ready.costs[True].batch_s
-        wait_s = fmean([door.longest_wait_s, *(load.wait_s for load in others)])
-        waiting = wait_s / (self._rules.full_wait_strides * cadence.stride_s or math.inf)
-        seen = Conditions(
-            max(gauge.fullness, gauge.busy, busy, waiting),
-            self.budget.headroom.of_idle,
-            cadence.mean_burst,
-            self.ready.trunk_share(gauge.row_s),
-            batch_s / (gauge.row_s or math.inf),
-        )
-        self.drafting.review(seen, cadence.stride_s, elapsed_s)
         usage = Usage(
             running=door.running,
             starting=door.starting,
             queued_tokens=door.backlog_tokens if door.waiting or self.budget.window.is_holding else 0,
+            wait_s=door.longest_wait_s,
+            busy=busy,
             reply_jobs=jobs.reply_jobs,
             reply_jobs_s=jobs.away_s + jobs.inside_s,
             strides=Strides(cadence.stride_s, cadence.mean_burst, jobs.quickest_s, batch_s),
         )
         self.budget.review(gauge, usage, others, elapsed_s)
+        seen = Conditions(
+            self.budget.drafts_a_pass,
+            self.budget.headroom.of_idle,
+            cadence.mean_burst,
+            self.ready.trunk_share(gauge.row_s),
+            batch_s / (gauge.row_s or math.inf),
+        )
+        self.drafting.review(seen)
         door.review(elapsed_s, now)
