@@ -50,11 +50,12 @@ def test_a_prompt_waits_for_a_slice_only_until_its_job_is_done_and_a_retry_hears
     fleet.engine.handle(fleet._link, Stuck(job, "a slice"), fleet.now)
     fleet.pass_time(2 * TICK_S)
     assert reply.waiting_for == fleet.start(Reply(range(100))).waiting_for == "a slice"
+    assert fleet.engine.load().stalled == [toy().version]
     fleet._answer(job, fleet.owed.pop(job))
     while job in fleet.owed:
         fleet._answer(job, fleet.owed.pop(job))
     fleet.pass_time(2 * TICK_S)
-    assert not reply.waiting_for and not reply.tokens
+    assert not reply.waiting_for and not reply.tokens and not fleet.engine.load().stalled
 
 
 def test_a_standby_without_holders_does_not_make_a_slow_primary_a_missing_slice():

@@ -150,6 +150,7 @@ class Engine:
                 for version in chats.versions.values()
                 if any(map(self._routes.is_unreached, range(version.layers)))
             ],
+            stalled=sorted({chat.version.id for chat in chats.by_key.values() if chat.waiting_for}),
         )
 
     def metrics(self) -> dict[str, float]:

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.allowance import Allowance
-from shoal.cluster.role import Role
+from shoal.cluster.role import MAP_TRUSTED_S, Role
 from shoal.front import errors
 from shoal.front.accounts import Account
 from shoal.front.answers import Answers
@@ -24,6 +24,7 @@ from shoal.front.choice_chats import ChoiceChats
 from shoal.front.engines import FOREIGN_OBSTACLE
 from shoal.front.errors import ApiError
 from shoal.front.isolation import Isolation
+from shoal.front.old_versions import OldVersions
 from shoal.front.prompts import Prompt, Prompts
 from shoal.front.quotas import Bill, Quotas
 from shoal.front.records import CONFIRMING_REVISION, Binding, Records, patiently
@@ -128,6 +129,7 @@ class Admission:
         isolation: Isolation,
     ) -> None:
         self.retried_versions = Counter[str]()  # Those for which retries are being prepared.
+        self.old_versions = OldVersions(role.settings.old_version_s)
         self._role, self._around, self._engines, self._records = role, around, around.engines, records
         self._checkpoints, self._prompts, self._quotas = checkpoints, prompts, quotas
         self._answers, self._isolation = answers, isolation
@@ -218,10 +220,7 @@ class Admission:
         async with self._unless_bound(asked):
             await self._quotas.until_sure(bill)
             self._quotas.check_tokens(asked.account, time.monotonic())
-            version = await self._version_to_bind(asked)
-            prompt = await self._prepare(asked, version)
-            while (serving := await self._version_to_bind(asked)) != version:  # It may retire meanwhile.
-                version, prompt = serving, await self._prepare(asked, serving)
+            version, prompt = await self._prepare_to_bind(asked)
             await self._quotas.until_sure(bill)  # Nothing is awaited from here until it is charged.
         with self._quotas.holding(asked.account, asked.key, _weigh(asked, prompt)):
             pass  # A request that has no room binds no id.
@@ -297,7 +296,34 @@ class Admission:
         finally:
             self.retried_versions -= Counter([version])
 
-    async def _version_to_bind(self, asked: Asked) -> str:
+    async def _prepare_to_bind(self, asked: Asked) -> tuple[str, Prompt]:
+        version = await self._version_to_bind(asked)
+        prompt = await self._prepare(asked, version)
+        old = self._version_to_stay_on(asked, version, prompt.tokens)
+        while (better := await self._version_to_bind(asked, old)) != version:  # It may retire meanwhile.
+            try:
+                version, prompt = better, await self._prepare(asked, better)
+            except RequestError:
+                if better != old:
+                    raise
+                old = None
+        return version, prompt
+
+    def _version_to_stay_on(self, asked: Asked, serving: str, tokens: int) -> str | None:
+        def ran_last_turn(version: str) -> bool:
+            return self._around.bulletins.ran_last_turn(asked.account.name, version, asked.request)
+
+        now_s = time.monotonic()
+        old = next(filter(ran_last_turn, self._usable_old_versions(now_s)), None)
+        if not old or asked.request.pinned_version or ran_last_turn(serving):
+            return None
+        return None if self.old_versions.should_move(old, tokens, self._engines.reached, now_s) else old
+
+    def _usable_old_versions(self, now_s: float) -> list[str]:
+        is_map_trusted = now_s - self._role.confirmed_at < MAP_TRUSTED_S
+        return self.old_versions.usable(self._engines.reached, now_s) if is_map_trusted else []
+
+    async def _version_to_bind(self, asked: Asked, old: str | None = None) -> str:
         """Refuses all that it can before any time goes into tokenizing."""
         version = await patiently(self._role.serving)
         has_room = self._engines.room > 0
@@ -314,7 +340,7 @@ class Admission:
             raise errors.model_not_found(f"That version is not served. Version {version} is.")
         if not has_room:
             raise self._no_room()
-        return version
+        return old if old and old in self._usable_old_versions(time.monotonic()) else version
 
     def _revision_to_bind(self, asked: Asked, prompt: Prompt) -> int:
         """An older front would end a retry of a later revision for good, so it gets the first attempt too."""

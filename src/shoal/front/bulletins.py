@@ -15,10 +15,10 @@ import msgspec
 from shoal.front.answers import Heir
 from shoal.front.choice import Wish
 from shoal.front.engines import Engines
-from shoal.front.homes import Homes, Marks, Placed
+from shoal.front.homes import Homes, Marks, Placed, previous_turn
 from shoal.front.orphans import Orphan, Orphans
 from shoal.front.traffic import RecentTraffic
-from shoal.model.text.body import REVISION
+from shoal.model.text.body import REVISION, Request
 from shoal.wire.chat_messages import Bulletin
 
 GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine through any front.
@@ -61,6 +61,9 @@ class Bulletins:
     def wish(self, marks: Marks) -> Wish:
         home, held_tokens = self._homes.of_conversation(marks), self._homes.held_tokens(marks)
         return Wish(marks.tokens, home, held_tokens, marks.previous_turn is not None)
+
+    def ran_last_turn(self, account: str, version: str, request: Request) -> bool:
+        return self._homes.knows(previous_turn([account, version], request))
 
     def place(self, marks: Marks, engine: str, mirror: str | None) -> None:
         placed = Placed(marks.turn, marks.prefixes, engine, mirror)

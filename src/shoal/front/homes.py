@@ -43,14 +43,19 @@ def marks_of(owner: list[str], request: Request, index: int, tokens: list[int]) 
     messages, prompt = request.messages, request.prompts[index]
     roles = [message["role"] for message in messages]
     first_user = roles.index("user") if "user" in roles else len(roles)
-    last_reply = max((at for at, role in enumerate(roles) if role == "assistant"), default=0)
     return Marks(
         tokens=len(tokens),
         opening=_hash([owner[0], messages[: first_user + 1] or prompt[:OPENING_LENGTH]]),
         turn=_hash([owner, messages or prompt]),
-        previous_turn=_hash([owner, messages[:last_reply]]) if last_reply else None,
+        previous_turn=previous_turn(owner, request),
         prefixes=_prefixes(_hash(owner), tokens),
     )
+
+
+def previous_turn(owner: list[str], request: Request) -> bytes | None:
+    messages = request.messages
+    last_reply = max((at for at, each in enumerate(messages) if each["role"] == "assistant"), default=0)
+    return _hash([owner, messages[:last_reply]]) if last_reply else None
 
 
 def _prefixes(digest: bytes, tokens: list[int]) -> list[bytes]:
@@ -75,6 +80,9 @@ class Homes:
     def of_conversation(self, marks: Marks) -> tuple[str, ...]:
         """The engine that ran this very turn or the one before, and then its mirror."""
         return self._get(marks.turn) or self._get(marks.previous_turn)
+
+    def knows(self, turn: bytes | None) -> bool:
+        return turn in self._engines
 
     def held_tokens(self, marks: Marks) -> dict[str, int]:
         """By engine, how much of the prompt it holds at least."""

@@ -73,6 +73,7 @@ class Front:
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
         self._isolation = isolation = Isolation(role, engines, store)
         admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas, isolation)
+        self._old_versions = admission.old_versions
         intake = self._intake = Intake(lambda: self._port.is_crowded, lambda: self._port.full_turns)
         self._completions = Completions(
             role, around, accounts, admission, answers, checkpoints, quotas, intake, isolation
@@ -151,6 +152,7 @@ class Front:
 
     def _follow(self, cluster_map: ClusterMap) -> None:
         self._engines.follow(cluster_map)
+        self._old_versions.follow(cluster_map, time.monotonic())
         self._sites.follow(each.url for each in cluster_map.coordinators if each.url)
 
     async def _tick(self) -> None:

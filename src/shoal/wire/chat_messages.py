@@ -90,6 +90,7 @@ class Load(Message):
     lacking_layers: int = 0  # Those for which it reaches no dispatcher that has every slice.
     # The versions that need such a layer, while a dispatcher of it is unheard. Another engine may run them.
     unreached: list[str] = msgspec.field(default_factory=list)
+    stalled: list[str] = msgspec.field(default_factory=list)  # The versions whose chats wait for a slice.
 
     def __post_init__(self) -> None:
         """Releases before revision 2 don't say theirs. It shows in where their report ends."""
