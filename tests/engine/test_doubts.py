@@ -120,9 +120,10 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(monkeypatch, seed):
         (NO_CALLS, {f"<a><tool_call>{CALL}": 160, "<a>Low.": 140, "Low.": 120}, "<a>Low."),
         (NO_CALLS, {"<tool_call>3": 160, "Low.": 120}, "<tool_call>3"),
         (ONE_KEY, {'{"a":1, "b":2}': 160, '{"a":1}': 140}, '{"a":1}'),
+        (ONE_KEY, {'{"a":"1"}': 160, '{"a":1}': 140}, '{"a":1}'),
         (ONE_KEY, {"[1,2]": 160}, "[1,2]"),
     ],
-    ids=range(6),
+    ids=range(7),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected
@@ -173,13 +174,13 @@ def test_an_engine_that_cannot_hold_the_whole_reply_keeps_back_what_is_in_doubt(
     assert fleet.metric("chats") == fleet.metric("kv_promised_bytes") == 0
 
 
-@pytest.mark.parametrize("wish", ["650", "1,250"])
-def test_a_refusal_is_the_references_under_lies_and_drafts_and_after_any_move(monkeypatch, wish):
+@pytest.mark.parametrize(("wish", "kept"), [("650", "65"), ("1,250", "1"), ('"unknown"', "")])
+def test_a_refusal_is_the_references_under_lies_and_drafts_and_after_any_move(monkeypatch, wish, kept):
     text, options = f'{{"a": {wish}}}', held_to(closed(a=DOSE))
     script(monkeypatch, {text: 160})
     with pytest.raises(ValueRefused) as raised:
         Held(options)
-    shown = spelled('{"a": 65' if wish == "650" else '{"a": 1')
+    shown = spelled(f'{{"a": {kept}')
     for count in range(len(shown) + 1):
         reply, oracle = Reply(max_tokens=70), Oracle(0.8)
         reply.options, reply.tokens = options.pack(), shown[:count]

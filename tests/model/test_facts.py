@@ -76,7 +76,15 @@ def refusal(options):
         (TEXT | {"format": "date"}, '"2026-02-30"', "format date"),
         (TEXT | {"format": "date"}, "null", "format date"),
         (TEXT | {"format": "uri"}, '"acme.com"', "format uri"),
-        (TEXT, '"a 5" nail"', "quotes are escaped"),
+        *(
+            (TEXT, wish, "quotes are escaped")
+            for wish in ('"a 5" nail"', '"<a href="#x">"', '"print("<b>")"', '"split(";")"', '"f(" ")"')
+        ),
+        *(
+            (INTEGER, wish, "an integer")
+            for wish in ('"unknown"', '""', "unknown", "Infinity", "<5", "\u221262")
+        ),
+        ({"type": "boolean"}, "null", "true or false"),
         (INTEGERS | {"maxItems": 3}, "[40, 15, 70, 22]", "of at most 3 items"),
         (INTEGERS | {"maxItems": 0}, "[true]", "of 0 items"),
         (INTEGERS | {"minItems": 3}, "[40, 15]", "of at least 3 items"),
@@ -173,6 +181,10 @@ def test_a_calls_arguments_are_values_too(monkeypatch, dialect, wish):
     [
         (DOSE, 650, 500),
         ({"enum": ["96"]}, '"14"', '"96"'),
+        (INTEGER, '"unknown"', 0),
+        (DOSE, '"650"', 500),
+        (DOSE, '"-62"', 62),
+        ({"type": "boolean"}, "null", "false"),
         (TEXT | {"maxLength": 2}, '"abc"', '"ab"'),
         (INTEGERS | {"maxItems": 1}, [1, 2], [1]),
     ],
@@ -183,6 +195,14 @@ def test_arguments_that_come_before_their_name_are_not_mended_by_a_second_try(
     start = f'<tool_call>[{{"arguments": {{"a": {first}}}, "name": "give"'
     script(monkeypatch, {start + "}]": 60, f'{start}, "arguments": {{"a": {second}}}}}]': 40})
     assert "'a' in its call of 'give'" in refusal(calling(LISTED, give=closed(a=schema), **others))
+
+
+@pytest.mark.parametrize(("first", "second"), [("30", "30"), ("$1,250.50", "1250.5"), ("-3 kg", "-3")])
+def test_a_second_try_may_take_a_number_out_of_its_quotes(monkeypatch, first, second):
+    start = f'<tool_call>[{{"arguments": {{"a": "{first}"}}, "name": "give"'
+    mended = f'{start}, "arguments": {{"a": {second}}}}}]'
+    script(monkeypatch, {start + "}]": 60, mended: 40})
+    assert generate(calling(LISTED, give=closed(a=NUMBER), note=closed()), 300).text == mended
 
 
 PIECES = ['",', '"]', '"],', '"}', ' "-', " -", "007", "250", " /", " //"]

@@ -1,7 +1,7 @@
 """Some tokens are told only by those that follow. Nobody sees them until then, and they may be taken back.
 
 Where no tool may be called, a `<` may begin XML or a call. After an object's last number, a comma may lead to
-a key that the schema lacks, or go on as in 1,250.
+a key that the schema lacks, or go on as in 1,250. In a number's place, a quote may begin "30" or "unknown".
 
 A reply may be taken over after any token, and `max_tokens` may keep any that are held.
 So what is learned by taking tokens back may steer only the one token that replaces them.
@@ -23,12 +23,12 @@ MOST_WASTED = 64  # Tokens, in trying other tags after one `<`. Then that goes t
 NEAR_TAG = 2.5  # How far a token's logit may be below the best, if the model could mean it.
 
 # Between a call's tag and its tool's name: JSON, or only punctuation and keywords.
-_TO_NAME = rb"""\w* (?: \W*\{[^<]*?" | \W+ (?:(?:name|function|invoke)\W+)* )"""
+_TO_NAME = rb"""(?: \W*\{[^<]*?" | \W+ (?:(?:name|function|invoke)\W+)* )"""
 # Arguments that come first may be too long to hold, so they stand for the name.
-_CALLED = rb"""(?: %s \L<tools>\W | \w*\W*\{\s*"arguments" )""" % _TO_NAME
+_CALLED = rb"""(?: %s \L<tools>\W | \W*\{ (?:\W*type\W+function\W+)? \s*"arguments" )""" % _TO_NAME
 # As a tag, a tool's name of one word is more likely an answer. `<no_tool>` stands in place of a call.
-_CALL = rb"""<tool[ _-]?call %s | (?<=(?:\A|</think>)\s*)(?:
-    <[|/ ]?(?: (?:[a-z]+_)*(?:tool|function(?=call|[_=-])) %s | \L<long_names>[\s/>(] )
+_CALL = rb"""<tool[ _-]?calls? %s | (?<=(?:\A|</think>)\s*)(?:
+    <[|/ ]?(?: (?:[a-z]+_)*(?:tool|function(?=call|[_=-]))\w* %s | \L<long_names>[\s/>(] )
     | \[?tool_call(?=[>\[\]]) %s
     | <tool_call>\W*\{\s*"name"\s*:\s*"(?P<any_name>[^"]+)"
     | <(?P<any_name>no_tool)
@@ -74,7 +74,7 @@ class Doubts:
         self.shown = reply_start  # So many tokens stay, even if going back makes them look doubtful again.
         self._vocabulary, self._reply_start = vocabulary, reply_start
         self._grammar, self._tools = options.grammar, [name.encode() for name in options.uncalled]
-        self._holds_commas = bool(options.grammar) and vocabulary.means_values
+        self._guards_numbers = bool(options.grammar) and vocabulary.means_values
         self._call = self._compiled(_CALL) if self._tools else None
         # No text has this byte, so only a call's beginning matches it, in part.
         self._open_call = self._compiled(rb"(?:%s)\xff" % _CALL) if self._tools else None
@@ -87,9 +87,11 @@ class Doubts:
             return length
         if self._open_call:
             return self._kept(self._tail(tokens, length))
-        spell = self._vocabulary.spell
-        is_comma = self._holds_commas and spell(tokens[length - 1]) == b","
-        return length - 1 if is_comma and spell(tokens[length - 2])[-1:].isdigit() else length
+        if not self._guards_numbers:
+            return length
+        before, last = (self._vocabulary.spell(tokens[at]) for at in (length - 2, length - 1))
+        is_held = last.endswith(b'"') or (last == b"," and before[-1:].isdigit())
+        return length - 1 if is_held else length
 
     def take_back(self, taken: TakeBack) -> None:
         position, earlier, self.shown = taken.position, self._ruled_out, max(self.shown, taken.kept)

@@ -18,6 +18,7 @@ from shoal.model.text.cursor import Cursor, Path
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.limits import (
     Fields,
+    boolean_limits,
     digit_limits,
     key_limits,
     list_limits,
@@ -29,13 +30,17 @@ from shoal.model.text.parsing.schemas import Keywords
 from shoal.model.text.steps import Steps
 
 _NUMBER_START = re.compile("[-0-9.\u2212]")
+# A word, an empty string, a bound as in <5, or a part of a character, such as Unicode's minus sign.
+_NO_PLAIN_NUMBER = re.compile('[A-Za-z"<>\ufffd]')
+_NUMBER_IN_TEXT = re.compile(r"-?[0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,3})?")
 _DIGITS = re.compile("[0-9]+")
 _QUOTED_MINUS = re.compile(r"[\"'$(]+-")
-_NO_SINGLE_VALUE = re.compile(
-    r"[nN\[]"
-)  # Null, None, NaN or a list. One value in its place would be made up.
+# Null, None, NaN or a list. One value in its place would be made up.
+_NO_SINGLE_VALUE = re.compile(r"[nN\[]")
 # What the model may write after a value that it has ended: punctuation, a comment, a fence, a tag or nothing.
 _AFTER_VALUE = re.compile(r"\s*(?:[,;}\]`#<]|//|/\*|\n|\Z)")
+# Anything else after a quote shows that it belongs to the string, as in href="#top".
+_AFTER_STRING = re.compile(r"\s*(?:[,}\]\n]|\Z)|\s+(?:#|//|/\*)")
 _LONGEST_NAME = 200
 
 
@@ -54,10 +59,10 @@ class Place:
     def refusal(self) -> ValueRefused | None:
         """None if another token here would change no value."""
         path = self._cursor.path
-        if limits := self._limits_of_value():
-            return _refusal(self._tool, path, limits)
         if self._cursor.container and (limits := self._limits_of_container()):
             return _refusal(self._tool, path[:-1], limits)
+        if limits := self._limits_of_value():
+            return _refusal(self._tool, path, limits)
         return None
 
     def refusal_of_number(self) -> ValueRefused:
@@ -72,8 +77,10 @@ class Place:
         return self._cursor.state == "string"
 
     @property
-    def is_comma_after_digit(self) -> bool:
-        """Only the next token tells whether the number is over, or goes on as in 1,250."""
+    def needs_next_token(self) -> bool:
+        """Only that tells "30" from "unknown", and whether a number is over or goes on as in 1,250."""
+        if self.wish == '"':
+            return self.is_before_number
         return self.wish == "," and self._cursor.state == "word" and self._cursor.written[-1].isdigit()
 
     @property
@@ -90,7 +97,10 @@ class Place:
             case "before" if self._is_before_value and _NUMBER_START.match(wish):
                 return number_limits(self._parts())
             case "before" if self._is_before_value and _NO_SINGLE_VALUE.match(wish):
-                return number_limits(self._parts()) or string_limits(self._parts())
+                parts = self._parts()
+                return number_limits(parts) or string_limits(parts) or boolean_limits(parts)
+            case "before" if self._is_before_value and _NO_PLAIN_NUMBER.match(wish.removeprefix('"')):
+                return number_limits(self._parts())
             case "string" if wish[:1].isdigit() or cursor.written[-1].isdigit():
                 return string_limits(self._parts()) or digit_limits(self._parts())
             case "string":
@@ -99,9 +109,7 @@ class Place:
                 return self._number_limits()
             case "word" | "after" if is_number and goes_on and not wish.startswith('"'):
                 return self._number_limits()
-            case "after" if (
-                cursor.written.startswith('"') and goes_on and not (cursor.gap and wish[0] == '"')
-            ):
+            case "after" if cursor.written.startswith('"') and not _AFTER_STRING.match(cursor.gap + wish):
                 is_chosen = any(part.enum for part in self._parts())
                 return "" if is_chosen else "a string whose own quotes are escaped"
             case "before key" if is_number and cursor.gap == "," and wish[:1].isdigit():
@@ -204,7 +212,16 @@ class Facts:
             return closing
         return plain
 
-    def refusal_of_last_number(self, reply: list[int]) -> ValueRefused:
+    def check_held(self, reply: list[int], following: int) -> None:
+        """The reply's last token was let through since its place `needs_next_token`."""
+        held, after = map(self._vocabulary.spell, (reply[-1], following))
+        if held == b",":
+            if after[:1].isdigit():
+                raise self._refusal_of_last_number(reply[:-1])
+        elif not re.match(rb"[-+$.0-9]", after):
+            raise self._refusal_of_last_number(reply)
+
+    def _refusal_of_last_number(self, reply: list[int]) -> ValueRefused:
         found = self._json_at_end(reply)
         assert found
         return Place(*found, wish=",", may_end_number=True).refusal_of_number()
@@ -246,6 +263,10 @@ class Facts:
                 limits = list_limits(parts)
             case Decimal() | list() | None, Decimal():
                 limits = number_limits(parts)
+            case str(), Decimal() if second not in _numbers_in(first):
+                limits = number_limits(parts)
+            case list() | None, bool():
+                limits = boolean_limits(parts)
             case str() | Decimal(), str() if _DIGITS.findall(str(first)) not in ([], _DIGITS.findall(second)):
                 limits = string_limits(parts) or digit_limits(parts)
             case str() | list() | None, str():
@@ -271,6 +292,10 @@ class Facts:
         self._reading.feed(b"".join(map(self._vocabulary.spell, new)))
         self._reading.tokens += new
         return self._reading
+
+
+def _numbers_in(text: str) -> list[Decimal]:
+    return [Decimal(number) for number in _NUMBER_IN_TEXT.findall(re.sub("[,$]", "", text))]
 
 
 def _refusal(tool: str, path: Path, limits: str) -> ValueRefused:

@@ -86,6 +86,10 @@ def number_limits(parts: list[Keywords]) -> str:
     return _joined(map(_number, parts))
 
 
+def boolean_limits(parts: list[Keywords]) -> str:
+    return "true or false" if any("boolean" in _types(part) for part in parts) else ""
+
+
 def string_limits(parts: list[Keywords]) -> str:
     """An enum of strings or lists is no limit here, since its purpose is to make the model choose."""
     return _joined(_string(part) for part in parts if part.enum is None)

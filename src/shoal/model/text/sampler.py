@@ -102,7 +102,7 @@ class Sampler:
         token = self._draw_from_best(logits.copy(), self._seed, position)
         allowed = self._follower.allowed_after(reply) if self._options.grammar else None
         if allowed is None:
-            self._check_comma(logits, reply, position)
+            self._check_held(logits, reply, position)
             return token
         left = self.doubts.left(allowed, position)
         if not left[token]:
@@ -132,7 +132,7 @@ class Sampler:
                     if allowed[likeliest]
                     else self._replace(likeliest, allowed, logits, reply, position)
                 )
-            if place.is_comma_after_digit and not self.doubts.has_tried(position):
+            if place.needs_next_token and not self.doubts.has_tried(position):
                 return refused
             choices = self._facts.for_push(place, allowed, choices)
         logits = np.where(choices, logits, np.float32(-np.inf))
@@ -142,12 +142,12 @@ class Sampler:
             raise place.refusal_of_number()
         return token
 
-    def _check_comma(self, logits: Floats, reply: list[int], position: int) -> None:
-        """The reply may have left its grammar by a comma after a number, to show what comes next."""
-        if not (self._facts and reply and self._vocabulary.spell(reply[-1]) == b","):
+    def _check_held(self, logits: Floats, reply: list[int], position: int) -> None:
+        """The reply may have left its grammar by a comma or a quote beside a number, to show what follows."""
+        held = self._vocabulary.spell(reply[-1]) if reply else b""
+        if not (self._facts and (held == b"," or held.endswith(b'"'))):
             return
-        if self._vocabulary.spell(int(logits.argmax()))[:1].isdigit():
-            raise self._facts.refusal_of_last_number(reply[:-1])
+        self._facts.check_held(reply, int(logits.argmax()))
         raise TakeBack(position - 1, b"", wasted=1)
 
     def _steer(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> Floats:
