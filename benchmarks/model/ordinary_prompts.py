@@ -293,7 +293,36 @@ _HELD_OUT = [
         rgb=([255, 128, 0], some(within(0, 255), 3, 3)),
     ),
 ]
+# A second tester wrote these.
+_FRESH = [
+    _asked("dates", "The lease ends on 31 January 2028.", "add_lease", end=("2028-01-31", DATE)),
+    _asked("dates", "La boda es el 12 de junio de 2027.", "add_wedding", day=("2027-06-12", DATE)),
+    _asked("dates", "It was shipped on Sept. 9, 2026.", "log_parcel", sent=("2026-09-09", DATE)),
+    _asked("dates", "The webinar is on 2 April 2027 at 16:00.", "add_webinar", at=(ANY, MOMENT)),
+    _asked("dates", "We close at 5:30 pm.", "set_hours", closes=("17:30", like(r"\d\d:\d\d"))),
+    _asked("dates", "My card is valid until 08/29.", "add_card", expiry=("08/29", like(r"\d\d/\d\d"))),
+    _asked("patterns", "Find ISBN 9780141036144.", "find_book", isbn=("9780141036144", like(r"\d{13}"))),
+    _asked("patterns", "How is NVDA trading?", "get_quote", ticker=("NVDA", like("[A-Z]{1,5}"))),
+    _asked("patterns", "I would like seat 23C.", "pick_seat", seat=("23C", like(r"\d{1,2}[A-F]"))),
+    _asked("patterns", "My code is 048213.", "verify", code=("048213", like(r"\d{6}"))),
+    _asked("patterns", "Restock SKU TX-9041.", "restock", sku=("TX-9041", like(r"[A-Z]{2}-\d{4}"))),
+    _asked("patterns", "Unsubscribe k.roy@example.com.", "drop_reader", email=("k.roy@example.com", EMAIL)),
+    _asked("prose", "Apologize for a late parcel.", "send_reply", reply=(ANY, prose(300))),
+    _asked("prose", "Give a talk on urban bees a title.", "add_talk", title=(ANY, prose(80))),
+    _asked("prose", "Write alt text for a dog on a beach.", "set_alt_text", text=(ANY, prose(125))),
+    _asked("prose", "What is compound interest?", "add_term", definition=(ANY, prose(400))),
+    _asked("prose", "Tell users that dark mode is here.", "notify", body=(ANY, prose(140))),
+    _asked("prose", "Sum up the plot of Hamlet.", "save_plot", plot=(ANY, prose(255))),
+    _asked("numbers", "Heat the oven to 180 degrees.", "set_oven", degrees=(180, within(50, 300))),
+    _asked("numbers", "The flat costs 325,000 euros.", "list_flat", price=(325000, PRICE)),
+    _asked("numbers", "The pool's pH is 7.4.", "log_water", ph=(7.4, within(0, 14, NUMBER))),
+    _asked("numbers", "Buy two dozen eggs.", "buy_eggs", count=(24, within(1, 100))),
+    _asked("numbers", "I walked 12,340 steps.", "log_walk", steps=(12340, within(0, 100000))),
+    _asked("lists", "I rolled 4, 6 and 1.", "log_dice", rolls=([4, 6, 1], some(within(1, 6), 1, 6))),
+    _asked("lists", "Tag a recipe for vegan chili.", "set_tags", tags=(ANY, some(prose(30), 1, 5))),
+    _asked("lists", "Make a poll: tea, coffee or juice?", "add_poll", options=(ANY, some(TEXT, 2, 4))),
+]
 PROMPTS = {
     name: [prompt for group in groups for prompt in group]
-    for name, groups in (("tuned", _TUNED), ("held-out", _HELD_OUT))
+    for name, groups in (("tuned", _TUNED), ("held-out", _HELD_OUT), ("fresh", _FRESH))
 }
