@@ -187,3 +187,22 @@ An independent review (model-run) read each test and check of these parts that l
 | `test_guards` | Keys are the default, and the test of forwarded requests was deleted | **It was not.** `shoal up` served strangers behind any proxy. The refusal and its test are back |
 | `test_strangers`, `test_settings` | An unreadable hop is not the proxy; loopback needs keys | Stricter |
 | The front's rig, `test_coordinators`, `test_deployment`, `test_shared_failures` | State the former default, or follow a new name | Yes |
+
+## 0.3.0: requests, schemas and values
+
+An independent review (model-run) read each test of these parts that lost or changed lines since `8a0946a`. It broke the product in ten ways, and a test failed each time.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_releases`, `test_revisions`, `test_upgrades`, `test_logprobs` | Tools and schemas are of revision 4 | Stricter: ids of revision 3 are tried too (broken) |
+| `test_tools`: `OTHER_TAGS` | Its old form of calls is now refused | Yes. It still needs the fallback (broken) |
+| `test_nested_parameters` | The template reads the nested variable | Yes |
+| The fuzzer's valid bodies | They had values that are now refused | Slightly laxer: no nested template variable is mutated. The limits are the same |
+| The model's `test_doubts`: numbers and addresses | They pinned guesses that were deleted | Yes, for the new rule. `test_facts` wants the model's value or an error (broken) |
+| The model's `test_doubts`: digest, a cut, and ending soon | On calls and commas in place of numbers | Yes (broken) |
+| The engine's `test_doubts`, `test_moved_doubts` | The same, under lies, drafts, moves and cuts | Yes (broken). There are fewer cases, since fewer kinds of token are held. Progress must now equal the wasted tokens |
+| `test_tools` and `test_doubts`: a call's tags | A tag alone may be XML | **Laxer, as the product is.** After other text, a `<tool_call>` of an unknown tool is now content. Known tools are guarded as before (broken) |
+| `test_schema_keywords`, `test_long_steps`, `allows` | Long steps are checked when a reply ends | Stricter: more steps must be exact |
+
+The reviewer made three changes itself, which nobody else has read. Two templates, in `test_tools` and `test_heeded_values`, now show a tool, since one that shows none is refused.
+The expected failures about quoted calls became a test of that [limit](../docs/tools.md#models-formats). Those replies are as they were.

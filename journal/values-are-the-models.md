@@ -23,8 +23,8 @@ Drawing again invents numbers. The plain mask stays as the baseline of `benchmar
 
 ## How often ordinary replies end so
 
-The aim was under 1%, and **it was missed**. `python -m benchmarks.model.refusals MODEL` has two sets of 26 everyday texts. Each is an extraction, a call, and a call among
-other tools, at temperatures 0 and 1. The wording was chosen on the first set. The second was run once, with one seed.
+The aim was under 1%, and **it was missed**. `python -m benchmarks.model.refusals MODEL` has three sets of 26 everyday texts. Each is an extraction, a call, and a call among
+other tools, at temperatures 0 and 1. The wording was chosen on the first set. The others were run with one seed.
 
 | prompt | set | errors, of 156 | right facts |
 | --- | --- | --- | --- |
@@ -32,6 +32,7 @@ other tools, at temperatures 0 and 1. The wording was chosen on the first set. T
 | The schema, then limits with hints, in a last system message | tuned | 12 | 85 of 138 |
 | **The same, in the first system message** | tuned | 12 | 106 of 138 |
 | **The same** | held-out | 2 | 129 of 150 |
+| **The same** | fresh, by a second tester | 3 | 83 of 102 |
 | 0.2.1 | held-out | 0 | 123 of 150 |
 
 The hints spell out a format, and turn `maxLength` into words. With them and the new order, errors for prose fell from 4 to 0, as did those for a `date-time` with no zone.
@@ -55,6 +56,22 @@ A further sentence, to copy values even if they don't fit, changed none of the 1
 - **The toy is exempt.** Its logits are noise, so hardly any reply under a schema would end well.
 - **Tags named as calls** stand unless a call follows. The grammar no longer bans `<tool_call>`, so taking a call back has no limit now. At temperature 0, none of 18 prompts that tempt a call had one.
   One of 20 that ask for markup got a bare `<no_tool>`, which is therefore still taken back.
+
+## What a second tester found
+
+The tester (model-run) asked Granite for its scores, which show each token that was pushed. These values were still changed in silence:
+
+| the model wrote | it became | now |
+| --- | --- | --- |
+| `"14400"` under an enum of rates | `"115200"` | An error |
+| `"unknown"` for an integer | 0 | An error. The quote is held like the comma, and taken back if a digit or a sign follows. Refusing every quote would be simpler, but would fail `"30"` |
+| `null` for a boolean | `false` | An error |
+| `<tool_call_name>search`, with a tool `search` | Other text | Left alone, unless the reply begins so |
+| A bare quote before `#`, `<` or `;` (a scripted model) | The string's end | An error |
+| `"Austria"` under an enum that lacks it | `"Australia"` | **Still forced,** since an enum of words is there to make the model choose |
+
+A `null` for a string without limits, an enum of words, an object or a list is still pushed too. The new errors left the held-out figures as they were.
+All three errors of the fresh set were prose beyond `maxLength` in a call.
 
 An older script, of a pattern that forbids emoji, expects 200 or 400 from a model that is biased to write one. It now gets the 422, so a copy that accepts this was run.
 

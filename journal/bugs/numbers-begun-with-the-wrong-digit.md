@@ -25,7 +25,7 @@ A number with zeros is begun with its first token without them.
 The 494 replies to the prompts of `benchmarks.model.facts` and `benchmarks.model.doubts` are the same, with their digests.
 
 **Still open.** Only one token can be steered, since an engine may take the reply over after it. The other fractions mostly end as their numerators, and the other numbers with zeros mostly gain digits, as 73101 for 00731.
-`tests/open/test_forced_values.py` has both.
+Such numbers now [end the reply](../values-are-the-models.md).
 
 **Tests.** In `tests/model/test_doubts.py`, those of a fraction's whole part, of zeros that share a token, and of odd numbers, which also moves each reply. Rows of the test of a move in `tests/engine/test_doubts.py`.
 

@@ -62,7 +62,7 @@ Under `enum: [0.05, 0.5]`, 50% can end as `50.0e-3`. The model is pushed to the 
 
 **Failed try.** Not pushing it to the `e`, as before. Of 76 replies that mended 6, and spoiled 4.
 
-**Tests.** `tests/open/test_forced_values.py`.
+**Tests.** `tests/model/test_facts.py` and `tests/model/test_doubts.py`.
 
 ## Two leads that showed nothing
 

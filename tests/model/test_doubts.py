@@ -81,6 +81,12 @@ def test_a_reply_begins_with_a_call_of_an_unknown_tool_only_if_it_quotes_the_nam
     assert generated.text == (text if is_quoted else "Low.")
 
 
+@pytest.mark.parametrize("text", [f"So. {CALL}", f"I will look.\n```json\n{CALL}\n```"])
+def test_the_json_of_a_call_is_content_only_after_other_text(monkeypatch, text):
+    script(monkeypatch, {CALL: 60, text: 40})
+    assert generate(NO_CALLS).text == text
+
+
 def test_a_thought_may_draft_a_call_that_the_answer_may_not_make(monkeypatch):
     grammar = Constraint(None, {}, False, [], TAGGED, Markup(thinking="begun")).pack()
     start = f"<tool_call>{CALL}</think>So. "
