@@ -2,7 +2,7 @@
 
 import hashlib
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Annotated, Self, TypeVar
 
@@ -192,9 +192,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         if not self.architecture.layers:
             raise BadInput(f"{self.name} has no experts, so a fleet cannot serve it. It can be a drafter")
 
-    def files(self) -> dict[str, int]:
+    def slices_by_hash(self) -> dict[str, SliceInfo]:
+        return {info.hash: info for layer in self.slices for info in layer}
+
+    def files(self, *, with_slices: bool = True) -> dict[str, int]:
         """The size of every file, by hash."""
-        slices = {info.hash: info.size_bytes for layer in self.slices for info in layer}
+        slices = {info.hash: info.size_bytes for layer in self.slices if with_slices for info in layer}
         return {info.hash: info.size_bytes for info in (*self.layers, self.ends, self.tokenizer)} | slices
 
 
@@ -241,19 +244,19 @@ class Model:
         self.files = files_dir
 
     @classmethod
-    def open(cls, folder: Path | str) -> Self:
+    def open(cls, folder: Path | str, *, with_slices: bool = True) -> Self:
         """Checks that every file is there at its full size. `read` checks its hash."""
         folder = Path(folder)
         if not (folder / MANIFEST_NAME).is_file():
             raise BadInput(f"{folder} is not a model folder: it has no {MANIFEST_NAME}")
         model = cls((folder / MANIFEST_NAME).read_bytes(), folder / "files")
-        model.check_sizes()
+        model.check_sizes(model.manifest.files(with_slices=with_slices))
         return model
 
-    def check_sizes(self) -> None:
+    def check_sizes(self, file_hashes: Container[str]) -> None:
         for file_hash, size_bytes in self.manifest.files().items():
             path = self.path(file_hash)
-            if not path.is_file() or path.stat().st_size != size_bytes:
+            if file_hash in file_hashes and (not path.is_file() or path.stat().st_size != size_bytes):
                 raise BadInput(f"{path} is missing, or is not {size_bytes} bytes long")
 
     def path(self, file_hash: str) -> Path:
@@ -290,11 +293,11 @@ class FolderWriter:
     def add_slice(self, data: bytes, layer: int, first_expert: int, experts: int) -> SliceInfo:
         return SliceInfo(self.add(data).hash, layer, first_expert, experts, len(data))
 
-    def finish(self, manifest: Manifest) -> Model:
+    def finish(self, manifest: Manifest, *, with_slices: bool = True) -> Model:
         model = Model(msgspec.json.encode(manifest, order="deterministic"), self._files)
         path = self._folder / MANIFEST_NAME
         if path.exists() and path.read_bytes() != model.manifest_bytes:
             raise BadInput(f"{self._folder} holds another model: remove it, or choose another folder")
-        model.check_sizes()
+        model.check_sizes(manifest.files(with_slices=with_slices))
         write_whole(path, model.manifest_bytes)
         return model

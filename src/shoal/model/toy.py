@@ -11,8 +11,7 @@ import numpy as np
 
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
-from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
-from shoal.model.experts.slices import encode_slice
+from shoal.model.arithmetic import hadamard_block
 from shoal.model.format import (
     ARITHMETIC_REVISION,
     Architecture,
@@ -24,12 +23,13 @@ from shoal.model.format import (
     SigmoidRouter,
     SliceInfo,
 )
+from shoal.model.toy_slices import ToySlice
 from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
 from shoal.model.toy_trunk import DEEPSEEK_V3, ROUTER_GAIN, SWIGLU_RMS, toy_ends, toy_layer
 from shoal.model.trunk.noise import NOISE_RMS, noise, shuffled
 from shoal.model.trunk.weights import Layer, Weights, encode_weights
 
-__all__ = ["make_toy", "toy_words", "vary_toy"]
+__all__ = ["make_seeded", "make_toy", "toy_words", "vary_toy"]
 
 MAX_EXPERT_BYTES = 16 * 2**30
 
@@ -65,8 +65,12 @@ def make_toy(
     hot_layout: Literal["scattered", "adjacent"] = "scattered",
     context: int = 8192,
     architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain",
+    with_slices: bool = True,
 ) -> Model:
-    """Each router sends `hot_share` of its picks to `hot_experts` of the layer, or all they can take."""
+    """Each router sends `hot_share` of its picks to `hot_experts` of the layer, or all they can take.
+
+    Without slices, only their hashes are kept, and `ToySlice` generates them where they are needed.
+    """
     shape = _architecture(layers, experts, top_k, hidden, intermediate, context)
     if architecture == "deepseek_v3":
         shape = _like_deepseek(shape)
@@ -79,7 +83,9 @@ def make_toy(
     skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
     if experts_per_slice < 1:
         raise BadInput(f"experts_per_slice must be at least 1, not {experts_per_slice}")
-    writer, sigmoid = FolderWriter(out), sigmoid_table()
+    if with_slices and 3 * layers * experts * hidden * intermediate > MAX_EXPERT_BYTES:
+        raise BadInput(f"a toy's experts may take at most {MAX_EXPERT_BYTES // 2**30} GiB")
+    writer = FolderWriter(out)
     ranges = [
         (first, min(experts_per_slice, experts - first)) for first in range(0, experts, experts_per_slice)
     ]
@@ -88,15 +94,18 @@ def make_toy(
     def make_layer(index: int) -> Layer:
         return toy_layer(f"{seed} layer {index}", shape, index, floor)
 
+    def make_slice(layer: int, span: tuple[int, int]) -> SliceInfo:
+        made = ToySlice(str(seed), shape, ARITHMETIC_REVISION, layer, *span)
+        return _add_slice(writer, made) if with_slices else made.info()
+
+    with ThreadPoolExecutor(1 if with_slices else usable_cores()) as threads:
+        slices = [list(threads.map(make_slice, [layer] * len(ranges), ranges)) for layer in range(layers)]
     return writer.finish(
         Manifest(
             name="shoal-toy",
             arithmetic=ARITHMETIC_REVISION,
             architecture=shape,
-            slices=[
-                [_add_slice(writer, str(seed), shape, sigmoid, layer, *span) for span in ranges]
-                for layer in range(layers)
-            ],
+            slices=slices,
             floors=[floor] * layers,
             layers=_add_layers(writer, str(seed), shape, make_layer, skew),
             ends=writer.add(encode_weights(toy_ends(str(seed), shape))),
@@ -105,7 +114,25 @@ def make_toy(
             stop_tokens=[],
             default_max_tokens=48,
             made_from={"seed": seed, **msgspec.structs.asdict(skew)},
-        )
+        ),
+        with_slices=with_slices,
+    )
+
+
+def make_seeded(
+    out: Path | str, *, seed: int = 0, layers: int = DEEPSEEK_V3.layers, experts: int = DEEPSEEK_V3.experts
+) -> Model:
+    """DeepSeek-V3's shape at its true size. The folder has all but the slices."""
+    return make_toy(
+        out,
+        seed=seed,
+        layers=layers,
+        experts=experts,
+        top_k=DEEPSEEK_V3.top_k,
+        hidden=DEEPSEEK_V3.hidden,
+        intermediate=DEEPSEEK_V3.intermediate,
+        architecture="deepseek_v3_trunk",
+        with_slices=False,
     )
 
 
@@ -116,14 +143,16 @@ def vary_toy(base: Model, out: Path | str, *, seed: int, changed: float = 1.0) -
         raise BadInput(f"{base.manifest.name} is not a toy model")
     old, label = base.manifest, f"{base.version} {seed}"
     shape, skew = old.architecture, msgspec.convert(old.made_from, _Skew)
-    writer, sigmoid = FolderWriter(out), sigmoid_table()
+    writer = FolderWriter(out)
     flat = [info for layer in old.slices for info in layer]
     count = max(round(changed * len(flat)), changed > 0)
     renewed = {flat[index] for index in shuffled(f"{label} changed", len(flat))[:count]}
     for kept in (old.ends.hash, old.tokenizer.hash, *(info.hash for info in flat if info not in renewed)):
         writer.add(base.path(kept).read_bytes())
     replacements = {
-        info: _add_slice(writer, label, shape, sigmoid, info.layer, info.first_expert, info.experts)
+        info: _add_slice(
+            writer, ToySlice(label, shape, old.arithmetic, info.layer, info.first_expert, info.experts)
+        )
         for info in renewed
     }
     return writer.finish(
@@ -144,7 +173,7 @@ def _check_share(name: str, value: float) -> None:
 def _architecture(
     layers: int, experts: int, top_k: int, hidden: int, intermediate: int, context: int
 ) -> Architecture:
-    shape = Architecture(
+    return Architecture(
         layers=layers,
         experts=experts,
         top_k=top_k,
@@ -160,9 +189,6 @@ def _architecture(
         qk_norm=False,
         renormalize_gates=True,
     )
-    if 3 * layers * experts * hidden * intermediate > MAX_EXPERT_BYTES:
-        raise BadInput(f"a toy's experts may take at most {MAX_EXPERT_BYTES // 2**30} GiB")
-    return shape
 
 
 def _like_deepseek(shape: Architecture) -> Architecture:
@@ -203,21 +229,8 @@ def _floor(shape: Architecture) -> int:
     return math.frexp(usual_peak)[1] - 7 - 2
 
 
-def _add_slice(
-    writer: FolderWriter, label: str, shape: Architecture, sigmoid: Floats, layer: int, first: int, count: int
-) -> SliceInfo:
-    label, hidden, width = f"{label} slice {layer} {first}", shape.hidden, shape.intermediate
-    scale = 1 / (NOISE_RMS * math.sqrt(hidden * hadamard_block(hidden)))
-    data = encode_slice(
-        layer,
-        first,
-        gate_up=noise(f"{label} gate_up", count, 2 * width, hidden),
-        gate_up_scales=np.full((count, 2 * width), scale, np.float32),
-        down=noise(f"{label} down", count, hidden, width),
-        down_scales=np.ones(count, np.float32),
-        sigmoid=sigmoid,
-    )
-    return writer.add_slice(data, layer, first, count)
+def _add_slice(writer: FolderWriter, made: ToySlice) -> SliceInfo:
+    return writer.add_slice(b"".join(made.chunks()), *made.place)
 
 
 def _add_layers(

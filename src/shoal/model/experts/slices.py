@@ -66,7 +66,7 @@ def _shared_table(data: bytes) -> Floats:
     return table
 
 
-def _layout_tensor(layout: tuple[int, ...], rounded: bool) -> NDArray[np.int32]:
+def layout_tensor(layout: tuple[int, ...], rounded: bool) -> NDArray[np.int32]:
     return np.array([*layout, ROUNDING_REVISION] if rounded else layout, np.int32)
 
 
@@ -108,7 +108,7 @@ class ExpertRange:
 
     def common_tensors(self) -> Tensors:
         return {
-            "layout": _layout_tensor(self.layout, self.rounded),
+            "layout": layout_tensor(self.layout, self.rounded),
             "gate_up_scales": self.gate_up_scales,
             "down_scales": self.down_scales,
             "sigmoid": self.sigmoid,
@@ -154,7 +154,7 @@ def encode_slice(
     down: [experts, hidden, intermediate], with a scale for each expert.
     """
     given: Tensors = {
-        "layout": _layout_tensor((layer, first_expert, *down.shape), rounded),
+        "layout": layout_tensor((layer, first_expert, *down.shape), rounded),
         "gate_up": gate_up,
         "gate_up_scales": gate_up_scales,
         "down": down,
