@@ -1,5 +1,8 @@
 import asyncio
+import gc
 import threading
+from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,6 +12,7 @@ from shoal.front.errors import ApiError
 from shoal.front.grammars import Grammars
 from shoal.front.records import request_key
 from shoal.model.text.grammar import ParsersLost
+from shoal.model.text.options import Options
 from shoal.store.base import StoreAway
 from shoal.tracebacks import drop_locals
 from tests.front.scripted import PATIENCE_S, Rig, chat
@@ -63,3 +67,27 @@ async def test_all_who_wait_for_one_grammar_hear_that_its_parsers_were_lost(rig:
     asked = [asyncio.create_task(rig.ask(body, id)) for id in "ab"]
     async with asyncio.timeout(PATIENCE_S):
         assert [status for status, _ in await asyncio.gather(*asked)] == [503, 503]
+
+
+async def test_parsers_that_are_lost_after_their_request_has_ended_leave_no_traceback(monkeypatch, caplog):
+    has_begun, has_ended = threading.Event(), threading.Event()
+
+    def lose(*arguments):
+        has_begun.set()
+        has_ended.wait(PATIENCE_S)
+        raise ParsersLost()
+
+    monkeypatch.setattr(grammars, "check_grammar", lose)
+    check = partial(Grammars().check, Mock(), Mock(options=Options(grammar="{}")), Mock(), "ada")
+    first = asyncio.create_task(check())
+    await asyncio.to_thread(has_begun.wait, PATIENCE_S)
+    first.cancel()
+    await asyncio.wait([first])
+    del first
+    has_ended.set()
+    with pytest.raises(ApiError, match="keep being lost"):
+        await check()
+    await asyncio.sleep(0)
+    del check
+    gc.collect()
+    assert not caplog.records

@@ -37,6 +37,8 @@ class Grammars:
                 await turns.acquire()
                 verdict = asyncio.ensure_future(self._verdicts.get(judge, key))
                 verdict.add_done_callback(lambda _: turns.release())
+                # Its request may end first, and then nobody would have seen it fail.
+                verdict.add_done_callback(lambda done: done.cancelled() or done.exception())
                 refusal = await asyncio.shield(verdict)
             else:
                 refusal = await self._verdicts.get(judge, key)
