@@ -376,3 +376,11 @@ async def test_a_deadline_that_passed_in_a_pause_is_not_blamed_on_those_who_came
         time.sleep(0.3)
         crowd_port(rig, reply := asyncio.ensure_future(receive(connection)))
         assert (await reply).startswith(b"HTTP/1.1 504")
+
+
+async def test_a_deadline_that_mostly_passed_unread_is_not_blamed_on_the_keys_look_up(rig: Rig, monkeypatch):
+    monkeypatch.setattr(Accounts, "authenticate", lambda accounts, key: asyncio.Event().wait())
+    with await connect(rig, "unaccepted") as connection:
+        connection.sendall(HEAD.replace(b"Host:", b"X-Deadline-Seconds: 1\r\nHost:") + BODY)
+        time.sleep(0.5)
+        assert (await receive(connection)).startswith(b"HTTP/1.1 504")

@@ -3,7 +3,7 @@
 import asyncio
 import json
 import time
-from unittest.mock import ANY
+from unittest.mock import ANY, Mock
 
 import pytest
 from click.testing import CliRunner
@@ -11,7 +11,7 @@ from click.testing import CliRunner
 from shoal.cli.main import main
 from shoal.cluster.secrets import admin_key
 from shoal.front import records
-from shoal.front.accounts import Account
+from shoal.front.accounts import Account, Accounts
 from shoal.front.errors import ApiError
 from shoal.front.prompts import Prompts
 from shoal.front.quotas import Bill, Quotas
@@ -279,3 +279,29 @@ async def test_a_batchs_cached_tokens_keep_no_other_request_out(monkeypatch):
         quotas.refund(batch, 2990)
     await waiting
     quotas.check_tokens(ada, time.monotonic())
+
+
+async def test_a_key_in_use_waits_for_no_look_up_and_is_still_trusted_for_only_five_seconds(monkeypatch):
+    clock, answers = Mock(), asyncio.Queue()
+    monkeypatch.setattr("shoal.front.cache.time", clock)
+    monkeypatch.setattr(Accounts, "_look_up", lambda *arguments: answers.get())
+    accounts, ada = Accounts(Mock(), True, b"secret", Mock()), Account("ada")
+    key = accounts._new_key("ada")
+
+    async def ask_at(now_s: float) -> asyncio.Task:
+        clock.monotonic.return_value = now_s
+        asking = asyncio.create_task(accounts.authenticate(key))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        return asking
+
+    for now_s in 0, 3, 6, 9:  # Each look-up after the first takes until the next request.
+        if now_s != 3:
+            answers.put_nowait(ada)
+            await asyncio.sleep(0)
+        assert (await ask_at(now_s)).result() == ada
+    late = await ask_at(11)  # The last good look-up began at 6.
+    assert not late.done()
+    answers.put_nowait(None)
+    with pytest.raises(ApiError, match="revoked"):
+        await late

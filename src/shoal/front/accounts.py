@@ -105,7 +105,7 @@ class Accounts:
         self._terms: Cache[ShareTerms | None] = Cache(1.0)
         self._needs_keys = needs_keys
         self._secret = secret
-        self._by_key: Cache[Account | None] = Cache(KEY_TRUSTED_S, MAX_CACHED_KEYS)
+        self._by_key: Cache[Account | None] = Cache(KEY_TRUSTED_S, MAX_CACHED_KEYS, ahead_s=KEY_TRUSTED_S / 2)
 
     def may_know(self, key: str) -> bool:
         """False if `authenticate` would surely refuse it."""

@@ -3,31 +3,44 @@
 import asyncio
 import time
 from collections.abc import Callable, Coroutine, Hashable
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 T = TypeVar("T")
 
 
+class _Read(NamedTuple, Generic[T]):
+    expiry_s: float
+    task: asyncio.Task[T]
+
+
 class Cache(Generic[T]):
-    def __init__(self, keep_s: float, capacity: int = 1) -> None:
-        self._keep_s = keep_s
+    def __init__(self, keep_s: float, capacity: int = 1, *, ahead_s: float = 0.0) -> None:
+        """A value that is asked for in its last `ahead_s` is read again, and serves meanwhile."""
+        self._keep_s, self._ahead_s = keep_s, ahead_s
         self._capacity = capacity
-        self._reads: dict[Hashable, tuple[float, asyncio.Task[T]]] = {}
+        self._reads: dict[Hashable, tuple[_Read[T], _Read[T] | None]] = {}  # The last, and a good one before.
 
     async def get(self, read: Callable[[], Coroutine[Any, Any, T]], key: Hashable = None) -> T:
         now_s = time.monotonic()
-        expiry_s, task = self._reads.pop(key, (now_s, None))
-        if task is None or (task.done() and (now_s >= expiry_s or task.exception())):
-            expiry_s, task = now_s + self._keep_s, asyncio.create_task(read())
+        last: _Read[T] | None
+        last, before = self._reads.pop(key, (None, None))
+        if last and last.task.done() and last.task.exception():
+            last = None
+        elif last and last.task.done() and now_s >= last.expiry_s - self._ahead_s:
+            last, before = None, last
+        if before and now_s >= before.expiry_s:
+            before = None
+        if last is None:
+            last = _Read(now_s + self._keep_s, asyncio.create_task(read()))
             # All its callers may hang up first, and then nobody would have seen it fail.
-            task.add_done_callback(lambda done: done.cancelled() or done.exception())
-        self._reads[key] = expiry_s, task
+            last.task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        self._reads[key] = last, before
         if len(self._reads) > self._capacity:
             del self._reads[next(iter(self._reads))]
-        return await asyncio.shield(task)
+        return await asyncio.shield(before.task if before and not last.task.done() else last.task)
 
     def __contains__(self, key: Hashable) -> bool:
-        return key in self._reads and time.monotonic() < self._reads[key][0]
+        return key in self._reads and time.monotonic() < self._reads[key][0].expiry_s
 
     def clear(self) -> None:
         self._reads.clear()

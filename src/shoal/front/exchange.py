@@ -147,7 +147,7 @@ class Exchange:
         self._checkpoints, self._intake = checkpoints, intake
         self._format: Format | None = None
         self._is_large = False
-        self._asked_s = Visit.of(request).asked_s
+        self._asked_s, self._read_s = Visit.of(request).asked_s, time.monotonic()
         self._ends_s = self._asked_s + allowed_s(self.deadline_s)
         # Without a deadline of the client's, the default one begins anew whenever a chat makes progress.
         self._progressed_s = math.inf if "X-Deadline-Seconds" in request.headers else self._asked_s
@@ -371,6 +371,8 @@ class Exchange:
 
     def _overdue(self) -> ApiError:
         if not self.is_authenticated:
+            if self._read_s - self._asked_s > self._ends_s - self._read_s:
+                return self._passed("mostly before this coordinator could read it")
             return errors.unavailable("the API key could not be looked up in time")
         if self.is_in_line:
             return no_turn() if self._intake.has_herd else self._passed("in this coordinator's line")
