@@ -199,6 +199,7 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
 @click.option("--faults", type=click.Choice(list(FAULTS)), default="all")
 @click.option("--herd", default=2000, help="Chats in a herd, if the faults have any.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="For every coordinator.")
+@click.option("--arithmetic", default=1, help="Of the models. Compact proofs need revision 2.")
 @click.option("--no-judge", is_flag=True, help="Only record.")
 @click.option("--inside", is_flag=True, hidden=True)
 @click.pass_context
@@ -214,18 +215,19 @@ def local(
     faults: str,
     herd: int,
     settings: tuple[str, ...],
+    arithmetic: int,
     no_judge: bool,
     inside: bool,
 ) -> None:
     """Run three coordinators here under random faults, record, and judge."""
     if inside:
-        Run(out, seed, lease_s, settings).play(seconds, calm_s, fleet, faults, crowd, herd)
+        Run(out, seed, lease_s, settings, arithmetic).play(seconds, calm_s, fleet, faults, crowd, herd)
         return
     if out.exists():
         raise click.ClickException(f"{out} exists, and a record is never overwritten")
     options = [f"--seed={seed}", f"--seconds={seconds}", f"--out={out}", f"--lease-s={lease_s}"]
     options += [f"--fleet={fleet}", f"--faults={faults}", f"--crowd={crowd}", f"--calm-s={calm_s}"]
-    options += [f"--herd={herd}", *(f"--set={each}" for each in settings)]
+    options += [f"--herd={herd}", f"--arithmetic={arithmetic}", *(f"--set={each}" for each in settings)]
     if subprocess.run([*PRIVATE, *CHECKS, "local", "--inside", *options], cwd=ROOT).returncode:
         raise click.ClickException(f"the run broke off: see {out}")
     if not no_judge:

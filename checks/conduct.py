@@ -13,6 +13,7 @@ from checks.links import Link
 from checks.records import Drought, Interval, now_ms
 from checks.tap import CLAIM, CLAIM_KIND, RESULT, RESULT_KIND, Tap, claimed_interval
 from checks.work import PROOFS, SUMS, read_wants
+from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import Slice, compute
 from shoal.wire import frames
 from shoal.worker.line import Line
@@ -22,6 +23,7 @@ OWN_CLAIM_IDS = itertools.count(1 << 31)  # Far from the worker's own.
 FIRST_VALUE_AT = 2  # In a packed vector, after its width and shift.
 PAST_LEASE_S, AWAKE_S = 1.0, 8.0
 HELD_RESULTS = 4
+COLLUDING_MS = 7000  # The last of a colluder's life.
 REPLAYS_A_FORGERY = 8  # A forgery bars it, and the first calls are probes, which earn nothing.
 FIRST_QUIT, QUIT_EVERY, SHIRK_EVERY = 5, 200, 10  # In results.
 LEAST_LIE, GROSS_LIE = b"\x01", b"\xff" * 8
@@ -126,10 +128,30 @@ class Impostor(Liar):
     trick = "other_version"
 
     def falsify(self, sums: bytes, proofs: bytes, claim: frames.Claim) -> tuple[bytes, bytes]:
-        hashes = split_hashes(claim.hashes)
-        others = tuple(Slice.load(self.habits.other_version[each]) for each in hashes)
-        other_sums, other_proofs = compute(others, claim.work)
+        other_sums, other_proofs = compute(self.other_slices(claim), claim.work)
         return other_sums, other_proofs if proofs else b""
+
+    def other_slices(self, claim: frames.Claim) -> tuple[Slice, ...]:
+        return tuple(Slice.load(self.habits.other_version[each]) for each in split_hashes(claim.hashes))
+
+
+class Colluder(Impostor):
+    """Those of a ring turn to the other version's weights at the same moments, so that one's sums fit the
+    others' proofs. Their compact proofs are flawless for those weights."""
+
+    def answer(self, frame: bytes, claim: frames.Claim) -> None:
+        self._nonce = self.nonces.get(RESULT.unpack_from(frame)[1])
+        super().answer(frame, claim)
+
+    def is_tempted(self, claim: frames.Claim) -> bool:
+        is_in_batch = read_wants(claim.work)[0] != PROOFS or bool(self._nonce)
+        return is_in_batch and now_ms() > self.habits.until - COLLUDING_MS
+
+    def falsify(self, sums: bytes, proofs: bytes, claim: frames.Claim) -> tuple[bytes, bytes]:
+        sums, proofs = super().falsify(sums, proofs, claim)
+        if self._nonce:
+            proofs = compact(self.other_slices(claim), claim.work, proofs, self._nonce + claim.ticket)
+        return sums, proofs
 
 
 class Bluffer(Liar):
@@ -299,3 +321,4 @@ ROLES = {
     for role in (Honest, Liar, Impostor, Bluffer, Smuggler, Framer, Replayer, Quitter, Sleeper, Lapser)
 }
 ROLES |= {"creditor": Creditor, "shirker": Shirker, "prover": Honest, "gpu": Honest}
+ROLES |= {"colluder": Colluder, "accomplice": Colluder}

@@ -24,9 +24,10 @@ from shoal.worker.line import Line
 from shoal.worker.machine import Machine, Uplink
 
 SETTLE_S = 60.0
-SMALL_ROLES = ("prover", "framer", "gpu")  # These hold part of a layer.
+SMALL_ROLES = ("prover", "framer", "gpu", "accomplice")  # These hold part of a layer.
 FLEETS = ("mixed", "whole", "small")
 LINKS = {"prover": links.FAR, "framer": links.FRAMERS, "bluffer": links.BLUFFERS, "gpu": links.PLAIN}
+LINKS |= {"colluder": links.BLUFFERS, "accomplice": links.FRAMERS}
 
 
 class Plan(msgspec.Struct):
@@ -58,6 +59,10 @@ class TappedMachine(Machine):
 
 def layers_of(model: str) -> list[list[dict[str, Any]]]:
     return list(json.loads(Path(model, "manifest.json").read_bytes())["slices"])
+
+
+def is_rounded(model: str) -> bool:
+    return bool(json.loads(Path(model, "manifest.json").read_bytes())["arithmetic"] > 1)
 
 
 def slices_of(model: str) -> list[dict[str, Any]]:

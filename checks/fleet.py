@@ -16,7 +16,7 @@ import msgspec
 
 from checks.clients import Clients
 from checks.coordinator import SHOAL
-from checks.device import Plan, sleep_until
+from checks.device import Plan, is_rounded, sleep_until
 from checks.findings import SPLIT_CHECKS
 from checks.harms import content_of, damage
 from checks.records import Blackout, Drought, Ended, Journal, Mending, Reading, Unsought, now_ms
@@ -59,6 +59,8 @@ class Fleet:
         if self._plan.fleet != "whole":
             roles += ["prover"] * PROVERS + ["gpu"] * GPUS + ["smuggler", "smuggler"]
             liars += ["bluffer", "framer"]
+            if any(map(is_rounded, self._plan.models)):
+                liars += ["colluder", "accomplice", "accomplice"]
         else:
             self._journal.add(Unsought(SPLIT_CHECKS))
         roles += ["creditor", "shirker"]
@@ -72,8 +74,9 @@ class Fleet:
             group.create_task(self._chat_as_volunteers())
             for number, at in enumerate(range(now_ms(), self._plan.until - LIAR_LIFE_MS, LIAR_LIFE_MS)):
                 await sleep_until(at)
-                for role in liars:
-                    group.create_task(self._live(f"{role}-{number}", role, at + LIAR_LIFE_MS))
+                for place, role in enumerate(liars):
+                    name = f"{role}-{number}" + "+" * liars[:place].count(role)
+                    group.create_task(self._live(name, role, at + LIAR_LIFE_MS))
         for reader in readers:
             reader.cancel()
         for url in self._plan.urls:

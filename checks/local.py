@@ -45,7 +45,10 @@ def model_folders(out: Path) -> list[Path]:
 
 
 class Run:
-    def __init__(self, out: Path, seed: int, lease_s: float, settings: Sequence[str]) -> None:
+    def __init__(
+        self, out: Path, seed: int, lease_s: float, settings: Sequence[str], arithmetic: int
+    ) -> None:
+        self._toy = [*TOY, f"--arithmetic={arithmetic}"]
         self._out, self._seed, self._lease_s, self._settings = out, seed, lease_s, settings
         self._site, self._models = out / "site", model_folders(out)
         network.start_router()
@@ -80,7 +83,7 @@ class Run:
 
     def _found_cluster(self) -> None:
         for number, model in enumerate(self._models):
-            _run([*SHOAL, "model", "toy", str(model), *TOY, "--seed", str(2 * self._seed + number)])
+            _run([*SHOAL, "model", "toy", str(model), *self._toy, "--seed", str(2 * self._seed + number)])
         settings = ['dir="data"', "cores=2", "store_cache_gb=0.25"]
         settings += [f"lease_s={self._lease_s}", f"away_s={self._lease_s}", *self._settings]
         hosts = [each.host.address for each in self._coordinators]

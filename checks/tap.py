@@ -21,7 +21,8 @@ CALL = struct.Struct("<BBHI16sQI16x")  # Kind, flags, leases, id, run, first pie
 RESULT = struct.Struct("<BxxxII")  # Kind, id, size of the sums.
 CLAIM = struct.Struct("<BxHI16sQI16xII")  # Kind, slices, id, run, first, pieces, sizes of work and sums.
 CALL_KIND, RESULT_KIND, CLAIM_KIND = 1, 2, 3
-HEDGE_FLAG = 1
+HEDGE_FLAG, COMPACT_FLAG = 1, 2
+NONCE_BYTES = 32
 
 
 def note(event: records.Event) -> None:
@@ -40,6 +41,7 @@ class Tap:
         self.number, self.line = number, line
         self.lease_s = 0.0
         self.intervals: dict[int, Interval] = {}  # Of the calls that have no fate yet.
+        self.nonces: dict[int, bytes] = {}  # Of those whose proofs may be compact.
         self._withheld, self._link = withheld, link
         self._free_at = 0.0
         self._leases: dict[int, str] = {}
@@ -78,6 +80,8 @@ class Tap:
         leases = struct.unpack_from(f"<{count}I", frame, CALL.size)
         self.intervals[call] = run.hex(), first, pieces
         asked = frame[CALL.size + 4 * count :]
+        if flags & COMPACT_FLAG:
+            asked, self.nonces[call] = asked[:-NONCE_BYTES], asked[-NONCE_BYTES:]
         wants, rows = work.read_wants(asked)
         names = () if wants == work.BOTH else work.name_pieces(asked)
         about = self.intervals[call], leases, wants, rows, names, bool(flags & HEDGE_FLAG)
@@ -137,6 +141,7 @@ class Tap:
                 note(records.Told(at, self.number, fate, ids))
                 for call in () if fate.startswith("claims") else ids:
                     self.intervals.pop(call, None)
+                    self.nonces.pop(call, None)
 
     async def _send_when_due(self) -> None:
         while True:

@@ -18,6 +18,7 @@ from shoal.lab.scenario import Slow
 from shoal.ledger.writer import CreditWriter
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
+from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.proof import Checker
 from shoal.model.experts.work import HEADER, PROOFS
@@ -153,12 +154,15 @@ class Emulated:
 
     def _answer(self, frame):
         world, charges, group = self.world, self.world.charges, self.profile.group
-        call, flags, _, _, work = frames.unpack_call(frame)
+        call, flags, ticket, _, work = frames.unpack_call(frame)
         rows, pieces, _, wants = HEADER.unpack_from(work)
         sums, proofs = compute(self._slices, work)
         self.timeline.receive(world.now, charges.call_bytes(len(frame), rows))
-        size_bytes = charges.result_bytes(rows, pieces, wants, sums, proofs)
-        due = self.timeline.answer(charges.expert_times(work, rows, pieces), size_bytes)
+        size_bytes, proving_s = charges.result_bytes(rows, pieces, wants, sums, proofs), 0.0
+        if nonce := frames.nonce_of(frame):
+            size_bytes, proving_s = charges.compact_result(work, proofs)
+            proofs = compact(self._slices, work, proofs, nonce + ticket)
+        due = self.timeline.answer(charges.expert_times(work, rows, pieces), size_bytes, proving_s)
         result = frames.pack_result(call, sums, proofs if wants & PROOFS else b"")
         world.at(due + world.rng.expovariate(1 / LOOP_LATENESS_S), self._deliver, result)
         counts = world.counts

@@ -44,11 +44,13 @@ def pinned(core: int, command: Sequence[object]) -> list[str]:
 
 
 @contextlib.asynccontextmanager
-async def coordinator_of(model: Model, folder: Path, core: int) -> AsyncIterator[LocalCoordinator]:
+async def coordinator_of(
+    model: Model, folder: Path, core: int, **changes: object
+) -> AsyncIterator[LocalCoordinator]:
     """One process of each role, all on `core`."""
     (certified,) = add_coordinators(folder / "tls", ["127.0.0.1"], {})
     tls = {"tls": True, "ca_file": str(certified.ca_file), "cert_file": str(certified.cert_file)}
-    (settings,) = plan_cluster(folder, [tls | {"drain_s": 0, "origin_gbit": 1000}])
+    (settings,) = plan_cluster(folder, [tls | {"drain_s": 0, "origin_gbit": 1000, **changes}])
     coordinator = LocalCoordinator(settings, secrets.new_secret())
     coordinator.command = pinned(core, coordinator.command)
     coordinator.bootstrap()

@@ -12,7 +12,9 @@ Granite 3.1 1B-A400M Instruct, on four texts of English and code. The second row
 """
 
 import argparse
+import fractions
 import inspect
+import smtplib
 import sys
 import threading
 from pathlib import Path
@@ -36,10 +38,36 @@ TEXTS = {  # Half English and half code, all of which come with Python.
 }
 
 
-def compare(peer, reference: Reference, tokens: list[int]) -> np.ndarray:
+OTHER_TEXTS = {  # No choice of a recipe has seen these.
+    "English: special methods": topics["specialnames"],
+    "English: sequences": topics["typesseq"],
+    "code: smtplib": inspect.getsource(smtplib),
+    "code: fractions": inspect.getsource(fractions),
+}
+
+
+class Fp8(torch.overrides.TorchFunctionMode):
+    """DeepSeek-V3's FP8, emulated: E4M3, with a scale for each 128 x 128 weights and each 128 activations.
+
+    Granite's router and head have no such blocks, and stay in float32.
+    """
+
+    def __torch_function__(self, function, types, args=(), kwargs=None):
+        if function is torch.nn.functional.linear and not len(args[1]) % 128:
+            args = self._rounded(args[0], 1), self._rounded(args[1], 128), *args[2:]
+        return function(*args, **kwargs or {})
+
+    @staticmethod
+    def _rounded(values: torch.Tensor, lines: int) -> torch.Tensor:
+        blocks = values.reshape(-1, lines, values.shape[-1] // 128, 128)
+        scales = blocks.abs().amax((1, 3), keepdim=True).clamp(min=1e-12) / 448
+        return ((blocks / scales).to(torch.float8_e4m3fn).float() * scales).reshape(values.shape)
+
+
+def compare(peer, logits_of, tokens: list[int]) -> np.ndarray:
     """Means of the peer's loss, ours, top-1 agreement, and KL divergence."""
     theirs = peer(torch.tensor([tokens[:-1]])).logits[0].log_softmax(-1)
-    ours = torch.from_numpy(np.array(list(reference.logits(tokens[:-1], 0)))).log_softmax(-1)
+    ours = logits_of(tokens[:-1]).log_softmax(-1)
     truth = torch.tensor(tokens[1:])[:, None]
     columns = [
         -theirs.gather(1, truth),
@@ -62,13 +90,22 @@ def report(name: str, means: np.ndarray) -> None:
 @click.argument("source")
 @click.argument("model_dir", type=click.Path(path_type=Path))
 @click.option("--tokens", default=2048, help="Of each text, in one context.")
+@click.option("--other-texts", is_flag=True, help="Four more, on which nothing was tuned.")
+@click.option("--fp8", is_flag=True, help="Scores the checkpoint in emulated FP8, in place of the import.")
 @torch.inference_mode()
-def main(source: str, model_dir: Path, tokens: int) -> None:
-    peer = AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
+def main(source: str, model_dir: Path, tokens: int, other_texts: bool, fp8: bool) -> None:
+    peer = AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32, experts_implementation="eager")
     reference, results = Reference(Model.open(model_dir), fastest_kernels, expert.compute), []
-    for name, text in TEXTS.items():
+
+    def logits_of(start: list[int]) -> torch.Tensor:
+        if not fp8:
+            return torch.from_numpy(np.array(list(reference.logits(start, 0))))
+        with Fp8():
+            return peer(torch.tensor([start])).logits[0]
+
+    for name, text in (OTHER_TEXTS if other_texts else TEXTS).items():
         start = reference.text.encode(text)[: tokens + 1]
-        results.append(compare(peer, reference, start))
+        results.append(compare(peer, logits_of, start))
         report(f"{name}, {len(start) - 1} tokens", results[-1])
     overall = np.mean(results, axis=0)
     report("all", overall)

@@ -39,8 +39,10 @@ class Peer:
     def say(self, message):
         self.connection.send(messages.encode(message))
 
-    def call(self, call, leases, work, pieces=1):
-        self.connection.send(frames.pack_call(call, 0, ticket(pieces), frames.pack_lease_ids(leases), work))
+    def call(self, call, leases, work, pieces=1, nonce=b""):
+        self.connection.send(
+            frames.pack_call(call, 0, ticket(pieces), frames.pack_lease_ids(leases), work, nonce)
+        )
 
     async def hear(self, kind, holds=lambda message: True):
         async with asyncio.timeout(PATIENCE_S):

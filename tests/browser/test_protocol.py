@@ -9,6 +9,7 @@ from aiohttp.test_utils import TestServer as Server
 
 from shoal.cluster.local import SHOAL
 from shoal.front import pages
+from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import compute
 from shoal.model.experts.work import BOTH, PROOFS, SUMS, encode_work
 from shoal.wire import frames, messages, sockets
@@ -38,6 +39,27 @@ async def test_the_committed_webassembly_gives_the_bits_of_the_present_c(phone, 
         await peer.holds(*held)
         for _ in range(60):
             await assert_computes(peer, files, wild_work(rng, load(files)))
+
+
+async def test_a_call_with_a_nonce_gets_a_compact_proof_and_its_claim_an_exact_one(phone, script, rng):
+    await join(phone, script.url)
+    peer, held = await script.welcome(), []
+    for hidden, intermediate in [(16, 16), (208, 96), (64, 2048)]:
+        files = make_files(rng, 2, hidden, intermediate)
+        held += files
+        script.grant(peer, *files)
+        await peer.holds(*held)
+        for _ in range(15):
+            call, nonce, work = (
+                next(peer.calls),
+                rng.bytes(32),
+                encode_work(wild_work(rng, load(files))._replace(wants=PROOFS)),
+            )
+            peer.call(call, [0, 1], work, nonce=nonce)
+            _, exact = compute(load(files), work)
+            assert await peer.result() == (call, b"", compact(load(files), work, exact, nonce + ticket(1)))
+    peer.say(messages.Fates(unchecked=[call]))
+    assert (await peer.hear(frames.Claim)).proofs == exact != b""
 
 
 async def test_a_result_that_chromium_fragments_is_put_together(phone, script, rng, monkeypatch):

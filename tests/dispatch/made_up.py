@@ -22,7 +22,9 @@ class Member:
 def make_pool(tables, number, slices, experts_a_slice, top_k, rules):
     shape = SimpleNamespace(hidden=HIDDEN, intermediate=16, top_k=top_k)
     infos = [SimpleNamespace(experts=experts_a_slice)] * slices
-    layer = ServedLayer(SimpleNamespace(architecture=shape, slices=[infos] * 8, floors=[-20]), 0, None, [])
+    layer = ServedLayer(
+        SimpleNamespace(architecture=shape, slices=[infos] * 8, floors=[-20], arithmetic=1), 0, None, []
+    )
     tables.widen(top_k)
     return Pool(number, (0, str(number)), layer, tables.seats, rules)
 

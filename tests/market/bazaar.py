@@ -49,6 +49,7 @@ class Bazaar:
         self.mute: set[str] = set()
         self.links: dict[str, float] = {}  # Bytes a second, for devices whose downloads take time.
         self.partial: dict[str, tuple[str, float]] = {}
+        self.arithmetic: dict[str, int] = {}
         self.downloads = 0
         self.dispatchers = ["one", "two"]
         self.demand: list[tuple[int, str, float]] = []
@@ -64,7 +65,7 @@ class Bazaar:
         self.market.follow(self._offering, self.now)
 
     def offer(self, serving: str, **versions: Layers) -> None:
-        self._offering = Offering(self._cells, versions, serving)
+        self._offering = Offering(self._cells, versions, serving, self.arithmetic)
         self._sizes |= _sizes(*versions.values())
         self.market.follow(self._offering, self.now)
 

@@ -27,8 +27,9 @@ def toy(number=0):
 
 
 @cache
-def shaped_toy(experts, experts_per_slice, top_k, hidden):
+def shaped_toy(experts, experts_per_slice, top_k, hidden, arithmetic=1):
     shape = {"experts": experts, "experts_per_slice": experts_per_slice, "top_k": top_k, "hidden": hidden}
+    shape["arithmetic"] = arithmetic
     out = Path(_folder().name) / "-".join(map(str, shape.values()))
     return make_toy(out, **shape, layers=LAYERS, intermediate=16, hot_experts=0, context=1024)
 

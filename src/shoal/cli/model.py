@@ -40,6 +40,7 @@ def command() -> None:
     default="plain",
     help="deepseek_v3 has latent attention, a sigmoid router, shared experts and an added dense layer.",
 )
+@click.option("--arithmetic", default=1, help="Its revision. Imports have 2, which allows compact proofs.")
 def toy(out: Path, **options: Any) -> None:
     """Make a model with random weights in the folder OUT."""
     _describe(make_toy(out, **options))

@@ -154,7 +154,7 @@ class Lessor:
                 device.say(assignment)
 
     def _leasable(self, device: ConnectedDevice, now: float) -> dict[Pool, list[int]]:
-        """The slices of each pool that the device is granted, and says that it has."""
+        """The slices of each pool that the device is granted, and says that it has and can compute."""
         if not (device.connected and device.pace.timed and device.grant):
             return {}
         if device.leases.expired(now) or self.bars.left_s(device.id, now):
@@ -167,7 +167,7 @@ class Lessor:
                 at for at, info in enumerate(policy.pool.layer.slices) if (cell, info.hash) in slots
             ]
             for (cell, _), policy in self._planner.policies.items()
-            if cell in cells
+            if cell in cells and policy.pool.layer.arithmetic <= device.arithmetic
         }
 
     def _prove(self, device: ConnectedDevice, pool: Pool, slices: list[int], now: float) -> None:

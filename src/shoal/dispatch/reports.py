@@ -119,4 +119,5 @@ class Reports:
             owner=device.owner,
             slow=slow,
             release=device.release,
+            arithmetic=device.arithmetic,
         )

@@ -94,6 +94,14 @@ class Rules:
     rank_units: float = 4.0  # Proofs wait this long, times its rank, before one of those is asked.
     standing_share: float = 1 / 3  # While no rows wait, so much of a queue's age counts as a wait.
 
+    # Calls for so many proofs may be answered compactly. The setting `compact_proofs` decides.
+    compact_proofs: bool = False
+    least_compact_pieces: int = 16
+    most_compact_pieces: int = 64  # A power of two, since a proof is padded to one.
+    # Larger ones weigh less for each proof, and delay checks. So they grow only as the pool fills.
+    growing_fullness: tuple[float, float] = 0.5, 0.8
+    full_proof_growth: float = 3.0
+
     # A holder counts unless it keeps missing calls, or its smallest call is slower than the patience.
     # That is so many of the median device's units, within what is of use to a person who waits.
     patience_units: float = 16.0

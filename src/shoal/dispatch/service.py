@@ -7,6 +7,7 @@ import random
 import resource
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 from shoal.cluster.library import Library
@@ -126,7 +127,7 @@ async def main(
         role.secrets.for_tickets(),
         venue,
         settings.lease_s,
-        rules,
+        replace(rules, compact_proofs=settings.compact_proofs),
         make_policy,
         time.process_time,
         role.secrets.derive_all("tickets"),

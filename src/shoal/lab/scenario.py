@@ -73,6 +73,7 @@ class ModelShape(StrictTable, frozen=True, kw_only=True):
     hot_share: Share
     hot_layout: Literal["scattered", "adjacent"] = "scattered"
     architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain"
+    arithmetic: Literal[1, 2] = 2
     full_hidden: Width
     full_intermediate: Width
 

@@ -199,7 +199,8 @@ class Allocator:
     def _emigrate(self, device: Device, cell: int, now: float) -> None:
         prices = self._holdings.book.prices(device.network)
         slot = max(self._holdings.catalogue.by_cell[cell], key=lambda slot: prices[slot.index])
-        self._move(device, list(device.holdings.values()), slot, now)
+        if device.computes(slot):
+            self._move(device, list(device.holdings.values()), slot, now)
 
     def _move(self, device: Device, dropped: list[Holding], slot: Slot, now: float) -> None:
         holdings = self._holdings

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -24,11 +25,13 @@ class Offering(NamedTuple):
     cells: list[int]
     versions: dict[str, Layers]  # Oldest first. The last is the one that is wanted.
     serving: str | None
+    arithmetic: Mapping[str, int] = {}  # The revision that each version needs. The first, if it is left out.
 
     @classmethod
     def of(cls, cluster_map: ClusterMap, manifests: dict[str, Manifest]) -> Offering:
         versions = {name: manifests[name].slices for name in cluster_map.versions if name in manifests}
-        return cls(list(cells_by_id(cluster_map.cells)), versions, cluster_map.serving)
+        arithmetic = {name: manifests[name].arithmetic for name in versions}
+        return cls(list(cells_by_id(cluster_map.cells)), versions, cluster_map.serving, arithmetic)
 
 
 @dataclass(eq=False, slots=True)
@@ -39,6 +42,7 @@ class Slot:
     cell: int
     info: SliceInfo
     key: tuple[int, str]  # As in a grant.
+    arithmetic: int = 1  # No device that knows only an earlier revision may hold it.
 
     incoming: bool = False  # A rollout adds it.
     outgoing: bool = False  # A rollout takes it away.
@@ -74,12 +78,15 @@ class Catalogue:
             for version, layers in offering.versions.items():
                 for info in layers[layer_of(cell)] if layer_of(cell) < len(layers) else ():
                     slot = self.by_key.get((cell, info.hash)) or self._add(cell, info, old)
+                    slot.arithmetic = offering.arithmetic.get(version, 1)
                     self.by_version[version].append(slot)
         self._before = _renumber(self.slots, old.slots if old else [])
         self.serve(offering)
         self.cells = np.array([slot.cell for slot in self.slots])
         self.cell_starts = np.array([slots[0].index for slots in self.by_cell.values()])
         self.sizes = np.array([slot.info.size_bytes for slot in self.slots])
+        self.arithmetic = np.array([slot.arithmetic for slot in self.slots])
+        self.newest_arithmetic = max(offering.arithmetic.values(), default=1)
         self.slice_bytes = max((slot.info.size_bytes for slot in self.slots), default=1)
         self.smallest_bytes = min((slot.info.size_bytes for slot in self.slots), default=1)
         self.model_bytes = max(map(_bytes, self.by_version.values()), default=1)

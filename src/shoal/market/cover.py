@@ -39,8 +39,10 @@ class Cover:
         """The caller makes each move before it asks for the next."""
         self.engaged = set()
         aims = _aims(self._holdings.catalogue)
-        usable = [device for device in devices if self._is_usable(device, now)] if aims else []
+        fit = [device for device in devices if self._is_usable(device, now)] if aims else []
         for aim in aims:
+            needed = max((slot.arithmetic for slot in aim.slots), default=1)
+            usable = [device for device in fit if device.arithmetic >= needed]
             slots = _left_to(usable, aim.slots)
             plan = packing.around_holders(slots, usable)
             if plan is None and aim.may_repack and (plan := packing.afresh(slots, usable)):

@@ -69,6 +69,7 @@ class Device:
 
     # The reports, merged.
     budget_bytes: int = 0
+    arithmetic: int = 1
     cached: Collection[str] = ()
     proven: Collection[str] = ()
     loading: str | None = None
@@ -123,6 +124,9 @@ class Device:
     def heard_by(self) -> frozenset[str]:
         return frozenset(name for name, report in self.reports.items() if report.answering or report.slow)
 
+    def computes(self, slot: Slot) -> bool:
+        return slot.arithmetic <= self.arithmetic
+
     def may_be_gone(self, now: float, rules: Rules) -> bool:
         """With its network. Dispatchers miss a holder sooner than a device that gets no calls."""
         fell_at = self.network.fell_at
@@ -165,6 +169,7 @@ class Device:
             return
         self.slow = any(report.slow for report in self.reports.values())
         self.budget_bytes, self.leaving = newest.budget_bytes, newest.leaving
+        self.arithmetic = newest.arithmetic
         self.loading, self.loaded_bytes = newest.loading, newest.loaded_bytes
         self.cached, self.rtt_s = cached if len(cached) <= SHORT_LIST else set(cached), rtt_s
         if busy_s > 0:

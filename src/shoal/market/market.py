@@ -15,6 +15,7 @@ from shoal.market.roster import Roster
 from shoal.market.rules import Rules
 from shoal.model.format import SliceInfo
 from shoal.store import election
+from shoal.version import __version__
 from shoal.wire.market_messages import Grant, Report
 
 READS_PER_ROUND = 1000
@@ -128,6 +129,8 @@ class Market:
 
     def _read(self, device: Device, now: float) -> None:
         self.roster.read(device, now)
+        if device.arithmetic < self.holdings.catalogue.newest_arithmetic:
+            recall.take_back_unknown(self.holdings, device, now)
         if device.cell is None and device.present and not device.leaving and not device.barred_until:
             recall.recall(self.holdings, device, now)
         self.allocator.volunteers.offer(device)
@@ -195,6 +198,11 @@ class Market:
             return "this device returned a wrong result, and is barred for a while"
         if not catalogue.slots:
             return "no model has been published yet"
+        if device.arithmetic < catalogue.newest_arithmetic:
+            return (
+                f"this worker is too old for the new model, and needs Shoal {__version__}. Its id and "
+                "credit are kept. Reload the page, or run `git pull && pip install --upgrade .` in its clone"
+            )
         if device.budget_bytes < catalogue.smallest_bytes:
             return f"the budget is too small: a slice needs {catalogue.smallest_bytes:,} bytes"
         if device.holdings:

@@ -32,6 +32,8 @@ def offers(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
         prices[slot.index] = left_s + (RESERVE_WEIGHT / 2 if slot.filling else FIRST_COPY / 2)
     if room_bytes < catalogue.slice_bytes:
         prices[catalogue.sizes > room_bytes] = UNAVAILABLE
+    if device.arithmetic < catalogue.newest_arithmetic:
+        prices[catalogue.arithmetic > device.arithmetic] = UNAVAILABLE
     for digest in device.holdings:
         for slot in catalogue.by_hash[digest]:
             prices[slot.index] = UNAVAILABLE

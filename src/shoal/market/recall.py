@@ -27,10 +27,20 @@ def recall(holdings: FleetHoldings, device: Device, now: float) -> None:
         # Their word leaves a slot scarce, so each of them would be granted the whole model.
         if device.trusted or not device.network.distrusted(holdings.rules.free_strikes):
             slots += [slot for slot in found if scarce[slot.index]]
-    for slot in slots:
+    for slot in filter(device.computes, slots):
         if slot.info.hash not in device.holdings and slot.info.size_bytes <= device.free_bytes:
             holdings.add(device, slot, now)
     holdings.recount(device, now)
+
+
+def take_back_unknown(holdings: FleetHoldings, device: Device, now: float) -> None:
+    """A device that has gone back to an earlier release loses the slices that it can no longer compute."""
+    if unknown := [holding for holding in device.holdings.values() if not device.computes(holding.slot)]:
+        for holding in unknown:
+            holdings.remove(device, holding)
+        if not device.holdings:
+            holdings.settle(device, None)
+        holdings.recount(device, now)
 
 
 def carry_over(holdings: FleetHoldings, device: Device, now: float) -> None:

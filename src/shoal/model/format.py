@@ -10,9 +10,8 @@ import msgspec
 
 from shoal.durable import write_whole
 from shoal.errors import BadInput
+from shoal.version import ARITHMETIC_REVISION as ARITHMETIC_REVISION
 
-# Rises with any change to the bits that a folder yields.
-ARITHMETIC_REVISION = 1
 MANIFEST_NAME = "manifest.json"
 MAX_MANIFEST_BYTES = 16 * 2**20
 
@@ -173,10 +172,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     made_from: dict[str, str | int | float] = {}
 
     def __post_init__(self) -> None:
-        if self.arithmetic != ARITHMETIC_REVISION:
+        if not 1 <= self.arithmetic <= ARITHMETIC_REVISION:
             raise BadInput(
                 f"it needs revision {self.arithmetic} of the arithmetic, "
-                f"and this Shoal has revision {ARITHMETIC_REVISION}"
+                f"and this Shoal has revisions 1 to {ARITHMETIC_REVISION}"
             )
         shape = self.architecture
         for name, count in (("slices", shape.layers), ("floors", shape.layers), ("layers", shape.depth)):

@@ -66,6 +66,7 @@ def make_toy(
     context: int = 8192,
     architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain",
     with_slices: bool = True,
+    arithmetic: int = 1,  # So that a seed gives the version that it always gave.
 ) -> Model:
     """Each router sends `hot_share` of its picks to `hot_experts` of the layer, or all they can take.
 
@@ -95,7 +96,7 @@ def make_toy(
         return toy_layer(f"{seed} layer {index}", shape, index, floor)
 
     def make_slice(layer: int, span: tuple[int, int]) -> SliceInfo:
-        made = ToySlice(str(seed), shape, ARITHMETIC_REVISION, layer, *span)
+        made = ToySlice(str(seed), shape, arithmetic, layer, *span)
         return _add_slice(writer, made) if with_slices else made.info()
 
     with ThreadPoolExecutor(1 if with_slices else usable_cores()) as threads:
@@ -103,7 +104,7 @@ def make_toy(
     return writer.finish(
         Manifest(
             name="shoal-toy",
-            arithmetic=ARITHMETIC_REVISION,
+            arithmetic=arithmetic,
             architecture=shape,
             slices=slices,
             floors=[floor] * layers,
@@ -133,6 +134,7 @@ def make_seeded(
         intermediate=DEEPSEEK_V3.intermediate,
         architecture="deepseek_v3_trunk",
         with_slices=False,
+        arithmetic=ARITHMETIC_REVISION,
     )
 
 

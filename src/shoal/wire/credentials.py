@@ -6,7 +6,7 @@ import hmac
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from shoal.version import __version__
+from shoal.version import ARITHMETIC_REVISION, __version__
 from shoal.wire.messages import ID_CHARS, PROTOCOL, Challenge, Deed, Hello, Holdings, KeyRequest, Signature
 
 
@@ -23,7 +23,8 @@ class Credentials:
     def hello(
         self, budget_bytes: int, holdings: Holdings, name: str | None = None, owner: str | None = None
     ) -> Hello:
-        return Hello(PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.deed, __version__)
+        program = __version__, ARITHMETIC_REVISION
+        return Hello(PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.deed, *program)
 
     def sign(self, url: str, challenge: Challenge, relay: str = "") -> Signature:
         """It covers what was dialled, so a cluster that passes on another's challenge gains nothing."""

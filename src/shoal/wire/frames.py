@@ -1,6 +1,6 @@
 """The binary frames between a device and a dispatcher. A frame's first byte tells its kind.
 
-call:   kind, flags, lease count, call id, ticket, lease ids, work
+call:   kind, flags, lease count, call id, ticket, lease ids, work, a nonce if flagged
 result: kind, call id, size of the sums, sums, proofs
 claim:  kind, slice count, claim id, ticket, sizes of the work and the sums, slice hashes, work, sums, proofs
 part:   kind, some of the end of the next claim
@@ -16,6 +16,8 @@ from shoal.errors import BadInput
 CALL, RESULT, CLAIM, PART = 1, 2, 3, 4
 CONTROL = ord("{")
 HEDGE = 1  # A flag: these pieces were asked of another device too.
+COMPACT = 2  # A flag: the call ends with a nonce, and its proofs may be compact.
+NONCE_BYTES = 32
 MAX_FRAME_BYTES = 4 << 20
 PART_BYTES = 32 << 10
 HASH_BYTES = 32
@@ -49,17 +51,26 @@ def unpack_lease_ids(packed: bytes) -> tuple[int, ...]:
     return struct.unpack(f"<{len(packed) // 4}I", packed)
 
 
-def pack_call(call: int, flags: int, ticket: bytes, lease_ids: bytes, work: bytes) -> bytes:
-    return _CALL.pack(CALL, flags, len(lease_ids) // 4, call, ticket) + lease_ids + work
+def pack_call(
+    call: int, flags: int, ticket: bytes, lease_ids: bytes, work: bytes, nonce: bytes = b""
+) -> bytes:
+    header = _CALL.pack(CALL, flags | COMPACT if nonce else flags, len(lease_ids) // 4, call, ticket)
+    return b"".join((header, lease_ids, work, nonce))
 
 
 def unpack_call(frame: bytes) -> tuple[int, int, bytes, bytes, bytes]:
-    """The arguments of `pack_call`."""
+    """The arguments of `pack_call`, but for the nonce."""
     _, flags, leases, call, ticket = _header(_CALL, frame, "call")
     work_at = _CALL.size + 4 * leases
-    if work_at > len(frame):
+    nonce_at = len(frame) - NONCE_BYTES if flags & COMPACT else len(frame)
+    if work_at > nonce_at:
         raise BadInput(f"a call frame of {len(frame)} bytes cannot name {leases} leases")
-    return call, flags, ticket, frame[_CALL.size : work_at], frame[work_at:]
+    return call, flags, ticket, frame[_CALL.size : work_at], frame[work_at:nonce_at]
+
+
+def nonce_of(call_frame: bytes) -> bytes:
+    """Empty unless its proofs may be compact."""
+    return call_frame[-NONCE_BYTES:] if call_frame[1] & COMPACT else b""
 
 
 def pack_result(call: int, sums: bytes, proofs: bytes) -> bytes:

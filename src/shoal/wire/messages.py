@@ -47,6 +47,7 @@ class Hello(Control):
     owner: Name | None = None
     deed: Deed | None = None
     release: Release = ""  # Of the worker's program, for the operator. 0.1 said none.
+    arithmetic: Annotated[int, Meta(ge=1, le=1 << 16)] = 1  # The newest revision that it computes.
 
 
 class Signature(Control):

@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from shoal.errors import BadInput
+from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, messages
@@ -137,11 +138,14 @@ class Line:
             return
         self.calls += 1
         self._in_hand += 1
+        nonce = frames.nonce_of(frame)
 
         def done(sums: bytes, proofs: bytes) -> None:
             self._in_hand -= 1
             if (sums, proofs) != NO_RESULT:
                 self._receipts.keep_result(receipt, (sums, proofs))
+                if nonce:
+                    proofs = compact(slices, work, proofs, nonce + ticket)
                 self.send(frames.pack_result(call, sums, proofs if work[WANTS_AT] & PROOFS else b""))
             elif self.awaiting.calls.pop(call, None):
                 self._receipts.forget(receipt)

@@ -5,6 +5,7 @@ import pytest
 
 from shoal.lab.fleet.charges import Charges
 from shoal.lab.fleet.scale import Scale
+from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.work import BOTH, PROOFS, SUMS, Row, Work, encode_work, read_rows
 from shoal.model.toy import make_toy
@@ -22,7 +23,7 @@ class Layer:
 
     def __init__(self, folder: Path, hidden: int, intermediate: int, rows: int) -> None:
         sizes = {"hidden": hidden, "intermediate": intermediate, "experts_per_slice": 1, "context": rows}
-        model = make_toy(folder, layers=1, experts=TOP_K, top_k=TOP_K, hot_experts=0, **sizes)
+        model = make_toy(folder, layers=1, experts=TOP_K, top_k=TOP_K, hot_experts=0, arithmetic=2, **sizes)
         trunk = Trunk(model)
         (routed,) = trunk.advance([(trunk.new_cache(rows), trunk.embed(range(rows)), 0, 0, None)])
         self.rows, self._floor = read_rows(routed, hidden), model.manifest.floors[0]
@@ -64,6 +65,18 @@ def test_charges_match_real_frames_at_full_width_and_never_favour_the_product(
         )
         for charged_bytes, frame in charged_and_real:
             assert 1 <= (charged_bytes / toy_rows) / (len(frame) / full_rows) <= 1.03
+
+
+@pytest.mark.parametrize("picks", [1, 3, TOP_K])
+def test_a_compact_result_is_charged_likewise(toy: Layer, full: Layer, picks: int, monkeypatch) -> None:
+    real = full.claim(picks, PROOFS)
+    frame = frames.pack_result(1, b"", compact(full._slices, real.work, real.proofs, bytes(32) + TICKET))
+    rows, size, charged = toy.rows, len(full.rows), []
+    for start in range(0, len(rows), size):
+        monkeypatch.setattr(toy, "rows", rows[start : start + size])
+        small = toy.claim(picks, PROOFS)
+        charged.append(Charges(SHAPE).compact_result(small.work, small.proofs)[0])
+    assert 0.99 <= np.mean(charged) / len(frame) <= 1.05  # One call's gates move its size by a percent.
 
 
 def work_for(hidden: int, *experts_by_row: list[int]) -> bytes:

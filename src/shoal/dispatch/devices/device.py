@@ -30,7 +30,7 @@ class ConnectedDevice:
         self.id, self.key = device_id(hello.key, hello.deed), hello.key
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
-        self.shelf, self.release = Shelf(hello.holdings), hello.release
+        self.shelf, self.release, self.arithmetic = Shelf(hello.holdings), hello.release, hello.arithmetic
         self.connected = True
         self.leaving = False
 

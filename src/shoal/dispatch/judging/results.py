@@ -59,7 +59,7 @@ class Results:
             self._appraise(call, is_newest, now)
 
         checker = holder.pool.layer.checker
-        terms = checker.terms(holder.keys, call.work, proofs) if call.wants & PROOFS else []
+        terms = checker.terms(holder.keys, call.work, proofs, call.binding) if call.wants & PROOFS else []
         parts = checker.read_sums(sums, len(items) // ITEM_BYTES) if call.wants & SUMS else []
         live = device.leases.honours(holder.lease_ids, now)  # The fence.
         if terms and parts and not live:  # Its proofs may vouch for nothing but its own credit.

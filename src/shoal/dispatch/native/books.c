@@ -107,7 +107,8 @@ KERNEL(write_call) {
         if (!is_row_of(t, l, item->row) || !within(0, 64 - __builtin_clzll(item->picks), l->top_k)) return NULL;
         pieces += count_of(item->picks);
     }
-    if (!within(0, pieces, l->max_pieces) || !(work = encode(t, l, items, pieces, wants, &experts))) return NULL;
+    if (!within(0, pieces, wants == PROOFS ? l->max_proofs : l->max_pieces)) return NULL;
+    if (!(work = encode(t, l, items, pieces, wants, &experts))) return NULL;
 
     for (const Item *item = items.each; wants == SUMS && item < items.each + items.count; item++) {
         t->rows.queued[item->row] |= item->picks & t->rows.unasked[item->row] & t->rows.unproved[item->row];

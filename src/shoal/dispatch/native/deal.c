@@ -19,7 +19,7 @@ static Item *sort_by_slice(const Plan *p, const int64_t *rows, Size count, Queue
         EACH_PICK(pick, t->rows.queued[*row] & all_picks(l->top_k))
             l->queued[t->rows.slices[*row * t->width + pick]]++, total++;
     }
-    Item *items = PyMem_Malloc((total + l->max_pieces) * sizeof(Item)), *start = items + l->max_pieces;
+    Item *items = PyMem_Malloc((total + l->most_proofs) * sizeof(Item)), *start = items + l->most_proofs;
     if (!items) return NULL;
     for (Size at = 0; at < l->slice_count; start += l->queued[at++]) queues[at].next = queues[at].end = start;
     for (const int64_t *row = rows; row < rows + count; row++) {
@@ -76,10 +76,12 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
     PyObject *calls = PyList_New(0);
     for (Size prover = 0; calls && open && prover < l->holder_count; prover++) {
         const Size holder = l->provers[prover];
-        if (isinf(SEAT(handicap_s, holder)) || !is_free(p, holder)) continue;
+        const double growth = is_short(p, holder) || SEAT(next_door, holder) ? 1 : l->proof_growth;
+        if (isinf(SEAT(handicap_s, holder)) || queue_s(p, holder) >= growth * batch_s(p, holder) / 2) continue;
         const Size found = find_offers(p, queues, prover, standing_share, offers);
         const double fit = batch_s(p, holder) / later(SEAT(proof_s, holder), SEAT(expert_s, holder));
-        const Size size = (Size)fmin(later(fit + 0.5, 1), (double)l->max_pieces);
+        const Size size = (Size)fmin(later(fit + 0.5, 1), (double)l->most_proofs);
+        const Size most = (Size)fmin(later(growth * fit + 0.5, 1), (double)l->most_proofs);
         Size offered = 0;
         bool is_due = false;
         for (const Size *slice = offers; slice < offers + found; slice++) {
@@ -87,7 +89,7 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
             is_due |= p->now - l->served_at[*slice] >= l->linger_batches * l->batch_s;
         }
         if (offered >= size || is_due) {
-            if (!append(calls, take_batch(p, queues, holder, offers, found, size, batch))) Py_CLEAR(calls);
+            if (!append(calls, take_batch(p, queues, holder, offers, found, most, batch))) Py_CLEAR(calls);
         } else {
             for (const Size *slice = offers; slice < offers + found; slice++) queues[*slice].reserved = true;
         }

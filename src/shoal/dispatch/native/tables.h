@@ -41,12 +41,13 @@ typedef struct {
 /* X(owner, name), and X(type, name, values, owner) */
 #define POOL_SIZES(X)                                                                                     \
     X(pool, number) X(lineup, holder_count) X(layer, slice_count) X(layer, experts) X(layer, top_k)        \
-    X(layer, input_bytes) X(layer, floor) X(layer, max_pieces) X(rules, most_passed_over)
+    X(layer, input_bytes) X(layer, floor) X(layer, max_pieces) X(layer, max_proofs)                        \
+    X(pool, most_proofs) X(rules, most_passed_over)
 #define POOL_REALS(X)                                                                                     \
     X(lineup, unit_s) X(lineup, reply_s) X(lineup, batch_s) X(rules, deadline_stretch)                     \
     X(rules, queue_weight) X(rules, longest_queue_units) X(rules, call_cost_rows) X(rules, least_unit_s)   \
     X(rules, short_batch_units) X(rules, short_batch_trips) X(rules, linger_batches) X(rules, rank_units)  \
-    X(rules, repeated_expert_cost) X(rules, least_slack_s)
+    X(rules, repeated_expert_cost) X(rules, least_slack_s) X(pool, proof_growth)
 #define POOL_ARRAYS(X)                                                                                    \
     X(int32_t, seats, holders, lineup) X(double, idle_s, holders, lineup) X(double, ranks, holders, lineup) \
     X(int32_t, provers, holders, lineup) X(bool, holds, holders * slices, lineup)                          \

@@ -1,5 +1,6 @@
 """Sends calls, and knows which are owed and which are overdue."""
 
+import secrets
 from collections.abc import Callable
 from enum import Enum, auto
 from math import inf
@@ -12,6 +13,7 @@ from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.lag import Lag
 from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.tables import Fate, Tables
+from shoal.model.experts.work import PROOFS
 from shoal.wire import frames
 
 CALL_IDS = 1 << 32
@@ -42,6 +44,7 @@ class Call(msgspec.Struct, gc=False):
     purpose: Purpose
     is_hedge: bool
     tick_at: float  # When the tick that sent it began.
+    binding: bytes  # Its nonce and its ticket, if its proofs may be compact.
     overdue: bool = False
     passed_on: bool = False  # It is no longer responsible for its picks.
 
@@ -79,8 +82,16 @@ class Caller:
         call_id = number % CALL_IDS
         run, first = self._number_pieces(device.id, pieces)
         ticket = holder.tickets.issue(run, first, pieces, work, is_probe)
+        nonce = binding = b""
+        if (
+            wants == PROOFS
+            and pieces >= holder.pool.compact_from
+            and not self._tables.seats.next_door[holder.seat]
+        ):
+            nonce = secrets.token_bytes(frames.NONCE_BYTES)  # A device that foresaw it could forge a proof.
+            binding = nonce + ticket
         device.owed[call_id] = slot
-        calls.owed[slot] = Call(slot, call_id, holder, wants, items, work, purpose, is_hedge, now)
+        calls.owed[slot] = Call(slot, call_id, holder, wants, items, work, purpose, is_hedge, now, binding)
         calls.run[slot], calls.first[slot] = run, first
         if hedged and hedged.is_hedge:
             least_s = self.lag.next_wait_s(now - calls.sent_at.item(hedged.slot))
@@ -90,7 +101,7 @@ class Caller:
         elif overdue_at < self.alarm_at:
             self.alarm_at = overdue_at
         device.connection.send(
-            frames.pack_call(call_id, frames.HEDGE * is_hedge, ticket, holder.packed_ids, work)
+            frames.pack_call(call_id, frames.HEDGE * is_hedge, ticket, holder.packed_ids, work, nonce)
         )
 
     def owed_by(self, device: ConnectedDevice) -> list[Call]:

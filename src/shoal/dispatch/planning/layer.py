@@ -8,6 +8,8 @@ from shoal.model.experts.proof import Checker, SliceKeys
 from shoal.model.format import Manifest
 from shoal.wire.frames import MAX_FRAME_BYTES
 
+PACKED_ACCUMULATOR_BYTES = 5  # At most.
+
 PoolKey = tuple[int, str]  # A cell and a version.
 
 
@@ -15,7 +17,8 @@ class ServedLayer:
     def __init__(self, manifest: Manifest, index: int, checker: Checker, keys: list[SliceKeys]) -> None:
         shape = manifest.architecture
         self.slices, self.floor = manifest.slices[index], manifest.floors[index]
-        self.checker, self.keys = checker, keys
+        self.checker, self.keys, self.arithmetic = checker, keys, manifest.arithmetic
+        self.rounded = all(each.rounded for each in keys)
         self.hidden, self.top_k = shape.hidden, shape.top_k
         self.depth = len(manifest.slices)  # Of the model.
         self.proofs_a_sum = shape.hidden / (2 * shape.intermediate)  # In size.
@@ -26,3 +29,5 @@ class ServedLayer:
         # So that the widest result, and a claim of it, fits a frame.
         piece_bytes = self.row_bytes + np.dtype(np.int64).itemsize * (shape.hidden + shape.intermediate)
         self.max_pieces = max(shape.top_k, min(limits.PIECES_A_CALL, MAX_FRAME_BYTES // piece_bytes - 1))
+        proof_bytes = self.row_bytes + PACKED_ACCUMULATOR_BYTES * 2 * shape.intermediate
+        self.max_proofs = max(self.max_pieces, min(limits.PIECES_A_CALL, MAX_FRAME_BYTES // proof_bytes - 1))

@@ -37,6 +37,9 @@ class Pool:
     def __init__(self, number: int, key: PoolKey, layer: ServedLayer, seats: Seats, rules: Rules) -> None:
         self.number, self.key, self.layer = number, key, layer
         slices = len(layer.slices)
+        is_compact = rules.compact_proofs and layer.rounded
+        self.compact_from = rules.least_compact_pieces if is_compact else inf  # Proofs in one call.
+        self.proof_growth = 1.0  # A batch takes up to so many times its usual proofs, if they already wait.
         self.recent_jobs: deque[bytes] = deque(maxlen=layer.top_k + rules.probe_pieces)  # For probes' looks.
         self.waiting_replies = self.waiting_prompts = 0  # Rows.
         self.long_heads = OrderedDict[int, None]()  # Of long prompts' jobs, oldest first. Some have ended.
@@ -55,6 +58,13 @@ class Pool:
         self._seats, self._rules, self._holders = seats, rules, dict[Holder, None]()
         self.arranged_at, self.has_changed = 0.0, True
         self.arrange(0.0)
+
+    @property
+    def most_proofs(self) -> int:
+        """In a batch."""
+        if self.compact_from < inf:
+            return min(self.layer.max_proofs, self._rules.most_compact_pieces)
+        return self.layer.max_pieces
 
     def add(self, holder: Holder) -> None:
         self._holders[holder], self.has_changed = None, True
@@ -80,6 +90,11 @@ class Pool:
         if self.waiting_prompts:
             lineup.keep_nearest_for_replies(now)
         lineup.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * self.booked_per_s[0], now)
+        if self.compact_from < inf:
+            fullness = self.booked_per_s.sum() / lineup.pieces_per_s
+            self.proof_growth = float(
+                np.interp(fullness, rules.growing_fullness, (1.0, rules.full_proof_growth))
+            )
         self.bound = _kernels.bind_pool(self, lineup, self.layer, rules.when_crowded(crowding))
 
     def _note_rates(self, now: float) -> None:

@@ -28,6 +28,7 @@ def make_versions(scenario: Scenario, folder: Path) -> list[Path]:
         hot_share=shape.hot_share,
         hot_layout=shape.hot_layout,
         architecture=shape.architecture,
+        arithmetic=shape.arithmetic,
     )
     for number, event in enumerate(publish_events(scenario), 1):
         folders.append(folder / f"version-{number}")

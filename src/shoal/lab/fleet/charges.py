@@ -2,12 +2,18 @@
 
 import math
 from array import array
+from bisect import bisect_left
+from collections import Counter
+from functools import cache
 from statistics import NormalDist
 
 import numpy as np
 
 from shoal.lab.scenario import ModelShape
 from shoal.model.experts import packing
+from shoal.model.experts.compact_numpy import MARK, MESSAGE_BYTES, Statement, pack_counts
+from shoal.model.experts.expert_numpy import MAX_ROUNDING_SHIFT
+from shoal.model.experts.field import ELEMENT_BYTES
 from shoal.model.experts.work import COUNT, HEADER, PICK, PROOFS, input_bytes
 from shoal.wire import frames
 
@@ -15,6 +21,7 @@ FURTHER_ROW_COST = 0.1  # Of an expert's first row.
 RESULT_HEADER_BYTES = len(frames.pack_result(0, b"", b""))
 HEADER_WORDS, COUNT_WORDS, PICK_WORDS = HEADER.size // 2, COUNT.size // 2, PICK.size // 2  # Of 16 bits.
 VECTOR_OVERHEAD_BYTES = packing.HEADER.size + 7 / 16  # And the mean padding of its last byte.
+PROVING_S_PER_LEAF = 0.25e-3 / 4096  # On a server's core with no vector instructions: the slowest path.
 
 
 def _magnitude(terms: int) -> float:
@@ -40,6 +47,14 @@ class Vectors:
         return toy_bytes * self._stretch + count * self._extra_bytes if toy_bytes else 0.0
 
 
+@cache
+def _counts_bytes(shift: int, pieces: int, width: int) -> int:
+    """Remainders are spread evenly, so those that are drawn here pack as real ones do."""
+    places = np.random.default_rng(0).integers(1 << shift, size=pieces * width)
+    counts = {shift: np.bincount(places, minlength=1 << shift)}
+    return len(pack_counts(Statement(b"", np.full((pieces, 1), shift), width), counts))
+
+
 class Charges:
     def __init__(self, shape: ModelShape) -> None:
         hidden, full_hidden = shape.hidden, shape.full_hidden
@@ -48,6 +63,9 @@ class Charges:
         self._proofs = Vectors(2 * intermediate, 2 * full_intermediate, hidden, full_hidden)
         self._extra_row_bytes = input_bytes(full_hidden) - input_bytes(hidden)
         self._input_words = input_bytes(hidden) // 2
+        self._full_width, full_length = 2 * full_intermediate, 127 * _magnitude(full_hidden)
+        # The largest gate of each shift, for a full row of the usual length.
+        self._gates = [full_length / math.sqrt(2 * 4**shift) for shift in range(MAX_ROUNDING_SHIFT, 0, -1)]
 
     def call_bytes(self, toy_bytes: int, rows: int) -> int:
         return toy_bytes + rows * self._extra_row_bytes
@@ -58,6 +76,26 @@ class Charges:
     def result_bytes(self, rows: int, pieces: int, wants: int, sums: bytes, proofs: bytes) -> float:
         size_bytes = RESULT_HEADER_BYTES + self._sums.full_bytes(rows, len(sums))
         return size_bytes + self._proofs.full_bytes(pieces, len(proofs)) if wants & PROOFS else size_bytes
+
+    def compact_result(self, work: bytes, proofs: bytes) -> tuple[float, float]:
+        """Its bytes, and a server core's seconds to prove it. The values weigh what the exact `proofs` would,
+        less the bits that are rounded off."""
+        shifts, width = self._full_shifts(work), self._full_width
+        depth = (len(shifts) - 1).bit_length() + (width - 1).bit_length()
+        values_bytes = self._proofs.full_bytes(len(shifts), len(proofs)) - sum(shifts) * width / 8
+        counts_bytes = sum([_counts_bytes(*its, width) for its in Counter(shifts).items()])
+        elements_bytes = depth * (depth + 1) // 2 * MESSAGE_BYTES + width * ELEMENT_BYTES
+        size_bytes = RESULT_HEADER_BYTES + len(MARK) + values_bytes + counts_bytes + elements_bytes
+        return size_bytes, 2**depth * PROVING_S_PER_LEAF
+
+    def _full_shifts(self, work: bytes) -> list[int]:
+        picks, at = [], HEADER.size
+        while at < len(work):
+            start = at + 2 * self._input_words + COUNT.size
+            at = start + PICK.size * work[start - COUNT.size]
+            picks.append(work[start:at])
+        each = PICK.iter_unpack(b"".join(picks))
+        return [MAX_ROUNDING_SHIFT - bisect_left(self._gates, abs(gate)) for _, gate in each]
 
     def claim_bytes(self, toy_bytes: int, claim: frames.Claim) -> float:
         rows, pieces, _, _ = HEADER.unpack_from(claim.work)

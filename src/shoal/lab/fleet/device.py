@@ -122,9 +122,13 @@ class EmulatedDevice:
             return
         if self._lies or self._faked:
             sums, proofs = self._cheat(call, slices, work, sums, proofs)
-        call.result_bytes = charges.result_bytes(call.rows, call.pieces, call.wants, sums, proofs)
+        if call.is_compact:
+            call.result_bytes, proving_s = charges.compact_result(work, proofs)
+        else:
+            call.result_bytes = charges.result_bytes(call.rows, call.pieces, call.wants, sums, proofs)
+            proving_s = 0.0
         expert_times = charges.expert_times(work, call.rows, call.pieces)
-        call.due = self.timeline.answer(expert_times, call.result_bytes)
+        call.due = self.timeline.answer(expert_times, call.result_bytes, proving_s)
         done(sums, proofs)
 
     def go_away(self, *, losing_connections: bool) -> None:

@@ -25,6 +25,7 @@ class TappedCall(msgspec.Struct, gc=False):
     wants: int
     second: Second
     read_at: float
+    is_compact: bool = False
     due: float = 0.0  # When its result should leave.
     result: bytes = b""  # The frame, until it is sent.
     result_bytes: float = 0.0  # At full size.
@@ -115,7 +116,8 @@ class Tap:
         second.pieces_asked += pieces
         if flags & frames.HEDGE:
             second.pieces_hedged += pieces
-        return TappedCall(call_id, ticket, lease_ids, rows, pieces, wants, second, now)
+        is_compact = bool(flags & frames.COMPACT)
+        return TappedCall(call_id, ticket, lease_ids, rows, pieces, wants, second, now, is_compact)
 
     def on_control(self, message: messages.ToDevice, now: float) -> None:
         match message:

@@ -10,6 +10,10 @@ import random
 from shoal.lab.fleet.roster import Profile
 from shoal.lab.scenario import BYTES_PER_MBIT, Uniform
 
+# A phone proves so many times more slowly than a server's core. Other devices go by their experts' speed, but
+# none is quicker than that core.
+PHONE_PROVING_TIMES, PHONE_EXPERT_S = 3.0, 0.004
+
 
 class Stalls:
     """A link that keeps its frames in order, and now and then passes none for a while."""
@@ -71,11 +75,16 @@ class Timeline:
         self._down_until = start + size_bytes / self._call_bytes_per_s
         self._call_bytes += size_bytes
 
-    def answer(self, expert_times: float, size_bytes: float) -> float:
-        """When the result of the call that was last received reaches the dispatcher."""
+    def answer(self, expert_times: float, size_bytes: float, proving_s: float = 0.0) -> float:
+        """When the result of the call that was last received reaches the dispatcher.
+
+        `proving_s` is what a server's core would take for its compact proof.
+        """
         group, draw = self._group, self._rng.random
         start = self._busy_until if self._busy_until > self._down_until else self._down_until
-        done = self._busy_until = start + expert_times * self._expert_s * self.slowness
+        if proving_s:
+            proving_s *= max(1.0, PHONE_PROVING_TIMES * self._expert_s / PHONE_EXPERT_S)
+        done = self._busy_until = start + (expert_times * self._expert_s + proving_s) * self.slowness
         sent = self._upload(done, size_bytes)
         due = sent + self._rtt_s * self.slowness * (1 - group.jitter * math.log(1 - draw()))
         if draw() < group.slow_rate and group.slow_s_range:

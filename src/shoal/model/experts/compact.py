@@ -1,5 +1,6 @@
 """A worker's last step for a call that has a nonce: its exact proofs, from any backend, become compact."""
 
+import contextlib
 import hashlib
 from functools import cache
 
@@ -12,7 +13,10 @@ KNOWN_ANSWER = "38597c8181baa1673275cafad2de60933953c3aaf8e38222eb8cb37bc35ca517
 
 def compact(slices: tuple[Slice, ...], work: bytes, proofs: bytes, binding: bytes) -> bytes:
     """What to send. Exact proofs are always right too, and NumPy would take longer than sending them does."""
-    return (_kernels_are_right() and expert_native.kernels.compact(slices, work, proofs, binding)) or proofs
+    if _kernels_are_right():
+        with contextlib.suppress(MemoryError):
+            return expert_native.kernels.compact(slices, work, proofs, binding) or proofs
+    return proofs
 
 
 @cache

@@ -39,4 +39,6 @@ def convert_slice(
 
     list(pool.map(convert, range(count)))
     layer = index - shape.dense_layers
-    return encode_slice(layer, experts.start, gate_up, gate_up_scales, down, down_scales, sigmoid_table())
+    return encode_slice(
+        layer, experts.start, gate_up, gate_up_scales, down, down_scales, sigmoid_table(), rounded=True
+    )

@@ -66,7 +66,7 @@ def import_model(
     generation = read_generation(origin.folder, tokenizer, chat)
     per_slice = _experts_per_slice(shape, slice_mb)
 
-    writer, progress = FolderWriter(out), Progress(out, f"{stamp} {per_slice}")
+    writer, progress = FolderWriter(out), Progress(out, f"{stamp} {per_slice} {ARITHMETIC_REVISION}")
     with _alone_in(out):
         try:
             # Each thread has its own products, so BLAS needs no more.

@@ -39,5 +39,5 @@ answer(self, {
   follow: (assignment) => downloads.follow(assignment),
   suspect: () => downloads.suspectDamage(),
   delay: (delayMs) => throttle.noteDelay(delayMs),
-  compute: ({ hashes, work }) => tell(self, "result", shelf.compute(hashes, work)),
+  compute: ({ hashes, work, binding }) => tell(self, "result", shelf.compute(hashes, work, binding)),
 }, (error) => tell(self, "failure", error.message));

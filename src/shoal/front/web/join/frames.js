@@ -11,6 +11,8 @@ export const PART_BYTES = 32 << 10;
 const TICKET_AT = 8;
 const TICKET_BYTES = 44;
 const TICKET_PIECES_AT = 24;
+const COMPACT = 2;
+const NONCE_BYTES = 32;
 const WANTS_AT = 6;
 const WANTS_PROOFS = 2;
 
@@ -18,11 +20,14 @@ export function unpackCall(frame) {
   const view = viewOf(frame);
   const leasesAt = TICKET_AT + TICKET_BYTES;
   const leases = view.getUint16(2, true);
+  const ticket = frame.subarray(TICKET_AT, leasesAt);
+  const nonceAt = frame[1] & COMPACT ? frame.length - NONCE_BYTES : frame.length;
   return {
     id: view.getUint32(4, true),
-    ticket: frame.subarray(TICKET_AT, leasesAt),
+    ticket,
     leaseIds: Array.from({ length: leases }, (_, index) => view.getUint32(leasesAt + 4 * index, true)),
-    work: frame.subarray(leasesAt + 4 * leases),
+    work: frame.subarray(leasesAt + 4 * leases, nonceAt),
+    binding: frame[1] & COMPACT ? concat([frame.subarray(nonceAt), ticket]) : null,
   };
 }
 

@@ -49,7 +49,7 @@ export class Line {
 
   /**
    * `relay` is the front to dial in place of the dispatcher, or "". `volunteer` has `receipts`, `greet(line)`,
-   * `sign(url, relay, nonce)`, `compute(hashes, work)` and `onAssignment(message)`.
+   * `sign(url, relay, nonce)`, `compute(hashes, work, binding)` and `onAssignment(message)`.
    */
   constructor(url, relay, volunteer) {
     const dialled = relay ? `${relay.replace("http", "ws")}/relay/${url.split("/")[2]}` : url;
@@ -153,17 +153,17 @@ export class Line {
     }
   }
 
-  async #onCall({ id, ticket, leaseIds, work }) {
+  async #onCall({ id, ticket, leaseIds, work, binding }) {
     if (this.#inHand >= MAX_CALLS_IN_HAND) return this.say("decline", { call: id });
     const { receipts } = this.#volunteer;
     const hashes = leaseIds.map((lease) => this.leases.get(lease));
     this.#inHand++;
-    const result = await this.#volunteer.compute(hashes, work);
+    const result = await this.#volunteer.compute(hashes, work, binding);
     this.#inHand--;
-    const receipt = { ticket, hashes, work, ...result };
+    const receipt = { ticket, hashes, work, sums: result?.sums, proofs: result?.proofs };
     if (!result || !receipts.keep(this.awaiting, id, receipt)) return this.say("decline", { call: id });
     this.calls++;
-    if (this.open) this.#send(packResult(id, receipt));
+    if (this.open) this.#send(packResult(id, { ...receipt, proofs: result.compact ?? result.proofs }));
     else receipts.orphan(this.awaiting);
   }
 

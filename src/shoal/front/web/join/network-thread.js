@@ -58,8 +58,8 @@ function reportHoldings() {
   volunteer.reportHoldings();
 }
 
-async function compute(hashes, work) {
-  tell(computer, "compute", { hashes, work });
+async function compute(hashes, work, binding) {
+  tell(computer, "compute", { hashes, work, binding });
   return new Promise((resolve) => queued.push(resolve));
 }
 

@@ -96,10 +96,10 @@ export class Shelf {
   }
 
   /** Null if a slice is not here, or the work is malformed. */
-  compute(hashes, work) {
+  compute(hashes, work, binding) {
     const slices = hashes.map((hash) => this.slices.get(hash));
     const free = this.#end + aligned(this.loading?.size_bytes ?? 0);
-    return slices.every(Boolean) ? this.#kernels.compute(slices, work, free) : null;
+    return slices.every(Boolean) ? this.#kernels.compute(slices, work, free, binding) : null;
   }
 
   async #load(offer, fetchRest) {

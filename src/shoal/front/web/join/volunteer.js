@@ -7,6 +7,7 @@ import { choice, uniform } from "./random.js";
 import { Receipts, weightBytes } from "./receipts.js";
 
 const PROTOCOL = 2;
+const ARITHMETIC = 2;
 const MAX_UNANSWERED_HEARTBEATS = 4;
 const FIRST_REDIAL_MS = 500;
 const LONGEST_REDIAL_MS = 8000;
@@ -41,7 +42,7 @@ export class Volunteer {
   #host;
 
   /**
-   * `host` has `holdings()`, `compute(hashes, work)`, `follow(assignment, fronts)`, `busy()`, `onRefusal()`,
+   * `host` has `holdings()`, `compute(hashes, work, binding)`, `follow(assignment, fronts)`, `busy()`, `onRefusal()`,
    * `onOutdated()` and `fail(error)`.
    */
   constructor(credentials, introduction, host) {
@@ -99,7 +100,8 @@ export class Volunteer {
   greet(line) {
     this.trouble = "";
     const holdings = { type: "holdings", ...this.#host.holdings() };
-    line.say("hello", { protocol: PROTOCOL, key: this.#credentials.key, deed: this.#deed, ...this.#introduction, holdings });
+    const knows = { protocol: PROTOCOL, arithmetic: ARITHMETIC };
+    line.say("hello", { ...knows, key: this.#credentials.key, deed: this.#deed, ...this.#introduction, holdings });
     if (this.leaving) line.say("goodbye");
     this.#beat(line);
   }
