@@ -71,7 +71,15 @@ The tester (model-run) asked Granite for its scores, which show each token that 
 | `"Austria"` under an enum that lacks it | `"Australia"` | **Still forced,** since an enum of words is there to make the model choose |
 
 A `null` for a string without limits, an enum of words, an object or a list is still pushed too. The new errors left the held-out figures as they were.
-All three errors of the fresh set were prose beyond `maxLength` in a call.
+All three errors of the fresh set were prose beyond `maxLength` in a call. Two other places for the limits gave more errors, and were dropped:
+
+| the limits stand | errors of 156, tuned and fresh | right facts, of 138 and 102 |
+| --- | --- | --- |
+| **In the first system message** | 12, 3 | 106, 83 |
+| There, and after the user's last message | 18, 7 | 74, 71 |
+| There, and in each tool's description | 13, 4 | 103, 88 |
+
+Over all three sets, 17 of 468 replies end with an error, which is 3.6%.
 
 An older script, of a pattern that forbids emoji, expects 200 or 400 from a model that is biased to write one. It now gets the 422, so a copy that accepts this was run.
 
