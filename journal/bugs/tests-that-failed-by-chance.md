@@ -40,3 +40,7 @@ To look for races at the start, the tests with real processes ran once with each
 
 **Cost.** 1,072 fewer ports are searched. A second suite may wait for one upgrade test of the first. Hypothesis no longer tries new
 examples in each run.
+
+**Progress while tokens are held.** `test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back` wants a report for each token. On a busy machine one report covered two.
+That is right when two passes settle together, which 1 of 400 seeds also gave. The test's own seed did not fix its turns, since they went on while a real parser worked.
+Its picks now wait for their masks. Its seed and its assertion are unchanged.

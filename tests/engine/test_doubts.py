@@ -150,6 +150,8 @@ def test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back(monkeypat
     script(monkeypatch, {CALL: 160, CALL[1:]: 150, "Low.": 140})
     reply, heard = Held(NO_CALLS), []
     wasted = sum(taken.wasted for taken in taken_back)
+    # A pick then waits for its mask, so the fleet's turns follow from its seed and not from a parser's speed.
+    monkeypatch.setattr("shoal.model.text.sampler.Sampler.is_ready", lambda *_: True)
     settle = Passes._settle
     monkeypatch.setattr(Passes, "_settle", lambda *step: (settle(*step), step[1].say_progress()))
     monkeypatch.setattr(reply, "send", lambda message: (heard.append(message), Held.send(reply, message)))
