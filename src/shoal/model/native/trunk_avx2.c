@@ -5,7 +5,7 @@
 #include "trunk.h"
 
 #define TARGET __attribute__((target("avx2")))
-#define TILE_LANES 4
+#define TILE_LANES 6
 
 typedef struct {
     __m256i low, high;
@@ -20,8 +20,10 @@ TARGET SHOAL_INLINE Pairs load_pairs(const int8_t *weights) {
 
 TARGET SHOAL_INLINE Lanes multiply_add(Lanes sums, Pairs weights, const int16_t *pair) {
     const __m256i inputs = _mm256_broadcastd_epi32(_mm_loadu_si32(pair));
-    return (Lanes){_mm256_add_epi32(sums.low, _mm256_madd_epi16(weights.low, inputs)),
-                   _mm256_add_epi32(sums.high, _mm256_madd_epi16(weights.high, inputs))};
+    sums.low = _mm256_add_epi32(sums.low, _mm256_madd_epi16(weights.low, inputs));
+    sums.high = _mm256_add_epi32(sums.high, _mm256_madd_epi16(weights.high, inputs));
+    __asm__("" : "+x"(sums.low), "+x"(sums.high)); /* or GCC reorders the sums, and runs out of registers */
+    return sums;
 }
 
 TARGET SHOAL_INLINE Lanes load_lanes(const int32_t *sums) {

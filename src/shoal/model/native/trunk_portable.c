@@ -2,7 +2,7 @@
 #include "trunk.h"
 
 #define TARGET
-#define TILE_LANES 4
+#define TILE_LANES 6
 
 typedef struct {
     int32_t lane[PANEL];

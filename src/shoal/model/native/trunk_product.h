@@ -11,7 +11,7 @@
 
 #define KERNEL TARGET SHOAL_INLINE
 #define TILE_PANELS 4
-#define TILE_ROWS (TILE_LANES < 6 ? TILE_LANES : 6)
+#define TILE_ROWS 6 /* TILE_LANES is at least that */
 #define EXACT_PAIRS 256 /* so many pairs of int8 x int16 products fit int32 */
 #define UNROLLED _Pragma("GCC unroll 24")
 
@@ -78,7 +78,6 @@ KERNEL void multiply_tile(const Product *p, Tile tile, size_t panels, size_t row
 }
 
 KERNEL void multiply_rows(const Product *p, Tile tile, size_t rows, bool of_bytes) {
-    if (rows > TILE_ROWS) __builtin_unreachable();
     const size_t wide = smaller(TILE_PANELS, TILE_LANES / rows), end = smaller(tile.panel + TILE_PANELS, p->panels);
     for (; tile.panel + wide <= end; tile.panel += wide) multiply_tile(p, tile, wide, rows, of_bytes);
     for (; wide > 1 && tile.panel < end; tile.panel++) multiply_tile(p, tile, 1, rows, of_bytes);
