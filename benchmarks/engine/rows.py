@@ -98,9 +98,10 @@ async def engine(model, cluster, index, rules, counters):
     readers, tasks, me = [], [], cluster.engines[index]
     role = SimpleNamespace(
         name=me.name,
+        index=0,
         peer_port=me.port,
         security=SECURITY,
-        settings=SimpleNamespace(kv_cache_bytes=1 << 30, engine_threads=1, listen=HOST),
+        settings=SimpleNamespace(kv_cache_bytes=1 << 30, engine_threads=1, listen=HOST, count=lambda kind: 1),
         library=SimpleNamespace(model=lambda version: model),
         load_versions=lambda load: tasks.append(asyncio.create_task(load(model.version))),
         follow_map=lambda follow: follow(cluster),

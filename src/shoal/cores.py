@@ -1,7 +1,9 @@
 """Which cores this process may use."""
 
+import contextlib
 import os
 import sys
+from pathlib import Path
 
 from shoal.errors import BadInput
 
@@ -24,3 +26,11 @@ def pin_to(core: int) -> None:
     """A thread that moves between cores leaves its caches behind. Only Linux can keep it on one."""
     if sys.platform == "linux":
         os.sched_setaffinity(0, {core})
+
+
+def unpin() -> None:
+    """Lets each thread of this process use the cores that its parent may."""
+    if sys.platform == "linux":
+        for thread in Path("/proc/self/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), os.sched_getaffinity(os.getppid()))

@@ -27,6 +27,7 @@ from shoal.cli.resuming import (
     read_choices,
 )
 from shoal.cluster import secrets
+from shoal.cluster.engine_plan import has_wide_trunk
 from shoal.cluster.library import Library
 from shoal.cluster.local import (
     SHOAL,
@@ -284,7 +285,10 @@ class LoopbackCluster:
             defaults |= {"api_keys": False, "local_only": True}
         if not self._is_toy() and "cores" not in self._wishes.settings:
             count = 2 if usable_cores() >= CORES_FOR_TWO * self._choices.coordinators else 1
-            defaults |= {"engines": count, "dispatchers": count}
+            defaults |= {
+                "engines": 1 if has_wide_trunk(self._model.manifest) else count,
+                "dispatchers": count,
+            }
         return defaults
 
     def _write_index(self) -> None:

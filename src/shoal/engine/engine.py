@@ -70,6 +70,9 @@ class Engine:
         self._chats.versions.setdefault(version.id, version)
         self._report()
 
+    def limit_memory(self, kv_bytes: int) -> None:
+        self._chats.pages.budget_bytes = kv_bytes
+
     def follow(self, versions: set[str], cells: list[Cell], engines: int, now: float) -> None:
         """The cluster's map has changed."""
         self._chats.retire(versions, now)

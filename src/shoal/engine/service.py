@@ -7,7 +7,9 @@ from collections.abc import Callable
 from functools import partial
 from time import monotonic, process_time
 
+from shoal.cluster.engine_plan import EnginePlan, has_wide_trunk, plan_engines
 from shoal.cluster.role import Role
+from shoal.cores import unpin
 from shoal.engine.drafter import Drafter
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.engine import Engine, Incoming
@@ -38,6 +40,8 @@ class EngineService:
         self._dispatchers: dict[Process, peers.Dialer] = {}
         self._mirrors: dict[Process, peers.Dialer] = {}
         self._troubles = Troubles()
+        self._threads = role.settings.engine_threads
+        self._wide_versions: set[str] = set()  # Those that it has loaded.
         self._step_due = False
         self._alarm_at = math.inf
 
@@ -53,7 +57,7 @@ class EngineService:
             began, cpu_s = monotonic(), process_time()
             await asyncio.sleep(TICK_S)
             now = monotonic()
-            self._engine.tick(now, (process_time() - cpu_s) / (now - began) / role.settings.engine_threads)
+            self._engine.tick(now, (process_time() - cpu_s) / (now - began) / self._threads)
             self._replies.tick(TICK_S)
             self._prompts.tick(TICK_S)
             self._step_soon()
@@ -66,10 +70,26 @@ class EngineService:
         _keep_dialled(self._dispatchers, dispatchers, self._dial_dispatcher)
         others = {process for process in cluster.engines if process.name != self._role.name}
         _keep_dialled(self._mirrors, others, self._dial_mirror)
+        if self._wide_versions and self._wide_versions.isdisjoint(cluster.versions):
+            self._wide_versions.clear()
+            self._take_share(plan_engines(self._role.settings, is_wide=False))
 
     async def _load(self, version: str) -> None:
         model = self._role.library.model(version)
-        self._engine.add_version(await asyncio.to_thread(Version, model, self._role.settings.engine_threads))
+        plan = plan_engines(self._role.settings, has_wide_trunk(model.manifest))
+        if self._role.index >= plan.engines:
+            return
+        if plan.threads > 1 and self._role.settings.pinned_cores:
+            unpin()
+        loaded = await asyncio.to_thread(Version, model, plan.threads)
+        if loaded.is_wide:
+            self._wide_versions.add(version)
+            self._take_share(plan)
+        self._engine.add_version(loaded)
+
+    def _take_share(self, plan: EnginePlan) -> None:
+        self._threads = plan.threads
+        self._engine.limit_memory(plan.kv_cache_bytes)
 
     def _metrics(self) -> dict[str, float]:
         metrics = self._engine.metrics()
@@ -146,7 +166,7 @@ class EngineService:
             self._loop.call_later(due_at - now + TIMER_S, self._on_alarm, due_at)
 
     def _run(self, batch: Batch, runner: CpuRunner, inline_s: float) -> None:
-        if batch.expected_s < inline_s:
+        if batch.expected_s < inline_s and not batch.is_wide:
             compute(batch)
             self._engine.update(batch, monotonic())
         else:

@@ -3,6 +3,7 @@
 import heapq
 import itertools
 import math
+from collections import Counter
 
 from shoal.engine.chat import Pass, Turn
 from shoal.engine.rules import FADING, TIMER_S, Rules
@@ -37,6 +38,7 @@ class Ready:
         self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
         self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
         self._look_at = 0.0
+        self._waits = Counter[int]()  # By layer: the batches that its ready replies have waited, in all.
         self._serial = itertools.count()
         self.costs = {True: Cost(), False: Cost()}  # By urgency.
         self._budget_s = rules.prompt_budget_s
@@ -63,9 +65,24 @@ class Ready:
         return self._look_at
 
     def plan_replies(self) -> Batch | None:
-        """All that are ready, of one version. Only one such batch may be out at a time."""
+        """All that are ready, of one version, and of one layer if that is wide. One may be out at a time."""
         passes, self.replies = self.replies, []
-        return self._batch(True, passes) if passes else None
+        if not passes:
+            return None
+        return self._batch(True, self._choose_layer(passes) if passes[0].version.is_wide else passes)
+
+    def _choose_layer(self, passes: list[Pass]) -> list[Pass]:
+        """The layer whose replies have waited longest in all. The others stay ready.
+
+        Rows of one layer share the reading of its weights. Large groups go first, so they catch up with
+        small ones and take them along. Groups thus grow until the trunk keeps up, and it never idles.
+        """
+        layers = [pass_.layer for pass_ in passes]
+        self._waits.update(layers)
+        layer = max(layers, key=self._waits.__getitem__)
+        del self._waits[layer]
+        self.replies = [pass_ for pass_ in passes if pass_.layer != layer]
+        return [pass_ for pass_ in passes if pass_.layer == layer]
 
     def plan_prompts(self) -> Batch | None:
         """In their turn, as many as fit the budget, and at least one."""
@@ -101,7 +118,9 @@ class Ready:
                 weight += (2 + pass_.scored) * version.head_weight
         weight = weight or 1.0
         expected_s = weight * self.costs[is_urgent].unit_s
-        return Batch(is_urgent, version.trunk, advancing, steps, samplings, weight, expected_s)
+        return Batch(
+            is_urgent, version.trunk, advancing, steps, samplings, weight, expected_s, version.is_wide
+        )
 
 
 def _can_sample(pass_: Pass) -> bool:

@@ -32,6 +32,7 @@ class Batch(msgspec.Struct, gc=False):
     samplings: list[Sampling]
     weight: float
     expected_s: float
+    is_wide: bool = False  # Then it never runs on the loop, where its threads would wait for messages.
     # Once it is computed:
     rows: list[bytes] = []  # For each step, its rows for the experts.
     picks: list[list[Pick]] = []  # For each sampling. None at all if its sampler failed.

@@ -71,6 +71,8 @@ async def run_here(scenario: Scenario, options: BenchOptions, out: Path, folder:
 def _plan(scenario: Scenario, options: BenchOptions, folder: Path, proxied: bool) -> list[Settings]:
     sessions = sum(kind.sessions for kind in scenario.chats)
     needed = math.ceil(sessions / SESSIONS_PER_CORE + scenario.device_count / DEVICES_PER_CORE)
+    if scenario.model.architecture == "deepseek_v3_trunk":
+        needed = usable_cores()
     cores = options.cores or min(needed, int(usable_cores() * COORDINATORS_SHARE))
     common = parts.common_settings(scenario, folder) | {"api_keys": False}
     common |= {"cores": max(2, cores // scenario.coordinators), "trusted_proxies": ["127.0.0.0/8"]}
