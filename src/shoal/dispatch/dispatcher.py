@@ -10,6 +10,7 @@ from math import inf
 import numpy as np
 
 from shoal.allowance import Allowance
+from shoal.cluster.process.limp import Limp
 from shoal.dispatch import limits
 from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.devices.health import Patience
@@ -54,7 +55,7 @@ class Dispatcher:
         cpu_clock: Callable[[], float] = float,
         past_secrets: Sequence[bytes] = (),
     ) -> None:
-        self.due_at, self.lag = -inf, Lag(rules)
+        self.due_at, self.lag, self.limp = -inf, Lag(rules), Limp()
         self._keyring, self._venue, self._rules = keyring, venue, rules
         tables, patience = self._tables, self._patience = Tables(), Patience(rules)
         self._jobs, self._jams = Jobs(tables, rules), Jams()
@@ -188,6 +189,7 @@ class Dispatcher:
             "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
             "crowding": jobs.crowding.network.level,
             "strain": jobs.crowding.anywhere.level,
+            "limp": self.limp.grade,
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
             "reply_jobs_total": jobs.replies,
@@ -293,7 +295,7 @@ class Dispatcher:
         """One for each cell that is covered, of whichever version."""
         covered = (policy.pool for policy in self._planner.policies.values() if policy.pool.lineup.strength)
         strongest = {pool.key[0]: pool for pool in sorted(covered, key=lambda pool: pool.lineup.strength)}
-        return Health([read_health(pool, self._busy) for pool in strongest.values()])
+        return Health([read_health(pool, self._busy) for pool in strongest.values()], self.limp.grade)
 
     def _retire(self, keys: set[PoolKey]) -> None:
         self._keyring.forget()

@@ -146,7 +146,9 @@ async def main(
     )
     await sockets.serve(settings.listen, role.public_port, role.public_tls, service.on_device)
     try:
-        await asyncio.gather(service.commit_forever(unstored), ticker.failure)
+        await asyncio.gather(
+            service.commit_forever(unstored), dispatcher.limp.watch_forever(), ticker.failure
+        )
     except asyncio.CancelledError:
         await service.settle(unstored)
         raise

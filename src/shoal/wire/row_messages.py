@@ -76,6 +76,7 @@ class CellHealth(msgspec.Struct, array_like=True):
 
 class Health(Message):
     cells: list[CellHealth]
+    limp: int = 0  # How badly its machine keeps the dispatcher from running: 0, 1 or 2.
 
 
 ToDispatcher = Attach | Rows | Keep | Drop

@@ -98,7 +98,7 @@ class Jobs:
             elif type(message) is Stuck:
                 self._on_stuck(peer, message)
             else:
-                self._routes.update(peer, message.cells)  # type: ignore[union-attr]
+                self._routes.update(peer, message)  # type: ignore[arg-type]
 
     def cancel(self, pass_: Pass) -> None:
         for job_id in list(pass_.jobs):

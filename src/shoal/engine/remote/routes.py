@@ -1,4 +1,4 @@
-"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away or far weaker."""
+"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away, far weaker or limps."""
 
 import random
 from collections.abc import Callable
@@ -6,7 +6,7 @@ from collections.abc import Callable
 from shoal.engine.rules import ENOUGH_STRENGTH, QUIET_TICKS
 from shoal.wire.cluster_map import Cell, cells_by_id, layer_of
 from shoal.wire.peers import Message
-from shoal.wire.row_messages import CellHealth
+from shoal.wire.row_messages import CellHealth, Health
 
 
 class Peer:
@@ -15,7 +15,7 @@ class Peer:
     def __init__(self, send: Callable[[Message], None]) -> None:
         self.send, self.alone = send, (self,)
         self.cells: dict[int, CellHealth] = {}
-        self.quiet_ticks = 0
+        self.quiet_ticks = self.limp = 0
         self.busy: float | None = None  # As last reported: the busier it is, the more often it is quiet.
 
     @property
@@ -38,9 +38,11 @@ class Routes:
         self.cells: dict[int, Cell] = {}
         self.sole: dict[int, Route] = {}  # By layer, where it has one covered route, which is then not quiet.
         self._best: dict[int, list[Route]] = {}
+        self._primaries: set[str] = set()
 
     def follow(self, cells: list[Cell]) -> None:
         self.cells = cells_by_id(cells)
+        self._primaries = {name for cell in cells for name in cell.dispatchers[:1]}
         self.changed()
 
     def remove(self, peer: Peer) -> None:
@@ -60,9 +62,12 @@ class Routes:
             self._take(peer, [])
         return quiet
 
-    def update(self, peer: Peer, cells: list[CellHealth]) -> None:
-        peer.quiet_ticks, peer.busy = 0, next((cell.busy for cell in cells), None)
-        self._take(peer, cells)
+    def update(self, peer: Peer, health: Health) -> None:
+        peer.quiet_ticks, peer.busy = 0, next((cell.busy for cell in health.cells), None)
+        self._take(peer, health.cells)
+        if peer.limp != health.limp:
+            peer.limp = health.limp
+            self.changed()
 
     def _take(self, peer: Peer, cells: list[CellHealth]) -> None:
         before, peer.cells = peer.cells, {health.cell: health for health in cells}
@@ -110,14 +115,21 @@ class Routes:
 
     def _choose(self, layer: int) -> list[Route]:
         """One route for each of the layer's cells that is covered."""
-        chosen = []
-        for cell in self._cells_of(layer):
-            routes = self._routes_to(cell)
-            if most := max((peer.strength(cell) for peer, _ in routes), default=0):
-                chosen.append(
-                    next(route for route in routes if route[0].strength(cell) >= ENOUGH_STRENGTH * most)
-                )
+        chosen = [(peer, cell) for cell in self._cells_of(layer) if (peer := self._fittest(cell))]
         return chosen or self.every(layer)[:1]
+
+    def _fittest(self, cell: int) -> Peer | None:
+        """A standby that must share its core with a cell of its own is as bad as a slight limp."""
+        names = self.cells[cell].dispatchers
+        strengths = {name: self.peers[name].strength(cell) for name in names if name in self.peers}
+        if not (most := max(strengths.values(), default=0)):
+            return None
+
+        def handicap(name: str) -> int:
+            return self.peers[name].limp + (name != names[0] and name in self._primaries)
+
+        strong = [name for name, strength in strengths.items() if strength >= ENOUGH_STRENGTH * most]
+        return self.peers[min(strong, key=handicap)]
 
     def _cells_of(self, layer: int) -> list[int]:
         return [cell for cell, place in self.cells.items() if place.layer == layer]
