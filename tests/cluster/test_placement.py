@@ -80,3 +80,9 @@ def test_a_deeper_model_keeps_the_cells_that_exist():
     cells = fresh(2, dispatchers(1, 1))
     assert resize(cells, 3, 1) == [*cells, Cell(2, ())]
     assert resize(cells, 1, 2) == [cells[0], Cell(0, ())]
+
+
+def test_with_twice_as_many_dispatchers_as_cells_every_standby_is_idle():
+    for layers, counts in (6, [4] * 3), (3, [2] * 3), (60, [8] * 15):
+        cells = fresh(layers, dispatchers(*counts))
+        assert len({name for cell in cells for name in cell.dispatchers}) == 2 * layers

@@ -68,10 +68,19 @@ class _Layout:
         """The process elsewhere that would inherit least if the primary's coordinator died, if any."""
         home = self.home[primary]
         others = (name for name in self.home if self.home[name] != home)
-        ranked = sorted(
-            others, key=lambda name: (self.inherits[home, name], self.duties[name], name not in current)
-        )
-        return tuple(ranked[:1])
+        unpaired = Counter(self.home[name] for name in self.home if not self.duties[name])
+        unpaired.update(self.home[pair[0]] for pair in self.pairs if len(pair) == 1)
+
+        def rank(name: str) -> tuple[int, ...]:
+            """The last keeps an idle process elsewhere for each cell that is still to come."""
+            return (
+                self.inherits[home, name],
+                self.duties[name],
+                name not in current,
+                -unpaired[self.home[name]],
+            )
+
+        return tuple(sorted(others, key=rank)[:1])
 
     def promote_standbys(self) -> bool:
         promoted = False
