@@ -1,0 +1,71 @@
+# Several cores for a layer
+
+## The problem
+
+Every token passes every layer's dispatcher. Each is one core that is nine tenths busy, while the uplinks are under half full.
+`cells_per_layer` gives a layer more cores, but an operator must set it, and each cell has only its share of the near GPUs.
+
+**We built two designs, and neither is in the product,** since each lost on one of the two loads that we ran. Those runs were short of cores, so the question is still open.
+Each patch applies to the commit that added it.
+
+## The designs
+
+**Cells that split by load** ([`cells-by-load.patch`](cells-by-load.patch)). Heartbeats carry each dispatcher's CPU time and pieces. Every 10 s the leader gives another cell to a layer
+whose primaries all use 0.8 of a core, as long as each cell would still have a process if the largest coordinator were lost. A core with half the rows is hardly less busy, so cells
+merge by their pieces: after a minute under 0.6 of what one cell fewer has carried. Only the rule is tested. It has not run in a cluster.
+
+**A split by role** ([`split-by-role.patch`](split-by-role.patch)). A cell's standby already has a lease on every device, and is idle. So a primary that uses 0.6 of a core keeps only replies' sums.
+
+- It sends those rows to the standby, which has them proved, and returns eight numbers a row. The primary holds its sums against those.
+- Engines send prompts straight to the standby. The two tell each other how long each device is booked.
+- Each fences, checks and credits only its own calls. If the link ends, or the standby is silent for 0.5 s or lacks a holder, the primary queues the proofs itself.
+- A standby offers this only while it is no cell's primary, gets no replies and does not limp. So it has room for a lost coordinator's work.
+- The offer names the check keys, since numbers made under another secret would convict honest devices. An earlier release makes no offer, and is sent no rows.
+
+Heartbeats and the credit for sums stay with the primary. A layer gets two cores at most, and a lone coordinator, which has no standby, only one.
+The patch's tests play the promises' random faults in virtual time, and kill and pause either side while proofs are away. It has met no faults and no upgrade on real sockets.
+
+## The runs
+
+Two layers of `drafted-tenth.toml` and of `real-chat-fifth.toml`, with a layer's devices and chats unchanged, no outage, and 20 timed seconds after a ramp of 8 or 10. Three clusters ran side by side
+on a quiet 32-core machine, on 10 cores each, with `--cores 12 --fleet-processes 3`. They changed places for seeds 9301, 9302 and 9303. "Two cells" is `cells_per_layer = 2`, which is where the first
+design ends up. The engine still had chains of drafts. No answer or credit was wrong. The host withheld CPU in the first run of real chats.
+
+| Real chats | One dispatcher | Two cells | By role |
+| --- | --- | --- | --- |
+| Work, tokens/s | 5,414, 6,634, 6,449 | 5,534, 7,395, 7,571 | 5,871, 6,612, 6,584 |
+| Reply tokens/s | 2,232, 2,640, 2,629 | 2,334, 2,730, 2,716 | 2,280, 2,793, 2,692 |
+| p99 gap, ms | 62, 55, 58 | 62, 54, 55 | 65, 51, 51 |
+| Median gap, ms | 46, 39, 40 | 47, 39, 41 | 46, 37, 38 |
+| First token at p99, s | 1.25, 1.25, 1.11 | 1.08, 0.89, 0.88 | 1.65, 0.86, 1.02 |
+| A layer, ms | 21.4, 18.7, 18.9 | 21.8, 18.8, 19.2 | 21.3, 17.4, 17.9 |
+| Of it, in coordinators | 5.3, 4.5, 4.8 | 2.6, 2.5, 2.5 | 3.5, 2.4, 2.6 |
+| Of it, on the way | 1.3, -0.1, -0.2 | 4.5, 2.6, 2.6 | 3.9, 1.3, 1.5 |
+| The busiest dispatcher, cores | 0.74, 0.88, 0.88 | 0.61, 0.75, 0.73 | 0.64, 0.71, 0.71 |
+
+| With drafts | One dispatcher | Two cells | By role |
+| --- | --- | --- | --- |
+| Reply tokens/s | 3,418, 3,538, 3,539 | 3,192, 3,426, 3,371 | 3,480, 3,544, 3,625 |
+| p99 gap, ms | 54, 50, 49 | 67, 62, 64 | 59, 60, 55 |
+| Median gap, ms | 36, 34, 35 | 43, 40, 40 | 40, 36, 38 |
+| First token at p99, s | 1.29, 1.37, 1.29 | 1.14, 1.01, 1.06 | 0.97, 1.12, 0.99 |
+| A layer, ms | 32.6, 31.4, 30.2 | 39.8, 36.3, 36.8 | 35.0, 33.7, 32.9 |
+| Of it, at the devices | 21.4, 20.6, 20.3 | 26.3, 24.0, 24.5 | 23.0, 22.6, 22.6 |
+| Of it, in coordinators | 7.2, 8.2, 6.8 | 3.6, 3.6, 3.5 | 4.3, 4.3, 4.2 |
+| Of it, on the way | 2.9, 1.8, 2.2 | 8.4, 7.6, 7.6 | 6.4, 5.8, 5.1 |
+| The busiest dispatcher, cores | 0.74, 0.78, 0.75 | 0.59, 0.65, 0.63 | 0.63, 0.67, 0.66 |
+| All dispatchers' µs a row | 166, 161, 162 | 237, 240, 233 | 213, 217, 214 |
+
+Two other scenarios were not run. On 32 cores `fifth.toml` has 12 dispatchers for 12 layers, so neither design has a process to give. `speed/full-width.toml` has eight chats, and no standby.
+
+## What we take from it
+
+- **The split by role is the better for the gap.** Its layer was shorter than two cells' in all six runs, and its p99 gap in five. Two cells read more prompts: 2 to 17% more work than one, against 0 to 8%.
+- **With drafts, both lengthened the p99 gap in every run:** by 10 to 22% by role, and by 24 to 30% with cells. That is the main job's number, so neither is the default.
+- Both nearly halved the time in coordinators, and lost it again on the way, which on loopback is a wait for a core. Each cluster nearly filled its ten, and with drafts the emulator was 8 to 13 ms late at p99,
+  against 2 on a whole machine. **Running three at once was our mistake:** it tested more processes without more cores.
+- The only sign from a whole machine is the 10 s before the fault in [the limping runs](limping-coordinators.md). The p99 gap was 111 ms by role, in one run, and 125 and 123 ms without, on other seeds.
+  During the limp it was 215 ms by role, and 184 and 194 without.
+- We had expected the split by role to cost nothing at the devices. With drafts it cost 2 ms. Perhaps the two learn of each other's bookings too late, or a less busy dispatcher drew more drafts. We did not find out.
+
+Next, run the split by role against one dispatcher on a whole machine, with one draft a pass. If the 2 ms remain, keep the standby off the devices that serve replies.
