@@ -32,7 +32,7 @@ Seeds 2201, 2202 and 2205 of the family ran once each way, at load 1.5, with 3 c
 0.93, 0.96 and 1.04 times. The cores were full, and the emulator's own CPU time for a row was 1.08, 1.03 and 0.96 times, so that is probably the machine. 13 replies moved, and nothing was computed again.
 
 **With 3 coordinators and 4 layers it gained nothing** (134 ms before, 141 with an early form of the rule; one run). The limping coordinator's dispatcher then has a
-large part of the layers, so every chat is slow alike. Cells don't leave a slow dispatcher.
+large part of the layers, so every chat is slow alike. [Rows now leave such a dispatcher](limping-coordinators.md).
 
 ## In a model of the full scale
 
