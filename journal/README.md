@@ -73,6 +73,8 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Where the documents contradicted each other](contradictions.md)
 - [Where dispatchers sit, and how they choose](dispatchers.md)
 - [Which drafters, and how their chances are set](drafters.md)
+- [Work leaves a coordinator that limps](limping-coordinators.md)
+- [Several cores for a layer: cells by load, and a split by role](several-cores-a-layer.md)
 
 ## Bugs
 

@@ -3,7 +3,7 @@
 ## The problem
 
 In `limping.toml`, one of three coordinators is stopped for 60% of 24 s, in spells of 10 ms. It still reports in time, so nothing fails over. Under 0.2.1 the p99 gap rose from 0.12 s to 0.30,
-since every token passes its dispatchers. The aim is at most 1.5 times the gap before.
+since every token passes its dispatchers. The aim is at most 1.5 times the gap before. One of the product's two runs met it.
 
 ## The options
 
@@ -11,9 +11,9 @@ since every token passes its dispatchers. The aim is at most 1.5 times the gap b
 | --- | --- |
 | Engines, by a dispatcher's lag | An earlier prototype. Lag ends when the rows leave, so they must return to find out, and a dispatcher that is only busy looks the same. Its p99 gap was 423 ms, against 209 without it (one pair) |
 | The leader, which then changes the map | Not built. A heartbeat and a round take about a second, which is over 1% of 30 s, and the leader or the store may be what limps |
-| **Each process, by the time that it loses** | Chosen |
+| **Each dispatcher, by the time that it loses** | Chosen |
 
-A process naps for 5 ms at a time. What a nap takes beyond that, less all the CPU time that the process used meanwhile, is lost. So its own work never counts, and an idle process loses at least as much as
+A dispatcher naps for 5 ms at a time. What a nap takes beyond that, less all the CPU time that the process used meanwhile, is lost. So its own work never counts, and an idle process loses at least as much as
 a busy one: moving the work can't undo the verdict. All engines hear the same grade, so they move together, and two dispatchers don't book the same devices.
 
 - A tenth of the time lost is grade 1, and a quarter is grade 2. One pause, however long, is neither.
@@ -40,9 +40,10 @@ that had only sent probes and at a primary that had limped.
 
 ## What was left
 
-**The first five seconds belong to the engines.** [Their moves are metered](slow-engines.md), since an engine that is slow from its load would throw replies back and forth. A limp does not come from the load.
-So an engine that is at grade 2, and has limped for two passes, gives away all replies but one, if the sound engines' cores can carry them.
+**The first five seconds probably belong to the engines.** [Their moves are metered](slow-engines.md), since an engine that is slow from its load would throw replies back and forth. A limp does not come from the load.
+So with [`limping-engines.patch`](limping-engines.patch), an engine that is at grade 2, and has limped for two passes, gives away all replies but one, if the sound engines' cores can carry them.
+Its only run, of three layers and 60 chats, was on cores so crowded that other coordinators limped too. It kept the promises, but could show no gain, so the patch is not in the product.
 
-**Standbys were not all idle.** With 6 cells on 12 dispatchers, ties by name could leave the last cell a standby that was another's primary. Placement now breaks them so that an idle one remains.
+**Standbys were not all idle.** With 6 cells on 12 dispatchers, ties by name could leave the last cell a standby that was another's primary. Placement now breaks them so that an idle one remains. Only the third run had that.
 
 **A client stays with its front,** so a third of the chats keep that front's pauses.
