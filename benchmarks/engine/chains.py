@@ -76,6 +76,7 @@ class World:
                 trunk=Trunk(),
                 vocabulary=words,
                 head_weight=1,
+                is_wide=False,
             )
         )
         self.engine.follow({""}, [Cell(layer, ("d",)) for layer in range(LAYERS)], 1, 0.0)
