@@ -75,6 +75,12 @@ def test_gaps_stretch_while_many_are_late_and_hardly_after_one_stall():
     assert gap_after([0.1] * 10 + [0.0] * 100) == pytest.approx(STRIDE_S)
 
 
+def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_stride():
+    cadence = cadence_after([STRIDE_S] * 100, [0.5] * 100)
+    chat = SimpleNamespace(tape=None, timing=Timing(0.0, last_gap_s=STRIDE_S))
+    assert 0 < 8 * cadence.release_at(chat, True) <= STRIDE_S
+
+
 def test_the_delay_has_a_limit():
     cadence = cadence_after([30.0], [30.0])
     assert (release_at(cadence, 7.0, math.inf), release_at(cadence, 7.0, 6.0)) == (8.0, 9.0)

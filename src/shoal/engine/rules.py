@@ -56,6 +56,7 @@ class Rules:
     burst_strides: float = 3.0
     burst_stretch: float = 0.15  # and the gap by this share.
     longest_stride_s: float = 3.0  # That counts for those delays.
+    ending_haste: float = 8.0  # A reply that is all checked leaves at so many times its usual pace.
 
     # Drafts.
     most_drafts: int = 6

@@ -5,7 +5,7 @@ as a buffer: a token that was sampled late leaves sooner, and the following ones
 waits only as long as checks take, and slightly longer gaps then fill the buffer. A stride is the time of
 one pass, and a burst the tokens that it yields.
 
-Once a reply's last token is checked, the rest leave at twice the usual pace.
+Once a reply's last token is checked, the buffer has nothing left to hide, and empties quickly.
 """
 
 import math
@@ -111,7 +111,8 @@ class Cadence:
         usual_gap_s = min(
             self.stride_s / chat.timing.mean_burst, chat.timing.last_gap_s, rules.longest_first_delay_s
         )
-        soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / 2
+        haste = rules.ending_haste if is_complete else 2
+        soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / haste
         if is_complete:
             return soonest
         burstiness = min(chat.timing.mean_burst - 1, 1)
