@@ -185,6 +185,19 @@ async def test_it_serves_and_can_be_stopped_whatever_becomes_of_its_output(up, t
 
 
 @pytest.mark.cluster
+async def test_it_serves_from_memory_alone(up, tmp_path):
+    cluster, folder = up("--workers", 0), tmp_path / "worker"
+    command = [*SHOAL, "worker", cluster.url, "--budget", "1GB", "--dir", folder, "--memory-only"]
+    with subprocess.Popen(command) as worker:
+        try:
+            await status_when(cluster.url, lambda status: status["uncovered_slices"] == 0, ready=True)
+            assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+        finally:
+            worker.kill()
+    assert not (folder / "slices").exists()
+
+
+@pytest.mark.cluster
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGHUP])
 async def test_ctrl_c_or_a_closed_terminal_settles_the_credit_and_then_stops(up, tmp_path, stop):
     cluster, folder, log = up("--workers", 1), tmp_path / "worker", tmp_path / "log"

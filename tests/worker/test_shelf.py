@@ -26,6 +26,7 @@ from shoal.worker import disk_shelf
 from shoal.worker.budget import fit_budget
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.downloads import Downloader
+from shoal.worker.memory_shelf import MemoryShelf
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from shoal.worker.stranded import rescue_stranded
 from tests.clusters import eventually
@@ -107,6 +108,22 @@ async def test_a_bad_download_is_never_shelved(origin, fault, cause):
     assert origin.on_disk_bytes() <= offer.size_bytes
     await origin.fetch(shelf, offer)
     assert offer.hash in shelf.slices
+
+
+@pytest.mark.parametrize("then", [None, "no ranges"])
+async def test_a_shelf_in_memory_refuses_bad_bytes_resumes_and_notices_damage(origin, then):
+    shelf, offer = MemoryShelf(origin.session, None), origin.offers[0]
+    origin.faults = ["corrupt", "cut", "long", then]
+    for error in BadInput, OSError, BadInput:
+        with pytest.raises(error):
+            await origin.fetch(shelf, offer)
+        assert not shelf.slices
+    await origin.fetch(shelf, offer)
+    await shelf.recheck()
+    assert (origin.starts[:3], shelf.size_bytes(offer.hash)) == ([0, 0, 1000], offer.size_bytes)
+    shelf.slices[offer.hash].down[0, 0, 0] ^= 1
+    await shelf.recheck()
+    assert not shelf.slices
 
 
 async def test_a_file_that_has_its_hash_but_is_no_slice_is_not_kept(origin):

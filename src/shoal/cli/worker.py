@@ -65,6 +65,9 @@ def _own_command(ctx: click.Context) -> list[str]:
 # An H200 takes 141 µs for a full-size row, and a core 15 ms (journal/arithmetic.md). It needs an extra,
 # and takes the card's memory from its owner. Use it with any NVIDIA card that can be spared.
 @click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
+# It needs no disk for slices, but every start downloads them all again, at the origin's cost. Use it on a
+# machine with more memory than disk (journal/slice-store.md).
+@click.option("--memory-only", is_flag=True, help="Keep no slice on disk. Each start downloads them again.")
 @click.option("--up-mbit", type=_megabits, help="Limit on results sent, in Mbit/s.")
 @click.option("--down-mbit", type=_megabits, help="Limit on downloads, in Mbit/s.")
 @click.option(
@@ -89,6 +92,7 @@ def command(
     owner: str | None,
     cores: int | None,
     device: str,
+    memory_only: bool,
     up_mbit: float | None,
     down_mbit: float | None,
     daily_traffic: int | None,
@@ -103,8 +107,9 @@ def command(
     terms = Terms(
         urls=list(urls),
         folder=folder,
-        budget_bytes=fit_budget(budget, folder / "slices", for_gpu=for_gpu),
+        budget_bytes=fit_budget(budget, None if memory_only else folder / "slices", for_gpu=for_gpu),
         for_gpu=for_gpu,
+        memory_only=memory_only,
         name=name,
         owner=owner,
         up_bytes_per_s=up_mbit and up_mbit * BYTES_PER_MBIT,

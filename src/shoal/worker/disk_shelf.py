@@ -13,7 +13,6 @@ import re
 import shutil
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from http import HTTPStatus
 from pathlib import Path
 
 import aiohttp
@@ -23,14 +22,11 @@ from shoal.model.experts.expert import Slice
 from shoal.model.format import hash_file
 from shoal.wire.messages import MAX_SLICES, Offer
 from shoal.worker.downlink import Downlink
-from shoal.worker.host import Broken, DiskFull, Silent
-from shoal.worker.network import proxy_for
+from shoal.worker.host import DiskFull
+from shoal.worker.transfer import transfer
 
 log = logging.getLogger(__name__)
 
-CHUNK_BYTES = 256 << 10
-# `connect` covers a proxy's answer too. It leaves time for another source before the market sees a stall.
-STALL_TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=30)
 # What is left free of a disk: this much, or this share of a small one.
 DISK_RESERVE_BYTES, DISK_RESERVE_SHARE = 10**9, 0.1
 MIN_MAPPED_BYTES = 64 << 20  # Each mapping holds a file open.
@@ -129,11 +125,7 @@ class DiskShelf:
         loaded_bytes = part.stat().st_size
         on_progress(min(loaded_bytes, offer.size_bytes))
         if loaded_bytes < offer.size_bytes:
-            try:
-                await self._receive(f"{origin}/{offer.hash}", part, offer.size_bytes, on_progress)
-            except aiohttp.ClientError as error:
-                failure = Silent if isinstance(error, TimeoutError) else ConnectionError
-                raise (Broken if part.stat().st_size > loaded_bytes else failure)(str(error)) from error
+            await self._receive(f"{origin}/{offer.hash}", part, offer.size_bytes, on_progress)
         part.replace(path)
         self._undeleted.discard(part)
         self._sizes[offer.hash] = offer.size_bytes
@@ -195,19 +187,17 @@ class DiskShelf:
     ) -> None:
         start = part.stat().st_size
         self._expect_room(size_bytes - start)
-        headers = {"Range": f"bytes={start}-", "Accept-Encoding": "identity"}  # A range counts encoded bytes.
-        request = self._session.get(url, headers=headers, timeout=STALL_TIMEOUT, proxy=proxy_for(url))
-        async with request as response:
-            response.raise_for_status()
-            with part.open("ab" if response.status == HTTPStatus.PARTIAL_CONTENT else "wb") as file:
-                async for chunk in response.content.iter_chunked(CHUNK_BYTES):
-                    if file.tell() + len(chunk) > size_bytes:
-                        raise BadInput(f"{url} is longer than the {size_bytes} bytes that were granted")
-                    self._expect_room(len(chunk))
-                    file.write(chunk)
-                    on_progress(file.tell())
-                    if self._downlink:
-                        await self._downlink.admit(len(chunk))
+        with part.open("r+b") as file:
+
+            def write(offset: int, chunk: bytes) -> None:
+                if not offset:
+                    file.truncate(0)
+                self._expect_room(len(chunk))
+                file.seek(offset)
+                file.write(chunk)
+                on_progress(file.tell())
+
+            await transfer(self._session, self._downlink, url, range(start, size_bytes), write)
 
     def _expect_room(self, size_bytes: int) -> None:
         if disk_room_bytes(self._folder) < size_bytes:

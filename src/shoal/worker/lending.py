@@ -17,9 +17,11 @@ from shoal.worker.deed import fetch_deed
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.display import Display
 from shoal.worker.downlink import Downlink
+from shoal.worker.host import Shelf
 from shoal.worker.identity import Identity
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory, save_memory
+from shoal.worker.memory_shelf import MemoryShelf
 from shoal.worker.receipts import Receipts
 from shoal.worker.rest import Rest
 from shoal.worker.stranded import rescue_stranded
@@ -40,6 +42,7 @@ class Terms:
     folder: Path
     budget_bytes: int
     for_gpu: bool = False
+    memory_only: bool = False
     name: str | None = None  # None keeps the last one.
     owner: str | None = None
     up_bytes_per_s: float | None = None
@@ -71,8 +74,11 @@ class Lending:
         self._rest = Rest(memory, terms.daily_bytes, on_battery=terms.on_battery)
         uplink = self._uplink = Uplink(terms.up_bytes_per_s, self._rest.count)
         downlink = Downlink(terms.down_bytes_per_s, self._rest.count)
-        slices = terms.folder / "slices"
-        shelf = DiskShelf(slices, terms.budget_bytes, session, downlink, for_gpu=terms.for_gpu)
+        if terms.memory_only:
+            shelf: Shelf = MemoryShelf(session, downlink)
+        else:
+            slices = terms.folder / "slices"
+            shelf = DiskShelf(slices, terms.budget_bytes, session, downlink, for_gpu=terms.for_gpu)
         self._machine = Machine(terms.urls, session, shelf, compute, uplink, downlink, self._on_answer)
         if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
             memory.fronts = []

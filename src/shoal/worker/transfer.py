@@ -1,0 +1,42 @@
+"""One HTTP download of a slice, for either shelf."""
+
+from collections.abc import Callable
+from http import HTTPStatus
+
+import aiohttp
+
+from shoal.errors import BadInput
+from shoal.worker.downlink import Downlink
+from shoal.worker.host import Broken, Silent
+from shoal.worker.network import proxy_for
+
+CHUNK_BYTES = 256 << 10
+# `connect` covers a proxy's answer too. It leaves time for another source before the market sees a stall.
+STALL_TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=30)
+
+
+async def transfer(
+    session: aiohttp.ClientSession,
+    downlink: Downlink | None,
+    url: str,
+    wanted: range,
+    write: Callable[[int, bytes], None],
+) -> None:
+    """Gives `write` each chunk with its offset, in order. A server that ignores ranges begins at 0."""
+    headers = {"Range": f"bytes={wanted.start}-", "Accept-Encoding": "identity"}  # It counts encoded bytes.
+    offset = wanted.start
+    try:
+        async with session.get(url, headers=headers, timeout=STALL_TIMEOUT, proxy=proxy_for(url)) as response:
+            response.raise_for_status()
+            if response.status != HTTPStatus.PARTIAL_CONTENT:
+                offset = 0
+            async for chunk in response.content.iter_chunked(CHUNK_BYTES):
+                if offset + len(chunk) > wanted.stop:
+                    raise BadInput(f"{url} is longer than the {wanted.stop} bytes that were granted")
+                write(offset, chunk)
+                offset += len(chunk)
+                if downlink:
+                    await downlink.admit(len(chunk))
+    except aiohttp.ClientError as error:
+        failure = Silent if isinstance(error, TimeoutError) else ConnectionError
+        raise (Broken if offset > wanted.start else failure)(str(error)) from error
