@@ -23,7 +23,9 @@ from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample_numpy
 from shoal.model.trunk.spec import NumpyTrunk
 from shoal.model.trunk.weights import Weights
 
-_ROWS_PER_PASS = 512
+ROWS_PER_PASS = 512
+
+Logits = Callable[[Sequence[int], int], Iterator[Floats]]  # As `Reference.logits`.
 
 
 class Generated(NamedTuple):
@@ -62,45 +64,7 @@ class Reference:
         self._cache = KVCache(self._shape, 0)
 
     def generate(self, resolved: Resolved) -> Generated:
-        if resolved.seed is None:
-            raise RequestError("the reference needs the request's 'seed'", "seed")
-        sampling = resolved.seed, resolved.temperature, resolved.top_p, resolved.options.pack()
-        sampler = Sampler(self.vocabulary, len(resolved.prompt), *sampling, draw=sample_numpy)
-        transcript = Transcript(self.vocabulary, resolved)
-        picks, tokens, digest = self._picks(resolved, sampler), list(resolved.prompt), FIRST_DIGEST
-        while transcript.finish_reason is None:
-            token, digest, scores = next(picks)
-            tokens.append(token)
-            transcript.push(token, scores)
-        answer = transcript.answer(digest, 0)
-        reply = tokens[resolved.prompt_tokens :]
-        return Generated(reply, "".join(answer.pieces), answer.finish_reason, digest, answer)
-
-    def _picks(self, resolved: Resolved, sampler: Sampler) -> Iterator[Pick]:
-        """Each comes once it can't be taken back."""
-        sequence, first = list(resolved.prompt), len(resolved.prompt)
-        picks: list[Pick] = []
-        given = first
-        while True:
-            known = sequence + sampler.dictated(len(sequence))[:-1]
-            for logits in self.logits(known, len(sequence) - 1):
-                try:
-                    pick = sampler.pick(
-                        logits, sequence, len(sequence), picks[-1].digest if picks else FIRST_DIGEST
-                    )
-                except TakeBack as taken:
-                    sampler.doubts.take_back(taken)
-                    del sequence[taken.position :], picks[taken.position - first :]
-                    break
-                picks.append(pick)
-                sequence.append(pick.token)
-            length = len(sequence)
-            is_over = length >= resolved.prompt_tokens + resolved.max_tokens or sampler.ends(
-                sequence[-1], length - 1
-            )
-            kept = length if is_over else sampler.doubts.kept(sequence, length)
-            yield from picks[given - first : kept - first]
-            given = max(given, kept)
+        return generate(self.vocabulary, resolved, self.logits, Transcript(self.vocabulary, resolved))
 
     def replay(
         self, prompt: Sequence[int], reply: Sequence[int], seed: int, temperature: float, top_p: float
@@ -118,10 +82,10 @@ class Reference:
     def logits(self, tokens: Sequence[int], first: int) -> Iterator[Floats]:
         """The logits that follow each of `tokens[first:]`."""
         self._keep_prefix(tokens[:first], len(tokens))
-        for start in range(len(self._tokens), len(tokens), _ROWS_PER_PASS):
+        for start in range(len(self._tokens), len(tokens), ROWS_PER_PASS):
             # These products are small. On a busy machine, BLAS's spinning threads only slow them.
             with self._thread_pools.limit(limits=1, user_api="blas"):
-                logits = self._extend(tokens[start : start + _ROWS_PER_PASS], max(first - start, 0))
+                logits = self._extend(tokens[start : start + ROWS_PER_PASS], max(first - start, 0))
             yield from logits
 
     def _extend(self, tokens: Sequence[int], first: int) -> Floats:
@@ -140,6 +104,51 @@ class Reference:
         differences = (i for i, (a, b) in enumerate(zip(tokens, self._tokens, strict=False)) if a != b)
         del self._tokens[next(differences, len(tokens)) :]
         self._cache.reserve(capacity)
+
+
+def generate(
+    vocabulary: Vocabulary, resolved: Resolved, logits_after: Logits, transcript: Transcript
+) -> Generated:
+    """Decodes one choice into `transcript`, a new one."""
+    if resolved.seed is None:
+        raise RequestError("the reference needs the request's 'seed'", "seed")
+    sampling = resolved.seed, resolved.temperature, resolved.top_p, resolved.options.pack()
+    sampler = Sampler(vocabulary, len(resolved.prompt), *sampling, draw=sample_numpy)
+    picks, tokens, digest = _picks(resolved, sampler, logits_after), list(resolved.prompt), FIRST_DIGEST
+    while transcript.finish_reason is None:
+        token, digest, scores = next(picks)
+        tokens.append(token)
+        transcript.push(token, scores)
+    answer = transcript.answer(digest, 0)
+    reply = tokens[resolved.prompt_tokens :]
+    return Generated(reply, "".join(answer.pieces), answer.finish_reason, digest, answer)
+
+
+def _picks(resolved: Resolved, sampler: Sampler, logits_after: Logits) -> Iterator[Pick]:
+    """Each comes once it can't be taken back."""
+    sequence, first = list(resolved.prompt), len(resolved.prompt)
+    picks: list[Pick] = []
+    given = first
+    while True:
+        known = sequence + sampler.dictated(len(sequence))[:-1]
+        for logits in logits_after(known, len(sequence) - 1):
+            try:
+                pick = sampler.pick(
+                    logits, sequence, len(sequence), picks[-1].digest if picks else FIRST_DIGEST
+                )
+            except TakeBack as taken:
+                sampler.doubts.take_back(taken)
+                del sequence[taken.position :], picks[taken.position - first :]
+                break
+            picks.append(pick)
+            sequence.append(pick.token)
+        length = len(sequence)
+        is_over = length >= resolved.prompt_tokens + resolved.max_tokens or sampler.ends(
+            sequence[-1], length - 1
+        )
+        kept = length if is_over else sampler.doubts.kept(sequence, length)
+        yield from picks[given - first : kept - first]
+        given = max(given, kept)
 
 
 def run_experts(

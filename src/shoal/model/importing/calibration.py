@@ -4,7 +4,6 @@ import functools
 from concurrent.futures import Executor
 from importlib import resources
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from tokenizers import Tokenizer
@@ -18,13 +17,13 @@ from shoal.model.format import Architecture
 from shoal.model.reference import run_experts
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.kv_cache import KVCache
+from shoal.model.trunk.layerwise import single_layer
 from shoal.model.trunk.spec import add_experts
-from shoal.model.trunk.weights import Ends, Layer, Weights
+from shoal.model.trunk.weights import Ends, Layer
 
 _MAX_TOKENS = 1024
 _BITS_BELOW_MEDIAN = 2
 _TRIAL_FLOORS = range(-48, 48, MAX_SHIFT)  # Between them, their shifts measure any exponent that can occur.
-_NO_EXPERTS = {"layers": 0, "experts": 0, "top_k": 0, "intermediate": 0, "sigmoid_router": None}
 
 
 class Calibration:
@@ -41,12 +40,12 @@ class Calibration:
 
     def pass_dense(self, layer: Layer) -> None:
         if self._shape.layers:
-            self._advance(layer, msgspec.structs.replace(self._shape, dense_layers=1, **_NO_EXPERTS))
+            self._advance(layer)
 
     def fit(self, layer: Layer, slices: tuple[Slice, ...]) -> tuple[Layer, int]:
         """The next layer, with its floor folded into `experts_scale`, and that floor."""
         assert layer.routing is not None
-        rows = self._advance(layer, msgspec.structs.replace(self._shape, dense_layers=0, layers=1))
+        rows = self._advance(layer)
         floor = self._usual_exponent(slices, rows) - _BITS_BELOW_MEDIAN
         routing = layer.routing._replace(experts_scale=layer.routing.experts_scale * pow2(floor))
         compute = functools.partial(expert.compute, threads=self._threads)
@@ -54,9 +53,10 @@ class Calibration:
         self.hidden = add_experts(self.hidden, mixed, routing)
         return layer._replace(routing=routing), floor
 
-    def _advance(self, layer: Layer, alone: Architecture) -> bytes:
-        trunk = fastest_kernels(Weights(alone, [layer], self._ends), self._threads)
-        (rows,) = trunk.advance([(KVCache(alone, len(self.hidden)), self.hidden, 0, 0, None)])
+    def _advance(self, layer: Layer) -> bytes:
+        alone = single_layer(self._shape, layer, self._ends)
+        cache = KVCache(alone.architecture, len(self.hidden))
+        (rows,) = fastest_kernels(alone, self._threads).advance([(cache, self.hidden, 0, 0, None)])
         return rows
 
     def _usual_exponent(self, slices: tuple[Slice, ...], rows: bytes) -> int:
