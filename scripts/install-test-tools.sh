@@ -8,6 +8,10 @@ if ! has mongod; then
     has micromamba || lacks "MongoDB 8's mongod" "Put it on PATH, or install micromamba and run this again."
     micromamba create --quiet --yes --prefix "$PWD/.tools/mongo" --channel conda-forge mongodb=8.0
 fi
+if ! has weed && [ ! -x .tools/weed/bin/weed ]; then
+    has micromamba || lacks "SeaweedFS 4's weed" "Put it on PATH, or install micromamba and run this again."
+    micromamba create --quiet --yes --prefix "$PWD/.tools/weed" --channel conda-forge seaweedfs=4.18
+fi
 for pair in chromium:chromium npm:npm ip:iproute2 nsenter:util-linux; do
     program=${pair%:*} package=${pair#*:}
     if ! has $program; then

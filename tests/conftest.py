@@ -9,7 +9,7 @@ import pytest
 from shoal.cluster.ports import releasing_ports
 from tests.clusters import Cluster
 
-MONGO_FROM_MAKE = Path(__file__).parent.parent / ".tools" / "mongo" / "bin"
+TOOLS_FROM_MAKE = Path(__file__).parent.parent / ".tools"
 
 # The same examples in every run, however long a busy machine takes for one.
 hypothesis.settings.register_profile("repeatable", deadline=None, derandomize=True)
@@ -17,7 +17,8 @@ hypothesis.settings.load_profile("repeatable")
 
 
 def pytest_configure():
-    os.environ["PATH"] += os.pathsep + str(MONGO_FROM_MAKE)
+    for tool in ("mongo", "weed"):
+        os.environ["PATH"] += os.pathsep + str(TOOLS_FROM_MAKE / tool / "bin")
     # Tests start thousands of processes. Without bytecode, each spends seconds on compiling its imports.
     os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
     # NumPy and PyTorch keep all their threads, but idle ones sleep instead of spinning on other tests' cores.

@@ -5,13 +5,19 @@ from pathlib import Path
 from typing import Any
 
 import click
+from aiohttp import web
+from tqdm import tqdm
 
 from shoal.cli import publish
-from shoal.model.format import Model
+from shoal.cluster.ports import check_free
+from shoal.lab.seeded_store import seeded_store
+from shoal.model.format import MANIFEST_NAME, Model
 from shoal.model.importing import import_model
 from shoal.model.text.probes import has_known_calls
 from shoal.model.text.tokenizer import Text
-from shoal.model.toy import make_toy
+from shoal.model.toy import make_seeded, make_toy
+from shoal.model.toy_trunk import DEEPSEEK_V3
+from shoal.model.uploading import Uploader
 
 _FOLDER = click.Path(file_okay=False, path_type=Path)
 
@@ -46,6 +52,32 @@ def toy(out: Path, **options: Any) -> None:
     _describe(make_toy(out, **options))
 
 
+@command.command()
+@click.argument("out", type=_FOLDER)
+@click.option("--seed", default=0)
+@click.option(
+    "--layers", default=DEEPSEEK_V3.layers, help="With experts. The dense ones and the vocabulary follow."
+)
+@click.option("--experts", default=DEEPSEEK_V3.experts, help="In each layer.")
+def seeded(out: Path, **options: Any) -> None:
+    """Make a random model of DeepSeek-V3's true shape in the folder OUT.
+
+    Only its trunk is written, 20 GB. `shoal model serve-slices` generates the other 654 GB on demand.
+    """
+    _describe(make_seeded(out, **options))
+
+
+@command.command()
+@click.argument("folder", metavar="DIR", type=_FOLDER)
+@click.option("--listen", default="127.0.0.1", help="It has no limits for strangers, so keep it private.")
+@click.option("--port", type=click.IntRange(1, 65535), default=8700)
+def serve_slices(folder: Path, listen: str, port: int) -> None:
+    """Be the slice store of the seeded model in DIR, of which only manifest.json is needed."""
+    model = Model((folder / MANIFEST_NAME).read_bytes(), folder / "files")
+    check_free(listen, [port])
+    web.run_app(seeded_store(model.manifest), host=listen, port=port, shutdown_timeout=0.5)
+
+
 @command.command("import")
 @click.argument("source")
 @click.argument("out", type=_FOLDER)
@@ -61,6 +93,21 @@ def import_(source: str, out: Path, slice_mb: float | None, name: str | None, da
     if not has_known_calls(Text(model)):
         click.echo("Its chat template has an unknown form of calls, so tools will be refused.", err=True)
     _describe(model)
+
+
+@command.command()
+@click.argument("folder", metavar="DIR", type=_FOLDER)
+@click.argument("target")
+def upload(folder: Path, target: str) -> None:
+    """Put the slices of the model in DIR in a slice store. Run again after a kill, it resumes.
+
+    TARGET is s3://BUCKET/PREFIX, or an HTTP address that takes PUT. S3 needs AWS_ACCESS_KEY_ID and
+    AWS_SECRET_ACCESS_KEY, with AWS_REGION for Amazon's or AWS_ENDPOINT_URL for another.
+    """
+    model = Model.open(folder, with_slices=False)
+    slices = model.manifest.slices_by_hash().values()
+    done = tqdm(Uploader(target).upload(model.files, slices), total=len(slices), unit="slice", disable=None)
+    click.echo(f"The store has all {sum(1 for _ in done)} slices of version {model.version}.")
 
 
 command.add_command(publish.command, "publish")

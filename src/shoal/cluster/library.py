@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import hmac
 import os
+import threading
 from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
@@ -26,6 +27,7 @@ class Library:
         self.root, self._check_secret = root, check_secret
         self.files, self.keys_dir, self.ready = root / "files", root / "keys", root / "ready"
         self._missed_keys: set[str] | None = None
+        self._saving = threading.Lock()  # The same keys may come from two sides at once.
         self.make_folders()
 
     def make_folders(self) -> None:
@@ -69,7 +71,8 @@ class Library:
 
     def save_keys(self, slice_hash: str, keys: bytes) -> None:
         """Durably: they outlive their slice, for late claims, and cannot be made again then."""
-        write_private(self.keys_dir / slice_hash, self._seal(slice_hash, keys) + keys)
+        with self._saving:
+            write_private(self.keys_dir / slice_hash, self._seal(slice_hash, keys) + keys)
 
     def unseal(self, slice_hash: str, stored: bytes) -> bytes | None:
         """The keys in a file of them, unless it is damaged, another slice's, or made with another secret."""

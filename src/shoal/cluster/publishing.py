@@ -100,7 +100,7 @@ async def publish(
     proxy_for: Callable[[str], str | None] = lambda url: None,
 ) -> str:
     """Returns the version once every live coordinator has it. The cluster then rolls it out by itself."""
-    model = Model.open(folder)
+    model = Model.open(folder, with_slices=False)  # A cluster with a slice store asks for none.
     try:
         proxy = proxy_for(url)
     except ConnectionError as error:
@@ -128,7 +128,9 @@ class _Publisher:
         self._model, self._session, self._on_progress = model, session, on_progress
         self._proxy_for = proxy_for
         self._admin_key = admin_key  # Not among the session's headers, which a proxy's CONNECT gets too.
-        self._sizes = model.manifest.files()
+        self._sizes = {
+            name: size for name, size in model.manifest.files().items() if model.path(name).exists()
+        }
         self._urls = [url]
         self._contacted = self._committed = self._acknowledged = False
         self._progressed_at = self._committed_at = self._asked_at = time.monotonic()
@@ -228,6 +230,7 @@ class _Publisher:
             received = msgspec.json.decode(
                 await self._put(url, self._model.manifest_bytes), type=dict[str, int]
             )
+            self._model.check_sizes(received.keys())
             offsets = {name: received[name] for name in self._sizes if name in received}
             offers.append(
                 (sum(self._sizes[name] - at for name, at in offsets.items()), coordinator.name, url, offsets)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from urllib.parse import urlsplit
 
@@ -14,9 +14,10 @@ from aiohttp.abc import AbstractResolver, ResolveResult
 
 from shoal.addresses import Address, block_of
 from shoal.cluster.forwarding import Forwarding
-from shoal.cluster.origin.slice_routes import FILE, send_to_stranger
+from shoal.cluster.origin.slice_routes import FILE, proxy_to_stranger, send_to_stranger
 from shoal.cluster.role import Role
-from shoal.cluster.strangers import Visit, has_room
+from shoal.cluster.strangers import Stranger, Visit, has_room
+from shoal.model.slice_store import SliceStore
 from shoal.wire.cluster_map import Process
 from shoal.wire.frames import MAX_FRAME_BYTES
 from shoal.wire.names import resolve
@@ -59,19 +60,31 @@ class Relay:
     async def _send_slice(self, request: web.Request) -> web.StreamResponse:
         name, versions = request.match_info["file"], self._role.map.versions if self._role.map else []
         is_slice = any(name in self._slices_of(version) for version in versions)
-        return send_to_stranger(request, self._role.library.files / name, is_slice, self._role.bans)
+        path, store_url = self._role.library.files / name, self._role.settings.slice_store
+        if not (is_slice and store_url) or path.exists():
+            return send_to_stranger(request, path, is_slice, self._role.bans)
+        with self._place(Visit.of(request)):
+            return await proxy_to_stranger(request, SliceStore(store_url), self._role.bans)
 
     def _read_slices(self, version: str) -> set[str]:
-        return {info.hash for layer in self._role.library.model(version).manifest.slices for info in layer}
+        return set(self._role.library.model(version).manifest.slices_by_hash())
+
+    @contextlib.contextmanager
+    def _place(self, visit: Visit) -> Iterator[Stranger]:
+        """For one onward connection."""
+        block = block_of(visit.address)
+        if not visit.stranger or not has_room(self._relayed.count(block), len(self._relayed), MAX_RELAYED):
+            raise web.HTTPTooManyRequests
+        self._relayed.append(block)
+        try:
+            yield visit.stranger
+        finally:
+            self._relayed.remove(block)
 
     async def _relay(self, request: web.Request) -> web.StreamResponse:
         dispatcher = self._find(request.match_info["address"])
         visit = Visit.of(request)
-        stranger, block = visit.stranger, block_of(visit.address)
-        if not stranger or not has_room(self._relayed.count(block), len(self._relayed), MAX_RELAYED):
-            raise web.HTTPTooManyRequests
-        self._relayed.append(block)
-        try:
+        with self._place(visit) as stranger:
             connector = aiohttp.TCPConnector(resolver=_Resolver())
             async with aiohttp.ClientSession(connector=connector, timeout=DIAL_TIMEOUT) as session:
                 inner = await self._dial(session, dispatcher, str(visit.address))
@@ -80,8 +93,6 @@ class Relay:
                 pumps = _pump(outer, inner, visit.advance), _pump(inner, outer, lambda _: None)
                 await asyncio.gather(*map(stranger.paced, pumps))
                 return outer
-        finally:
-            self._relayed.remove(block)
 
     def _find(self, address: str) -> Process:
         """Only what the map names is ever dialled."""

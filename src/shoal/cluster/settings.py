@@ -91,6 +91,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # A CDN takes downloads off the origin, whose rate bounds a cold start; no real one has been timed.
     # It is the operator's to buy. Name one when the origin is full for long (journal/pricing.md).
     origin_url: str | None = None
+    # With slices in an HTTP or S3 store, DeepSeek-V3 takes 22 GB of a coordinator's disk, not 688. The store
+    # is one more thing to run, so name one only for a model that large (journal/slice-store.md).
+    slice_store: str | None = None
     front_url: str | None = None
     kv_cache_gb: Positive | None = None
     # SmolLM2 doubled a lone Granite chat's speed with workers 15 ms away (journal/drafters.md). It is a
@@ -115,9 +118,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             )
         if bool(self.public_cert_file) != bool(self.public_key_file):
             raise ValueError("`public_cert_file` and `public_key_file` go together")
-        for key, url in (("origin_url", self.origin_url), ("front_url", self.front_url)):
+        for key in ("origin_url", "slice_store", "front_url"):
+            url = getattr(self, key)
             if url and not (re.fullmatch(r"https?://[^\s?#/][^\s?#]*", url) and urlsplit(url).hostname):
                 raise ValueError(f"`{key}` begins with http:// or https://, and has no query")
+        if self.slice_store and "@" in urlsplit(self.slice_store).netloc:
+            raise ValueError("`slice_store` is told to every device, so it can't hold a login")
         if self.store_members and self.store_uri:
             raise ValueError("give `store_members` or `store_uri`, not both")
         if len(self.store_members) > STORE_MEMBERS:

@@ -115,11 +115,13 @@ class Depot:
         except FileNotFoundError:
             return 0
 
-    def check_room(self, sizes: Mapping[str, int]) -> None:
+    def check_room(self, sizes: Mapping[str, int], keys_bytes: int = 0) -> None:
+        """`keys_bytes` are for slices that are kept elsewhere."""
         lacking = [name for name in sizes if self.files.looks(name) is None]
         needed = sum(sizes[name] * (1 + KEYS_SHARE) - self.received_bytes(name) for name in lacking)
+        needed += keys_bytes
         free = shutil.disk_usage(self.library.root).free
-        if lacking and needed + self._spare_bytes > free:
+        if (lacking or keys_bytes) and needed + self._spare_bytes > free:
             raise ShortOfDisk(self.library.root, needed + self._spare_bytes, free)
 
     async def receive(

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import random
 import time
 
@@ -11,21 +12,21 @@ import aiohttp
 import msgspec
 
 from shoal.cluster.origin.depot import CHUNK_BYTES, DAY_S, Depot, Interrupted, ShortOfDisk
+from shoal.cluster.origin.key_maker import KeyMaker
 from shoal.cluster.origin.retired_keys import RetiredKeys
 from shoal.cluster.process.steward_link import News
 from shoal.cluster.role import Role
 from shoal.cluster.settings import ORIGIN_PEERS, make_url
 from shoal.cluster.state import MISSING_DISK_METRIC, State
 from shoal.errors import BadInput
-from shoal.model.experts.proof import Checker
-from shoal.model.experts.slices import Slice
-from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest, SliceInfo, read_verified
+from shoal.model.format import MAX_MANIFEST_BYTES, Manifest
 
 log = logging.getLogger(__name__)
 
 ROUND_S = 2.0
 SCRUB_S = 1.0  # Of each round, so that checking old files never holds up new ones for long.
 PARALLEL_FILES = 4
+KEY_BYTES_PER_WIDTH = 16  # A real expert's keys weigh less than this, times the sum of its two widths.
 RETIRED_KEYS_S = 30.0
 GIVEN_UP_S = 5.0  # A publisher that is at work sends its next file sooner.
 
@@ -34,6 +35,7 @@ class Keeper:
     def __init__(self, role: Role, depot: Depot, session: aiohttp.ClientSession) -> None:
         self._role, self._library, self._depot, self._session = role, role.library, depot, session
         self.retired_keys = RetiredKeys(role.library, session)
+        self.key_maker = KeyMaker(role, depot, session, self._peers)
         self._offers = role.library.root / "offered"  # Versions that somebody has begun to publish.
         self._offers.mkdir(exist_ok=True)
         self._offered_at: dict[str, float] = {}
@@ -58,10 +60,18 @@ class Keeper:
         (self._offers / version).touch()
         self._offered_at[version] = time.monotonic()
 
-    async def make_room(self, version: str, sizes: dict[str, int]) -> None:
+    def kept_files(self, manifest: Manifest) -> dict[str, int]:
+        """With a slice store, only the slices that were here before it: they may be the only copy."""
+        sizes = manifest.files()
+        if not self._role.settings.slice_store:
+            return sizes
+        present = {name: size for name, size in sizes.items() if self._depot.files.looks(name)}
+        return manifest.files(with_slices=False) | present
+
+    async def make_room(self, version: str, manifest: Manifest) -> None:
         """Publishes that were given up make way for this one, if it needs their room."""
         try:
-            self._depot.check_room(sizes)
+            self._check_room(manifest)
         except ShortOfDisk as shortage:
             others = {path.name for path in self._offers.iterdir()} - {version}
             if not others or self._state is None:
@@ -73,7 +83,7 @@ class Keeper:
                 for other in others:
                     (self._offers / other).unlink(missing_ok=True)
                 self._sweep(self._state)
-            self._depot.check_room(sizes)
+            self._check_room(manifest)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -124,14 +134,17 @@ class Keeper:
         if version in self._slices or (manifest := self._library.manifest(version)) is None:
             return
         async with self._installing:
-            sizes, slices = manifest.files(), _slices_by_hash(manifest)
-            self._check_room(version, sizes)
-            waiting = iter(sizes)
+            self._note_room(version, manifest)
+            sizes, slices = self.kept_files(manifest), manifest.slices_by_hash()
+            # In an order of its own, so that all coordinators have keys to make at all times.
+            waiting = iter([*manifest.files(with_slices=False), *random.sample(list(slices), len(slices))])
 
             async def work() -> None:
                 for name in waiting:
-                    if name not in slices or not await self._has_slice(name):
-                        await self._tend(manifest, name, sizes[name], slices.get(name))
+                    if name in sizes and not (name in slices and await self._has_slice(name)):
+                        await self._fetch(name, sizes[name])
+                    if name in slices:
+                        await self.key_maker.obtain(version, slices[name])
 
             for outcome in await asyncio.gather(
                 *(work() for _ in range(PARALLEL_FILES)), return_exceptions=True
@@ -143,10 +156,16 @@ class Keeper:
             self._role.lost.pop(version, None)
             log.info("version %s is ready here", version)
 
-    def _check_room(self, version: str, sizes: dict[str, int]) -> None:
+    def _check_room(self, manifest: Manifest) -> None:
+        sizes, shape = self.kept_files(manifest), manifest.architecture
+        elsewhere = (info for name, info in manifest.slices_by_hash().items() if name not in sizes)
+        experts = sum(info.experts for info in elsewhere if not self._depot.keys.looks(info.hash))
+        self._depot.check_room(sizes, experts * (shape.hidden + shape.intermediate) * KEY_BYTES_PER_WIDTH)
+
+    def _note_room(self, version: str, manifest: Manifest) -> None:
         self._missing_bytes.pop(version, None)
         try:
-            self._depot.check_room(sizes)
+            self._check_room(manifest)
         except ShortOfDisk as shortage:
             self._missing_bytes[version] = shortage.missing_bytes
             raise
@@ -159,15 +178,18 @@ class Keeper:
         if version not in self._slices:
             return
         manifest, depot = self._library.model(version).manifest, self._depot
-        sizes, slices = manifest.files(), _slices_by_hash(manifest)
+        sizes, slices = self.kept_files(manifest), manifest.slices_by_hash()
         keyless = {name for name in slices if name not in depot.keys}
-        doubtful = [name for name in sizes if name in keyless or name not in depot.files]
+        doubtful = list(keyless.union(name for name in sizes if name not in depot.files))
         random.shuffle(doubtful)
         doubtful.sort(key=lambda name: name in slices and name not in keyless)
         deadline, failure = time.monotonic() + SCRUB_S, None
         for name in doubtful:
             try:
-                await self._tend(manifest, name, sizes[name], slices.get(name))
+                if name in sizes:
+                    await self._fetch(name, sizes[name])
+                if name in slices:
+                    await self.key_maker.obtain(version, slices[name])
             except BadInput as error:  # One that cannot be repaired must not hide the others.
                 failure = error
             if time.monotonic() > deadline:
@@ -181,25 +203,6 @@ class Keeper:
             (self._library.files / version).write_bytes(remembered)
         # Its size is not known, so a part that a crash left may be all of it, with no rest to ask for.
         await self._fetch(version, MAX_MANIFEST_BYTES, may_resume=False)
-
-    async def _tend(
-        self, manifest: Manifest, file_hash: str, size_bytes: int, info: SliceInfo | None
-    ) -> None:
-        await self._fetch(file_hash, size_bytes)
-        if info and not await self._depot.verify_keys(file_hash):
-            await asyncio.to_thread(self._make_keys, manifest, info)
-
-    def _make_keys(self, manifest: Manifest, info: SliceInfo) -> None:
-        shape = manifest.architecture.hidden, manifest.architecture.intermediate
-        try:
-            loaded = Slice.from_bytes(read_verified(self._library.files / info.hash))
-        except Damaged as damage:
-            self._library.doubt(damage.path)
-            raise
-        place = loaded.layer, loaded.first_expert, loaded.experts, loaded.hidden, loaded.intermediate
-        if place != (info.layer, info.first_expert, info.experts, *shape):
-            raise BadInput(f"the file {info.hash} is not {info.name}, as the manifest says")
-        self._library.save_keys(info.hash, Checker(self._role.secret("check"), *shape).make_keys(loaded))
 
     async def _fetch(self, file_hash: str, limit_bytes: int, may_resume: bool = True) -> None:
         if await self._depot.verify(file_hash):
@@ -222,14 +225,17 @@ class Keeper:
                     self._failed_at[url] = time.monotonic()
         raise BadInput(f"no coordinator could supply the file {file_hash}; if this lasts, publish it again")
 
-    def _peer_urls(self) -> list[str]:
-        """In random order, but those that failed lately last: a frozen one costs a timeout each time."""
+    def _peers(self) -> dict[str, str]:
         settings = self._role.settings
-        urls = [
-            make_url("http", settings.uses_tls, address.host, address.first_port + ORIGIN_PEERS)
+        return {
+            name: make_url("http", settings.uses_tls, address.host, address.first_port + ORIGIN_PEERS)
             for name, address in (self._state.addresses if self._state else {}).items()
             if name != settings.name
-        ]
+        }
+
+    def _peer_urls(self) -> list[str]:
+        """In random order, but those that failed lately last: a frozen one costs a timeout each time."""
+        urls = list(self._peers().values())
         random.shuffle(urls)
         return sorted(urls, key=lambda url: self._failed_at.get(url, 0.0))
 
@@ -243,6 +249,7 @@ class Keeper:
             del self._missing_bytes[version]
         versions = {*_needed(state), *(path.name for path in self._offers.iterdir())}
         for version in {*self._library.ready_versions(), *self._slices} - versions:
+            self._date_keys(version)
             self._library.unmark(version)
             self._slices.pop(version, None)
             log.info("version %s has retired", version)
@@ -252,6 +259,13 @@ class Keeper:
             self._depot.sweep(
                 versions.union(*(manifest.files() for manifest in manifests.values() if manifest))
             )
+
+    def _date_keys(self, version: str) -> None:
+        """They stay for a day after it retires, for late claims, also where no slice's file marks that."""
+        manifest = self._library.manifest(version)
+        for name in manifest.slices_by_hash() if manifest else ():
+            with contextlib.suppress(FileNotFoundError):
+                os.utime(self._library.keys_dir / name)
 
     def _complain(self, complaints: dict[str, str]) -> None:
         for version in complaints.keys() - self._role.lost.keys():
@@ -266,7 +280,3 @@ def _needed(state: State) -> list[str]:
         for version in dict.fromkeys([state.map.serving, *state.map.versions, state.wanted])
         if version
     ]
-
-
-def _slices_by_hash(manifest: Manifest) -> dict[str, SliceInfo]:
-    return {info.hash: info for layer in manifest.slices for info in layer}

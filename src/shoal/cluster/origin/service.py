@@ -74,7 +74,7 @@ async def main(role: Role) -> None:
         runner = await _set_up(public, stack)
         await stack.enter_async_context(port.listening(runner, listen, role.public_port, role.public_tls))
         private = _file_server(role, None, require_key(lambda: [peer_key], "the cluster's secret"))
-        private.add_routes(keeper.retired_keys.routes())
+        private.add_routes(keeper.retired_keys.routes() + keeper.key_maker.routes())
         runner, tls = await _set_up(private, stack), role.security.server_tls
         await web.TCPSite(runner, bind_host(listen), role.peer_port, ssl_context=tls, backlog=1024).start()
         stack.callback(role.dial_steward(Follow("state"), keeper.hear).close)

@@ -17,9 +17,10 @@ from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
 from shoal.cluster.state import WANTED_KEY, overwrite
 from shoal.errors import BadInput
-from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest
+from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest, Model
+from shoal.model.slice_store import SliceStore, SliceStoreAway
 from shoal.model.text.tokenizer import Text
-from shoal.model.trunk.weights import Weights
+from shoal.model.trunk.weights import load_ends, load_layer
 from shoal.store.base import StoreAway
 
 VERSION = "{version:[0-9a-f]{64}}"
@@ -58,14 +59,13 @@ class Uploads:
             await depot.receive(version, 0, MAX_MANIFEST_BYTES, request.content.iter_chunked(CHUNK_BYTES))
         manifest = self._manifest(request)
         manifest.check_servable()
-        sizes = manifest.files()
-        missing = [name for name in sizes if not await depot.verify(name)]
-        await self._keeper.make_room(version, sizes)
+        missing = [name for name in self._sent_files(manifest) if not await depot.verify(name)]
+        await self._keeper.make_room(version, manifest)
         return web.json_response({name: depot.received_bytes(name) for name in missing})
 
     async def _receive(self, request: web.Request) -> web.Response:
         name, offset = request.match_info["file"], request.query.get("offset", "0")
-        size_bytes = self._manifest(request).files().get(name)
+        size_bytes = self._sent_files(self._manifest(request)).get(name)
         if size_bytes is None or not offset.isdecimal() or len(offset) > 20:
             raise BadInput("the file is not in this version, or the offset is not a number of bytes")
         await self._depot.receive(name, int(offset), size_bytes, request.content.iter_chunked(CHUNK_BYTES))
@@ -74,27 +74,51 @@ class Uploads:
 
     async def _commit(self, request: web.Request) -> web.Response:
         await self._refuse_replaced(request)
-        version = request.match_info["version"]
-        for name in self._manifest(request).files():
+        version, manifest = request.match_info["version"], self._manifest(request)
+        for name in self._sent_files(manifest):
             if not await self._depot.verify(name):
                 raise Interrupted(f"the file {name} has not arrived")
         # A model that engines or fronts cannot load must never get as far as them.
-        for load in (Weights.load, Text):
+        for load in (check_trunk, Text):
             try:
                 await asyncio.to_thread(load, self._depot.library.model(version))
             except Damaged as damage:
                 self._depot.library.doubt(damage.path)
                 raise Interrupted(str(damage)) from None
-        await self._keeper.install(version)
+        if self._settings.slice_store:  # All coordinators make the keys together, once it is wanted.
+            await self._check_slice_store(SliceStore(self._settings.slice_store), version, manifest)
+        else:
+            await self._keeper.install(version)
         if not await overwrite(self._store, WANTED_KEY, version.encode()):
             raise Interrupted("another version was published at the same moment")
         return web.Response()
+
+    async def _check_slice_store(self, store: SliceStore, version: str, manifest: Manifest) -> None:
+        """A publisher commits again if keys can't be made, and so learns why."""
+        slices, key_maker = manifest.slices_by_hash(), self._keeper.key_maker
+        try:
+            await store.check_present(slices.values())
+            for name in key_maker.failed & slices.keys():
+                await key_maker.obtain(version, slices[name])
+        except SliceStoreAway as error:
+            raise Interrupted(str(error)) from None
+
+    def _sent_files(self, manifest: Manifest) -> dict[str, int]:
+        return manifest.files(with_slices=not self._settings.slice_store)
 
     def _manifest(self, request: web.Request) -> Manifest:
         try:
             return self._depot.library.model(request.match_info["version"]).manifest
         except Damaged:
             raise Interrupted("send the manifest first") from None
+
+
+def check_trunk(model: Model) -> None:
+    """Loads it as an engine would, but holds one file at a time."""
+    shape = model.manifest.architecture
+    for index, info in enumerate(model.manifest.layers):
+        load_layer(model.path(info.hash), shape, index)
+    load_ends(model.path(model.manifest.ends.hash), shape)
 
 
 def _has_key(request: web.Request, keys: list[str]) -> bool:

@@ -58,7 +58,7 @@ class CoordinatorHeartbeat:
             coordinator=Coordinator(
                 settings.name,
                 (settings.front_url or settings.url).rstrip("/") if settings.count("front") else "",
-                (settings.origin_url or own_origin_url).rstrip("/"),
+                (settings.origin_url or settings.slice_store or own_origin_url).rstrip("/"),
             ),
             address=Address(settings.peer_host, settings.first_port),
             publish_url=settings.publish_url,

@@ -1,0 +1,84 @@
+"""Puts slices in a slice store, by hash: in an S3 bucket, or on an HTTP server that takes PUT."""
+
+import contextlib
+import os
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from obstore.exceptions import BaseError
+from obstore.store import HTTPStore, S3Store
+
+from shoal.errors import BadInput
+from shoal.model.format import SliceInfo, read_verified
+from shoal.model.slice_store import SliceStoreAway
+
+if TYPE_CHECKING:
+    from obstore.store import ClientConfig
+
+PARALLEL_SLICES = 4
+_CLIENT: "ClientConfig" = {"allow_http": True, "timeout": timedelta(minutes=30)}  # A PUT may be a slice.
+
+
+class Uploader:
+    def __init__(self, target: str) -> None:
+        """`target` is s3://BUCKET/PREFIX, or an HTTP address."""
+        self._target = target
+        try:
+            self._store = _open(target)
+        except (BaseError, ValueError) as error:
+            raise BadInput(f"cannot upload to {target}: {_first_line(error)}") from None
+
+    def has(self, info: SliceInfo) -> bool:
+        """It goes by size. Whoever reads the slice checks its hash."""
+        with self._explaining():
+            try:
+                return self._store.head(info.hash)["size"] == info.size_bytes
+            except FileNotFoundError:
+                return False
+
+    def upload(self, files: Path, infos: Iterable[SliceInfo]) -> Iterator[SliceInfo]:
+        """Yields each slice once the store has it. One that is there already need not be in `files`."""
+
+        def upload_one(info: SliceInfo) -> SliceInfo:
+            if not self.has(info):
+                self._put(info, read_verified(files / info.hash))
+            return info
+
+        with ThreadPoolExecutor(PARALLEL_SLICES) as threads:
+            yield from threads.map(upload_one, infos)
+
+    def _put(self, info: SliceInfo, data: bytes) -> None:
+        with self._explaining():
+            self._store.put(info.hash, data, use_multipart=None if self._is_s3 else False)
+        if not self.has(info):
+            raise BadInput(f"{self._target} took the file {info.hash}, but does not have it")
+
+    @property
+    def _is_s3(self) -> bool:
+        return isinstance(self._store, S3Store)
+
+    @contextlib.contextmanager
+    def _explaining(self) -> Iterator[None]:
+        try:
+            yield
+        except (BaseError, FileNotFoundError) as error:
+            raise SliceStoreAway(f"cannot upload to {self._target}: {_first_line(error)}") from None
+
+
+def _open(target: str) -> S3Store | HTTPStore:
+    if target.startswith(("http://", "https://")):
+        return HTTPStore(target, client_options=_CLIENT)
+    if not target.startswith("s3://"):
+        raise ValueError("a store's address begins with s3://, https:// or http://")
+    # Without these, the library would ask the cloud's metadata address for some.
+    key_id, key = os.environ.get("AWS_ACCESS_KEY_ID"), os.environ.get("AWS_SECRET_ACCESS_KEY")
+    if not (key_id and key):
+        raise ValueError("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+    return S3Store.from_url(target, access_key_id=key_id, secret_access_key=key, client_options=_CLIENT)
+
+
+def _first_line(error: Exception) -> str:
+    return " ".join(str(error).partition("\n\n")[0].split())[:500]

@@ -1,0 +1,131 @@
+import asyncio
+import os
+import shutil
+import signal
+import time
+import tracemalloc
+from pathlib import Path
+
+import aiohttp
+import pytest
+from click.testing import CliRunner
+
+from shoal.cli.main import main
+from shoal.cluster.origin.depot import DAY_S
+from shoal.cluster.origin.uploads import check_trunk
+from shoal.cluster.publishing import publish
+from shoal.errors import BadInput
+from shoal.model.toy import make_toy, vary_toy
+from tests.clusters import chat, chat_body, eventually, reference_reply, roles_of, signal_each, status_when
+from tests.slice_stores import FaultyStore, away, flipping_a_bit, seaweedfs
+
+
+def held(coordinator, part):
+    return {path.name for path in (Path(coordinator["dir"]) / "library" / part).glob("*")}
+
+
+def test_the_trunk_is_checked_a_layer_at_a_time(tmp_path):
+    model = make_toy(tmp_path, layers=40, experts=4, hidden=512, intermediate=512, architecture="deepseek_v3")
+    sizes = model.manifest.files(with_slices=False).values()
+    tracemalloc.start()
+    check_trunk(model)
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak_bytes < 2 * max(sizes) < sum(sizes) / 2
+    model.path(model.manifest.layers[-1].hash).write_bytes(b"rot")
+    with pytest.raises(BadInput, match="damaged"):
+        check_trunk(model)
+
+
+@pytest.mark.cluster
+async def test_a_model_is_served_from_a_real_s3_store(up, tmp_path, monkeypatch):
+    model = make_toy(tmp_path / "toy")
+    slices, upload = (
+        model.manifest.slices_by_hash(),
+        ["model", "upload", str(tmp_path / "toy"), "s3://models/toy"],
+    )
+    with seaweedfs(tmp_path / "store", monkeypatch) as url:
+        refused = CliRunner().invoke(main, upload, env={"AWS_SECRET_ACCESS_KEY": "another"})
+        assert (refused.exit_code, "403" in refused.output) == (2, True)
+        assert f"all {len(slices)} slices" in CliRunner().invoke(main, upload).output
+        cluster = up("--model", tmp_path / "toy", slice_store=f"{url}/toy/")
+        assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+        assert not held(cluster.coordinators[0], "files") & slices.keys()
+
+        name = min(slices)
+        async with aiohttp.ClientSession() as session:
+            async with session.get(f"{cluster.url}/slices/{name}") as whole:
+                assert await whole.read() == model.read(name)
+            async with session.get(f"{cluster.url}/slices/{name}", headers={"Range": "bytes=10-"}) as rest:
+                assert (rest.status, await rest.read()) == (206, model.read(name)[10:])
+            assert (await session.get(f"{cluster.url}/slices/{model.manifest.ends.hash}")).status == 404
+
+
+@pytest.mark.cluster
+async def test_each_key_is_made_once_and_an_empty_coordinator_needs_no_store(up, tmp_path):
+    old, new = make_toy(tmp_path / "old"), make_toy(tmp_path / "new", seed=1)
+    slices = old.manifest.slices_by_hash()
+    async with FaultyStore(old, new) as store:
+        options = "--model", tmp_path / "old", "--coordinators", 3, "--workers", 0
+        cluster = await asyncio.to_thread(up, *options, slice_store=store.url)
+        await eventually(lambda: all(held(each, "ready") for each in cluster.coordinators))
+        assert store.downloads == dict.fromkeys(slices, 1)
+
+        store.fault, emptied = away, cluster.coordinators[-1]
+        await cluster.kill(emptied)
+        shutil.rmtree(emptied["dir"])
+        cluster.restart(emptied)
+        await eventually(lambda: held(emptied, "ready"))
+        assert held(emptied, "keys") >= slices.keys()
+
+        async def killing_an_origin(request, data):
+            if store.downloads.keys() - slices.keys():
+                store.fault = None
+                signal_each(roles_of(cluster.coordinators[1], "origin"), signal.SIGKILL)
+            return aiohttp.web.Response(body=data)
+
+        store.fault = killing_an_origin
+        await publish(tmp_path / "new", cluster.url)
+        assert store.fault is None
+        await eventually(lambda: all(new.version in held(each, "ready") for each in cluster.coordinators))
+
+
+@pytest.mark.cluster
+async def test_a_store_that_is_away_or_wrong_costs_only_time(up, tmp_path):
+    old = make_toy(tmp_path / "old")
+    new = vary_toy(old, tmp_path / "new", seed=1)
+    trunk_only = shutil.copytree(
+        tmp_path / "new", tmp_path / "trunk", ignore=lambda *_: new.manifest.slices_by_hash()
+    )
+    async with FaultyStore(old) as store:
+        cluster = await asyncio.to_thread(up, "--model", tmp_path / "old", slice_store=store.url)
+        [coordinator] = cluster.coordinators
+        old_keys = list((Path(coordinator["dir"]) / "library" / "keys").iterdir())
+        for path in old_keys:
+            os.utime(path, (time.time() - 2 * DAY_S,) * 2)
+
+        with pytest.raises(BadInput, match="answered 404: run `shoal model upload`"):
+            await publish(trunk_only, cluster.url)
+        store.models, store.fault = [old, new], flipping_a_bit
+        with pytest.raises(BadInput, match="does not have that hash"):
+            await publish(trunk_only, cluster.url)
+        assert held(coordinator, "keys") == old.manifest.slices_by_hash().keys()
+        store.fault = away
+        assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+
+        async def wrong_for_a_first_device(request, data):
+            name = request.match_info["name"]
+            if name in held(coordinator, "keys") and name not in spoilt and name not in old.manifest.files():
+                spoilt.add(name)
+                return await flipping_a_bit(request, data)
+            return aiohttp.web.Response(body=data)
+
+        store.fault, spoilt = wrong_for_a_first_device, set()
+        await publish(trunk_only, cluster.url, until_serving=True)
+        assert await chat(cluster.url, chat_body(2)) == reference_reply(tmp_path / "new", chat_body(2))
+        assert spoilt == new.manifest.slices_by_hash().keys()
+
+        await status_when(cluster.url, lambda status: len(status["versions"]) == 1)
+        await eventually(lambda: old.version not in held(coordinator, "files"))
+        await asyncio.sleep(0.2)
+        assert all(path.exists() for path in old_keys), "late claims need them for a day"

@@ -1,0 +1,79 @@
+import asyncio
+
+import pytest
+from aiohttp import web
+from click.testing import CliRunner
+
+from shoal.cli.main import main
+from shoal.errors import BadInput
+from shoal.model.slice_store import SliceStore
+from shoal.model.toy import make_toy
+from tests.slice_stores import FaultyStore, away, flipping_a_bit
+
+
+@pytest.fixture
+def model(tmp_path):
+    return make_toy(tmp_path, layers=1)
+
+
+async def too_long(request, data):
+    return web.Response(body=data + b"\0")
+
+
+async def a_login_page(request, data):
+    return web.Response(text="<html>Please log in</html>")
+
+
+async def private(request, data):
+    raise web.HTTPForbidden
+
+
+def breaking_off(heeds_ranges):
+    async def answer(request, data):
+        start = request.http_range.start if heeds_ranges else 0
+        response = web.StreamResponse(status=206 if heeds_ranges else 200)
+        response.content_length = len(data) - start
+        await response.prepare(request)
+        await response.write(data[start : start + len(data) // 3])
+        await asyncio.sleep(0.05)
+        response.force_close()
+        return response
+
+    return answer
+
+
+@pytest.mark.parametrize(
+    ("fault", "cause"),
+    [
+        (flipping_a_bit, "does not have that hash"),
+        (too_long, "does not have that hash"),
+        (a_login_page, "does not have that hash"),
+        (away, "answered 503"),
+        (private, "let anyone read"),
+        (breaking_off(heeds_ranges=False), "is away"),
+    ],
+)
+async def test_only_the_right_bytes_are_taken(model, fault, cause):
+    async with FaultyStore(model) as store:
+        store.fault = fault
+        with pytest.raises(BadInput, match=cause):
+            await SliceStore(store.url).read(model.manifest.slices[0][0])
+
+
+async def test_a_download_that_breaks_resumes(model):
+    info = model.manifest.slices[0][0]
+    async with FaultyStore(model) as store:
+        store.fault = breaking_off(heeds_ranges=True)
+        assert (await SliceStore(f"{store.url}/").read(info))[:] == model.read(info.hash)
+    assert store.downloads[info.hash] >= 3
+
+
+@pytest.mark.parametrize(
+    ("target", "cause"), [("s3://models", "AWS_ACCESS_KEY_ID"), ("models", "begins with")]
+)
+def test_an_upload_without_a_key_or_an_address_is_refused(model, tmp_path, monkeypatch, target, cause):
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
+    monkeypatch.setattr("shoal.model.uploading.S3Store", None)  # Were it made, it would look for a key.
+    result = CliRunner().invoke(main, ["model", "upload", str(tmp_path), target])
+    assert result.exit_code == 2
+    assert cause in result.output
