@@ -23,7 +23,7 @@ IDENTITIES = [
 
 @contextlib.contextmanager
 def seaweedfs(folder, monkeypatch):
-    """Yields the address at which anyone reads the bucket `models`. The environment has its key."""
+    """Yields where the bucket `models` is read, and where it takes PUTs. The environment has its key."""
     folder.mkdir()
     (folder / "s3.json").write_text(json.dumps({"identities": IDENTITIES}))
     first = reserve_ports(8)
@@ -42,10 +42,11 @@ def seaweedfs(folder, monkeypatch):
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", KEY)
     with contextlib.chdir(folder):  # A socket's path must be short.
         server.start()
+    plain_url = f"http://127.0.0.1:{ports['filer']}/buckets/models"
     try:
-        _when_up(server, f"http://127.0.0.1:{ports['filer']}/buckets/models/first", "PUT", b"." * 4096)
+        _when_up(server, f"{plain_url}/first", "PUT", b"." * 4096)
         _when_up(server, f"{endpoint}/models/first", "GET", None)
-        yield f"{endpoint}/models"
+        yield f"{endpoint}/models", plain_url
     finally:
         server.kill()
 

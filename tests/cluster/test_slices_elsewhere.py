@@ -44,7 +44,7 @@ async def test_a_model_is_served_from_a_real_s3_store(up, tmp_path, monkeypatch)
         model.manifest.slices_by_hash(),
         ["model", "upload", str(tmp_path / "toy"), "s3://models/toy"],
     )
-    with seaweedfs(tmp_path / "store", monkeypatch) as url:
+    with seaweedfs(tmp_path / "store", monkeypatch) as (url, _):
         refused = CliRunner().invoke(main, upload, env={"AWS_SECRET_ACCESS_KEY": "another"})
         assert (refused.exit_code, "403" in refused.output) == (2, True)
         assert f"all {len(slices)} slices" in CliRunner().invoke(main, upload).output

@@ -1,5 +1,6 @@
 """Imports that are killed, short of disk, fed by a hub, or asked for again."""
 
+import asyncio
 import datetime
 import hashlib
 import json
@@ -14,13 +15,16 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import httpx2
 import huggingface_hub
 import pytest
+from obstore.store import S3Store
 
 from shoal.cluster.local import SHOAL
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.importing import find_or_import, import_model
 from shoal.model.importing.checkpoint import Checkpoint
+from shoal.model.slice_store import SliceStore
 from tests.model.checkpoints import DEEPSEEK, edit_json, make_checkpoint
+from tests.slice_stores import KEY, KEY_ID, seaweedfs
 
 SAME = {"name": "tiny", "date": datetime.date(2030, 2, 3)}
 SAME_OPTIONS = ["--name", "tiny", "--date", "2030-02-03"]
@@ -32,7 +36,7 @@ def fit_once(*given):
     calibration.Calibration.fit = lambda *_: os.kill(os.getpid(), 9)
     return fit(*given)
 calibration.Calibration.fit = fit_once
-import_model(*sys.argv[1:])
+import_model(*sys.argv[1:3], upload="".join(sys.argv[3:]))
 """
 
 
@@ -73,6 +77,30 @@ def test_a_killed_import_resumes_to_the_same_version(deepseek, tmp_path, opened,
     assert opened == list(range(first_part, 9))
     assert resumed.version == import_model(source, tmp_path / "whole", **SAME).version
     assert {path.name for path in out.rglob("*")} == {"manifest.json", "files", *resumed.manifest.files()}
+
+
+def test_an_import_moves_each_layer_to_a_store_and_resumes(deepseek, tmp_path, opened, monkeypatch):
+    whole, out, target = import_model(deepseek, tmp_path / "whole", **SAME), tmp_path / "model", "s3://models"
+    slices = whole.manifest.slices_by_hash()
+    with seaweedfs(tmp_path / "store", monkeypatch) as (url, _):
+        with monkeypatch.context() as patch, pytest.raises(BadInput, match=r"will resume it.*403"):
+            patch.setenv("AWS_SECRET_ACCESS_KEY", "another")
+            import_model(deepseek, tmp_path / "refused", upload=target)
+        for loses_a_slice, first_part in (True, 2), (False, 3):
+            shutil.rmtree(out, ignore_errors=True)
+            killed = subprocess.run([sys.executable, "-c", KILLED_AT_THE_THIRD_LAYER, deepseek, out, target])
+            assert killed.returncode == -signal.SIGKILL
+            assert {slices[path.name].layer for path in out.rglob("*") if path.name in slices} == {1}
+            if loses_a_slice:
+                keys = {"access_key_id": KEY_ID, "secret_access_key": KEY}
+                bucket = S3Store("models", client_options={"allow_http": True}, **keys)
+                bucket.delete(whole.manifest.slices[0][0].hash)
+            opened.clear()
+            assert import_model(deepseek, out, upload=target, **SAME).version == whole.version
+            assert opened == list(range(first_part, 9))
+            assert {path.name for path in (out / "files").iterdir()} == whole.manifest.files().keys() - slices
+            for info in slices.values():
+                assert asyncio.run(SliceStore(url).read(info))[:] == whole.read(info.hash)
 
 
 def test_the_disk_is_checked_first(deepseek, tmp_path, opened, monkeypatch):

@@ -8,7 +8,8 @@ from shoal.cli.main import main
 from shoal.errors import BadInput
 from shoal.model.slice_store import SliceStore
 from shoal.model.toy import make_toy
-from tests.slice_stores import FaultyStore, away, flipping_a_bit
+from shoal.model.uploading import Uploader
+from tests.slice_stores import FaultyStore, away, flipping_a_bit, seaweedfs
 
 
 @pytest.fixture
@@ -58,6 +59,15 @@ async def test_only_the_right_bytes_are_taken(model, fault, cause):
         store.fault = fault
         with pytest.raises(BadInput, match=cause):
             await SliceStore(store.url).read(model.manifest.slices[0][0])
+
+
+async def test_a_slice_of_several_parts_is_uploaded_by_s3_and_by_http(tmp_path, monkeypatch):
+    model = make_toy(tmp_path / "toy", layers=1, experts=16, hidden=512, intermediate=512)
+    [[info]] = model.manifest.slices
+    with seaweedfs(tmp_path / "store", monkeypatch) as (url, plain_url):
+        for bucket, prefix in ("s3://models", "a"), (plain_url, "b/"):
+            assert list(Uploader(f"{bucket}/{prefix}").upload(model.files, [info])) == [info]
+            assert (await SliceStore(f"{url}/{prefix}").read(info))[:] == model.read(info.hash)
 
 
 async def test_a_download_that_breaks_resumes(model):

@@ -84,12 +84,15 @@ def serve_slices(folder: Path, listen: str, port: int) -> None:
 @click.option("--slice-mb", type=float, help="The largest slice.  [default: 16 experts, up to 800 MB]")
 @click.option("--name", help="As clients see it.  [default: from SOURCE]")
 @click.option("--date", type=click.DateTime(["%Y-%m-%d"]), help="For the chat template.  [default: today]")
-def import_(source: str, out: Path, slice_mb: float | None, name: str | None, date: datetime | None) -> None:
+# DeepSeek-V3 then leaves 20 GB in OUT, not 674. Only a cluster with a `slice_store` can serve such a
+# folder, so use it for those (journal/slice-store.md).
+@click.option("--upload", metavar="TARGET", help="Move each finished layer's slices there: see `upload`.")
+def import_(source: str, out: Path, date: datetime | None, **options: Any) -> None:
     """Convert a checkpoint into the folder OUT. Run again after a kill, it resumes.
 
     SOURCE is a folder, or a name on Hugging Face: DeepSeek-V3, Granite MoE, Qwen3-MoE, or a Llama to draft.
     """
-    model = import_model(source, out, slice_mb=slice_mb, name=name, date=date.date() if date else None)
+    model = import_model(source, out, date=date.date() if date else None, **options)
     if not has_known_calls(Text(model)):
         click.echo("Its chat template has an unknown form of calls, so tools will be refused.", err=True)
     _describe(model)

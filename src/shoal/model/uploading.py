@@ -50,6 +50,10 @@ class Uploader:
         with ThreadPoolExecutor(PARALLEL_SLICES) as threads:
             yield from threads.map(upload_one, infos)
 
+    def move(self, files: Path, infos: Iterable[SliceInfo]) -> None:
+        for info in self.upload(files, infos):
+            (files / info.hash).unlink(missing_ok=True)
+
     def _put(self, info: SliceInfo, data: bytes) -> None:
         with self._explaining():
             self._store.put(info.hash, data, use_multipart=None if self._is_s3 else False)

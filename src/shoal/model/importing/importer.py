@@ -36,7 +36,9 @@ from shoal.model.importing.convert_trunk import LayerConverter, convert_ends
 from shoal.model.importing.generation import read_generation
 from shoal.model.importing.progress import PROGRESS_FOLDER, ImportedPart, Progress
 from shoal.model.importing.source import FolderSource, HubSource
+from shoal.model.slice_store import SliceStoreAway
 from shoal.model.trunk.weights import encode_weights, load_ends
+from shoal.model.uploading import Uploader
 
 _DEFAULT_EXPERTS_PER_SLICE = 16
 _PHONE_SLICE_MB = 800
@@ -51,9 +53,13 @@ def import_model(
     slice_mb: float | None = None,
     name: str | None = None,
     date: datetime.date | None = None,
+    upload: str | None = None,
 ) -> Model:
-    """`source` is a folder, or a name on Hugging Face. `date` is the chat template's "today", for good."""
-    out = Path(out)
+    """`source` is a folder, or a name on Hugging Face. `date` is the chat template's "today", for good.
+
+    With `upload`, the slices go to that slice store, and at most one layer of them is ever in `out`.
+    """
+    out, uploader = Path(out), Uploader(upload) if upload else None
     _check_vacant(out)
     origin = (
         FolderSource(Path(source)) if Path(source).is_dir() else HubSource(str(source), out / PROGRESS_FOLDER)
@@ -66,15 +72,16 @@ def import_model(
     generation = read_generation(origin.folder, tokenizer, chat)
     per_slice = _experts_per_slice(shape, slice_mb)
 
-    writer, progress = FolderWriter(out), Progress(out, f"{stamp} {per_slice} {ARITHMETIC_REVISION}")
+    writer = FolderWriter(out)
+    progress = Progress(out, f"{stamp} {per_slice} {ARITHMETIC_REVISION}", uploader)
     with _alone_in(out):
         try:
             # Each thread has its own products, so BLAS needs no more.
             with ThreadPoolExecutor(usable_cores()) as pool, threadpool_limits(1, "blas"):
                 progress.resume(writer, pool)
-                _check_disk(checkpoint, out, len(progress.parts))
+                _check_disk(checkpoint, out, len(progress.parts), keeps_slices=not upload)
                 _Conversion(checkpoint, writer, pool, per_slice).run(progress, tokenizer)
-        except OSError as error:
+        except (OSError, SliceStoreAway) as error:
             raise BadInput(f"the import stopped, and the same command will resume it: {error}") from None
         if origin.stamp() != stamp:
             raise BadInput(f"{source} changed during the import: run it again")
@@ -93,7 +100,8 @@ def import_model(
                 stop_tokens=generation.stop_tokens,
                 default_max_tokens=generation.max_tokens,
                 sampling_defaults=generation.sampling,
-            )
+            ),
+            with_slices=not upload,
         )
         progress.finish()
     return model
@@ -187,12 +195,13 @@ def _experts_per_slice(shape: Architecture, slice_mb: float | None) -> int:
     return -(-shape.experts // slices)
 
 
-def _check_disk(checkpoint: Checkpoint, out: Path, parts_done: int) -> None:
+def _check_disk(checkpoint: Checkpoint, out: Path, parts_done: int, *, keeps_slices: bool) -> None:
     """A weight takes a byte, and one of the embedding takes four."""
     shape = checkpoint.config.architecture
     parts = range(parts_done, shape.depth + 1)
     model_bytes = sum(map(checkpoint.trunk_weights, parts))
-    model_bytes += sum(part > shape.dense_layers for part in parts) * shape.experts * _expert_bytes(shape)
+    layers = sum(part > shape.dense_layers for part in parts)
+    model_bytes += (layers if keeps_slices else min(layers, 1)) * shape.experts * _expert_bytes(shape)
     if not parts_done:
         model_bytes += 3 * shape.vocab * shape.hidden + 4 * shape.context * shape.head_dim
     needed_bytes = model_bytes * _DISK_MARGIN + checkpoint.download_room_bytes

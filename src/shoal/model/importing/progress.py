@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from shoal.model.format import FileInfo, FolderWriter, SliceInfo, hash_file, is_writers_file
+from shoal.model.uploading import Uploader
 
 PROGRESS_FOLDER = "importing"
 
@@ -29,10 +30,13 @@ class ImportedPart(msgspec.Struct, frozen=True):
 
 
 class Progress:
-    """`recipe` says all that the parts depend on. What was made under another is removed."""
+    """`recipe` says all that the parts depend on. What was made under another is removed.
 
-    def __init__(self, out: Path, recipe: str) -> None:
-        self._out = out
+    With an uploader, a part's slices leave the disk once its record is written and the store has them.
+    """
+
+    def __init__(self, out: Path, recipe: str, uploader: Uploader | None) -> None:
+        self._out, self._uploader = out, uploader
         self._folder = out / PROGRESS_FOLDER / hashlib.sha256(recipe.encode()).hexdigest()[:16]
         self.parts: list[ImportedPart] = []
 
@@ -42,9 +46,10 @@ class Progress:
         is_resumed = any(_OWN_FOLDER.fullmatch(path.name) for path in begun)
         self._folder.mkdir(parents=True, exist_ok=True)
         while part := self._read(len(self.parts)):
-            if not all(pool.map(_is_whole, map(writer.path, part.hashes()))):
+            uploaded = {info.hash for info in part.slices if self._uploader and self._uploader.has(info)}
+            if not all(pool.map(_is_whole, map(writer.path, set(part.hashes()) - uploaded))):
                 break
-            self.parts.append(part)
+            self._keep(part)
         kept = {file_hash for part in self.parts for file_hash in part.hashes()}
         for path in files.iterdir() if is_resumed else ():
             if is_writers_file(path) and path.name not in kept:
@@ -53,7 +58,12 @@ class Progress:
     def add(self, part: ImportedPart) -> None:
         record = msgspec.msgpack.encode(part)
         (self._folder / str(len(self.parts))).write_bytes(hashlib.sha256(record).digest() + record)
+        self._keep(part)
+
+    def _keep(self, part: ImportedPart) -> None:
         self.parts.append(part)
+        if self._uploader:
+            self._uploader.move(self._out / "files", part.slices)
 
     def finish(self) -> None:
         for path in self._folder.parent.glob("*"):
