@@ -50,3 +50,33 @@ with its grammars, stop strings and tokens that are taken back, and asks for ano
 
 It is the toy with DeepSeek-V3's shape. The safetensors library writes a file only whole, so `ToySlice` writes the header itself, and the weights in chunks of 1 MiB. PCG64 can jump ahead, so a download resumes at any byte.
 All toys are now made so. A test holds the bytes equal to the library's, and no toy's version changed.
+
+## What it costs
+
+Each figure is from one run, on four cores of a crowded AMD EPYC VM, with slices of 705 MB and revision 1 of the arithmetic. They show sizes, and are no benchmark of speed.
+
+`python -m benchmarks.model.seeded FOLDER --layers 2` served two layers of 32 experts from three coordinators, with workers that kept slices in memory alone:
+
+| Step | Seconds | |
+| --- | --- | --- |
+| Publish, and make the keys | 17 | A library has 0.6 GB of the model's 3.4. The origin that we watched peaked at 0.8 GB |
+| Workers fill | 13 | One with a budget of 1.4 GB peaks at 1.4 GB, and writes no slice |
+| 8 replies of 24 tokens, while a worker and then the leader are killed | 9 | |
+| Check all 8 in C | 11 | All are equal |
+| Check one in NumPy | 32 | It is equal |
+
+Two layers of all 256 experts, which are 22.6 GB:
+
+| | Core-seconds | Peak memory | 58 layers (derived) |
+| --- | --- | --- | --- |
+| `shoal model seeded` | 39 | 1.3 GB | 19 core-minutes, so hashing needs no second machine |
+| One sweep in C, of 32 made-up replies of 64 tokens, generating the slices | 94 | 12.4 GB | 46 core-minutes, and 17 GB with the whole vocabulary |
+
+**Drafts from text are good for prose, and poor for calls.** Of eleven Granite replies of up to 64 tokens, eight took one sweep, one took two, and one three. The last took 21, and we put that down to
+its being the one tool call, whose markup is in no recorded field. All were found equal. Rendering the recorded message through the chat template should draft the markup too; we have not tried it.
+
+## Not done
+
+- Nothing has run at 58 layers, or against a store other than SeaweedFS, or over TLS. Uploads were tested with slices of 13 MB.
+- Coordinators reach the store directly, and not through a proxy.
+- A store that trickles bytes for ever is waited for, and the origin repairs no other file meanwhile.

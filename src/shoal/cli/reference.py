@@ -44,7 +44,7 @@ MAX_RECORD_BYTES = 1 << 28
 @click.option("--plain", is_flag=True, help="The bodies are those of /v1/completions, with a prompt.")
 @click.option("--responses", is_flag=True, help="The bodies are those of /v1/responses, with an input.")
 @click.option("--check", is_flag=True, help="Check recorded replies together, with one layer in memory.")
-# The C kernels are several times as fast (journal/slice-store.md), but a cluster runs them too, so their
+# The C kernels are far quicker (journal/slice-store.md), but a cluster runs them too, so their
 # mistakes would go unseen. Use them where NumPy would take hours, and check a sample without them.
 @click.option("--c-kernels", is_flag=True, help="With --check: compute in C, not in NumPy.")
 @click.option("--slice-store", metavar="URL", help="With --check: where the slices are, if not in MODEL_DIR.")
