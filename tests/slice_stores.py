@@ -6,6 +6,7 @@ import os
 import time
 import urllib.request
 from collections import Counter
+from pathlib import Path
 
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -49,6 +50,8 @@ def seaweedfs(folder, monkeypatch):
         yield f"{endpoint}/models", plain_url
     finally:
         server.kill()
+        for part, port in ports.items():  # It has no option for where these go.
+            Path(f"/tmp/seaweedfs-{part}-grpc-{port + 1}.sock").unlink(missing_ok=True)
 
 
 def _when_up(server, url, method, data):

@@ -27,7 +27,7 @@ class Uploader:
         """`target` is s3://BUCKET/PREFIX, or an HTTP address."""
         self._target = target
         try:
-            self._store = _open(target)
+            self._store = _open(target.rstrip("/"))
         except (BaseError, ValueError) as error:
             raise BadInput(f"cannot upload to {target}: {_first_line(error)}") from None
 
