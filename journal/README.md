@@ -13,6 +13,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [API keys for 40,000 volunteers](volunteer-keys.md)
 - [Chains of drafts](chains.md)
 - [Checking every result](checking-results.md)
+- [Compact proofs](compact-proofs.md)
 - [Convoys for busy layers](convoys.md)
 - [Credit](credit.md)
 - [The time that the tests take](test-time.md)

@@ -1,4 +1,99 @@
 # Compact proofs
 
 Under chats of real length the fleet's uplinks are full, and four fifths of a row's bytes are proofs. A proof's values have about 19 bits,
-of which the model needs six. [The manual](../docs/compact-proofs.md) has the protocol that sends only those.
+of which the model needs six. [The manual](../docs/compact-proofs.md) has the protocol that sends only those, and its figures.
+Unless a table says otherwise, the runs here shared a crowded machine, so trust their bytes and their virtual time more than their microseconds.
+
+## The options
+
+A prototype compared these at 7168 x 2048 with Gaussian weights, and on Granite 3.1 1B, where emulated FP8 had a KL of 0.0154 and the exact recipe 0.0042.
+
+| Option | A row, kB | KL | Verdict |
+| --- | --- | --- | --- |
+| Exact proofs | 93.5 | 0.0042 | Kept for small calls, claims, devices next door and old versions |
+| Coarser inputs and weights | 18% less | 0.0154 | It uses all of FP8's allowance |
+| A quarter of the neurons dropped | 12% of a proof less | 0.075 | A key covers all neurons, so it can't check a subset |
+| Truncated products | 73.6 | 0.0078 | The fallback, since it needs no new cryptography |
+| **Rounded accumulators, with a proof of the rounding** | 52.8, in calls of 50 | 0.0066 | Built |
+| Rounded sums too | 33.5, in calls of 128 | 0.0081 | Not built. A sum's step is unknown until its proofs arrive |
+
+High bits with an approximate check would let one wrong value hide in the others' rounding. Witnesses that return only a fingerprint would let two devices collude.
+
+## What a review changed
+
+A model-run review of the prototype found these, and the product has each fix and a test for it.
+
+- With the nonce known before the inputs, ten of ten forgeries passed, since the work is not hashed. So each call draws its own nonce last, hedges too.
+- Two scripts gave a zero gate different shifts. The rule is now a comparison that is exact in float64.
+- A challenge of zero failed an honest prover, which divided by it. The prover now divides nowhere, for one more multiplication in eight.
+- Counts had many encodings, and the scratch had no bound.
+
+The product is stricter than that review in three ways. Counts are sent only for the shifts that the call has. Each shift's counts must have their own total,
+whose mean the dispatcher knows, so no means are sent. And a rounded value may have 31 bits with its sign, and not 32.
+
+## Choices
+
+**The proof is made from the packed exact proofs,** in a step of its own. Unpacking them again is a small part of the proving. In return the CUDA backend needs nothing,
+and a receipt keeps exact proofs for its claim. The step runs on the worker's event loop, where it takes about as long as the largest call that is computed there.
+
+**A nonce is an offer.** A worker without C kernels, or whose prover fails its known answer, sends exact proofs. The first byte tells the kinds apart.
+
+**A slice says that it is rounded, and the work does not.** So keys, claims and the reference need no second source. It says so by a longer `layout`, which a native worker
+of 0.2.1 refuses. A browser of 0.2.1 would not notice, and would be barred for its sums. So a hello names its arithmetic, and both the market and the dispatcher heed that.
+A real worker of 0.2.1 served the old version through a publish, and then showed the reason why it was idle.
+
+**`shoal model toy` stays at revision 1,** so that a seed gives the version that it always gave. The bench asks for revision 2.
+
+## The prover's roofline
+
+A leaf costs 8.5 multiplications in the field and about ten additions: some 620 operations on lanes, or 77 instructions with AVX-512. At two of those a cycle and 3 GHz,
+which is what a shared core gives, that is 13 ns a leaf, or 53 µs a piece (derived). One C type holds one, four or eight elements, so every path has the same source.
+
+| µs a piece, in calls of 64 | |
+| --- | --- |
+| The prototype, in scalar C | 236 |
+| Portable C, with 128-bit products | 221 |
+| AVX2 | 108 |
+| AVX-512 | 71 |
+| WebAssembly in Node, one lane | 353 |
+| WebAssembly, two lanes. It lost: each product needs two shuffles | 439 |
+
+A phone takes 3 ms to upload that piece, so a quicker prover would gain little. In the browser its expert takes 2.4 ms.
+
+## How large a batch is
+
+I expected the threshold of 16 to be enough. But a phone's batch was sized by time, at 14 exact proofs, so phones never reached it, and never learned that they could be quicker.
+Now a batch grows with the pool's fullness, from what already waits. Nothing waits longer for it to fill, and a pool under half full has the batches that it had.
+A call for proofs alone also has its own limit, since it has no sums: 150 pieces at real width, where other calls have 50.
+
+These are single runs of `benchmarks.dispatch.one_layer` for 6 s, in virtual time, with no outage. Work is a share of the bound.
+The first fleet has a layer of `real-chat`. The second is `phones-fifth` with four times its chats.
+
+| | Real chats: work | kB a row | Median check, s | Phones: work | kB a row |
+| --- | --- | --- | --- | --- | --- |
+| Exact proofs | 1.01 | 101 | 0.27 | 1.13 | 130 |
+| Compact, with the old batches | 1.23 | 77 | 0.26 | 1.26 | 107 |
+| Up to twice as large, and 128 at most | 1.45 | 61 | 0.43 | 1.39 | 99 |
+| Three times, and 128 | 1.53 | 59 | 0.59 | 1.42 | 101 |
+| **Three times, and 64** | **1.56** | 61 | 0.51 | **1.44** | 101 |
+| Five times, and 64 | 1.62 | 63 | 0.62 | 1.47 | 99 |
+| Five times, and 128 | 1.62 | 59 | 0.83 | | |
+
+With 128, phones took about 73, which is padded to 128, and their uplinks were a quarter idle. Five times gains 4% more, but checks then take longer still, and I had no whole cluster's gaps to judge that by.
+
+**Sums are now the limit.** With real chats the GPUs are full, and laptops take rows at four sums each. Without GPUs, sums are two thirds of a row. More needs rounded sums.
+
+Below half load the gain is unsteady. Two runs of `fifth` had rows of 65 and 93 kB, as the proofs went to laptops or to phones, which stay under 16.
+
+## Runs that went badly
+
+- `row_bytes` once gave 62 kB a row and fewer rows than 0.2.1, at 717 a second against 929. Simulations shared its four cores, on which 36 devices had to prove.
+- The black-box check's first run with colluders failed. No lie passed, among 7,515 right compact proofs and 14 false ones. But on four cores of a machine
+  with a load of 86, three short chats took over 8 s, and no chat with tools or choices completed. At the toy's width a compact proof is larger than an exact one,
+  and the check's thin links charge real bytes.
+
+## What the emulator charges
+
+It has always charged what the toy's uniform weights would take at full width, which is 101 kB a row. The 110 kB of the bound is only a yardstick, and Gaussian weights take 93.5.
+A compact result is charged by the same method: the exact values' bytes less the bits that are rounded off, plus counts, messages and blend at full width.
+A test holds both to real frames. Proving is charged at 0.25 ms for 4,096 leaves, padding included, and three times that on a phone.

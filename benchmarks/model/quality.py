@@ -4,7 +4,8 @@
 
 Exits with 1 unless the perplexity is within 1% and the top-1 agreement is at least 96%.
 
-Granite 3.1 1B-A400M Instruct, on four texts of English and code. The second row is of 0.1.0's import:
+Granite 3.1 1B-A400M Instruct, on four texts of English and code. These imports were not rounded, and the
+second is 0.1.0's. docs/compact-proofs.md has a rounded one.
 
     context   transformers   Shoal   top-1   KL
     2,048     4.852          4.862   97.3%   0.0037

@@ -87,6 +87,12 @@ def changed(array, place, amount):
     return copy
 
 
+def test_a_worker_whose_prover_fails_its_known_answer_sends_exact_proofs(case, monkeypatch):
+    monkeypatch.setattr(compact, "_kernels_are_right", compact._kernels_are_right.__wrapped__)
+    monkeypatch.setattr(compact, "KNOWN_ANSWER", "another")
+    assert compact.compact(case.slices, case.work, case.exact, BINDING) == case.exact
+
+
 def test_every_implementation_gives_the_known_transcript():
     slices, work = expert.known_call(rounded=True)
     asked = slices, work, compute(slices, work)[1], compact.KNOWN_BINDING

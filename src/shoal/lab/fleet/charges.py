@@ -21,7 +21,7 @@ FURTHER_ROW_COST = 0.1  # Of an expert's first row.
 RESULT_HEADER_BYTES = len(frames.pack_result(0, b"", b""))
 HEADER_WORDS, COUNT_WORDS, PICK_WORDS = HEADER.size // 2, COUNT.size // 2, PICK.size // 2  # Of 16 bits.
 VECTOR_OVERHEAD_BYTES = packing.HEADER.size + 7 / 16  # And the mean padding of its last byte.
-PROVING_S_PER_LEAF = 0.25e-3 / 4096  # On a server's core with no vector instructions: the slowest path.
+PROVING_S_PER_LEAF = 0.25e-3 / 4096  # On a server's core in portable C.
 
 
 def _magnitude(terms: int) -> float:
