@@ -38,6 +38,9 @@ Each limping dispatcher was judged so once, and never flapped. One sound dispatc
 The runs ended as the rows were due back, and in two of them the last 2 s had a p99 of 0.29 s. That may be the clients hanging up. In virtual time, a row took 11 to 12 ms from the first 0.2 s, both at a standby
 that had only sent probes and at a primary that had limped.
 
+`python -m checks local --seed 9331 --seconds 170 --calm-s 20 --lease-s 8 --faults limps` passed, and a dispatcher of each coordinator was judged to limp in it.
+A rolling upgrade from `8a0946a` under load kept the promises too. Each ran once.
+
 ## What was left
 
 **The first five seconds probably belong to the engines.** [Their moves are metered](slow-engines.md), since an engine that is slow from its load would throw replies back and forth. A limp does not come from the load.
