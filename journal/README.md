@@ -14,6 +14,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Chains of drafts](chains.md)
 - [Checking every result](checking-results.md)
 - [Compact proofs](compact-proofs.md)
+- [Conversations that stay on an old version](old-versions.md)
 - [Convoys for busy layers](convoys.md)
 - [Credit](credit.md)
 - [The time that the tests take](test-time.md)
@@ -36,6 +37,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Narrow slices on slow phones](narrow-slices.md)
 - [One address, or one account, against everybody else](greed.md)
 - [One dispatch policy for any fleet](dispatch-rules.md)
+- [One scheduler, and one draft a pass](one-scheduler.md)
 - [One throttle on prompts](prompt-window.md)
 - [Packing sums and proofs near their entropy](packing.md)
 - [Platoons: fewer packets without a barrier](platoons.md)

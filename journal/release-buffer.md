@@ -59,3 +59,27 @@ and the buffer could grow by only 4% of a stride a token. The same record, repla
 | **The same, fading over 10 s, and with 99.5%** | 0.164 | 0.248 |
 
 Without fading, the stretch from a run's ramp lasted into its first window, and cost one fleet 22%. With it, that is 10%.
+
+## Why the p99 gap is up to 1.4 times the median
+
+On a steady fleet it is not. In virtual time the ratio is 1.07. With six of `fifth.toml`'s layers on a quiet machine it was 1.13 to 1.20, in four runs, and fronts and clients added only 2 to 4 ms of that.
+
+The rest comes with slow spells, in which every pass or check takes longer for a few seconds. The buffer runs dry, over 1% of tokens are late, and the stretch grows toward its limit of 0.4.
+It then stays for some ten seconds after the spell. On the quiet machine, 70 to 94% of the longest hundredth of gaps were the buffer's own choice. On a crowded one, where a pass swung between 103 and 196 ms, most were late tokens.
+
+We recorded when each token was sampled and checked, and replayed that through the real buffer under other rules. With today's rules, the replay is within 5% of the run.
+Cells are the p99, the p99.9 and the median, in ms. The crowded runs had an eighth of the fleet, on two cores.
+
+| | Quiet | Quiet, with drafts | Crowded | Crowded, with real chats |
+| --- | --- | --- | --- | --- |
+| **As it is** | 118, 135, 106 | 112, 118, 101 | 244, 312, 125 | 330, 406, 135 |
+| No stretch | 109, 233, 105 | 110, 231, 99 | 294, 369, 125 | 344, 422, 134 |
+| A buffer four times as deep | 118, 133, 107 | 112, 116, 102 | 237, 279, 133 | 286, 373, 139 |
+| A late token waits two more passes, to refill the buffer | 109, 379, 105 | 109, 391, 99 | 532, 607, 124 | 624, 772, 132 |
+| The pace quickens only over 7 s | 118, 133, 108 | 116, 124, 104 | 252, 294, 134 | 326, 403, 135 |
+
+We expected the stretch to be the fault. Without it a quiet run's p99 is up to 8% shorter, but one token in a thousand waits twice as long, and crowded runs are worse. Refilling only hides stalls beyond the 99th percentile.
+The deeper buffer gains nothing on a quiet machine, and keeps the text 0.1 to 0.4 s further behind. It gained 2 to 16% in four crowded traces, so try it first where machines are shared.
+**No rule here can gain more than a tenth on a quiet machine. The pass itself must get shorter.**
+
+One change was free. A reply that is all checked used to leave at twice its pace, and now leaves at eight times. In the same replays it ends 70 ms sooner, or 140 ms with drafts, at the same p99 and median.
