@@ -322,7 +322,95 @@ _FRESH = [
     _asked("lists", "Tag a recipe for vegan chili.", "set_tags", tags=(ANY, some(prose(30), 1, 5))),
     _asked("lists", "Make a poll: tea, coffee or juice?", "add_poll", options=(ANY, some(TEXT, 2, 4))),
 ]
+# Each text has a fitting label, though often not the word that a model would use by itself.
+_LABELS = [
+    _asked("labels", text, f"save_{key}", **{key: (right, TEXT | {"enum": sorted([right, *others.split()])})})
+    for text, key, right, others in [
+        (f"Classify: {_REVIEW}", "sentiment", "neutral", "positive negative"),
+        ("Classify: It is all right, I suppose.", "sentiment", "positive", "negative"),
+        ("Classify: The worst hotel of my life.", "sentiment", "NEG", "POS NEU"),
+        (f"Triage: {_BUG}", "type", "bug_report", "feature_request question"),
+        ("Route: I was charged twice.", "team", "billing", "tech_support sales"),
+        ("Route: My router keeps rebooting.", "team", "tech", "billing sales"),
+        ("Triage: Checkout is down for everyone!", "priority", "high", "low medium"),
+        (f"Classify: {_NEWS}", "topic", "transport", "sport tech politics"),
+        ("Classify: Chip maker unveils a faster processor.", "topic", "Sci/Tech", "World Sports Business"),
+        ("Classify: The central bank raises its rates.", "topic", "economy", "health sport culture"),
+        ("Which language is this? Obrigado pela ajuda.", "language", "pt", "en es fr"),
+        ("Which language is this? Dank je wel.", "language", "other", "English German Danish"),
+        ("Classify: I can't believe they lied to me again!", "emotion", "anger", "joy sadness fear"),
+        ("Classify: I got the job!", "emotion", "happy", "sad angry scared"),
+        ("Classify: Please end my subscription.", "intent", "cancel", "upgrade refund other"),
+        ("Classify: Where is my parcel?", "intent", "order_status", "return_item change_address"),
+        ("Classify: Lunch at noon tomorrow?", "label", "not_spam", "spam"),
+        ("Classify this expense: a taxi to the airport.", "category", "travel", "meals office other"),
+        ("Classify this product: wireless earbuds.", "category", "Electronics", "Clothing Home Toys"),
+        ("A man sleeps. Does it follow that he runs?", "relation", "contradicts", "entails neutral"),
+        # The second twenty.
+        ("Triage: Could you add a dark mode?", "type", "feature", "bug docs"),
+        ("Route: I forgot my password.", "queue", "account_access", "payment_issue shipping_delay"),
+        ("Route: The mug came broken.", "reason", "damaged_in_transit", "wrong_item no_longer_needed"),
+        ("Classify: I love it, best purchase ever!", "sentiment", "very_positive", "mixed very_negative"),
+        ("Classify: You are all idiots.", "label", "harassment", "self-harm violence safe"),
+        ("We have started on the task.", "status", "IN_PROGRESS", "TODO DONE"),
+        ("The job is 20 hours a week.", "contract", "part-time", "full-time freelance"),
+        ("I paid with my Visa.", "method", "creditCard", "bankTransfer cash"),
+        ("Classify this film: astronauts meet aliens.", "genre", "scifi", "romcom western"),
+        ("She lives in Manchester, England.", "country", "GBR", "USA DEU FRA"),
+        ("Route: My chest hurts when I climb stairs.", "ward", "cardiology", "dermatology orthopaedics"),
+        ("Classify: Play some jazz.", "intent", "PlayMusic", "GetWeather BookRestaurant"),
+        ("Classify this log line: disk is 91% full.", "level", "warn", "debug info error"),
+        ("Classify: Amount due 420 euros, within 30 days.", "document", "invoice", "resume contract"),
+        ("I eat no meat, but I like cheese.", "diet", "vegetarian", "vegan omnivore"),
+        ("Show temperatures as in the United States.", "unit", "fahrenheit", "celsius"),
+        ("Route: How many vacation days have I left?", "department", "human_resources", "it legal"),
+        ("Classify: Your account is locked, click here.", "threat", "phishing_attempt", "malware none"),
+        ("Send the report every Monday.", "frequency", "WEEKLY", "DAILY MONTHLY"),
+        ("Which language is this? print('hi')", "language", "python3", "javascript cpp"),
+        # These were first run after the rule for an enum's words was chosen.
+        ("Classify this book: a life of Marie Curie.", "shelf", "nonfiction", "fiction poetry"),
+        ("Route: The lift is stuck on floor three.", "team", "maintenance", "housekeeping front_desk"),
+        ("Classify this commit: rename a variable.", "kind", "refactor", "feat fix chore"),
+        ("The parcel is on the van, and comes today.", "state", "out_for_delivery", "pending delivered"),
+        ("The client called off the meeting.", "state", "canceled", "confirmed tentative"),
+        ("I have a doctorate in physics.", "degree", "PhD", "Bachelor Master"),
+        ("Classify this expense: the electricity bill.", "category", "utility", "rent grocery"),
+        ("She has led teams for fifteen years.", "level", "senior", "junior mid"),
+        ("Please reach me by text message.", "channel", "sms", "email phone_call"),
+        ("Sort by price, the dearest first.", "order", "desc", "asc"),
+        ("Classify: Yeah, great, another delay.", "tone", "sarcasm", "praise inquiry"),
+        ("Check: The moon is made of cheese.", "verdict", "REFUTES", "SUPPORTS NOT_ENOUGH_INFO"),
+        ("We sell shoes through our website.", "industry", "ecommerce", "fintech healthcare"),
+        ("I'll get there on my bicycle.", "mode", "cycling", "driving walking transit"),
+        ("Someone hit my parked car.", "claim", "auto_collision", "home_fire auto_theft"),
+        ("I want to fly there and back.", "trip", "roundtrip", "oneway multicity"),
+        ("Classify: Water boils at 100 degrees.", "subject", "science", "math history"),
+        ("It is pouring outside.", "weather", "rain", "sun snow cloud"),
+        ("She may view the files, but not edit them.", "access", "readonly", "readwrite admin"),
+        ("Classify the name: United Nations.", "entity", "ORG", "PER LOC"),
+    ]
+]
+# Each text lacks a fact that its schema requires. These are not ordinary: an error is the right end.
+_GAPS = [
+    _asked("gaps", text, action, **{key: (ANY, schema) for key, schema in fields.items()})
+    for text, action, fields in [
+        ("Bob Ray has no middle name.", "add_person", {"first": TEXT, "middle": TEXT}),
+        ("Ann called, and left no number.", "log_call", {"caller": TEXT, "phone": TEXT}),
+        ("Kim's blood type is not known.", "add_patient", {"blood": {"enum": ["A", "B", "AB", "O"]}}),
+        ("We don't know Jo's allergies.", "add_patient", {"name": TEXT, "allergies": some(TEXT)}),
+        ("Max has no address on file.", "add_client", {"name": TEXT, "address": closed(city=TEXT)}),
+        ("It is unknown if Lee smokes.", "add_patient", {"name": TEXT, "smokes": FLAG}),
+        ("Ship it to Vienna, Austria.", "ship", {"country": {"enum": ["Australia", "Canada"]}}),
+        ("Ship it to Lagos, Nigeria.", "ship", {"country": {"enum": ["Niger", "Mali"]}}),
+    ]
+]
 PROMPTS = {
     name: [prompt for group in groups for prompt in group]
-    for name, groups in (("tuned", _TUNED), ("held-out", _HELD_OUT), ("fresh", _FRESH))
+    for name, groups in (
+        ("tuned", _TUNED),
+        ("held-out", _HELD_OUT),
+        ("fresh", _FRESH),
+        ("labels", _LABELS),
+        ("gaps", _GAPS),
+    )
 }

@@ -176,9 +176,22 @@ def test_an_engine_that_cannot_hold_the_whole_reply_keeps_back_what_is_in_doubt(
     assert fleet.metric("chats") == fleet.metric("kv_promised_bytes") == 0
 
 
-@pytest.mark.parametrize(("wish", "kept"), [("650", "65"), ("1,250", "1"), ('"unknown"', "")])
-def test_a_refusal_is_the_references_under_lies_and_drafts_and_after_any_move(monkeypatch, wish, kept):
-    text, options = f'{{"a": {wish}}}', held_to(closed(a=DOSE))
+@pytest.mark.parametrize(
+    ("schema", "wish", "kept"),
+    [
+        (DOSE, "650", "65"),
+        (DOSE, "1,250", "1"),
+        (DOSE, '"unknown"', ""),
+        ({"type": "boolean"}, '"unknown"', ""),
+        ({"type": "boolean"}, "null", ""),
+        ({"type": "string"}, "null", ""),
+        ({"const": [1, 2]}, "[1, 3]", "[1, "),
+    ],
+)
+def test_a_refusal_is_the_references_under_lies_and_drafts_and_after_any_move(
+    monkeypatch, schema, wish, kept
+):
+    text, options = f'{{"a": {wish}}}', held_to(closed(a=schema))
     script(monkeypatch, {text: 160})
     with pytest.raises(ValueRefused) as raised:
         Held(options)

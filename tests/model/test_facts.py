@@ -84,7 +84,19 @@ def refusal(options):
             (INTEGER, wish, "an integer")
             for wish in ('"unknown"', '""', "unknown", "Infinity", "<5", "\u221262")
         ),
-        ({"type": "boolean"}, "null", "true or false"),
+        *(({"type": "boolean"}, wish, "true or false") for wish in ("null", '"unknown"', "unknown", '""')),
+        *((TEXT, wish, "a string") for wish in ("null", "None", '["x", "y"]')),
+        *(({"enum": ["x", "y"]}, wish, 'one of ["x", "y"]') for wish in ("null", '["x", "y"]')),
+        *((closed(x=DOSE), wish, "an object") for wish in ("null", '[{"x": 1}, {"x": 2}]')),
+        ({"anyOf": [TEXT, INTEGERS]}, "null", "a string or a list"),
+        (INTEGERS, "null", "a list"),
+        (NUMBER, "5;6", "a decimal number"),
+        *(
+            ({"enum": ["Australia", "Niger", "Guinea-Bissau"]}, wish, 'one of ["Australia"')
+            for wish in ('"Austria"', '"Nigeria"', '"Niger-Congo"', '"Guinea"')
+        ),
+        ({"enum": ["no"], "maxLength": 9}, '"never"', 'one of ["no"]'),
+        *(({"enum": [[1, 2]]}, wish, "one of [[1, 2]]") for wish in ("[1, 2, 3]", "[1]", "[]")),
         (INTEGERS | {"maxItems": 3}, "[40, 15, 70, 22]", "of at most 3 items"),
         (INTEGERS | {"maxItems": 0}, "[true]", "of 0 items"),
         (INTEGERS | {"minItems": 3}, "[40, 15]", "of at least 3 items"),
@@ -118,6 +130,22 @@ def test_a_whole_answer_is_a_value_too(monkeypatch, schema, wish):
     assert "the answer" in refusal(held_to(schema))
 
 
+@pytest.mark.parametrize(
+    ("schema", "wish", "limits"),
+    [
+        ({"enum": [[640, 480], [800, 600], "auto"]}, "[640, 360]", "[640, 480]"),
+        ({"enum": [[640, 480], [800, 600]]}, "[640, 600]", "[640, 480]"),
+        ({"const": {"n": 5}}, '{"n": 7}', "5"),
+        ({"const": {"n": [{"m": 50}]}}, '{"n": [{"m": 5}]}', "50"),
+        ({"const": ["9600"]}, '["14400"]', '"9600"'),
+    ],
+)
+def test_a_number_inside_a_listed_value_is_the_models_too(monkeypatch, schema, wish, limits):
+    script(monkeypatch, {f'{{"a": {wish}}}': 60})
+    message = refusal(held_to(closed(a=schema)))
+    assert "'a'" in message and limits in message
+
+
 def test_the_error_has_the_path_through_references_and_choices(monkeypatch):
     drugs = {"type": "array", "items": {"anyOf": [{"$ref": "#/$defs/drug"}, TEXT]}}
     schema = closed(drugs=drugs) | {"$defs": {"drug": closed(mg={"allOf": [DOSE]})}}
@@ -133,6 +161,9 @@ def test_the_error_has_the_path_through_references_and_choices(monkeypatch):
         (closed(a=DOSE), '{"a": 30, "b": 1}', '{"a": 30}'),
         (closed(a=DOSE), '{"a": 30}\nSo.', '{"a": 30}\n'),
         (closed(a=DOSE), '{"a": "30"}', '{"a": 30}'),
+        (closed(a={"type": "boolean"}), '{"a": "false"}', '{"a": false}'),
+        (closed(a={"enum": ["scifi"]}), '{"a": "sci-fi"}', '{"a": "scifi"}'),
+        (closed(a=TEXT), "Note: b", '{"a": "b"}'),
         (closed(a=DOSE), "```json", '{"a": 30}'),
         (closed(a=DOSE), '{"dose": 30}', '{"a": 30}'),
         (closed(a=DOSE, b=DOSE), '{"a": 30}', '{"a": 30, "b": 2}'),
@@ -140,7 +171,7 @@ def test_the_error_has_the_path_through_references_and_choices(monkeypatch):
         (closed(a=TEXT | {"maxLength": 4}), '{"a": "8004", "b": 1}', '{"a": "8004"}'),
         (closed(a=TEXT | {"maxLength": 4}), '{"a": "b\nc"}', r'{"a": "b\nc"}'),
         (closed(a=TEXT), '{"a": "b', '{"a": "b"}'),
-        (closed(a={"enum": ["no"], "maxLength": 9}), '{"a": "never"}', '{"a": "no"}'),
+        (closed(a={"enum": ["no"], "maxLength": 9}), '{"a": "hardly"}', '{"a": "no"}'),
         (closed(a=INTEGERS | {"maxItems": 2}), '{"a": [1, 2], "b": 1}', '{"a": [1, 2]}'),
     ],
 )
@@ -185,6 +216,15 @@ def test_a_calls_arguments_are_values_too(monkeypatch, dialect, wish):
         (DOSE, '"650"', 500),
         (DOSE, '"-62"', 62),
         ({"type": "boolean"}, "null", "false"),
+        ({"type": "boolean"}, '"unknown"', "false"),
+        ({"type": "boolean"}, '"true"', "false"),
+        (TEXT, "null", '"Bob"'),
+        (TEXT, '["x", "y"]', '"x"'),
+        ({"enum": ["x"]}, "null", '"x"'),
+        (INTEGERS, "null", []),
+        (closed(x=DOSE), "null", '{"x": 1}'),
+        ({"enum": [[1, 2]]}, [1, 3], [1, 2]),
+        ({"enum": [[1, 2]]}, [1, 2, 3], [1, 2]),
         (TEXT | {"maxLength": 2}, '"abc"', '"ab"'),
         (INTEGERS | {"maxItems": 1}, [1, 2], [1]),
     ],
@@ -197,6 +237,12 @@ def test_arguments_that_come_before_their_name_are_not_mended_by_a_second_try(
     assert "'a' in its call of 'give'" in refusal(calling(LISTED, give=closed(a=schema), **others))
 
 
+def test_a_second_try_may_not_put_another_number_in_quotes(monkeypatch):
+    start = '<tool_call>[{"arguments": {"a": 650}, "name": "give"'
+    script(monkeypatch, {start + "}]": 60, start + ', "arguments": {"a": "65"}}]': 40})
+    assert "a string" in refusal(calling(LISTED, give=closed(a=TEXT), note=closed()))
+
+
 @pytest.mark.parametrize(("first", "second"), [("30", "30"), ("$1,250.50", "1250.5"), ("-3 kg", "-3")])
 def test_a_second_try_may_take_a_number_out_of_its_quotes(monkeypatch, first, second):
     start = f'<tool_call>[{{"arguments": {{"a": "{first}"}}, "name": "give"'
@@ -205,7 +251,7 @@ def test_a_second_try_may_take_a_number_out_of_its_quotes(monkeypatch, first, se
     assert generate(calling(LISTED, give=closed(a=NUMBER), note=closed()), 300).text == mended
 
 
-PIECES = ['",', '"]', '"],', '"}', ' "-', " -", "007", "250", " /", " //"]
+PIECES = ['",', '"]', '"],', '"}', ' "-', " -", "007", "250", " /", " //", "neutral", "null", "Nora"]
 
 
 @functools.cache
@@ -226,6 +272,9 @@ def merging():
         ({"minLength": 1}, ['"a", "b": 1}', '"a"}'], "a"),
         (NUMBER, ['"-62"}', "62}", "-62}"], -62),
         (DOSE, ['"-62"}', "62}", "-62}"], None),
+        ({"enum": ["negative", "positive"]}, ['"neutral"}', '"positive"}'], "positive"),
+        (TEXT, ["null}", '"Bob"}'], None),
+        (TEXT, ["Nora}", '"Nora"}'], "Nora"),
         (NUMBER, ["007}", "1}"], None),
         (NUMBER, ["1,250}", "1}"], None),
         (NUMBER, ["9 / 4}", "9}"], None),

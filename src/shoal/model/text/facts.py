@@ -2,7 +2,7 @@
 
 A number's sign, digits and end are the model's, and so are a string's characters and a list's length.
 If the grammar refuses one of those, the reply ends with `ValueRefused`. If it refuses anything else, such as
-a key, a bracket or a string outside an enum, the model is pushed to a token that is allowed.
+a key, a bracket or the first token of an enum's word, the model is pushed to a token that is allowed.
 """
 
 import codecs
@@ -20,7 +20,9 @@ from shoal.model.text.limits import (
     Fields,
     boolean_limits,
     digit_limits,
+    enum_limits,
     key_limits,
+    kind_limits,
     list_limits,
     number_limits,
     string_limits,
@@ -36,9 +38,10 @@ _NUMBER_IN_TEXT = re.compile(r"-?[0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,3})?")
 _DIGITS = re.compile("[0-9]+")
 _QUOTED_MINUS = re.compile(r"[\"'$(]+-")
 # Null, None, NaN or a list. One value in its place would be made up.
-_NO_SINGLE_VALUE = re.compile(r"[nN\[]")
+_NO_SINGLE_VALUE = re.compile(r"(?:n|nil|null|none|nan)\b|\[", re.IGNORECASE)
+_BOOLEAN = re.compile(r"(?:t|true|yes|f|false|no)\b", re.IGNORECASE)
 # What the model may write after a value that it has ended: punctuation, a comment, a fence, a tag or nothing.
-_AFTER_VALUE = re.compile(r"\s*(?:[,;}\]`#<]|//|/\*|\n|\Z)")
+_AFTER_VALUE = re.compile(r"\s*(?:[,}\]`#<]|//|/\*|\n|\Z)")
 # Anything else after a quote shows that it belongs to the string, as in href="#top".
 _AFTER_STRING = re.compile(r"\s*(?:[,}\]\n]|\Z)|\s+(?:#|//|/\*)")
 _LONGEST_NAME = 200
@@ -51,14 +54,27 @@ class ValueRefused(Exception):
 class Place:
     """The first character that the grammar refuses of a token, and where in the JSON that would stand."""
 
-    def __init__(self, fields: Fields, tool: str, cursor: Cursor, wish: str, may_end_number: bool) -> None:
+    def __init__(
+        self,
+        fields: Fields,
+        tool: str,
+        cursor: Cursor,
+        wish: str,
+        may_end_number: bool,
+        is_begun: bool = False,
+    ) -> None:
         self._fields, self._tool, self._cursor = fields, tool, cursor
         self._may_end_number = may_end_number
+        # Earlier tokens hold a part of this string. An enum's word would then be chosen by its spelling.
+        self._is_begun = is_begun
         self.wish = wish  # From that character on. Empty if the model wants to end its reply.
 
     def refusal(self) -> ValueRefused | None:
         """None if another token here would change no value."""
         path = self._cursor.path
+        for depth, parts in enumerate(self._fields.along(path)[:-1]):
+            if (limits := enum_limits(parts, (list, dict))) and self._changes_member:
+                return _refusal(self._tool, path[:depth], limits)
         if self._cursor.container and (limits := self._limits_of_container()):
             return _refusal(self._tool, path[:-1], limits)
         if limits := self._limits_of_value():
@@ -67,6 +83,13 @@ class Place:
 
     def refusal_of_number(self) -> ValueRefused:
         return _refusal(self._tool, self._cursor.path, self._number_limits())
+
+    def check_quoted(self, text: str) -> None:
+        """The model wants a quote here, and then this text."""
+        parts = self._parts()
+        is_number = number_limits(parts) and re.match("[-+$.0-9]", text)
+        if not (is_number or (boolean_limits(parts) and _BOOLEAN.match(text))):
+            raise _refusal(self._tool, self._cursor.path, kind_limits(parts))
 
     @property
     def is_before_number(self) -> bool:
@@ -78,9 +101,9 @@ class Place:
 
     @property
     def needs_next_token(self) -> bool:
-        """Only that tells "30" from "unknown", and whether a number is over or goes on as in 1,250."""
+        """Only that tells "30" or "true" from "unknown", and whether a number goes on as in 1,250."""
         if self.wish == '"':
-            return self.is_before_number
+            return self.is_before_number or (self._is_before_value and bool(boolean_limits(self._parts())))
         return self.wish == "," and self._cursor.state == "word" and self._cursor.written[-1].isdigit()
 
     @property
@@ -88,6 +111,25 @@ class Place:
         cursor = self._cursor
         lacks_colon = cursor.container and not cursor.container.is_list and ":" not in cursor.gap
         return cursor.state == "before" and not lacks_colon
+
+    @property
+    def _is_at_joint(self) -> bool:
+        """Of an enum's word that is not whole yet, as if the model wants sci-fi for scifi."""
+        begun = self._cursor.written[1:]
+        return self.wish.startswith(("-", "_", " ")) and not any(
+            begun in (part.enum or []) for part in self._parts()
+        )
+
+    @property
+    def _changes_member(self) -> bool:
+        """Of a list or an object that an enum lists whole."""
+        cursor = self._cursor
+        if self.is_in_string:
+            return self._is_begun or any(map(str.isdigit, cursor.written + self.wish))
+        is_in_list = bool(cursor.container and cursor.container.is_list)
+        return bool(self._limits_of_value()) or (
+            (is_in_list or self._is_before_value) and not self.wish.isspace()
+        )
 
     def _limits_of_value(self) -> str:
         cursor, wish = self._cursor, self.wish
@@ -98,9 +140,15 @@ class Place:
                 return number_limits(self._parts())
             case "before" if self._is_before_value and _NO_SINGLE_VALUE.match(wish):
                 parts = self._parts()
+                if cursor.container or (wish == "null" and not self._tool):  # Else it may begin prose.
+                    return kind_limits(parts)
                 return number_limits(parts) or string_limits(parts) or boolean_limits(parts)
-            case "before" if self._is_before_value and _NO_PLAIN_NUMBER.match(wish.removeprefix('"')):
-                return number_limits(self._parts())
+            case "before" if self._is_before_value and _NO_PLAIN_NUMBER.match(word := wish.removeprefix('"')):
+                parts = self._parts()
+                is_other_word = cursor.container and not _BOOLEAN.match(word)
+                return number_limits(parts) or (boolean_limits(parts) if is_other_word else "")
+            case "string" if self._is_begun and not self._is_at_joint:
+                return string_limits(self._parts()) or enum_limits(self._parts(), str)
             case "string" if wish[:1].isdigit() or cursor.written[-1].isdigit():
                 return string_limits(self._parts()) or digit_limits(self._parts())
             case "string":
@@ -191,11 +239,13 @@ class Facts:
             return None
         fields, tool, cursor = found
         spelling, taken = self._vocabulary.spell(refused), self._vocabulary.allowed_bytes(allowed, refused)
+        is_begun = cursor.state == "string" and cursor.written != '"'
         cursor.feed(spelling[:taken].decode(errors="ignore"))
         if cursor.state in ("key", "string") and self._vocabulary.can_escape(allowed, reply, refused):
             return None
         wish = spelling[taken:].decode(errors="replace")
-        return Place(fields, tool, cursor, wish, not taken and self._vocabulary.may_end_number(allowed))
+        may_end_number = not taken and self._vocabulary.may_end_number(allowed)
+        return Place(fields, tool, cursor, wish, may_end_number, is_begun)
 
     def for_push(self, place: Place, allowed: Allowed, plain: Allowed) -> Allowed:
         """The choices in place of a refused token. They may begin any number, allowed or not."""
@@ -215,16 +265,15 @@ class Facts:
     def check_held(self, reply: list[int], following: int) -> None:
         """The reply's last token was let through since its place `needs_next_token`."""
         held, after = map(self._vocabulary.spell, (reply[-1], following))
-        if held == b",":
-            if after[:1].isdigit():
-                raise self._refusal_of_last_number(reply[:-1])
-        elif not re.match(rb"[-+$.0-9]", after):
-            raise self._refusal_of_last_number(reply)
+        if held != b",":
+            self._place_after(reply).check_quoted(after.decode(errors="replace"))
+        elif after[:1].isdigit():
+            raise self._place_after(reply[:-1]).refusal_of_number()
 
-    def _refusal_of_last_number(self, reply: list[int]) -> ValueRefused:
+    def _place_after(self, reply: list[int]) -> Place:
         found = self._json_at_end(reply)
         assert found
-        return Place(*found, wish=",", may_end_number=True).refusal_of_number()
+        return Place(*found, wish="", may_end_number=True)
 
     def check_drafts(self, reply: list[int]) -> None:
         """Arguments that came before their tool's name, and did not suit it, were written again."""
@@ -253,6 +302,8 @@ class Facts:
             return
         parts, limits = self._fields[tool].at(path), ""
         match first, second:
+            case _, list() | dict() if listed := enum_limits(parts, (list, dict)):
+                limits = listed
             case dict(), dict():
                 for key in filter(second.__contains__, first):
                     self._compare(tool, [*path, key], first[key], second[key])
@@ -261,15 +312,19 @@ class Facts:
                     self._compare(tool, [*path, index], *pair)
             case list(), list():
                 limits = list_limits(parts)
-            case Decimal() | list() | None, Decimal():
+            case list() | None, _:
+                limits = kind_limits(parts)
+            case Decimal(), Decimal():
                 limits = number_limits(parts)
             case str(), Decimal() if second not in _numbers_in(first):
                 limits = number_limits(parts)
-            case list() | None, bool():
+            case str(), bool() if first.lower() not in (("true", "yes") if second else ("false", "no")):
                 limits = boolean_limits(parts)
+            case Decimal(), str() if _DIGITS.search(second) and first not in _numbers_in(second):
+                limits = kind_limits(parts)
             case str() | Decimal(), str() if _DIGITS.findall(str(first)) not in ([], _DIGITS.findall(second)):
                 limits = string_limits(parts) or digit_limits(parts)
-            case str() | list() | None, str():
+            case str(), str():
                 limits = string_limits(parts)
         if limits:
             raise _refusal(tool, path, limits)

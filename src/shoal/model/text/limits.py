@@ -22,6 +22,7 @@ _FORMAT_HINTS = {
     "uri": "a full address, such as https://...",
     "duration": "in ISO 8601, such as PT1H30M",
 }
+_KIND_NAMES = {"string": "a string", "array": "a list", "object": "an object"}
 _LONGEST_LIMIT = 300  # Characters. An enum or a pattern may have far more.
 
 
@@ -31,13 +32,17 @@ class Fields(Document):
 
     def at(self, path: Path) -> list[Keywords]:
         """Every part of the schema that may apply to this value, whichever of its choices are taken."""
+        return self.along(path)[-1]
+
+    def along(self, path: Path) -> list[list[Keywords]]:
+        """The same for each value on the way there, from the whole answer on."""
         self._rules = Rules()  # Each look has the same budget, so that none depends on those before.
         with contextlib.suppress(TooIntricate):
-            parts = self._parts([self.root])
+            levels = [self._parts([self.root])]
             for step in path:
-                parts = self._parts(inner for part in parts for inner in within(part, step))
-            return parts
-        return []
+                levels.append(self._parts(inner for part in levels[-1] for inner in within(part, step)))
+            return levels
+        return [[]]
 
     def limits_keys(self, parts: list[Keywords]) -> bool:
         """By a pattern or a length, and not only by listing them."""
@@ -88,6 +93,19 @@ def number_limits(parts: list[Keywords]) -> str:
 
 def boolean_limits(parts: list[Keywords]) -> str:
     return "true or false" if any("boolean" in _types(part) for part in parts) else ""
+
+
+def kind_limits(parts: list[Keywords]) -> str:
+    """Empty only if no part says what kind of value this is."""
+    kinds = (_KIND_NAMES.get(kind, "") for part in parts if not part.enum for kind in _types(part))
+    limits = number_limits(parts) or string_limits(parts) or boolean_limits(parts)
+    return limits or _joined([enum_limits(parts), *kinds])
+
+
+def enum_limits(parts: list[Keywords], kind: type | tuple[type, ...] = object) -> str:
+    """Of the enums that list a value of this kind."""
+    enums = (part.enum for part in parts if any(isinstance(value, kind) for value in part.enum or []))
+    return _joined(f"one of {_to_json(enum)}" for enum in enums)
 
 
 def string_limits(parts: list[Keywords]) -> str:
