@@ -204,5 +204,8 @@ An independent review (model-run) read each test of these parts that lost or cha
 | `test_tools` and `test_doubts`: a call's tags | A tag alone may be XML | **Laxer, as the product is.** After other text, a `<tool_call>` of an unknown tool is now content. Known tools are guarded as before (broken) |
 | `test_schema_keywords`, `test_long_steps`, `allows` | Long steps are checked when a reply ends | Stricter: more steps must be exact |
 
-The reviewer made three changes itself, which nobody else has read. Two templates, in `test_tools` and `test_heeded_values`, now show a tool, since one that shows none is refused.
+The reviewer made three changes itself. Two templates, in `test_tools` and `test_heeded_values`, now show a tool, since one that shows none is refused.
+A further reader found those as strict, and so is the engine's test of progress in `test_doubts`, whose picks now wait for their masks: no assertion changed. Nobody else has read the third.
 The expected failures about quoted calls became a test of that [limit](../docs/tools.md#models-formats). Those replies are as they were.
+
+In `test_facts`, `"never"` for an enum of `"no"` is now an error, since the word was begun. `"hardly"` takes its place as a word that is still forced.

@@ -49,7 +49,7 @@ A further sentence, to copy values even if they don't fit, changed none of the 1
 - **Only the likeliest token causes an error.** Otherwise any unlucky draw at temperature 1 would. Its gain was not measured by itself.
 - **`1,250` in a last field.** The comma could also lead to a key too many, which must stay harmless. The model goes on for one token, and a digit there is an error. Otherwise the comma is taken back, for two passes.
 - **A string's beginning is not forced.** That might turn `Austin` into `TX`, but it would as well drop the 0 of a postcode.
-- **An enum of strings stays forced,** since choosing is its purpose, but not its digits. A model-run trial had a rate of `"14400"` come back as `"19200"`.
+- **An enum's first token stays forced,** since choosing is its purpose, but not its digits. A model-run trial had a rate of `"14400"` come back as `"19200"`.
 - **Leading zeros are an error.** The prototype stripped them from the text, which would no longer match its tokens' scores. None of the 14 errors had this cause.
 - **Arguments before a tool's name** are written again if they don't suit it. A second try could turn 650 into 500, so the two are compared when the reply ends.
 - **Several choices.** A refused choice waits for those before it, or the message would depend on which was quicker. An engine sends all its checked tokens before the error, since they may hold a stop string.
@@ -68,9 +68,9 @@ The tester (model-run) asked Granite for its scores, which show each token that 
 | `null` for a boolean | `false` | An error |
 | `<tool_call_name>search`, with a tool `search` | Other text | Left alone, unless the reply begins so |
 | A bare quote before `#`, `<` or `;` (a scripted model) | The string's end | An error |
-| `"Austria"` under an enum that lacks it | `"Australia"` | **Still forced,** since an enum of words is there to make the model choose |
+| `"Austria"` under an enum that lacks it | `"Australia"` | An error, [once the word is begun](#an-enums-words) |
 
-A `null` for a string without limits, an enum of words, an object or a list is still pushed too. The new errors left the held-out figures as they were.
+The new errors left the held-out figures as they were.
 All three errors of the fresh set were prose beyond `maxLength` in a call. Two other places for the limits gave more errors, and were dropped:
 
 | the limits stand | errors of 156, tuned and fresh | right facts, of 138 and 102 |
@@ -82,5 +82,45 @@ All three errors of the fresh set were prose beyond `maxLength` in a call. Two o
 Over all three sets, 17 of 468 replies end with an error, which is 3.6%.
 
 An older script, of a pattern that forbids emoji, expects 200 or 400 from a model that is biased to write one. It now gets the 422, so a copy that accepts this was run.
+
+## What a third reader found
+
+With a scripted model, these were still changed in silence, and are now errors: `null` or a list for a plain string, an enum or an object; `null` for a list; `"unknown"` for a boolean;
+the numbers and the length of a list or an object in an enum; and `5;6`, which became 5. The three ordinary sets kept their figures exactly: 12, 2 and 3 errors, and 106, 129 and 83 right facts.
+The gain on Granite is small. Of 48 replies whose text lacks a fact (`--prompts gaps`), five now end with an error: one `null`, and four countries.
+
+### An enum's words
+
+`--prompts labels` has 60 texts to classify, in three groups of 120 replies. An error is needless if a push would have given the right label. The first two rows are counted from the pushes.
+
+| an error for | replies | errors | needless |
+| --- | --- | --- | --- |
+| Any word outside the enum | First group | 7 | 6 |
+| One that shares its first letters with a listed word | First group | 4 | 4: `neutral` begins as `negative` does, yet the push gave `positive` |
+| One of which a token is written already | First two groups | 3 | 2: `sci-fi` for `scifi` |
+| **The same, but not at a hyphen, underscore or space inside a listed word** | All; the third was new | 3 | 0 |
+
+Before a word's first token, a push lets the model choose among all labels. After it, only spelling chooses: the three errors would have turned `MONDAY` into `MONTHLY`, and `fashion` twice into `fintech`.
+So the rule depends on the tokenizer. Where `Austria` is one token, the model still has to choose a listed country.
+Six more of the 360 replies ended with an error for the `days` of the weather tool, which was the wrong tool to call. So this set has 2.5% errors.
+
+### Which errors could go
+
+| the 17 errors of the three ordinary sets | count | could the value be kept? |
+| --- | --- | --- |
+| A wrong value: `Austin` for a state, `close` for a ticket's key | 6 | No |
+| More keywords than `maxItems` | 5 | No |
+| A wrong form: `6:45`, `EURO` | 3 | No. Padding or cutting would be a guess again |
+| Prose beyond `maxLength` | 2 | No |
+| Prose that fitted in both tries of a call, but was reworded | 1 | Yes |
+
+None was removed, and the last would only take 3.6% to 3.4%. To accept the second wording would also let `Ann` become `Bob`. The right fix is to dictate the fields that fitted in the second try, which is not built.
+
+### What is still open
+
+[Known issues](../docs/known-issues.md) lists these, which only a scripted model has shown. A number that is pushed into or out of its quotes is written again, and can't be compared with the first:
+tokens that were taken back are unknown to an engine that takes over. A bare quote before a comma looks like a string's end. A `[` at a reply's start may begin prose or a tag, and so is pushed.
+
+A template that shows no system message, or only a later one, also hides a `response_format` schema from the model. The schema still holds, but errors may be more common.
 
 **Tests.** `tests/model/test_facts.py`, `tests/front/test_refused_values.py`, and that of a refusal in `tests/engine/test_doubts.py`.

@@ -1,7 +1,7 @@
 """Some tokens are told only by those that follow. Nobody sees them until then, and they may be taken back.
 
 Where no tool may be called, a `<` may begin XML or a call. After an object's last number, a comma may lead to
-a key that the schema lacks, or go on as in 1,250. In a number's place, a quote may begin "30" or "unknown".
+a key that the schema lacks, or go on as in 1,250. A refused quote may begin "30", "true" or "unknown".
 
 A reply may be taken over after any token, and `max_tokens` may keep any that are held.
 So what is learned by taking tokens back may steer only the one token that replaces them.
