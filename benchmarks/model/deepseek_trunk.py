@@ -3,6 +3,7 @@
     taskset -c 0-7 python -m benchmarks.model.deepseek_trunk [--rows N]... [--context N]...
 
 It uses every core that it may. The peaks need AVX-512 with VNNI, and `cc`.
+The runs are in journal/cpu-trunk.md.
 """
 
 import ctypes
@@ -108,6 +109,8 @@ def measure(trunk: NativeTrunk, peaks: Peaks, chats: list[tuple], rows: int) -> 
 @click.option("--context", "contexts", multiple=True, default=[200, 1300])
 @click.option("--build", default=BEST_BUILD)
 def main(batch_sizes: list[int], contexts: list[int], build: str) -> None:
+    if BEST_BUILD != "avx512":
+        raise click.ClickException("this processor lacks AVX-512 with VNNI, which the peaks need")
     with tempfile.TemporaryDirectory() as folder:
         trunk, peaks = load_trunk(build, usable_cores(), Path(folder)), Peaks(usable_cores(), Path(folder))
     is_missed = False

@@ -1,0 +1,92 @@
+# A CPU trunk near the processor's limit
+
+At DeepSeek-V3's width the trunk costs more than all the rest of a coordinator. Its kernels reached 40 to 48% of the processor's peak.
+Each engine held its own 20 GB, and replies were scattered over the layers, so nearly every row read a layer's 233 MB for itself.
+No change below alters a bit of any logit, or the layout of a file or a page.
+
+**The kernels' figures are from 4 cores of a crowded Zen 5 VM.** The target is 70% of the peak for 32 rows on 8 quiet cores, and that has not been measured:
+the one quiet machine that we had lacked AVX-512.
+
+## What each change gains
+
+A batch's median milliseconds, and its share of the peak that was measured just before it. Each line adds to those above.
+All builds ran in one process, in turn, 24 batches each, with the supervisor's settings of malloc.
+
+| | 1 row, context 200 | 32 rows, 200 | 32 rows, 1,300 |
+| --- | --- | --- | --- |
+| 0.2.1's kernels | 8.4 | 31.1, 40% | 50.4, 48% |
+| Scratch memory is kept | 8.7 | 24.0, 51% | 49.4, 47% |
+| The new pool, smaller parts, and all threads for a lone row | 7.1 | 22.8, 56% | 45.9, 51% |
+| The rows' float steps run in parallel | 7.2 | 20.0, 60% | 44.4, 52% |
+| Tiles of 6 rows, which fetch weights at an even pace | 6.2 | 17.4, 71% | 38.9, 60% |
+| Latents are summed in runs of 256, with weights of three bytes | 6.0 | 17.2, 72% | 35.1, 67% |
+| Scales and the heads' rows are fetched early | 6.1 | 17.7, 72% | 34.9, 67% |
+| Weights are aligned, in huge pages | 5.9 | 16.9, 73% | 34.9, 68% |
+
+Fetching early shows only in middling batches: 8 rows went from 5.7 to 5.3 ms. `benchmarks.model.deepseek_trunk` then gave **71% at 200 and 68% at 1,300**.
+When the whole VM was busy it gave 52% at 200. `benchmarks.model.onednn` took 19.7 ms for the large matrices alone, against our 17.9 for the whole layer, in one run.
+
+The toy's rows take the same time as before, within 4%. Granite's layer is 1 to 11% quicker on one thread, and 9 to 29% on four.
+With AVX2 both are at worst 5% slower, which is a lone row of Granite at position 3,900.
+
+## What was tried
+
+- **Byte planes with repacked weights, and attention with a head in each lane,** gave a prototype 72% and 71% on 8 cores, for one shape and one instruction set.
+  We had put its gain down to the planes. But a 16-bit multiply-add is as quick as two of bytes: in the cache our tile does 194 of the peak's 204 billion products a second.
+  So one loop serves all shapes and builds, and only attention's 22-bit weights use bytes, where three replace two halves.
+- These gained nothing, or lost up to 5%: fetching into the first cache, fetching the next tile's inputs, a shorter distance for a lone row, carrying every 128 pairs,
+  runs of 512 latents, and tiles of two and three panels. With no weights read from memory at all, 32 rows were only 5% quicker.
+- The first new loop fetched only half of grouped attention's values, which cost Granite's long contexts 11 to 30%. On AVX2 it was up to 9% slower, until the sums were held in registers.
+
+## Threads
+
+The prototype pinned its threads, let them spin, and waited for all of them at each step. On a crowded host its delay grew fortyfold.
+Ours spin for 100 µs and then sleep, nobody waits for a helper that has not come, and the others take its parts.
+Replies and prompts now share the pool. Before, whichever came second ran on one thread.
+
+| busy processes on the same 4 cores | 0 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| 32 rows, 0.2.1, ms | 32 | 31 | 76 | 103 |
+| Now | 21 | 25 | 41 | 76 |
+
+## Groups
+
+We expected that replies would have to wait for each other, as they do for a crowded network. A simulated queue said otherwise. It had 58 layers, devices that take about 13 ms,
+and a batch of 1.1 ms plus 0.13 a row. Each cell is a token's mean and p99 time, in ms a layer.
+
+| | 16 chats | 96 chats | 250 chats |
+| --- | --- | --- | --- |
+| All ready replies in one batch, as before | 24, 26 | 99, 104 | 167, 170 |
+| The same, waiting up to 9 ms for others of their layer | 21, 23 | 92, 98 | 152, 154 |
+| One layer a batch: the oldest reply's | 21, 23 | 44, 49 | 72, 76 |
+| The fullest layer | 21, 24 | 37, 51 | 51, 79 |
+| **The layer whose replies have waited longest in all** | 21, 23 | **34, 45** | **50, 71** |
+| The same, waiting as long as the trunk's queue has lately been | 20, 22 | 35, 45 | 50, 73 |
+| The same, waiting up to 18 ms | 25, 27 | 37, 43 | 50, 69 |
+
+The order does the work, so there is no waiting and no timer. The engine counts the waits in batches. The price is CPU: groups grow only until the trunk keeps up,
+so 16 chats keep it busy, where waiting 9 ms left it 70% idle. Narrow trunks keep one batch for all layers, since a step costs them more than reading weights.
+
+## One copy
+
+Engines could have shared their weights' memory. But each would still have had only its own share of the chats to batch. So a wide model goes to one engine, with most of the cores.
+Its crash stops its machine's chats until they move, or until it has loaded the trunk again. Its one event loop will limit a large server, at a size that is not measured.
+
+## Whole clusters
+
+`real-width-fifth.toml`, cut to 64 chats, a ramp of 8 s and 15 s, on 16 quiet cores **with AVX2 only**. No answer was wrong.
+
+| | seed | reply tokens/s | with prompts | p99 gap, s | engine's ms a row |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.1, one engine of 12 threads | 9492 | 13.1 | 29 | 1.61 | 23.7 |
+| Now, by default | 9492 | 39.1 | 113 | 1.25 | 8.2 |
+| Now, by default | 9491 | 29.9 | 101 | 1.20 | 8.9 |
+
+This is one pair, and all were still reading their first prompts, so it does not establish a threefold gain. With three engines of four threads, 0.2.1 did not finish its audit in the time allowed.
+In the long twin those three held 14.6 GB, against 6.1 now. That twin gave no token within 27 s in either version. Its ramps are longer now, but have not been tried.
+**Neither file with all 58 layers has been run.**
+
+## Left to do
+
+Send the experts' rows before the shared expert, which saved the prototype a sixth of a layer's delay. Let prompts' rows join the replies' batches.
+AVX2 reaches only a quarter of AVX-512's peak, and Arm has only plain C.
