@@ -91,6 +91,14 @@ Below half load the gain is unsteady. Two runs of `fifth` had rows of 65 and 93 
 - The black-box check's first run with colluders failed. No lie passed, among 7,515 right compact proofs and 14 false ones. But on four cores of a machine
   with a load of 86, three short chats took over 8 s, and no chat with tools or choices completed. At the toy's width a compact proof is larger than an exact one,
   and the check's thin links charge real bytes.
+- A second run of that seed, at a load of 70, failed on time too: one error came 0.6 s late, and one 504 had no fault to excuse it. Again no lie passed.
+  The colluders add three processes every 15 s. The check has yet to run with them on a quiet machine.
+
+## Not measured
+
+No whole cluster at a scenario's size has run with compact proofs. So long prompts' first tokens are unknown, and so is what checks of twice the length do to
+gaps and first tokens under load: `one_layer` has no release buffer. In a cluster of 267 emulated devices, all 17 corrupt results were refused and no credit was lost.
+In virtual time a lone chat's median gap moved by -2 to +3%, and `fifth`'s short prompts took -1 to +6% longer to be read, with checks 3 to 9% quicker (three seeds).
 
 ## What the emulator charges
 

@@ -41,7 +41,9 @@ def bind_tables(tables):
 
 
 def bind_pool(pool, lineup, layer, rules):
-    return SimpleNamespace(**(vars(rules) | vars(layer) | vars(lineup) | vars(pool)))
+    return SimpleNamespace(
+        **(vars(rules) | vars(layer) | vars(lineup) | vars(pool)), most_proofs=pool.most_proofs
+    )
 
 
 def _pick_bytes(pool, data, offset, pick):
@@ -349,22 +351,24 @@ def deal(tables, pool, rows, standing_share, now):
     calls, reserved, holders = [], set(), _holders(tables, pool, inf, now)
     for place, rank in zip(pool.provers, pool.ranks, strict=True):
         holder = holders[place]
-        if holder.handicap_s == inf or not holder.is_free:
+        growth = 1 if holder.is_short or holder.next_door else pool.proof_growth
+        if holder.handicap_s == inf or holder.queue_s >= growth * holder.batch_s / 2:
             continue
         offers = [at for at, queue in enumerate(queues) if queue and at not in reserved]
         offers = [at for at in offers if may_take(holder, rank, at)]
         if not offers:
             continue
-        size = int(min(max(holder.batch_s / max(holder.proof_s, holder.expert_s) + 0.5, 1), pool.max_pieces))
+        fit = holder.batch_s / max(holder.proof_s, holder.expert_s)
+        size, most = (int(min(max(times * fit + 0.5, 1), pool.most_proofs)) for times in (1, growth))
         if sum(len(queues[at]) for at in offers) < size and not any(map(is_due, offers)):
             reserved.update(offers)
             continue
         batch = []
-        while offers and len(batch) < size:
+        while offers and len(batch) < most:
             longest = max(offers, key=wait_s)
             offers[offers.index(longest)] = offers[-1]  # As in C, since it decides ties.
             offers.pop()
-            pool.served_at[longest], room = now, size - len(batch)
+            pool.served_at[longest], room = now, most - len(batch)
             batch, queues[longest] = batch + queues[longest][:room], queues[longest][room:]
         items = [(row, mask_of(pick for _, pick in its)) for row, its in groupby(batch, itemgetter(0))]
         for row, picks in items:
