@@ -36,7 +36,7 @@ class Spoiler:
         at = self.rng.randrange(len(spoiled))
         spoiled[at] = self._spoil(spoiled[at])
         try:
-            self.refused += kernel(*spoiled) is None and kernel is not _kernels.load
+            self.refused += kernel(*spoiled) is None and kernel not in vars(_kernels).values()
         except REFUSALS:
             self.refused += 1
         return kernel(*arguments)

@@ -8,7 +8,7 @@ from shoal.dispatch import _kernels
 from shoal.dispatch.planning.layer import ServedLayer
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.tables import ITEM, Tables
+from shoal.dispatch.tables import ITEM, Move, Tables, Wait
 from shoal.model.experts.work import BOTH, PROOFS, SUMS, Row, encode_row
 
 HIDDEN = 16
@@ -60,6 +60,16 @@ class Traffic:
             self._send(pool, place, PROOFS, items)
         for _ in range(rng.randint(0, len(self.owed))):
             self._answer(*self.owed.pop(rng.randrange(len(self.owed))))
+        self._scan(pool)
+
+    def _scan(self, pool):
+        rng, bound, kernels = self.rng, self.tables.bound, self.kernels
+        kernels.soonest_prover(bound, pool.bound, rng.randrange(pool.layer.slice_count), 3, -1, self.now)
+        kernels.find_waiting(bound, rng.choice(list(Wait)))
+        kernels.take_overdue(bound, self.now)
+        kernels.judge_sums(bound)
+        for head, count in kernels.take_checked(bound):
+            kernels.take_totals(bound, head, count, lambda *parts: b"".join(parts))
 
     def _pool(self, number):
         rng, seats = self.rng, self.tables.seats
@@ -88,7 +98,12 @@ class Traffic:
     def _load(self, pool, count):
         rng, layer, head = self.rng, pool.layer, self.tables.rows.claim(count)
         data = b"".join(make_row(rng.sample(range(layer.experts), layer.top_k)) for _ in range(count))
-        self.kernels.load(self.tables.bound, pool.bound, head, data, self.now, rng.random() < 0.9)
+        self.kernels.load(
+            self.tables.bound, pool.bound, head, data, self.now + rng.randrange(2), rng.random() < 0.9
+        )
+        self.kernels.note_job(self.tables.bound, head, count, (head, count), rng.random() < 0.5)
+        if rng.random() < 0.1:
+            self.kernels.move_rows(self.tables.bound, head, count, Move.SPARED)
 
     def _send(self, pool, place, wants, items):
         call, seat, is_reply = (
@@ -97,13 +112,14 @@ class Traffic:
             self.rng.random() < 0.3,
         )
         self.kernels.write_call(self.tables.bound, pool.bound, call, seat, wants, items, is_reply, self.now)
+        self.kernels.note_sent(self.tables.bound, call, items, b"run", 0)
         self.owed.append((call, wants, items))
 
     def _answer(self, call, wants, items):
-        rng, tables, rows, each = self.rng, self.tables, self.tables.rows, np.frombuffer(items, ITEM)
+        rng, tables, each = self.rng, self.tables, np.frombuffer(items, ITEM)
         if rng.random() < 0.2:  # It is passed on, and may still be answered.
-            np.bitwise_or.at(rows.queued if wants == PROOFS else rows.unplaced, each["row"], each["picks"])
-        self.kernels.note_answer(tables.bound, call, self.now)
+            self.kernels.move(tables.bound, items, Move.PROOF_LOST if wants == PROOFS else Move.SUM_LOST)
+        self.kernels.note_answer(tables.bound, call, rng.choice([0.0, 0.01]), self.now)
         if wants & PROOFS:
             terms = [rng.getrandbits(60) for _ in range(np.bitwise_count(each["picks"]).sum())]
             self.kernels.note_proofs(tables.bound, items, terms)
@@ -113,5 +129,4 @@ class Traffic:
                 [(rng.randbytes(4), rng.getrandbits(60)) for _ in each],
             )
             self.kernels.note_sums(tables.bound, call, first, items, parts, rng.random() < 0.9)
-            tables.sums.taken[:] = False
         tables.calls.taken[call] = False

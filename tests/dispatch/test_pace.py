@@ -44,7 +44,7 @@ class Bench:
         self.overdue.append(self.now > calls.overdue_at[slot])
         if self.overdue[-1]:
             self.pace.on_overdue(calls.in_flight[slot])
-        _kernels.note_answer(self.tables.bound, slot, self.now)
+        _kernels.note_answer(self.tables.bound, slot, 0.0, self.now)
 
     def learn(self, slots):
         learn(self.seats, self.tables.calls, np.array(slots), RULES)

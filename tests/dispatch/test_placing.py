@@ -1,4 +1,4 @@
-"""Whom the kernels choose for a row. test_twins.py shows only that C and Python choose alike."""
+"""Whom the kernels choose for a row."""
 
 from math import inf
 

@@ -205,6 +205,41 @@ async def test_an_engines_bad_message_ends_only_its_own_link(served, rows):
     assert not served.ticker.failure.done()
 
 
+class Unwritable:
+    def __init__(self, transport):
+        self._transport = transport
+
+    def __getattr__(self, name):
+        return (lambda *_: 1 / 0) if name in ("send", "write") else getattr(self._transport, name)
+
+
+async def test_a_call_that_cannot_be_written_ends_only_its_devices_connection(served):
+    await served.holder(), await served.holder()
+    engine, devices = await served.engine(holders=2), served.dispatcher._lessor.devices
+    caller = served.dispatcher._planner.caller
+
+    def break_and_send(holder, *arguments):
+        del caller.send
+        holder.device.connection._transport = Unwritable(holder.device.connection._transport)
+        caller.send(holder, *arguments)
+
+    caller.send = break_and_send
+    await served.ask(*engine)
+    assert len(devices) == 1 and not served.ticker.failure.done()
+
+
+async def test_an_answer_that_cannot_be_written_ends_only_its_engines_link(served):
+    await served.holder()
+    link, _ = await served.engine()
+    (its_end,) = served.dispatcher._jobs.clients
+    bystander = await served.engine()
+    its_end._transport = Unwritable(its_end._transport)
+    link.send(Rows(1, toy().version, 0, Priority.REPLY, True, random_row(random.Random(0))))
+    await eventually(link.closed.is_set)
+    await served.ask(*bystander)
+    assert not served.ticker.failure.done()
+
+
 async def test_closed_connections_leave_nothing_behind(served):
     line = await served.holder()
     link, _ = await served.engine()

@@ -62,7 +62,7 @@ def _check_calls(tables, owed, devices):
     assert not calls.took_s[~calls.taken].any()
     for call in owed:
         device, size = call.holder.device, input_bytes(call.holder.pool.layer.hidden)
-        assert device.owed[call.id] == call.slot and calls.number[call.slot] % CALL_IDS == call.id
+        assert device.owed[call.id] is call and calls.number[call.slot] % CALL_IDS == call.id
         assert calls.seat[call.slot] == device.seat
         for row, _ in np.frombuffer(call.items, ITEM).tolist():
             assert rows.taken[row], "a call outlived its row"

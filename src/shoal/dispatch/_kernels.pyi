@@ -1,13 +1,16 @@
-"""Loops over the tables. tests/dispatch/twins.py has each in plain Python.
+"""Loops over the tables. native/moves.h has all that can happen to a row.
 
 `rows` are slots as int64, in the order in which they are to be served. `items` are packed as tables.ITEM.
 A holder is its place in the lineup.
 """
 
 from array import array
+from collections.abc import Callable
 from typing import NewType
 
-from shoal.dispatch.tables import Ints
+from shoal.dispatch.jobs import Job
+from shoal.dispatch.planning.calls import Call
+from shoal.dispatch.tables import Ints, Move, Wait
 
 BoundTables = NewType("BoundTables", object)
 BoundPool = NewType("BoundPool", object)
@@ -16,6 +19,26 @@ def bind_tables(tables: object, /) -> BoundTables: ...
 def bind_pool(pool: object, lineup: object, layer: object, rules: object, /) -> BoundPool: ...
 def load(tables: BoundTables, pool: BoundPool, head: int, data: bytes, order: float, wanted: bool, /) -> None:
     """Fills the rows from `head` on. Those that are not `wanted` are a probe's, and need no sums."""
+
+def note_job(tables: BoundTables, head: int, count: int, job: Job, is_reply: bool, /) -> None:
+    """The rows that were loaded there are this job's."""
+
+def move(tables: BoundTables, items: bytes, move: Move, /) -> None: ...
+def move_rows(tables: BoundTables, first: int, count: int, move: Move, /) -> None: ...
+def find_waiting(tables: BoundTables, wait: Wait, /) -> list[tuple[int, bytes]]:
+    """The `rows` that wait for a holder, after the number of each pool that has some."""
+
+def take_overdue(tables: BoundTables, by: float, /) -> tuple[list[Call], float]:
+    """Each is returned once. Also returns the earliest `overdue_at` that there was."""
+
+def take_totals(tables: BoundTables, head: int, count: int, add: Callable[..., bytes], /) -> list[bytes]:
+    """Each row's one part, or `add` of its parts."""
+
+def judge_sums(tables: BoundTables, /) -> list[tuple[int, int, int]]:
+    """Frees the sums whose proofs are in. Returns each wrong one's call, row, and picks if it was used."""
+
+def take_checked(tables: BoundTables, /) -> list[Job]:
+    """The jobs that have a right sum for every pick that matters. They leave the table."""
 
 def cover(
     tables: BoundTables,
@@ -45,6 +68,11 @@ def deal(
 ) -> list[tuple[int, bytes]]:
     """Offers queued proofs to each free prover in turn. Returns (holder, items) for each call."""
 
+def soonest_prover(
+    tables: BoundTables, pool: BoundPool, slice: int, pieces: int, avoided_seat: int, now: float, /
+) -> int | None:
+    """Among a slice's holders that serve, have no long queue, and are not kept for replies."""
+
 def write_call(
     tables: BoundTables,
     pool: BoundPool,
@@ -56,10 +84,14 @@ def write_call(
     now: float,
     /,
 ) -> tuple[bytes, int, int, float]:
-    """Books a call, and queues the proofs of its sums. Returns its work, pieces, number and `overdue_at`."""
+    """Books a call, and queues the proofs of its sums. Returns its work, pieces, id and `overdue_at`."""
 
-def note_answer(tables: BoundTables, call: int, now: float, /) -> bool:
-    """Returns whether it is its seat's newest. If so, the later calls are booked again from it."""
+def note_sent(tables: BoundTables, call: int, owed: Call, run: bytes, first: int, /) -> None: ...
+def note_answer(tables: BoundTables, call: int, unread_s: float, now: float, /) -> bool:
+    """It is owed no more. Within the last `unread_s`, it counts as having come as punctually as it can have.
+
+    Returns whether it is its seat's newest. If so, the later calls are booked again from it.
+    """
 
 def note_proofs(tables: BoundTables, items: bytes, terms: list[int], /) -> bool:
     """Returns whether any was new."""
@@ -72,9 +104,9 @@ def note_sums(
     parts: list[tuple[bytes, int]],
     usable: bool,
     /,
-) -> tuple[list[int], bool, bool]:
+) -> tuple[list[Job], bool, bool]:
     """Logs each sum for judging, and uses it if it is `usable` and none of its picks has one.
 
-    Returns the heads of the jobs that now have all their sums, whether any sum was used, and whether any
+    Returns the jobs that now have all their sums, whether any sum was used, and whether any
     of the picks still lacks one.
     """

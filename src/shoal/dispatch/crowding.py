@@ -34,7 +34,9 @@ class Crowding:
         quickest_s = self.quickest_s.get(engine, inf)
         if trip_s < quickest_s:
             quickest_s = self.quickest_s[engine] = trip_s
-        self.anywhere.add(queued_s := min(trip_s - quickest_s, self._most_s))
+        if (queued_s := trip_s - quickest_s) > self._most_s:
+            queued_s = self._most_s
+        self.anywhere.add(queued_s)
         if not 0 <= quickest_s < self._rules.next_door_s:
             self.network.add(queued_s)
 

@@ -12,6 +12,7 @@ import numpy as np
 from shoal.allowance import Allowance
 from shoal.cluster.process.limp import Limp
 from shoal.dispatch import limits
+from shoal.dispatch.clock import earlier
 from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.devices.health import Patience
 from shoal.dispatch.devices.pace import learn
@@ -140,7 +141,7 @@ class Dispatcher:
             overdue_by = self._timer_at  # Results may lie unread, and their calls are not late.
             if now > self._timer_at + rules.review_s / 2:
                 self._patience.stalled_until = now
-        overdue_by = min(overdue_by, self.lag.read_until) - self.lag.grace_s
+        overdue_by = earlier(overdue_by, self.lag.read_until) - self.lag.grace_s
         if overdue_by >= planner.caller.alarm_at:
             self._results.hedge_overdue(overdue_by, now)
         planner.serve_new(now)
@@ -202,8 +203,9 @@ class Dispatcher:
     def _set_timer(self, now: float) -> None:
         """Platoons that are due leave first. A tick or a step may have begun others."""
         release_at = self._jobs.platoons.release_due(now)
-        self.due_at = min(self._work_at(), self._planner.caller.alarm_at + self.lag.grace_s, release_at)
-        self._timer_at = max(self.due_at, now)
+        alarm_at = self._planner.caller.alarm_at + self.lag.grace_s
+        due_at = self.due_at = earlier(self._work_at(), earlier(alarm_at, release_at))
+        self._timer_at = due_at if due_at > now else now
 
     def _work_at(self) -> float:
         planner = self._planner
@@ -211,8 +213,10 @@ class Dispatcher:
             return -inf
         if not self._tables.rows.in_use:
             return self._chore_at
-        serve_s = self._unit_s / self._rules.serves_a_unit if planner.rows_wait else inf
-        return min(self._chore_at, self._step_at, planner.served_at + serve_s)
+        work_at = earlier(self._chore_at, self._step_at)
+        if planner.rows_wait:
+            return earlier(work_at, planner.served_at + self._unit_s / self._rules.serves_a_unit)
+        return work_at
 
     def _due_work(self) -> Parts:
         now = yield

@@ -1,15 +1,13 @@
 """Engines' jobs, from when their rows are loaded until they are answered, and confirmed or taken back."""
 
 import msgspec
-import numpy as np
 
 from shoal.dispatch import _kernels
 from shoal.dispatch.crowding import Crowding
 from shoal.dispatch.outbox import Link, Outbox, Platoons
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.tables import Tables, each_pick
-from shoal.model.experts.proof import add_up
+from shoal.dispatch.tables import Move, Tables, each_pick, pack_items
 from shoal.wire.row_messages import Mixed, Rows, Stuck, Verdict
 
 
@@ -45,8 +43,8 @@ class Jobs:
 
     def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Job:
         rules, rows, order = self._rules, self._tables.rows, now
-        count, spare = divmod(len(request.rows), pool.layer.row_bytes)
-        if spare or not count or request.job in client.jobs:
+        count = len(request.rows) // pool.layer.row_bytes
+        if len(request.rows) % pool.layer.row_bytes or not count or request.job in client.jobs:
             raise ValueError(f"job {request.job} is open already, or is not whole rows of its layer")
         if request.prompt_tokens:
             length = min(request.prompt_tokens / rules.long_prompt_tokens, 1.0)
@@ -54,14 +52,14 @@ class Jobs:
         head, is_reply = rows.claim(count), not request.priority
         _kernels.load(self._tables.bound, pool.bound, head, request.rows, order, True)
         job = Job(client, request.job, pool, head, count, now, is_reply, request.may_run_ahead)
-        client.jobs[job.id] = rows.job[head] = job
-        rows.is_head[head] = True
-        rows.is_reply[head] = is_reply
+        client.jobs[job.id] = job
+        _kernels.note_job(self._tables.bound, head, count, job, is_reply)
         client.replies_owed += is_reply
         if request.sent_at:
             self.crowding.on_trip(client, now - request.sent_at)
         pool.recent_jobs.append(request.rows)
-        pool.long_heads.pop(head, None)
+        if head in pool.long_heads:
+            del pool.long_heads[head]
         if request.prompt_tokens >= rules.long_prompt_tokens:
             pool.long_heads[head] = None
         elif request.prompt_tokens:
@@ -85,14 +83,14 @@ class Jobs:
 
     def keep(self, job: Job, count: int) -> None:
         """Only so many of an answered job's rows still matter. The others' proofs go last."""
-        if job.answered:
+        if job.answered and count < job.count:
             rows, spare = self._tables.rows, slice(job.head + max(count, 0), job.head + job.count)
-            rows.unchecked[spare] = 0
+            _kernels.move_rows(self._tables.bound, spare.start, spare.stop - spare.start, Move.SPARED)
             rows.order[spare] = job.arrived_at + self._rules.long_prompt_units * job.pool.lineup.unit_s
 
     def drop(self, job: Job) -> None:
         rows, span = self._tables.rows, slice(job.head, job.head + job.count)
-        rows.unplaced[span] = rows.unsummed[span] = rows.unchecked[span] = 0
+        _kernels.move_rows(self._tables.bound, job.head, job.count, Move.DROPPED)
         rows.parts[span] = rows.job[job.head] = None
         rows.is_head[job.head] = False
         del job.client.jobs[job.id]
@@ -104,8 +102,7 @@ class Jobs:
             for job in list(client.jobs.values()):
                 self.drop(job)
 
-    def on_summed(self, head: int, now: float) -> None:
-        job: Job = self._tables.rows.job[head]
+    def on_summed(self, job: Job, now: float) -> None:
         if job.may_run_ahead:
             self._answer(job, False, now)
 
@@ -119,22 +116,16 @@ class Jobs:
         else:
             rows.parts[row, (picks & -picks).bit_length() - 1] = None
             rows.unsummed_rows[job.head] += not rows.unsummed[row]
-            rows.unsummed[row] |= np.uint64(picks)
-            rows.unplaced[row] |= np.uint64(picks)
+            _kernels.move(self._tables.bound, pack_items([row], [picks]), Move.SUM_WRONG)
 
     def close_checked(self, now: float) -> None:
         """Ends the jobs that have a right sum for every pick that matters."""
-        rows = self._tables.rows
-        checked = rows.is_head.copy()
-        checked[rows.head[rows.unchecked != 0]] = False
-        heads = np.flatnonzero(checked)
-        for job in rows.job[heads].tolist():
+        for job in _kernels.take_checked(self._tables.bound):
             del job.client.jobs[job.id]
             if job.answered:
                 job.client.held.append(Verdict(job.id, True))
             else:
                 self._answer(job, True, now)
-        rows.job[heads], rows.is_head[heads] = None, False
         for client in self.clients.values():
             if client.held and not client.replies_owed:
                 client.flush()
@@ -161,10 +152,8 @@ class Jobs:
 
     def _answer(self, job: Job, checked: bool, now: float) -> None:
         job.answered = True
-        parts = self._tables.rows.parts[job.head : job.head + job.count]
-        totals = add_up([[*filter(None, row)] for row in parts.tolist()], job.pool.layer.hidden)
-        parts.fill(None)
-        job.client.held.append(Mixed(job.id, checked, totals))
+        totals = _kernels.take_totals(self._tables.bound, job.head, job.count, job.pool.layer.add_sums)
+        job.client.held.append(Mixed(job.id, checked, b"".join(totals)))
         if job.is_reply:
             self.replies += 1
             self.replies_s += now - job.arrived_at

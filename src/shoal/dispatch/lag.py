@@ -40,13 +40,9 @@ class Lag:
         self.clock: Callable[[], float] = float  # A turn's `now` is old by the time that its calls leave.
         self.read_until = inf  # What came before then has been read.
         self.unread_s = 0.0  # For so long, at most, this turn's frames have lain unread.
+        self.grace_s = 0.0  # Every call may take so much longer before it is overdue.
         self._rules, self._queueing = rules, Queueing(rules.behind_rows, rules.behind_gain)
         self._answers, self._pongs, self._soundings = Shared(rules), Shared(rules), 0
-
-    @property
-    def grace_s(self) -> float:
-        """Every call may take so much longer before it is overdue."""
-        return self._answers.seconds
 
     @property
     def path_s(self) -> float:
@@ -60,11 +56,8 @@ class Lag:
 
     def on_turn(self, frames: int, unread_s: float, read_until: float) -> None:
         self.unread_s, self.read_until = unread_s if unread_s > self._rules.least_slack_s else 0.0, read_until
-        self._queueing.add(min(self.unread_s + self.grace_s, self._rules.longest_lag_s), frames)
-
-    def came_at(self, expected_at: float, now: float) -> float:
-        """An answer is taken to have been as punctual as it can have been."""
-        return min(max(expected_at, now - self.unread_s), now)
+        late_s = self.unread_s + self.grace_s
+        self._queueing.add(min(late_s, self._rules.longest_lag_s) if late_s else 0.0, frames)
 
     def next_wait_s(self, waited_s: float) -> float:
         """For a hedge's hedge. So these are few even while no answer comes to show that all are late."""
@@ -72,6 +65,7 @@ class Lag:
 
     def on_answers(self, seats: Ints, late_s: Floats) -> None:
         self._answers.add(zip(seats.tolist(), late_s.tolist(), strict=True))
+        self.grace_s = self._answers.seconds
 
     def sound(self, devices: Iterable[ConnectedDevice], now: float) -> None:
         """While all are late, pings a few that have no result to send first."""
@@ -89,4 +83,5 @@ class Lag:
         self._queueing.review(max(row_s, self._rules.least_unit_s))
         self._answers.fade()
         self._pongs.fade()
+        self.grace_s = self._answers.seconds
         self._soundings = 2 * self._rules.alike_devices

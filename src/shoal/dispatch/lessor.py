@@ -173,7 +173,7 @@ class Lessor:
     def _prove(self, device: ConnectedDevice, pool: Pool, slices: list[int], now: float) -> None:
         if not slices or device.leaving or len(device.owed) >= limits.CALLS_OWED_TO_PROVE:
             return
-        asked = {lease for call in self._planner.caller.owed_by(device) for lease in call.holder.lease_ids}
+        asked = {lease for call in device.owed.values() for lease in call.holder.lease_ids}
         slices = [at for at in slices if device.leases.by_hash[pool.layer.slices[at].hash] not in asked]
         most = pool.layer.max_pieces
         for some in (slices[start : start + most] for start in range(0, len(slices), most)):

@@ -60,8 +60,11 @@ class Platoons:
     def join(self, engine: Outbox, row_s: float, now: float) -> None:
         """A reply's answer has been put in its outbox. `row_s` is what an idle row takes."""
         engine.replies_owed -= 1
-        engine.platoon.append(now)
         crowding = self._network.level
+        if not (crowding or engine.platoon):
+            engine.flush()
+            return
+        engine.platoon.append(now)
         if not (crowding and engine.replies_owed and len(engine.platoon) < self._rules.platoon_jobs):
             self.release(engine, now)
         elif engine.held_until == inf:

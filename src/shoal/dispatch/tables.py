@@ -51,15 +51,12 @@ class Table:
         self.size = self._cursor = 0
         self._taken, self._window, self._on_resize = bytearray(), LEAST_SLOTS, on_resize
         self.width = width
+        self.in_use = False  # From a claim until a `fit` that finds it empty.
         self.resize(LEAST_SLOTS)
-
-    @property
-    def in_use(self) -> bool:
-        return self._taken[self._cursor - 1] == 1 or 1 in self._taken
 
     def claim(self, count: int = 1) -> int:
         """The first of so many slots in a run. They keep the values that they had."""
-        first = self._cursor
+        first, self.in_use = self._cursor, True
         if count == 1 and first < self._window and not self._taken[first]:
             self._taken[first], self._cursor = 1, first + 1
             return first
@@ -77,7 +74,9 @@ class Table:
 
     def fit(self) -> None:
         """After a burst, claims keep to the first half, and the second is given up once it is empty."""
-        if self._window > LEAST_SLOTS and 8 * np.count_nonzero(self.taken) < self._window:
+        taken = np.count_nonzero(self.taken)
+        self.in_use = bool(taken)
+        if self._window > LEAST_SLOTS and 8 * taken < self._window:
             self._window, self._cursor = self._window // 2, 0
         if self.size > self._window and not self.taken[self._window :].any():
             self.resize(self._window)
@@ -133,12 +132,12 @@ class Seats(Table):
 
 
 class Fate(IntEnum):
-    USED = 0
+    USED = 0  # native/tables.h has this one, and OWED.
     LATE = 1
     STALE = 2
     PROBES = 3
     SETTLED = 4  # It earns nothing here, and its device has been told so or will claim it.
-    OWED = 5  # native/tables.h has this one.
+    OWED = 5
 
 
 class Calls(Table):
@@ -166,14 +165,44 @@ class Calls(Table):
     cpu_share: Floats = column(float)  # Of that: 0 if computing is hidden behind the uplink's queue.
     in_flight: Ints = column(np.int32)
     overdue_at: Floats = column(float, inf)
+    # Its first values are one for each run of 64 slots, and no call in the run is overdue before then.
+    run_overdue_at: Floats = column(float, inf)
     took_s: Floats = column(float)
     misleads: Flags = column(bool)  # It says nothing of its device's pace.
+
+
+class Move(IntEnum):
+    """What can happen to a row's picks. native/moves.h says how each changes their masks."""
+
+    CLEARED = 0
+    OPENED = 1
+    TO_PROVE = 2  # Only its proof is wanted.
+    SUM_PLACED = 3
+    SUM_ASKED = 4
+    SUM_LOST = 5  # Its call is overdue, or has failed.
+    SUM_USED = 6
+    SUM_RIGHT = 7
+    SUM_WRONG = 8
+    PROOF_PLACED = 9
+    PROOF_LOST = 10
+    PROVED = 11
+    SPARED = 12  # Its job's verdict need not wait for it.
+    DROPPED = 13
+
+
+class Wait(IntEnum):
+    """What a row may need a holder for."""
+
+    REPLY_SUMS = 0
+    PROMPT_SUMS = 1
+    ANY_PROOFS = 2
 
 
 class Rows(Table):
     """A job's rows lie in a run, and the first is its head. A row outlives its job while credit needs it."""
 
-    job: Objects = column(object, None)  # These three are the head's.
+    job: Objects = column(object, None)  # These four are the head's.
+    job_rows: Ints = column(np.int32)
     is_head: Flags = column(bool)
     unsummed_rows: Ints = column(np.int32)
 
@@ -208,7 +237,7 @@ class Sums(Table):
 
 class Tables:
     def __init__(self) -> None:
-        self.width = 8  # So many terms add up within a word.
+        self.width = 8
         self.seats, self.calls = Seats(self.width, self._bind), Calls(self.width, self._bind)
         self.rows, self.sums = Rows(self.width, self._bind), Sums(self.width, self._bind)
         self._bind()

@@ -62,25 +62,27 @@ class Ticker:
         inbox, self._inbox, dispatcher, now = self._inbox, [], self._dispatcher, clock.now()
         if self.failure.done():
             return
-        self._note_lag(len(inbox), now)
+        frames, outgoing = len(inbox), self._outgoing
+        self._note_lag(frames, now)
         try:
             self._take(inbox, now)
-            self._outgoing.is_due = True
+            outgoing.is_due = True
             dispatcher.tick(now)
             worked_s = clock.now() - now
             if dispatcher.due_at <= now:
                 until = now + worked_s + max(worked_s, self._rules.least_turn_s)
                 while dispatcher.work(now) and clock.now() < until:
                     pass
-            self._outgoing.flush()
+            outgoing.flush()
         except Exception as error:
             self.failure.set_exception(error)
             return
-        self._note_waits(len(inbox), now, worked_s)
+        self._note_waits(frames, now, worked_s)
         self._is_called, tick_s = False, self._rules.tick_s
         if dispatcher.due_at <= now or self._inbox:
             self._call_turn()
-        elif (due_at := max(dispatcher.due_at, now + tick_s)) < self._timer_at - tick_s:
+        elif dispatcher.due_at < self._timer_at - tick_s and now + tick_s < self._timer_at - tick_s:
+            due_at = max(dispatcher.due_at, now + tick_s)
             self._timer.cancel()
             self._timer, self._timer_at = self._loop.call_later(due_at - now, self._on_timer), due_at
         self._sleeps_until = -inf if self._is_called else self._timer_at + self._rules.least_slack_s
@@ -92,29 +94,31 @@ class Ticker:
             unread_s -= looked_at - self._ended_at
         elif not frames:  # The process may have been stopped between its look and this turn.
             looked_at = self._began_at
-        self._looked_at = max(self._looked_at, looked_at)
+        if looked_at > self._looked_at:
+            self._looked_at = looked_at
         self._dispatcher.lag.on_turn(frames, unread_s, self._looked_at)
 
     def _take(self, inbox: Inbox, now: float) -> None:
         self._outgoing.is_due = True
         for source, item in inbox:
             try:
-                if type(source) is Session and item is not None:
+                if item is None:
+                    self._on_close(source, now)
+                elif isinstance(source, Session):
                     source.on_frame(item, now)
                 else:
-                    self._deliver(source, item, now)
+                    self._dispatcher.on_message(source, item, now)
             except Exception:
                 log.exception("a connection is ended, since its message could not be handled")
                 source.close()
-        self._outgoing.flush()
+        if self._outgoing.links:
+            self._outgoing.flush()
 
-    def _deliver(self, source: Session | peers.Link, item: Any, now: float) -> None:
+    def _on_close(self, source: Session | peers.Link, now: float) -> None:
         if isinstance(source, Session):
             source.on_close(now)
-        elif item is None:
-            self._dispatcher.on_link_closed(source)
         else:
-            self._dispatcher.on_message(source, item, now)
+            self._dispatcher.on_link_closed(source)
 
     def _note_waits(self, frames: int, began_at: float, worked_s: float) -> None:
         # If the last turn has only just ended, these frames came while it ran, on average halfway.

@@ -36,6 +36,7 @@ NEXT_ADDRESS_S = 0.25  # A name's first address may be one that swallows packets
 REDIAL_S = (0.1, 0.4)
 
 _LENGTH = struct.Struct("<I")
+_LENGTH_BYTES = _LENGTH.size
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -74,8 +75,12 @@ class Outgoing:
     def flush(self) -> None:
         links, self.links, self.is_due = self.links, [], False
         for link in links:
-            if link.outbox:
-                link.flush()
+            try:
+                if link.outbox:
+                    link.flush()
+            except Exception:
+                log.exception("a link is ended, since its messages could not be written")
+                link.close()
 
 
 @lru_cache(1)
@@ -151,10 +156,11 @@ class Link(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         self._silent_ticks = 0
         if self.open and not self._inbox:
-            if self.on_frame and len(data) - _LENGTH.size == int.from_bytes(data[: _LENGTH.size], "little"):
-                self.on_frame(self._decode(data[_LENGTH.size :]))
-            else:
+            size = len(data) - _LENGTH_BYTES
+            if size < 0 or size != _LENGTH.unpack_from(data)[0]:  # Nearly every read is one whole frame.
                 self._inbox += data[self._read_frames(data) :]
+            else:
+                self._deliver(self._decode(data[_LENGTH_BYTES:]))
             return
         self._inbox += data
         if not self._awaited_token or self._read_token():
@@ -186,14 +192,16 @@ class Link(asyncio.Protocol):
                 if not self.open:
                     self.open = True
                     self._on_open(self)
-                messages = self._decode(view[end - size : end])
-                if self.on_frame:
-                    self.on_frame(messages)
-                else:
-                    for message in messages:
-                        self._on_message(self, message)
+                self._deliver(self._decode(view[end - size : end]))
                 start = end
         return start
+
+    def _deliver(self, messages: list[Any]) -> None:
+        if self.on_frame:
+            self.on_frame(messages)
+        else:
+            for message in messages:
+                self._on_message(self, message)
 
     def _tick(self) -> None:
         # Ticks are counted, not timed, so a process that was itself paused blames no peer.

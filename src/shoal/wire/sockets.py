@@ -1,6 +1,7 @@
 """Binary WebSockets on picows, for the processes that hold thousands of them."""
 
 import asyncio
+import logging
 import socket
 import ssl
 import sys
@@ -12,6 +13,8 @@ from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 from shoal.addresses import EVERY_ADDRESS, forwarded_for
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import MAX_FRAME_BYTES
+
+log = logging.getLogger(__name__)
 
 MAX_FRAGMENTS = 1024
 MAX_UNSENT_BYTES = 4 * MAX_FRAME_BYTES
@@ -35,8 +38,12 @@ class Socket(picows.WSListener):
 
     def send(self, frame: bytes) -> None:
         # A broken connection is reported a loop turn later, and each write until then is logged.
-        if not self._is_closing():
-            self._transport.send(_BINARY, frame)
+        try:
+            if not self._is_closing():
+                self._transport.send(_BINARY, frame)
+        except Exception:  # Whoever sends is in the middle of work for other connections too.
+            log.exception("a connection is ended, since a frame could not be written")
+            self._transport.disconnect(False)
 
     def close(self, code: WSCloseCode = WSCloseCode.OK, reason: str = "") -> None:
         if not self._transport.is_close_frame_sent:

@@ -2,6 +2,7 @@
 
 import random
 from math import inf
+from typing import TYPE_CHECKING
 
 from shoal.dispatch.devices.health import COUNTING, NEXT, TAKING_CALLS, Conduct, Event, Patience, State
 from shoal.dispatch.devices.leases import LeaseSet
@@ -13,6 +14,9 @@ from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.credentials import device_id
 from shoal.wire.market_messages import Grant
+
+if TYPE_CHECKING:
+    from shoal.dispatch.planning.calls import Call
 
 
 class ConnectedDevice:
@@ -53,7 +57,7 @@ class ConnectedDevice:
         self.sounding: tuple[int, float] | None = None  # A ping that judges the path, and not the device.
         self._seats, self._patience, self._rules = seats, patience, rules
 
-        self.owed: dict[int, int] = {}  # The slot of each call, by its id.
+        self.owed: dict[int, Call] = {}  # By id.
         self.forgotten: set[int] = set()  # Calls that were given up on.
         self.fates: dict[str, list[int]] = {}  # Durable, and not yet told.
 

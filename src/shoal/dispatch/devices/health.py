@@ -1,13 +1,13 @@
 """Whether a device gets calls, and whether it counts: one state, and the events that change it."""
 
-from enum import Enum, auto
+from enum import IntEnum, auto
 from math import inf
 
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import PROOFS, SUMS
 
 
-class State(Enum):
+class State(IntEnum):
     SERVING = auto()
     STOPPED = auto()  # It gets no calls until it is heard, but still counts.
     DOUBTED = auto()  # It misses calls, or answers too late. It gets trials, and is a last resort.
@@ -15,7 +15,7 @@ class State(Enum):
     ABSENT = auto()
 
 
-class Event(Enum):
+class Event(IntEnum):
     SILENT = auto()  # A call or a heartbeat is overdue, and nothing later was answered.
     LOST = auto()  # It has been silent for long.
     BACK = auto()

@@ -15,6 +15,7 @@ class Pace:
 
     def __init__(self, seats: Seats, seat: int, rules: Rules) -> None:
         self._seats, self._seat, self._rules = seats, seat, rules
+        self.is_next_door = False
         self._pongs = 0
         self._probes: list[tuple[float, int]] = []
         seats.slack[seat] = rules.first_slack
@@ -36,7 +37,7 @@ class Pace:
     @property
     def unit_s(self) -> float:
         seats, seat = self._seats, self._seat
-        return float(seats.trip_s[seat] + seats.proof_s[seat] + seats.expert_s[seat])
+        return seats.trip_s.item(seat) + seats.proof_s.item(seat) + seats.expert_s.item(seat)
 
     @property
     def speed(self) -> Speed:
@@ -74,7 +75,7 @@ class Pace:
     def _note_trip(self, took_s: float) -> float:
         seats, seat = self._seats, self._seat
         quickest_s = seats.quickest_s[seat] = max(min(seats.quickest_s.item(seat), took_s), SHORTEST_S)
-        seats.next_door[seat] = quickest_s < self._rules.next_door_s
+        seats.next_door[seat] = self.is_next_door = quickest_s < self._rules.next_door_s
         return quickest_s
 
     def _estimate(self, piece_s: float, proofs_a_sum: float) -> None:

@@ -38,23 +38,18 @@ class Results:
     def take(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
         """Proofs are checked now, and sums once their proofs are in. Returns False if it was not owed."""
         call_id, sums, proofs = frames.unpack_result(memoryview(frame))
-        slot = device.owed.pop(call_id, None)
-        if slot is None:
+        call = device.owed.pop(call_id, None)
+        if call is None:
             self._credit.on_stray(device, call_id)
             return False
-        tables, calls = self._tables, self._tables.calls
-        call: Call = calls.owed[slot]
-        calls.owed[slot], calls.fate[slot] = None, USED
+        tables, calls, slot = self._tables, self._tables.calls, call.slot
         holder, items, is_copy = call.holder, call.items, call.purpose is TRIAL or call.purpose is PROBE
         if call.wants & SUMS:
             self.sum_calls += 1
-            self.sum_calls_s += min(now - call.tick_at, 1.0)
-        came_at, lag = now, self._caller.lag
-        if (
-            lag.unread_s and call.purpose is not PROBE
-        ):  # Nothing can be expected of a device before its probes.
-            came_at = lag.came_at(calls.sent_at.item(slot) + calls.expected_s.item(slot), now)
-        is_newest = _kernels.note_answer(tables.bound, slot, came_at)
+            self.sum_calls_s += took_s if (took_s := now - call.tick_at) < 1.0 else 1.0
+        # Nothing can be expected of a device before its probes.
+        unread_s = 0.0 if call.purpose is PROBE else self._caller.lag.unread_s
+        is_newest = _kernels.note_answer(tables.bound, slot, unread_s, now)
         if is_copy or call.overdue or device.state is not SERVING or device.conduct.misses:
             self._appraise(call, is_newest, now)
 
@@ -71,11 +66,11 @@ class Results:
         used, lacking = live and bool(terms) and _kernels.note_proofs(tables.bound, items, terms), False
         if parts:
             first = tables.sums.claim(len(parts))
-            heads, used, lacking = _kernels.note_sums(
+            summed, used, lacking = _kernels.note_sums(
                 tables.bound, slot, first, items, parts, live and not is_copy
             )
-            for head in heads:
-                self._jobs.on_summed(head, now)
+            for job in summed:
+                self._jobs.on_summed(job, now)
         if call.purpose is PROBE:
             calls.fate[slot] = PROBES
             if live:
@@ -103,7 +98,7 @@ class Results:
 
     def on_pong(self, device: ConnectedDevice, pinged_at: float, now: float) -> None:
         """It is there, so it has missed whatever was overdue when it was pinged."""
-        for call in self._caller.owed_by(device):
+        for call in list(device.owed.values()):
             if call.overdue and self._patience.stalled_until < self._sent_at(call) < pinged_at:
                 self._on_missed(call, now)
         is_late = self._patience.is_over(pinged_at, 0.0, now) and not device.shelf.loading
@@ -118,9 +113,8 @@ class Results:
 
     def on_decline(self, device: ConnectedDevice, call_id: int, now: float) -> bool:
         """Returns False if no such call is owed."""
-        if (slot := device.owed.get(call_id)) is None:
+        if (call := device.owed.get(call_id)) is None:
             return False
-        call = self._tables.calls.owed[slot]
         self._on_missed(call, now)
         device.on(Event.SILENT, now)
         self._withdraw(call, now)
@@ -128,7 +122,7 @@ class Results:
 
     def review_owed(self, device: ConnectedDevice, now: float) -> None:
         """Calls whose leases have ended can't be used. If they are answered, they are still credited."""
-        for call in self._caller.owed_by(device):
+        for call in list(device.owed.values()):
             if not device.connected:
                 self._withdraw(call, now)
             elif self._sent_at(call) < now - self._rules.call_timeout_s:

@@ -13,9 +13,8 @@ KERNEL(load) {
     Size head;
     PyObject *data;
     double order;
-    int wanted;
-    if (!PyArg_ParseTuple(args, "O&O&nSdp", to_tables, &t, to_pool, &l, &head, &data, &order, &wanted))
-        return NULL;
+    bool wanted;
+    if (!PARSE("TPnSdp", &t, &l, &head, &data, &order, &wanted)) return NULL;
     const Size count = PyBytes_GET_SIZE(data) / row_bytes(l);
     const uint8_t *bytes = (const uint8_t *)PyBytes_AS_STRING(data);
     if (!fits(t, l) || !within(head, Py_MAX(count, 1), t->rows.size)) return NULL;
@@ -33,12 +32,23 @@ KERNEL(load) {
         t->rows.head[row] = (int32_t)head;
         t->rows.pool[row] = (int32_t)l->number;
         t->rows.order[row] = order;
-        const Picks all = t->rows.unproved[row] = all_picks(l->top_k);
-        t->rows.unplaced[row] = t->rows.unsummed[row] = wanted ? all : 0;
-        t->rows.unasked[row] = t->rows.unchecked[row] = wanted ? all : 0;
-        t->rows.queued[row] = 0;
+        move_picks(t, (Item){row, ~(Picks)0}, CLEARED);
+        if (wanted) move_picks(t, (Item){row, all_picks(l->top_k)}, OPENED);
+        else move_picks(t, (Item){row, all_picks(l->top_k)}, TO_PROVE);
     }
     t->rows.unsummed_rows[head] = (int32_t)count;
+    Py_RETURN_NONE;
+}
+
+KERNEL(note_job) {
+    Tables *t;
+    Size head, count;
+    PyObject *job;
+    bool is_reply;
+    if (!PARSE("TnnOp", &t, &head, &count, &job, &is_reply) || !within(head, Py_MAX(count, 1), t->rows.size))
+        return NULL;
+    t->rows.is_head[head] = true, t->rows.is_reply[head] = is_reply, t->rows.job_rows[head] = (int32_t)count;
+    Py_SETREF(t->rows.job[head], Py_NewRef(job));
     Py_RETURN_NONE;
 }
 
@@ -48,7 +58,7 @@ static inline uint8_t *put_u16(uint8_t *at, Size value) {
 }
 
 /* The work, as shoal.model.experts.work lays it out. Counts the different experts in it. */
-static PyObject *encode(const Tables *t, const Pool *l, Items items, Size pieces, int wants, Size *experts) {
+static PyObject *encode(const Tables *t, const Pool *l, Items items, Size pieces, Size wants, Size *experts) {
     static uint64_t seen_in[1 << 16], serial;
     const Size size = HEADER_BYTES + items.count * (l->input_bytes + COUNT_BYTES) + pieces * PICK_BYTES;
     PyObject *work = PyBytes_FromStringAndSize(NULL, size);
@@ -56,7 +66,7 @@ static PyObject *encode(const Tables *t, const Pool *l, Items items, Size pieces
     uint8_t *end = (uint8_t *)PyBytes_AS_STRING(work);
     end = put_u16(put_u16(put_u16(put_u16(end, items.count), pieces), l->floor), wants);
     serial++;
-    for (const Item *item = items.each; item < items.each + items.count; item++) {
+    EACH_ITEM(item, items) {
         const uint8_t *row = (const uint8_t *)PyBytes_AS_STRING(t->rows.data[item->row]) + t->rows.offset[item->row];
         end = put_u16((uint8_t *)memcpy(end, row, l->input_bytes) + l->input_bytes, count_of(item->picks));
         EACH_PICK(pick, item->picks) {
@@ -81,6 +91,8 @@ static void book(Tables *t, const Pool *l, Size call, Size seat, double now) {
     t->calls.expected_s[call] = expected_s;
     t->calls.cpu_share[call] = hidden ? 0 : (cpu_at - now) / expected_s;
     t->calls.overdue_at[call] = now + expected_s + later(t->seats.slack[seat] * expected_s, l->least_slack_s);
+    double *bound = &t->calls.run_overdue_at[call / RUN_SLOTS];
+    if (t->calls.overdue_at[call] < *bound) *bound = t->calls.overdue_at[call];
     t->calls.sent_at[call] = t->seats.called_at[seat] = now;
 
     const Size earlier = t->seats.latest_call[seat];
@@ -94,26 +106,22 @@ static void book(Tables *t, const Pool *l, Size call, Size seat, double now) {
 KERNEL(write_call) {
     Tables *t;
     Pool *l;
-    Size call, seat, pieces = 0, experts = 0;
-    PyObject *packed, *work;
+    Size call, seat, wants, pieces = 0, experts = 0;
+    PyObject *work;
     Items items;
-    int wants, is_reply;
+    bool is_reply;
     double now;
-    if (!PyArg_ParseTuple(args, "O&O&nniSpd", to_tables, &t, to_pool, &l, &call, &seat, &wants, &packed,
-                          &is_reply, &now) ||
-        !within(call, 1, t->calls.size) || !within(seat, 1, t->seats.size) || !read_items(t, packed, &items))
+    if (!PARSE("TPnnnIpd", &t, &l, &call, &seat, &wants, &items, &is_reply, &now) ||
+        !within(call, 1, t->calls.size) || !within(seat, 1, t->seats.size))
         return NULL;
-    for (const Item *item = items.each; item < items.each + items.count; item++) {
+    EACH_ITEM(item, items) {
         if (!is_row_of(t, l, item->row) || !within(0, 64 - __builtin_clzll(item->picks), l->top_k)) return NULL;
         pieces += count_of(item->picks);
     }
     if (!within(0, pieces, wants == PROOFS ? l->max_proofs : l->max_pieces)) return NULL;
     if (!(work = encode(t, l, items, pieces, wants, &experts))) return NULL;
 
-    for (const Item *item = items.each; wants == SUMS && item < items.each + items.count; item++) {
-        t->rows.queued[item->row] |= item->picks & t->rows.unasked[item->row] & t->rows.unproved[item->row];
-        t->rows.unasked[item->row] &= ~item->picks;
-    }
+    if (wants == SUMS) EACH_ITEM(item, items) move_picks(t, *item, SUM_ASKED);
     const double proof_s = t->seats.proof_s[seat], expert_s = t->seats.expert_s[seat];
     const double compute_s = (experts + (pieces - experts) * l->repeated_expert_cost) * expert_s;
     const double send_s =
@@ -124,14 +132,29 @@ KERNEL(write_call) {
     l->booked[wants == PROOFS] += later(compute_s, send_s) / later(proof_s, expert_s);
     if (is_reply)
         t->seats.short_until[seat] = t->seats.replies_until[seat] = now + l->short_batch_trips * t->seats.trip_s[seat];
-    return Py_BuildValue("NnLd", work, pieces, (long long)t->calls.number[call], t->calls.overdue_at[call]);
+    return TUPLE(work, PyLong_FromSsize_t(pieces), PyLong_FromUnsignedLong((uint32_t)t->calls.number[call]),
+                 PyFloat_FromDouble(t->calls.overdue_at[call]));
+}
+
+KERNEL(note_sent) {
+    Tables *t;
+    Size call, first;
+    PyObject *owed, *run;
+    if (!PARSE("TnOSn", &t, &call, &owed, &run, &first) || !within(call, 1, t->calls.size)) return NULL;
+    t->calls.first[call] = first;
+    Py_SETREF(t->calls.owed[call], Py_NewRef(owed));
+    Py_SETREF(t->calls.run[call], Py_NewRef(run));
+    Py_RETURN_NONE;
 }
 
 KERNEL(note_answer) {
     Tables *t;
     Size call;
-    double now;
-    if (!PyArg_ParseTuple(args, "O&nd", to_tables, &t, &call, &now) || !within(call, 1, t->calls.size)) return NULL;
+    double unread_s, now;
+    if (!PARSE("Tndd", &t, &call, &unread_s, &now) || !within(call, 1, t->calls.size)) return NULL;
+    now = fmin(later(t->calls.sent_at[call] + t->calls.expected_s[call], now - unread_s), now);
+    t->calls.fate[call] = USED;
+    Py_SETREF(t->calls.owed[call], Py_NewRef(Py_None));
     const Size seat = t->calls.seat[call];
     if (!within(seat, 1, t->seats.size)) return NULL;
     t->seats.heard_at[seat] = now;
@@ -153,14 +176,12 @@ KERNEL(note_answer) {
 
 KERNEL(note_proofs) {
     Tables *t;
-    PyObject *packed, *terms;
+    PyObject *terms;
     Items items;
-    if (!PyArg_ParseTuple(args, "O&SO!", to_tables, &t, &packed, &PyList_Type, &terms) ||
-        !read_items(t, packed, &items))
-        return NULL;
+    if (!PARSE("TIL", &t, &items, &terms)) return NULL;
     Size at = 0;
     bool used = false;
-    for (const Item *item = items.each; item < items.each + items.count; item++) {
+    EACH_ITEM(item, items) {
         EACH_PICK(pick, item->picks) {
             PyObject *value = PyList_GetItem(terms, at++);
             const uint64_t term = value ? PyLong_AsUnsignedLongLong(value) : UINT64_MAX;
@@ -168,8 +189,7 @@ KERNEL(note_proofs) {
             t->rows.terms[item->row * t->width + pick] = term;
         }
         used |= (t->rows.unproved[item->row] & item->picks) != 0;
-        t->rows.unproved[item->row] &= ~item->picks;
-        t->rows.queued[item->row] &= ~item->picks;
+        move_picks(t, *item, PROVED);
     }
     return PyBool_FromLong(used);
 }
@@ -177,34 +197,33 @@ KERNEL(note_proofs) {
 KERNEL(note_sums) {
     Tables *t;
     Size call, sum;
-    PyObject *packed, *parts;
+    PyObject *parts;
     Items items;
-    int usable;
-    if (!PyArg_ParseTuple(args, "O&nnSO!p", to_tables, &t, &call, &sum, &packed, &PyList_Type, &parts, &usable) ||
-        !read_items(t, packed, &items) || !within(call, 1, t->calls.size) ||
+    bool usable;
+    if (!PARSE("TnnILp", &t, &call, &sum, &items, &parts, &usable) || !within(call, 1, t->calls.size) ||
         !within(sum, items.count, t->sums.size) || !within(0, items.count, PyList_GET_SIZE(parts)))
         return NULL;
-    PyObject *heads = PyList_New(0), *vector;
+    PyObject *jobs = PyList_New(0);
     bool any_used = false, any_lacking = false;
-    for (Size at = 0; heads && at < items.count; at++, sum++) {
+    for (Size at = 0; jobs && at < items.count; at++, sum++) {
         const Item item = items.each[at];
         const Size head = t->rows.head[item.row];
-        unsigned long long fingerprint;
-        if (!PyArg_Parse(PyList_GET_ITEM(parts, at), "(SK)", &vector, &fingerprint) || !within(head, 1, t->rows.size))
-            return Py_DECREF(heads), NULL;
-        Picks *unsummed = &t->rows.unsummed[item.row];
+        PyObject *part = PyList_GET_ITEM(parts, at), *vector;
+        Size fingerprint;
+        if (!(PyTuple_Check(part) || refuse("a part is a tuple")) || !within(head, 1, t->rows.size) ||
+            !parse(PySequence_Fast_ITEMS(part), PyTuple_GET_SIZE(part), "Sn", &vector, &fingerprint))
+            return Py_DECREF(jobs), NULL;
+        const Picks *unsummed = &t->rows.unsummed[item.row];
         t->sums.row[sum] = (int32_t)item.row, t->sums.picks[sum] = item.picks;
         t->sums.call[sum] = (int32_t)call, t->sums.fingerprint[sum] = fingerprint;
         if ((t->sums.used[sum] = usable && !(item.picks & ~*unsummed))) {
             Py_SETREF(t->rows.parts[item.row * t->width + __builtin_ctzll(item.picks)], Py_NewRef(vector));
-            *unsummed &= ~item.picks;
-            t->rows.unplaced[item.row] &= ~item.picks;
-            if (!*unsummed && !--t->rows.unsummed_rows[head] && !append(heads, PyLong_FromSsize_t(head)))
-                Py_CLEAR(heads);
+            move_picks(t, item, SUM_USED);
+            if (!*unsummed && !--t->rows.unsummed_rows[head] && PyList_Append(jobs, t->rows.job[head])) Py_CLEAR(jobs);
         }
         any_used |= t->sums.used[sum];
         any_lacking |= (*unsummed & item.picks) != 0;
     }
     t->calls.unjudged_sums[call] = (int32_t)items.count;
-    return Py_BuildValue("NNN", heads, PyBool_FromLong(any_used), PyBool_FromLong(any_lacking));
+    return TUPLE(jobs, PyBool_FromLong(any_used), PyBool_FromLong(any_lacking));
 }

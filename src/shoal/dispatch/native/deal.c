@@ -61,13 +61,13 @@ static PyObject *take_batch(const Plan *p, Queue *queues, Size holder, Size *off
         p->l->served_at[slice] = p->now;
         for (Queue *queue = &queues[slice]; queue->next < queue->end && pieces < size; pieces++) {
             const Item item = *queue->next++;
-            p->t->rows.queued[item.row] &= ~item.picks;
+            move_picks(p->t, item, PROOF_PLACED);
             p->l->queued[slice]--;
             if (count && batch[count - 1].row == item.row) batch[count - 1].picks |= item.picks;
             else batch[count++] = item;
         }
     }
-    return Py_BuildValue("ny#", holder, batch, count * (Size)sizeof(Item));
+    return planned_call(holder, batch, count);
 }
 
 static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share, Item *batch) {
@@ -101,15 +101,29 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
 
 KERNEL(deal) {
     Plan p = {.long_units = INFINITY};
-    Py_buffer rows;
+    Slots rows;
     double standing_share;
-    if (!PyArg_ParseTuple(args, "O&O&y*dd", to_tables, &p.t, to_pool, &p.l, &rows, &standing_share, &p.now))
-        return NULL;
-    Queue *queues = are_rows_of(&p, &rows) ? PyMem_Calloc(p.l->slice_count, sizeof(Queue) + sizeof(Size)) : NULL;
-    Item *items = queues ? sort_by_slice(&p, rows.buf, rows.len / 8, queues) : NULL;
+    if (!PARSE("TPRdd", &p.t, &p.l, &rows, &standing_share, &p.now)) return NULL;
+    Queue *queues = are_rows_of(&p, rows) ? PyMem_Calloc(p.l->slice_count, sizeof(Queue) + sizeof(Size)) : NULL;
+    Item *items = queues ? sort_by_slice(&p, rows.each, rows.count, queues) : NULL;
     PyObject *calls = items ? deal_queues(&p, queues, standing_share, items) : NULL;
     PyMem_Free(items);
     PyMem_Free(queues);
-    PyBuffer_Release(&rows);
     return calls || PyErr_Occurred() ? calls : PyErr_NoMemory();
+}
+
+KERNEL(soonest_prover) {
+    Plan plan = {0}, *p = &plan;
+    Size slice, pieces, best = -1;
+    if (!PARSE("TPnnnd", &p->t, &p->l, &slice, &pieces, &p->avoided_seat, &p->now) || !fits(p->t, p->l) ||
+        !within(slice, 1, p->l->slice_count))
+        return NULL;
+    double best_s = INFINITY;
+    for (Size holder = 0; holder < p->l->holder_count; holder++) {
+        if (!held_by(p, holder)[slice] || p->l->seats[holder] == p->avoided_seat) continue;
+        if (SEAT(handicap_s, holder) || is_short(p, holder) || queue_s(p, holder) >= p->l->batch_s) continue;
+        const double takes_s = later(queue_s(p, holder), 0) + SEAT(trip_s, holder) + pieces * p->l->piece_s[holder];
+        if (takes_s < best_s) best = holder, best_s = takes_s;
+    }
+    return best < 0 ? Py_NewRef(Py_None) : PyLong_FromSsize_t(best);
 }

@@ -3,7 +3,7 @@
 
 static const char TABLES[] = "tables", POOL[] = "pool";
 
-static bool refuse(const char *complaint) {
+bool refuse(const char *complaint) {
     if (!PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, complaint);
     return false;
 }
@@ -85,14 +85,6 @@ static PyObject *bind_pool(PyObject *Py_UNUSED(module), PyObject *args) {
     return seal(&l->views, POOL);
 }
 
-int to_tables(PyObject *capsule, Tables **t) { return (*t = PyCapsule_GetPointer(capsule, TABLES)) != NULL; }
-
-int to_pool(PyObject *capsule, Pool **l) { return (*l = PyCapsule_GetPointer(capsule, POOL)) != NULL; }
-
-bool within(Size first, Size count, Size size) {
-    return (first >= 0 && count >= 0 && first <= size - count) || refuse("no such slot");
-}
-
 bool fits(const Tables *t, const Pool *l) {
     return (l->top_k <= t->width && l->least_seats <= t->seats.size) || refuse("the tables are too small");
 }
@@ -102,7 +94,8 @@ bool is_row_of(const Tables *t, const Pool *l, int64_t row) {
     return (t->rows.pool[row] == l->number && t->rows.data[row] != Py_None) || refuse("not this pool's row");
 }
 
-bool read_items(const Tables *t, PyObject *bytes, Items *items) {
+static bool read_items(const Tables *t, PyObject *bytes, Items *items) {
+    if (!PyBytes_Check(bytes)) return refuse("items are bytes");
     *items = (Items){(const Item *)PyBytes_AS_STRING(bytes), PyBytes_GET_SIZE(bytes) / (Size)sizeof(Item)};
     for (const Item *item = items->each; item < items->each + items->count; item++) {
         if (!within(item->row, 1, t->rows.size)) return false;
@@ -111,9 +104,43 @@ bool read_items(const Tables *t, PyObject *bytes, Items *items) {
     return items->count || refuse("a call has items");
 }
 
-#define METHOD(name) {#name, name, METH_VARARGS, NULL},
+/* The caller's reference keeps the memory, since a kernel that takes rows runs no Python. */
+static bool read_rows(PyObject *array, Slots *rows) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(array, &view, PyBUF_SIMPLE)) return false;
+    *rows = (Slots){view.buf, view.len / (Size)sizeof(int64_t)};
+    PyBuffer_Release(&view);
+    return true;
+}
+
+static bool read_argument(char letter, PyObject *value, Tables **t, void *into) {
+    switch (letter) {
+    case 'T': return (*t = *(Tables **)into = PyCapsule_GetPointer(value, TABLES));
+    case 'P': return (*(Pool **)into = PyCapsule_GetPointer(value, POOL));
+    case 'I': return read_items(*t, value, into);
+    case 'R': return read_rows(value, into);
+    case 'n': return (*(Size *)into = PyNumber_AsSsize_t(value, PyExc_OverflowError)) != -1 || !PyErr_Occurred();
+    case 'd': return (*(double *)into = PyFloat_AsDouble(value)) != -1 || !PyErr_Occurred();
+    case 'p': return (*(bool *)into = PyObject_IsTrue(value) > 0) || !PyErr_Occurred();
+    case 'S': return PyBytes_Check(*(Object *)into = value) || refuse("that must be bytes");
+    case 'L': return PyList_Check(*(Object *)into = value) || refuse("that must be a list");
+    default: return (*(Object *)into = value);
+    }
+}
+
+bool parse(PyObject *const *args, Size count, const char *letters, ...) {
+    Tables *t = NULL;
+    Size at = 0;
+    va_list places;
+    va_start(places, letters);
+    while (at < count && letters[at] && read_argument(letters[at], args[at], &t, va_arg(places, void *))) at++;
+    va_end(places);
+    return (at == count && !letters[at]) || refuse("too many or too few arguments");
+}
+
+#define METHOD(name) {#name, (PyCFunction)(void (*)(void))name, METH_FASTCALL, NULL},
 static PyMethodDef methods[] = {
-    {"bind_tables", bind_tables, METH_O, NULL}, METHOD(bind_pool) KERNELS(METHOD){0}};
+    {"bind_tables", bind_tables, METH_O, NULL}, {"bind_pool", bind_pool, METH_VARARGS, NULL}, KERNELS(METHOD){0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__kernels(void) { return PyModule_Create(&definition); }

@@ -136,20 +136,20 @@ static PyObject *list_calls(Plan *p, Item *items) {
         SEAT(cpu_at, share->holder) = share->cpu_at, SEAT(uplink_at, share->holder) = share->uplink_at;
         SEAT(planned, share->holder) = 0, SEAT(room_s, share->holder) = 0;
     }
-    qsort(p->shares, p->count, sizeof(Share), by_holder);
+    if (p->count > 1) qsort(p->shares, p->count, sizeof(Share), by_holder);
     PyObject *calls = PyList_New(0);
     for (const Share *share = p->shares, *end = share + p->count; calls && share < end;) {
         Size holder = share->holder, count = 0, pieces = 0;
         while (share < end && share->holder == holder && (pieces += count_of(share->item.picks)) <= p->l->max_pieces)
             items[count++] = share++->item;
-        if (!append(calls, Py_BuildValue("ny#", holder, items, count * (Size)sizeof(Item)))) Py_CLEAR(calls);
+        if (!append(calls, planned_call(holder, items, count))) Py_CLEAR(calls);
     }
     return calls;
 }
 
-static PyObject *place(Plan *p, Py_buffer *rows, Size most, bool (*place_row)(Plan *, Item)) {
+static PyObject *place(Plan *p, Slots rows, Size most, bool (*place_row)(Plan *, Item)) {
     const Pool *l = p->l;
-    const Size count = rows->len / 8, most_shares = Py_MIN(count, Py_MAX(most, 0)) * l->top_k;
+    const Size count = rows.count, most_shares = Py_MIN(count, Py_MAX(most, 0)) * l->top_k;
     const Size bytes = most_shares * (sizeof(Share) + sizeof(Item)) + l->holder_count * sizeof(Candidate);
     PyObject *result = NULL;
     if (are_rows_of(p, rows) && (p->shares = PyMem_Malloc(bytes))) {
@@ -157,35 +157,32 @@ static PyObject *place(Plan *p, Py_buffer *rows, Size most, bool (*place_row)(Pl
         p->candidates = (Candidate *)(items + most_shares);
         Size placed = 0, passed_over[2] = {0}; /* Rows of an unserved slice count apart, and block no others. */
         for (Size at = 0; at < count && placed < most && passed_over[0] < l->most_passed_over; at++) {
-            const int64_t row = ((const int64_t *)rows->buf)[at];
+            const int64_t row = rows.each[at];
             const Item item = {row, p->t->rows.unplaced[row] & all_picks(l->top_k)};
             p->slices = p->t->rows.slices + row * p->t->width;
             const bool stuck = picks_in(p, l->unserved) & item.picks;
             if (!item.picks || passed_over[stuck] >= l->most_passed_over) continue;
-            if (place_row(p, item)) p->t->rows.unplaced[row] = 0, placed++;
+            if (place_row(p, item)) move_picks(p->t, item, SUM_PLACED), placed++;
             else passed_over[stuck]++;
         }
-        result = Py_BuildValue("Nn", list_calls(p, items), placed);
+        result = TUPLE(list_calls(p, items), PyLong_FromSsize_t(placed));
         PyMem_Free(p->shares);
     }
-    PyBuffer_Release(rows);
     return result || PyErr_Occurred() ? result : PyErr_NoMemory();
 }
 
 KERNEL(cover) {
     Plan p = {0};
-    Py_buffer rows;
+    Slots rows;
     Size most;
-    if (!PyArg_ParseTuple(args, "O&O&y*nnd", to_tables, &p.t, to_pool, &p.l, &rows, &most, &p.avoided_seat, &p.now))
-        return NULL;
-    return place(&p, &rows, most, cover_row);
+    if (!PARSE("TPRnnd", &p.t, &p.l, &rows, &most, &p.avoided_seat, &p.now)) return NULL;
+    return place(&p, rows, most, cover_row);
 }
 
 KERNEL(fill) {
     Plan p = {.avoided_seat = -1};
-    Py_buffer rows;
+    Slots rows;
     Size most;
-    if (!PyArg_ParseTuple(args, "O&O&y*ndd", to_tables, &p.t, to_pool, &p.l, &rows, &most, &p.long_units, &p.now))
-        return NULL;
-    return place(&p, &rows, most, fill_row);
+    if (!PARSE("TPRndd", &p.t, &p.l, &rows, &most, &p.long_units, &p.now)) return NULL;
+    return place(&p, rows, most, fill_row);
 }

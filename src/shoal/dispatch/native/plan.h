@@ -41,8 +41,12 @@ static inline double batch_s(const Plan *p, Size holder) {
 
 static inline bool is_free(const Plan *p, Size holder) { return queue_s(p, holder) < batch_s(p, holder) / 2; }
 
-static inline bool are_rows_of(const Plan *p, const Py_buffer *rows) {
+static inline bool are_rows_of(const Plan *p, Slots rows) {
     bool all = fits(p->t, p->l);
-    for (Size at = 0; all && at < rows->len / 8; at++) all = is_row_of(p->t, p->l, ((const int64_t *)rows->buf)[at]);
+    for (Size at = 0; all && at < rows.count; at++) all = is_row_of(p->t, p->l, rows.each[at]);
     return all;
+}
+
+static inline PyObject *planned_call(Size holder, const Item *items, Size count) {
+    return TUPLE(PyLong_FromSsize_t(holder), PyBytes_FromStringAndSize((const char *)items, count * (Size)sizeof(Item)));
 }

@@ -6,8 +6,9 @@
 #include <stdbool.h>
 #include <stdint.h>
 
-enum { SUMS = 1, PROOFS = 2, OWED = 5 };
-enum { MAX_PICKS = 64, HEADER_BYTES = 8, COUNT_BYTES = 2, PICK_BYTES = 6, MAX_VIEWS = 64 };
+enum { SUMS = 1, PROOFS = 2, USED = 0, OWED = 5 };
+enum { MAX_PICKS = 64, HEADER_BYTES = 8, COUNT_BYTES = 2, PICK_BYTES = 6, MAX_VIEWS = 96 };
+enum { RUN_SLOTS = 64 }; /* Scans pass over a run of slots at once. */
 
 typedef Py_ssize_t Size;
 typedef PyObject *Object;
@@ -29,14 +30,17 @@ typedef struct {
     X(int32_t, seat, 1) X(int64_t, number, 1) X(int32_t, later_call, 1) X(int32_t, pieces, 1)              \
     X(uint8_t, wants, 1) X(int32_t, in_flight, 1) X(double, sent_at, 1) X(double, compute_s, 1)            \
     X(double, send_s, 1) X(double, cpu_done_at, 1) X(double, expected_s, 1) X(double, cpu_share, 1)        \
-    X(double, overdue_at, 1) X(double, took_s, 1) X(int32_t, unjudged_sums, 1) X(uint8_t, fate, 1)
+    X(double, overdue_at, 1) X(double, took_s, 1) X(int32_t, unjudged_sums, 1) X(uint8_t, fate, 1)       \
+    X(double, run_overdue_at, 1) X(Object, owed, 1) X(Object, run, 1) X(int64_t, first, 1)
 #define ROWS(X)                                                                                           \
     X(Object, data, 1) X(int64_t, offset, 1) X(int32_t, head, 1) X(int32_t, pool, 1) X(double, order, 1)   \
     X(int32_t, unsummed_rows, 1) X(Picks, unplaced, 1) X(Picks, unsummed, 1) X(Picks, unasked, 1)          \
     X(Picks, queued, 1) X(Picks, unproved, 1) X(Picks, unchecked, 1)                                       \
+    X(Object, job, 1) X(bool, is_head, 1) X(bool, is_reply, 1) X(int32_t, job_rows, 1)                     \
     X(uint16_t, slices, width) X(uint64_t, terms, width) X(Object, parts, width)
 #define SUMS_TO_JUDGE(X)                                                                                  \
-    X(int32_t, row, 1) X(Picks, picks, 1) X(uint64_t, fingerprint, 1) X(int32_t, call, 1) X(bool, used, 1)
+    X(int32_t, row, 1) X(Picks, picks, 1) X(uint64_t, fingerprint, 1) X(int32_t, call, 1) X(bool, used, 1) \
+    X(bool, taken, 1)
 
 /* X(owner, name), and X(type, name, values, owner) */
 #define POOL_SIZES(X)                                                                                     \
@@ -54,6 +58,7 @@ typedef struct {
     X(bool, uncovered, slices, lineup) X(bool, unserved, slices, lineup) X(double, booked, 2, pool)        \
     X(double, lowest_rank, slices, lineup) X(double, slice_pieces_per_s, slices, lineup)                   \
     X(int64_t, asked, slices, pool) X(int64_t, queued, slices, pool) X(double, served_at, slices, pool)    \
+    X(double, piece_s, holders, lineup)                                                                    \
     X(double, emptied_at, slices, pool) X(uint16_t, slice_of, l->experts, layer)
 
 #define ARRAY(type, name, ...) type *name;
@@ -85,24 +90,47 @@ typedef struct {
     Size count;
 } Items;
 
-/* Converters for PyArg_ParseTuple. */
-int to_tables(PyObject *capsule, Tables **tables);
-int to_pool(PyObject *capsule, Pool **pool);
+typedef struct {
+    const int64_t *each;
+    Size count;
+} Slots;
+
+/* Reads a kernel's arguments, a letter each: T tables, P a pool, I items of the tables before them, R rows,
+ * S bytes, L a list, O any object, n a size, d a double, p a bool. It takes no references. */
+bool parse(PyObject *const *args, Size count, const char *letters, ...);
+#define PARSE(...) parse(args, arg_count, __VA_ARGS__)
 
 /* These raise, and return false, unless what is named lies within the tables. */
-bool within(Size first, Size count, Size size);
-bool read_items(const Tables *t, PyObject *bytes, Items *items);
+bool refuse(const char *complaint);
 bool fits(const Tables *t, const Pool *l);
 bool is_row_of(const Tables *t, const Pool *l, int64_t row);
+static inline bool within(Size first, Size count, Size size) {
+    return (first >= 0 && count >= 0 && first <= size - count) || refuse("no such slot");
+}
 
-#define KERNELS(X) X(load) X(write_call) X(note_answer) X(note_proofs) X(note_sums) X(cover) X(fill) X(deal)
-#define KERNEL(name) PyObject *name(PyObject *Py_UNUSED(module), PyObject *args)
+#define KERNELS(X)                                                                                        \
+    X(load) X(note_job) X(write_call) X(note_sent) X(note_answer) X(note_proofs) X(note_sums)              \
+    X(move) X(move_rows) X(take_totals) X(judge_sums) X(take_checked) X(find_waiting) X(take_overdue)      \
+    X(cover) X(fill) X(deal) X(soonest_prover)
+#define KERNEL(name) PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Size arg_count)
 #define DECLARE(name) KERNEL(name);
 KERNELS(DECLARE)
 
+#include "moves.h"
+
+#define EACH_ITEM(item, items) for (const Item *item = (items).each; item < (items).each + (items).count; item++)
+#define EACH_SET(slot, flags, size) \
+    for (Size slot = 0, size_ = (size); (slot = next_set(flags, slot, size_)) < size_; slot++)
 #define EACH_PICK(pick, picks) \
     for (Picks rest_ = (picks), pick; rest_ && (pick = __builtin_ctzll(rest_), true); rest_ &= rest_ - 1)
 
+static inline Size next_set(const bool *flags, Size from, Size size) {
+    if (from >= size || flags[from]) return from;
+    const bool *found = memchr(flags + from, true, size - from);
+    return found ? found - flags : size;
+}
+
+static inline Size run_end(Size run, Size size) { return Py_MIN((run + 1) * RUN_SLOTS, size); }
 static inline double later(double a, double b) { return a > b ? a : b; }
 static inline int count_of(Picks picks) { return __builtin_popcountll(picks); }
 static inline Picks all_picks(Size count) { return ~(Picks)0 >> (MAX_PICKS - count); }
@@ -114,3 +142,14 @@ static inline bool append(PyObject *list, PyObject *value) {
     Py_XDECREF(value);
     return done;
 }
+
+/* Takes over the references. NULL if one is missing. */
+static inline PyObject *tuple_of(Size count, const Object *values) {
+    PyObject *tuple = PyErr_Occurred() ? NULL : PyTuple_New(count);
+    for (Size at = 0; at < count; at++) {
+        if (tuple) PyTuple_SET_ITEM(tuple, at, values[at]);
+        else Py_XDECREF(values[at]);
+    }
+    return tuple;
+}
+#define TUPLE(...) tuple_of(sizeof((Object[]){__VA_ARGS__}) / sizeof(Object), (Object[]){__VA_ARGS__})

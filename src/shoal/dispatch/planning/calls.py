@@ -6,10 +6,8 @@ from enum import Enum, auto
 from math import inf
 
 import msgspec
-import numpy as np
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.lag import Lag
 from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.tables import Fate, Tables
@@ -69,7 +67,8 @@ class Caller:
         """`hedged` is the call that this one stands in for."""
         calls, device = self._tables.calls, holder.device
         slot, is_probe, is_hedge = calls.claim(), purpose is PROBE, hedged is not None
-        work, pieces, number, overdue_at = _kernels.write_call(
+        sent_at = self.lag.clock()
+        work, pieces, call_id, overdue_at = _kernels.write_call(
             self._tables.bound,
             holder.pool.bound,
             slot,
@@ -77,9 +76,8 @@ class Caller:
             wants,
             items,
             purpose is REPLY,
-            max(now, self.lag.clock()),
+            sent_at if sent_at > now else now,
         )
-        call_id = number % CALL_IDS
         run, first = self._number_pieces(device.id, pieces)
         ticket = holder.tickets.issue(run, first, pieces, work, is_probe)
         nonce = binding = b""
@@ -90,9 +88,10 @@ class Caller:
         ):
             nonce = secrets.token_bytes(frames.NONCE_BYTES)  # A device that foresaw it could forge a proof.
             binding = nonce + ticket
-        device.owed[call_id] = slot
-        calls.owed[slot] = Call(slot, call_id, holder, wants, items, work, purpose, is_hedge, now, binding)
-        calls.run[slot], calls.first[slot] = run, first
+        call = device.owed[call_id] = Call(
+            slot, call_id, holder, wants, items, work, purpose, is_hedge, now, binding
+        )
+        _kernels.note_sent(self._tables.bound, slot, call, run, first)
         if hedged and hedged.is_hedge:
             least_s = self.lag.next_wait_s(now - calls.sent_at.item(hedged.slot))
             overdue_at = calls.overdue_at[slot] = max(overdue_at, now + least_s)
@@ -104,17 +103,8 @@ class Caller:
             frames.pack_call(call_id, frames.HEDGE * is_hedge, ticket, holder.packed_ids, work, nonce)
         )
 
-    def owed_by(self, device: ConnectedDevice) -> list[Call]:
-        return [self._tables.calls.owed[slot] for slot in device.owed.values()]
-
     def take_overdue(self, by: float) -> list[Call]:
-        calls = self._tables.calls
-        overdue: list[Call] = []
-        self.alarm_at = calls.overdue_at.item(calls.overdue_at.argmin())
-        if self.alarm_at <= by:
-            slots = np.flatnonzero(calls.overdue_at <= by)
-            calls.overdue_at[slots] = inf
-            overdue = calls.owed[slots].tolist()
+        overdue, self.alarm_at = _kernels.take_overdue(self._tables.bound, by)
         return overdue
 
     def withdraw(self, call: Call) -> None:

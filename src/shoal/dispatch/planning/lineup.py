@@ -70,7 +70,7 @@ class Lineup:
         is_kept = serves_replies.copy()
         is_kept[largest] |= self._each_per_s[largest].cumsum() - self._each_per_s[largest] < kept_per_s
         tiers = self._sizes * is_kept
-        batch_s = self._table.trip_s[self.seats] + self._rules.probe_pieces * self._piece_s
+        batch_s = self._table.trip_s[self.seats] + self._rules.probe_pieces * self.piece_s
         self.provers = np.lexsort((batch_s, serves_replies, tiers)).astype(np.int32)
         below = np.concatenate(([0.0], np.bincount(tiers, self._each_per_s).cumsum())) / self.pieces_per_s
         self.ranks = below[tiers[self.provers]]
@@ -79,20 +79,10 @@ class Lineup:
             first = ready[self.holds.take(self.provers[ready], 0).argmax(0)]
             self.lowest_rank = np.where(self.uncovered, 1.0, self.ranks[first])
 
-    def soonest_prover(self, wanted: int, pieces: int, avoided_seat: int, now: float) -> int | None:
-        """Its place, among a slice's holders that serve, have no long queue, and are not kept for replies."""
-        table, places = self._table, np.flatnonzero(self.holds[:, wanted])
-        seat = self.seats[places]
-        queue_s = np.maximum(np.maximum(table.cpu_at[seat], table.uplink_at[seat]) - now, 0.0)
-        may = (table.handicap_s[seat] == 0) & (queue_s < self.batch_s) & (table.short_until[seat] <= now)
-        may &= seat != avoided_seat
-        takes_s = queue_s + table.trip_s[seat] + pieces * self._piece_s[places]
-        return places[may].item(takes_s[may].argmin()) if may.any() else None
-
     def _measure(self, counts: Flags, shares: Floats) -> None:
         table, seat, top_k = self._table, self.seats, self._layer.top_k
         proof_s, expert_s = table.proof_s[seat], table.expert_s[seat]
-        self._piece_s = proof_s + expert_s
+        self.piece_s = proof_s + expert_s
         per_s = self._each_per_s = counts / np.maximum(proof_s, expert_s)
         self.pieces_per_s = float(per_s.sum()) or 1.0
         self.next_door_share = float(per_s @ table.next_door[seat]) / self.pieces_per_s
@@ -100,7 +90,7 @@ class Lineup:
         held_per_s = np.einsum("h,hs->s", per_s / self._sizes, self.holds)
         self.slice_pieces_per_s = np.minimum(shares * self.pieces_per_s, held_per_s + 1)
         # Learned round trips take in a batch's download, so batches and units would feed each other.
-        unit_s = float((table.quickest_s[seat] + self._piece_s) @ per_s) / self.pieces_per_s
+        unit_s = float((table.quickest_s[seat] + self.piece_s) @ per_s) / self.pieces_per_s
         self.unit_s = self.reply_s = max(unit_s, self._rules.least_unit_s)
         if len(ready := np.flatnonzero(self._ready)):
             row_s = self.idle_s + np.maximum(top_k * self._sizes / len(shares), 1) * expert_s

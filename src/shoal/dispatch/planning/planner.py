@@ -4,16 +4,18 @@ from collections.abc import Callable, Generator
 
 import numpy as np
 
+from shoal.dispatch import _kernels
 from shoal.dispatch.planning.calls import BATCH, REPLY, Call, Caller
 from shoal.dispatch.planning.layer import PoolKey, ServedLayer
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.tables import Ints, Tables
+from shoal.dispatch.tables import Ints, Tables, Wait
 
 MakePolicy = Callable[[Pool, Tables, Caller, Rules], Policy]
 # Work that lets frames be read at each `yield`, and is sent the time when it goes on.
 Parts = Generator[None, float, None]
+NO_ROWS = np.zeros(0, np.int64)
 
 
 class Planner:
@@ -42,7 +44,11 @@ class Planner:
         return policy if policy and policy.pool is pool else None
 
     def place(self, policy: Policy, head: int, count: int, is_reply: bool) -> None:
-        (policy.new_replies if is_reply else policy.new_prompts).extend(range(head, head + count))
+        rows = policy.new_replies if is_reply else policy.new_prompts
+        if count == 1:
+            rows.append(head)
+        else:
+            rows.extend(range(head, head + count))
         self._with_new_rows[policy] = None
 
     def pass_on(self, call: Call, now: float) -> None:
@@ -53,6 +59,8 @@ class Planner:
                 self.rows_wait |= policy.place_again(call, now)
 
     def serve_new(self, now: float) -> None:
+        if not self._with_new_rows:
+            return
         for policy in self._with_new_rows:
             policy.serve_new(now)
             if policy.pool.waiting_replies or policy.pool.waiting_prompts:
@@ -61,13 +69,12 @@ class Planner:
 
     def serve_waiting(self, now: float) -> Parts:
         """A row's masks say what it waits for, so no queue is kept."""
-        rows = self._tables.rows
         waited_s, self.served_at = min(now - self.served_at, self._rules.review_s), now
         self.rows_wait = self.is_cut_short = False
-        for policy, replies in self._by_pool(self._unplaced(of_replies=True)):
+        for policy, replies in self._waiting(Wait.REPLY_SUMS):
             self.queued_s += len(replies) * waited_s
             policy.pool.waiting_replies = len(replies) and policy.serve_replies(replies, now)
-        for policy, proofs in self._by_pool(np.flatnonzero(rows.queued != 0)):
+        for policy, proofs in self._waiting(Wait.ANY_PROOFS):
             if len(proofs):
                 policy.deal(proofs, now)
             else:
@@ -75,23 +82,14 @@ class Planner:
             while policy.dealt:
                 now = yield
                 policy.send_dealt(now)
-        for policy, prompts in self._by_pool(self._unplaced(of_replies=False)):
+        for policy, prompts in self._waiting(Wait.PROMPT_SUMS):
             pool, policy.is_cut_short = policy.pool, False
             pool.waiting_prompts = len(prompts) and policy.serve_prompts(prompts, now)
             self.is_cut_short |= policy.is_cut_short
             self.rows_wait |= bool(pool.waiting_replies or pool.waiting_prompts)
 
-    def _unplaced(self, of_replies: bool) -> Ints:
-        rows = self._tables.rows
-        slots = np.flatnonzero(rows.unplaced != 0)
-        return slots[rows.is_reply[rows.head[slots]] == of_replies] if len(slots) else slots
-
-    def _by_pool(self, slots: Ints) -> list[tuple[Policy, Ints]]:
-        """Each pool's, in order."""
-        rows, policies = self._tables.rows, self.policies.values()
-        if not len(slots):
-            return [(policy, slots) for policy in policies]
-        slots = slots[np.lexsort((rows.order[slots], rows.pool[slots]))]
-        numbers = [policy.pool.number + end for policy in policies for end in (0, 1)]
-        edges = iter(rows.pool[slots].searchsorted(numbers).tolist())
-        return [(policy, slots[next(edges) : next(edges)]) for policy in policies]
+    def _waiting(self, wait: Wait) -> list[tuple[Policy, Ints]]:
+        """Each pool's rows, in order."""
+        found = _kernels.find_waiting(self._tables.bound, wait)
+        by_pool = {number: np.frombuffer(rows, np.int64) for number, rows in found}
+        return [(policy, by_pool.get(policy.pool.number, NO_ROWS)) for policy in self.policies.values()]

@@ -12,7 +12,7 @@ from shoal.dispatch.planning.calls import BATCH, REPLY, TRIAL, Call, Caller, Pur
 from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.planning.trials import Trials
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.tables import ITEM, Ints, Tables, Words, each_pick, pack_items
+from shoal.dispatch.tables import ITEM, Ints, Move, Tables, Words, each_pick, pack_items
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 
 NOBODY = -1  # In place of a seat.
@@ -68,8 +68,7 @@ class Policy:
         if holder in self.pool and self.tables.seats.handicap_s.item(holder.seat) < inf:
             self.caller.send(holder, PROOFS, items, BATCH, now)
         else:
-            rows, each = self.tables.rows, np.frombuffer(items, ITEM)
-            np.bitwise_or.at(rows.queued, each["row"], each["picks"] & rows.unproved[each["row"]])
+            _kernels.move(self.tables.bound, items, Move.PROOF_LOST)
 
     def place_again(self, call: Call, now: float) -> bool:
         """The call is overdue, or has failed. Returns whether rows are left waiting."""
@@ -80,10 +79,10 @@ class Policy:
             if self.pool.lineup.lacks_holders:  # Then not for credit alone: a sum's device can claim that.
                 picks &= rows.unchecked[slots]
             holds_up_a_token = picks & rows.unchecked[slots] * rows.is_reply[rows.head[slots]]
-            np.bitwise_or.at(rows.queued, slots, picks ^ holds_up_a_token)
+            self._queue_proofs(slots, picks ^ holds_up_a_token)
             self._hedge_proofs(slots, holds_up_a_token, call, now)
             return False
-        rows.unplaced[slots] |= items["picks"] & rows.unsummed[slots]
+        _kernels.move(self.tables.bound, call.items, Move.SUM_LOST)
         if call.purpose is REPLY:
             calls, _ = self.plan_replies(slots, call.holder.seat, now)
             self._send_sums(calls, REPLY, now, call)
@@ -100,7 +99,11 @@ class Policy:
 
     def wants_of(self, holder: Holder) -> int:
         """Next door, sending a sum's proofs costs far less than computing them again."""
-        return BOTH if self.tables.seats.next_door[holder.seat] else SUMS
+        return BOTH if holder.device.pace.is_next_door else SUMS
+
+    def _queue_proofs(self, slots: Ints, picks: Words) -> None:
+        if len(some := picks.nonzero()[0]):
+            _kernels.move(self.tables.bound, pack_items(slots[some], picks[some]), Move.PROOF_LOST)
 
     def _hedge_proofs(self, slots: Ints, picks: Words, hedged: Call, now: float) -> None:
         """In a second batch they would double their check, and every first token waits for such checks."""
@@ -110,8 +113,9 @@ class Policy:
         slices = rows.slices[slots, pick]
         for wanted in set(slices.tolist()):
             its = np.flatnonzero(slices == wanted)
-            if (place := lineup.soonest_prover(wanted, len(its), hedged.holder.seat, now)) is None:
-                np.bitwise_or.at(rows.queued, slots[its], bits[its])
+            bound = self.tables.bound, self.pool.bound
+            if (place := _kernels.soonest_prover(*bound, wanted, len(its), hedged.holder.seat, now)) is None:
+                self._queue_proofs(slots[its], bits[its])
             else:
                 items = pack_items(slots[its], bits[its])
                 self.caller.send(lineup.holders[place], PROOFS, items, BATCH, now, hedged)

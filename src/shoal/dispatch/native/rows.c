@@ -1,0 +1,166 @@
+/* Moves of rows, and the scans that find the rows, sums and calls whose turn has come. */
+#include "tables.h"
+
+#define P (((uint64_t)1 << 61) - 1) /* As in shoal.model.experts.proof. */
+
+KERNEL(move) {
+    Tables *t;
+    Items items;
+    Size which;
+    if (!PARSE("TIn", &t, &items, &which) || !within(which, 1, MOVE_COUNT)) return NULL;
+    EACH_ITEM(item, items) move_picks(t, *item, (Move)which);
+    Py_RETURN_NONE;
+}
+
+KERNEL(move_rows) {
+    Tables *t;
+    Size first, count, which;
+    if (!PARSE("Tnnn", &t, &first, &count, &which) || !within(first, count, t->rows.size) ||
+        !within(which, 1, MOVE_COUNT))
+        return NULL;
+    for (Size row = first; row < first + count; row++) move_picks(t, (Item){row, all_picks(t->width)}, (Move)which);
+    Py_RETURN_NONE;
+}
+
+static PyObject *take_total(Tables *t, Size row, PyObject *add) {
+    Object *parts = t->rows.parts + row * t->width, found[MAX_PICKS];
+    found[0] = NULL;
+    Size count = 0;
+    for (Object *part = parts; part < parts + t->width; part++)
+        if (*part != Py_None) found[count++] = *part, *part = Py_NewRef(Py_None);
+    if (count == 1) return found[0];
+    PyObject *total = PyObject_Vectorcall(add, found, count, NULL);
+    while (count) Py_DECREF(found[--count]);
+    return total;
+}
+
+KERNEL(take_totals) {
+    Tables *t;
+    Size head, count;
+    PyObject *add;
+    if (!PARSE("TnnO", &t, &head, &count, &add) || !within(head, count, t->rows.size)) return NULL;
+    PyObject *totals = PyList_New(0);
+    for (Size row = head; totals && row < head + count; row++)
+        if (!append(totals, take_total(t, row, add))) Py_CLEAR(totals);
+    return totals;
+}
+
+KERNEL(judge_sums) {
+    Tables *t;
+    if (!PARSE("T", &t)) return NULL;
+    PyObject *wrong = PyList_New(0);
+    EACH_SET(sum, t->sums.taken, wrong ? t->sums.size : 0) {
+        const Item item = {t->sums.row[sum], t->sums.picks[sum]};
+        const Size call = t->sums.call[sum];
+        if (!within(item.row, 1, t->rows.size) || !within(call, 1, t->calls.size)) return Py_DECREF(wrong), NULL;
+        if (t->rows.unproved[item.row] & item.picks) continue;
+        uint64_t total = 0;
+        EACH_PICK(pick, item.picks & all_picks(t->width)) total = (total + t->rows.terms[item.row * t->width + pick]) % P;
+        if (total != t->sums.fingerprint[sum]) {
+            const unsigned long long used = t->sums.used[sum] ? item.picks : 0;
+            if (!append(wrong, Py_BuildValue("nnK", call, (Size)item.row, used))) return Py_DECREF(wrong), NULL;
+        } else if (t->sums.used[sum]) {
+            move_picks(t, item, SUM_RIGHT);
+        }
+        t->sums.taken[sum] = false, t->calls.unjudged_sums[call]--;
+    }
+    return wrong;
+}
+
+KERNEL(take_checked) {
+    Tables *t;
+    if (!PARSE("T", &t)) return NULL;
+    PyObject *jobs = PyList_New(0);
+    EACH_SET(head, t->rows.is_head, jobs ? t->rows.size : 0) {
+        const Size count = t->rows.job_rows[head];
+        if (!within(head, count, t->rows.size)) return Py_DECREF(jobs), NULL;
+        Size checked = 0;
+        while (checked < count && !t->rows.unchecked[head + checked]) checked++;
+        if (checked < count) continue;
+        if (PyList_Append(jobs, t->rows.job[head])) return Py_DECREF(jobs), NULL;
+        t->rows.is_head[head] = false;
+        Py_SETREF(t->rows.job[head], Py_NewRef(Py_None));
+    }
+    return jobs;
+}
+
+typedef struct {
+    double order;
+    int32_t pool, row;
+} Turn;
+
+static int by_turn(const void *first, const void *second) {
+    const Turn *a = first, *b = second;
+    if (a->pool != b->pool) return a->pool < b->pool ? -1 : 1;
+    return a->order < b->order ? -1 : a->order > b->order ? 1 : a->row - b->row;
+}
+
+static PyObject *list_by_pool(Turn *turns, Size count) {
+    Size sorted = 1;
+    while (sorted < count && by_turn(turns + sorted - 1, turns + sorted) < 0) sorted++;
+    if (sorted < count) qsort(turns, count, sizeof(Turn), by_turn);
+    PyObject *pools = PyList_New(0);
+    for (Size first = 0, end = 0; pools && first < count; first = end) {
+        while (end < count && turns[end].pool == turns[first].pool) end++;
+        PyObject *rows = PyBytes_FromStringAndSize(NULL, (end - first) * (Size)sizeof(int64_t));
+        for (Size at = first; rows && at < end; at++) ((int64_t *)PyBytes_AS_STRING(rows))[at - first] = turns[at].row;
+        if (!append(pools, TUPLE(PyLong_FromLong(turns[first].pool), rows))) Py_CLEAR(pools);
+    }
+    return pools;
+}
+
+KERNEL(find_waiting) {
+    enum { REPLY_SUMS, PROMPT_SUMS, ANY_PROOFS };
+    Tables *t;
+    Size kind, count = 0;
+    if (!PARSE("Tn", &t, &kind)) return NULL;
+    const Picks *waits = kind == ANY_PROOFS ? t->rows.queued : t->rows.unplaced;
+    Turn *turns = PyMem_Malloc(t->rows.size * sizeof(Turn));
+    if (!turns) return PyErr_NoMemory();
+    for (Size run = 0; run * RUN_SLOTS < t->rows.size; run++) {
+        const Size first = run * RUN_SLOTS, end = run_end(run, t->rows.size);
+        Picks any = 0;
+        for (Size row = first; row < end; row++) any |= waits[row];
+        for (Size row = first; any && row < end; row++) {
+            if (!waits[row] || !within(t->rows.head[row], 1, t->rows.size)) continue;
+            if (kind == ANY_PROOFS || t->rows.is_reply[t->rows.head[row]] == (kind == REPLY_SUMS))
+                turns[count++] = (Turn){t->rows.order[row], t->rows.pool[row], (int32_t)row};
+        }
+    }
+    PyObject *pools = PyErr_Occurred() ? NULL : list_by_pool(turns, count);
+    PyMem_Free(turns);
+    return pools;
+}
+
+/* Raises the lowest of the runs' bounds until it is exact. */
+static double soonest_overdue_at(Tables *t) {
+    double *bounds = t->calls.run_overdue_at;
+    while (t->calls.size) {
+        Size run = 0;
+        for (Size other = 1; other * RUN_SLOTS < t->calls.size; other++)
+            if (bounds[other] < bounds[run]) run = other;
+        double soonest_at = INFINITY;
+        for (Size call = run * RUN_SLOTS; call < run_end(run, t->calls.size); call++)
+            if (t->calls.overdue_at[call] < soonest_at) soonest_at = t->calls.overdue_at[call];
+        if (!(bounds[run] < soonest_at)) return soonest_at;
+        bounds[run] = soonest_at;
+    }
+    return INFINITY;
+}
+
+KERNEL(take_overdue) {
+    Tables *t;
+    double by;
+    if (!PARSE("Td", &t, &by)) return NULL;
+    const double soonest_at = soonest_overdue_at(t);
+    PyObject *overdue = PyList_New(0);
+    for (Size run = 0; overdue && soonest_at <= by && run * RUN_SLOTS < t->calls.size; run++) {
+        if (t->calls.run_overdue_at[run] > by) continue;
+        for (Size call = run * RUN_SLOTS; call < run_end(run, t->calls.size); call++) {
+            if (t->calls.overdue_at[call] > by) continue;
+            if (PyList_Append(overdue, t->calls.owed[call])) return Py_DECREF(overdue), NULL;
+            t->calls.overdue_at[call] = INFINITY;
+        }
+    }
+    return TUPLE(overdue, PyFloat_FromDouble(soonest_at));
+}
