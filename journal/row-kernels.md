@@ -1,0 +1,43 @@
+# A row's bookkeeping in small kernels
+
+Every token passes every layer's dispatcher, and each is one core that is nine tenths busy on `fifth.toml`. A row cost it 195 µs.
+The aim was 0.6 of that, with the loop and every decision still in Python. **This change does not reach it.**
+
+## Where the time went
+
+These are samples of one dispatcher that served two layers of `fifth.toml`, on a crowded machine, one run each.
+
+| Share of its CPU, % | Before | After |
+| --- | --- | --- |
+| The interpreter | 50 | 48 |
+| NumPy | 9 | 4 |
+| The dispatcher's kernels | 6 | 9 |
+| Checking proofs | 4 | 5 |
+| The operating system | 17 | 20 |
+
+## What changed
+
+1. **A reply's row calls NumPy nowhere.** Kernels note its job and its call, and take its totals. Others judge sums, and find checked jobs,
+   waiting rows, overdue calls and a hedge's prover. The search for overdue calls keeps a bound for each 64 slots, and passes over most.
+2. **One table of moves,** `native/moves.h`, is all that changes a row's six masks in the dispatcher.
+3. **A turn does less.** It calls no `min` or property, a read that is one whole frame is decoded at once, and an answer on a calm network joins no platoon.
+4. **A write that raises ends only its connection.** Before, it would have stopped the dispatcher.
+
+The first and third were timed only together. In `benchmarks.dispatch.one_layer` on `fifth.toml`, which has no sockets, pairs side by side on the
+crowded machine gave 75 and 61 µs a row, then 114 and 93.
+
+The kernels' Python twins are gone, since each kernel had to be written twice. Tests on random tables say what each promises instead.
+They don't pin which holder is chosen, as the twins did; `test_placing.py` has cases for that.
+
+## How we knew that nothing else changed
+
+We hashed every call, answer and verdict, and the ledger's intervals, in virtual time on `fifth.toml` and on seed 7 of the family. All are equal before and after.
+The first try differed on `fifth.toml`: the kernel that picks a hedge's prover read each device's present pace, and the Python had read the lineup's.
+It also took every table for a multiple of 64 slots, which the fault simulations' tiny tables refuted.
+
+## What is left
+
+We had guessed that NumPy's cold calls were much of the interpreter's share too. They were not, and the profile is now flat. Evaluating bytecode is 23%,
+and no Python function but the two that write frames has over 5% to itself. Sending is 13% in the system, reading 3% and polling 2%.
+A frame already costs one system call. What could still pay is fewer frames a row, and kernels for claiming slots and for a call's ticket and frame,
+which are about 2, 3 and 5%.
