@@ -18,6 +18,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Conversations that stay on an old version](old-versions.md)
 - [Convoys for busy layers](convoys.md)
 - [Credit](credit.md)
+- [A row's bookkeeping in small kernels](row-kernels.md)
 - [The time that the tests take](test-time.md)
 - [Credit that was minted, and credit that was lost](minted-and-lost-credit.md)
 - [Receipts on disk](receipts.md)

@@ -209,3 +209,7 @@ A further reader found those as strict, and so is the engine's test of progress 
 The expected failures about quoted calls became a test of that [limit](../docs/tools.md#models-formats). Those replies are as they were.
 
 In `test_facts`, `"never"` for an enum of `"no"` is now an error, since the word was begun. `"hardly"` takes its place as a word that is still forced.
+
+**The dispatcher's kernels** (a model-run reading, not by their author). `test_twins.py` went with the Python twins. `test_kernels.py` is as strict on what the promises need:
+that a pick goes once to a holder of its slice, and when a sum is used and judged. It is laxer on which holder is chosen and on the arithmetic of bookings, which touch only speed.
+The broken guard `check` now believes a wrong sum in `take_back`, to the same effect.
