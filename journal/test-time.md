@@ -35,3 +35,9 @@ client failed, and any test that waits for a process could meet a deadline that 
 
 **Pinning the two checkpoints.** The importer takes a name and no revision, and the tests use it as users do. Each is one
 file, which stays in Hugging Face's cache.
+
+## The whole run
+
+The first run on a fresh clone took 11 minutes 17 seconds, beside other work on the same 32 cores. Two tests failed.
+One had [a seed that did not fix its schedule](bugs/tests-that-failed-by-chance.md). The `nodes` check broke no promise, but its chats were so slow that
+it drew only two requests with tools, and neither ended. It counts an unexercised promise as a failure, so it can still fail on starved cores.
