@@ -17,6 +17,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Compact proofs](compact-proofs.md)
 - [Conversations that stay on an old version](old-versions.md)
 - [Convoys for busy layers](convoys.md)
+- [A review of compact proofs](review-of-compact-proofs.md)
 - [Credit](credit.md)
 - [A row's bookkeeping in small kernels](row-kernels.md)
 - [The time that the tests take](test-time.md)

@@ -52,26 +52,7 @@ Add `(2**30, 0)` to the cases of `test_wrong_counts_fail`.
 
 **The imaginary half of `equal`.** Without it, a device can prove a wrong value. It sends the true blend, and changes two imaginary parts to meet the sumcheck's claim.
 
-```python
-def test_a_lie_cannot_hide_in_the_blends_imaginary_parts(case):
-    statement, values = case.statement, changed(case.values, (0, 0), 1)
-    told = b"".join(map(pack, values)), pack_counts(statement, case.counts)
-    transcript = statement.transcript(*told)
-    leaves = compact_numpy.leaves_of(statement, case.remainders, transcript.challenge())
-    messages, point = compact_numpy.prove_product(transcript, leaves)
-    false, true = (
-        compact_numpy.blend_of(statement, Field(each, statement.shifts), point)
-        for each in (case.remainders, case.left_by(values))
-    )
-    weights = compact_numpy.weights_at(point[statement.piece_bits :])[:96]
-    a, c, b, d = np.frombuffer(bytes(weights[:2]), "<u8").tolist()
-    u, v = np.frombuffer(bytes((weights * (false - true)).sum()), "<u8").tolist()
-    inverse = pow(a * d - b * c, -1, P)  # Solves (a + bi)xi + (c + di)yi = u + vi.
-    amounts = [(u * c + v * d) * inverse % P, -(u * a + v * b) * inverse % P]
-    blend = true + Field(0, np.array(amounts + [0] * 94))
-    assert (weights * blend).sum().equals((weights * false).sum())
-    assert case.refuses(b"".join([MARK, *told, *messages, bytes(blend)]))
-```
+Both have since been added. The second is `test_a_lie_cannot_hide_in_the_blends_imaginary_parts`.
 
 ## What I did not cover
 

@@ -186,7 +186,7 @@ def test_a_leaf_cannot_hide_in_the_padding(case, padding_at, monkeypatch):
     assert case.refuses(case.told())
 
 
-@pytest.mark.parametrize("amounts", [(1, 0), (-1, 0), (1, -1), (-1000, 1000), (2**30, -(2**30))])
+@pytest.mark.parametrize("amounts", [(1, 0), (-1, 0), (1, -1), (-1000, 1000), (2**30, -(2**30)), (2**30, 0)])
 def test_wrong_counts_fail(case, amounts):
     assert case.refuses(case.told(counts=case.counts | {2: changed(case.counts[2], [0, 1], amounts)}))
 
@@ -245,3 +245,23 @@ def test_a_proof_is_good_only_for_its_own_nonce_and_ticket_and_never_for_a_claim
     for binding in b"\0" + BINDING[1:], BINDING[:-1] + b"\0", BINDING[:31], b"":
         assert case.refuses(proof, binding)
     assert not case.checker.check(case.keys, case.work, b"", proof)
+
+
+def test_a_lie_cannot_hide_in_the_blends_imaginary_parts(case):
+    statement, values = case.statement, changed(case.values, (0, 0), 1)
+    told = b"".join(map(pack, values)), pack_counts(statement, case.counts)
+    transcript = statement.transcript(*told)
+    leaves = compact_numpy.leaves_of(statement, case.remainders, transcript.challenge())
+    messages, point = compact_numpy.prove_product(transcript, leaves)
+    false, true = (
+        compact_numpy.blend_of(statement, Field(each, statement.shifts), point)
+        for each in (case.remainders, case.left_by(values))
+    )
+    weights = compact_numpy.weights_at(point[statement.piece_bits :])[:96]
+    a, c, b, d = np.frombuffer(bytes(weights[:2]), "<u8").tolist()
+    u, v = np.frombuffer(bytes((weights * (false - true)).sum()), "<u8").tolist()
+    inverse = pow(a * d - b * c, -1, P)  # Solves (a + bi)xi + (c + di)yi = u + vi.
+    amounts = [(u * c + v * d) * inverse % P, -(u * a + v * b) * inverse % P]
+    blend = true + Field(0, np.array(amounts + [0] * 94))
+    assert (weights * blend).sum().equals((weights * false).sum())
+    assert case.refuses(b"".join([MARK, *told, *messages, bytes(blend)]))
