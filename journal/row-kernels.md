@@ -20,7 +20,7 @@ These are samples of one dispatcher that served two layers of `fifth.toml`, on a
 1. **A reply's row calls NumPy nowhere.** Kernels note its job and its call, and take its totals. Others judge sums, and find checked jobs,
    waiting rows, overdue calls and a hedge's prover. The search for overdue calls keeps a bound for each 64 slots, and passes over most.
 2. **One table of moves,** `native/moves.h`, is all that changes a row's six masks in the dispatcher.
-3. **A turn does less.** It calls no `min` or property, a read that is one whole frame is decoded at once, and an answer on a calm network joins no platoon.
+3. **A turn does less.** A calm one calls no `min` or property, a read that is one whole frame is decoded at once, and an answer on a calm network joins no platoon.
 4. **A write that raises ends only its connection.** Before, it would have stopped the dispatcher.
 
 The first and third were timed only together. In `benchmarks.dispatch.one_layer` on `fifth.toml`, which has no sockets, pairs side by side on the
@@ -28,6 +28,23 @@ crowded machine gave 75 and 61 µs a row, then 114 and 93.
 
 The kernels' Python twins are gone, since each kernel had to be written twice. Tests on random tables say what each promises instead.
 They don't pin which holder is chosen, as the twins did; `test_placing.py` has cases for that.
+
+## On a whole cluster
+
+`tenth.toml` is `fifth.toml` with half its layers, devices and chats. We ran it with 15 timed seconds and no outage, on a quiet machine of 32 cores.
+The commit before this change and the change itself ran alternately. Each cell gives them in that order. No token was wrong.
+
+| Seed | A dispatcher's row, µs | A layer, ms | Of it, in coordinators | Tokens a second | p99 gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| 9301 | 177; 164 | 16.6; 15.6 | 3.4; 2.4 | 4,424; 4,639 | 124; 118 |
+| 9302 | 175; 167 | 16.7; 16.0 | 2.8; 2.1 | 4,387; 4,555 | 123; 111 |
+| 9303 | 180; 179 | 17.1; 17.3 | 3.4; 3.3 | 4,283; 4,176 | 126; 136 |
+
+So a row costs 0.94 of what it did, by the medians, and a layer misses its aim of 14.8 ms. In the last run, which was worse, the engines
+and the fleet also took a tenth more CPU a row. `fifth.toml` was not run.
+
+The gain is far less than without sockets. We guess that a quicker dispatcher takes more turns, with fewer frames in each. Our profiles were of
+a dispatcher with two layers and no standby, so they understate turns and housekeeping. Profile a primary and a standby on this run next.
 
 ## How we knew that nothing else changed
 
