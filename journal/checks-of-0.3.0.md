@@ -16,6 +16,8 @@ Plain replies had to equal 0.2.1's reference throughout. One with a schema or a 
 | 9102 | `a8d9772` | Three old workers, both arithmetics, `compact_proofs`, limps | 23 | 1,447 | 1,110 | 305 | 416 | 46 | 1,470,988 |
 | 9103 | `cf5cc3e`, with drafts of the row kernels and the slice store | Upgrade | 8 | 2,169 | 1,481 | 416 | 8 | 65 | 1,635,059 |
 | 9104 | `6e59623`, with the row kernels | All killed, an empty disk, 12,104 calls for compact proofs | 17 | 1,502 | 1,047 | 272 | 278 | 45 | 1,493,959 |
+| 9105 | `b8183a5` | Upgrade | 8 | 1,460 | 967 | 283 | 18 | 56 | 930,116 |
+| 9107 | `1add7fa` | Upgrade | 7 | 1,267 | 863 | 245 | 24 | 34 | 866,556 |
 
 An upgrade's six steps count among its faults. Every completed reply was exact, no id had two answers, and each honest worker that was not killed had its credit to the piece.
 Seed 9103 broke two lesser rules. Its third publish never began, since the rig's environment lacked a new dependency. And in its first 0.3 s, two requests with that deadline got the look-up's 503 with no fault; the black-box check allows that.
