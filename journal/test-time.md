@@ -41,3 +41,4 @@ file, which stays in Hugging Face's cache.
 The first run on a fresh clone took 11 minutes 17 seconds, beside other work on the same 32 cores. Two tests failed.
 One had [a seed that did not fix its schedule](bugs/tests-that-failed-by-chance.md). The `nodes` check broke no promise, but its chats were so slow that
 it drew only two requests with tools, and neither ended. It counts an unexercised promise as a failure, so it can still fail on starved cores.
+The next run passed in 10 minutes 50 seconds, and there 25 attempts with tools ended in that check.

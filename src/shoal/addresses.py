@@ -11,7 +11,8 @@ UNKNOWN = IPv6Address("100::")  # A caller whose proxy names no address. No host
 
 # A hop of `Forwarded` is read whole, since its quoted `host` is the caller's own text.
 _VALUE = r'(?>"[^"\\]*"|[^"\\;]*)'
-_FOR = re.compile(rf"(?>(?:[\w -]+={_VALUE};)*?\s*for=({_VALUE}))(?:;[\w -]+={_VALUE})*[; ]*", re.IGNORECASE)
+_PAIR = rf"[\w\s!#$%&'*+.^`|~-]+={_VALUE}"
+_FOR = re.compile(rf"(?>;*(?:{_PAIR};+)*?\s*for=({_VALUE}))(?:;+{_PAIR})*[;\s]*", re.IGNORECASE)
 
 
 def bind_host(listen: str) -> str | None:

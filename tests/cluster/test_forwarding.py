@@ -47,3 +47,10 @@ def test_an_unreadable_caller_is_under_every_ban_also_through_the_relay(hop):
 )
 def test_a_host_name_of_the_callers_choosing_hides_no_address(line, host):
     assert Bans().with_ban("192.0.2.7", True).has_address(caller(line.format(host.format("198.51.100.1"))))
+
+
+@pytest.mark.parametrize(
+    "hop", ["proto=https;;for={}", "for={};;proto=https", "for=_a,\tproto=https;for={}", "x.y=1;for={}"]
+)
+def test_every_legal_form_of_a_hop_is_read(hop):
+    assert str(caller("Forwarded: " + hop.format("192.0.2.7"))) == "192.0.2.7"
