@@ -94,9 +94,23 @@ Below half load the gain is unsteady. Two runs of `fifth` had rows of 65 and 93 
 - A second run of that seed, at a load of 70, failed on time too: one error came 0.6 s late, and one 504 had no fault to excuse it. Again no lie passed.
   The colluders add three processes every 15 s. The check has yet to run with them on a quiet machine.
 
+## A whole cluster showed no clear gain
+
+`real-chat` on four layers, with one coordinator on 24 of 32 cores, ran for 45 s, which is half the usual time. 0.2.1 alternated with 5bbc3bc, which had compact proofs on
+and not yet the row's kernels. No answer was wrong, and no credit was lost or doubled. Cells are 0.2.1, then 5bbc3bc.
+
+| Seed | Work, tokens/s | Long prompts' first token, p99 s | p99 gap, s | Share of uplinks | CPU that the host withheld, s |
+| --- | --- | --- | --- | --- | --- |
+| 9401 | 5,264; 5,798 | 45; 47 | 0.21; 0.15 | 0.33; 0.20 | 507; 448 |
+| 9402 | 4,916; 6,441 | 51; 41 | 0.15; 0.19 | 0.31; 0.23 | 481; 567 |
+| 9403 | 6,734; 10,621 | 47; 29 | 0.11; 0.21 | 0.42; 0.41 | 390; **9** |
+
+The last pair can't be compared, since only its second run had a quiet host. A token took 38 to 46% less of the uplinks, but those were never full.
+In the quiet run the busiest dispatcher was, at 0.96 of a core. So this fleet gains from compact proofs only once a dispatcher's row is cheaper.
+
 ## Not measured
 
-No whole cluster at a scenario's size has run with compact proofs. So long prompts' first tokens are unknown, and so is what checks of twice the length do to
+No whole cluster has filled its uplinks with compact proofs. So it is unknown what checks of twice the length do to
 gaps and first tokens under load: `one_layer` has no release buffer. In a cluster of 267 emulated devices, all 17 corrupt results were refused and no credit was lost.
 In virtual time a lone chat's median gap moved by -2 to +3%, and `fifth`'s short prompts took -1 to +6% longer to be read, with checks 3 to 9% quicker (three seeds).
 
