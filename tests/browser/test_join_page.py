@@ -113,6 +113,7 @@ async def test_it_says_when_the_identity_may_be_erased(phone, script):
     await shows(await join(phone, script.url), "#persistence-notice", "Export it")
 
 
+@pytest.mark.alone
 async def test_a_download_slows_while_it_delays_the_calls(phone, script, rng):
     (held,), (wanted,) = make_files(rng, 1), make_files(rng, 1, 2048, 1024)
     _, peer = await serving(phone, script, [held])
