@@ -13,7 +13,7 @@ come first: a chat that waits for a slice, or for memory. Then the fullest share
 
 Splitting a token's time into parts, as the bench does, was considered and not built: a frame that waits for a busy process counts as the network's there.
 
-`tests/front/test_bottlenecks.py` makes each of seven causes in a real cluster. Its first busy engine, a wide toy with 32 chats, was not
+`tests/front/status/test_bottlenecks.py` makes each of seven causes in a real cluster. Its first busy engine, a wide toy with 32 chats, was not
 one: the engine was 34% busy, and the status rightly did not blame it. Attention over prompts of 50,000 tokens is.
 
 ## What it can't see

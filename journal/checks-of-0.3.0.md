@@ -28,7 +28,7 @@ Seed 9103 broke two lesser rules. Its third publish never began, since the rig's
 
 `python -m checks local --faults nodes` had failed in three ways on four overloaded cores. The check was left as it is.
 
-**A traceback for `ParsersLost`.** A grammar's check outlives its request. If it then failed, nobody took the task's exception, and asyncio logged it. That is mended, and `tests/front/test_shared_failures.py` guards it.
+**A traceback for `ParsersLost`.** A grammar's check outlives its request. If it then failed, nobody took the task's exception, and asyncio logged it. That is mended, and `tests/front/requests/test_shared_failures.py` guards it.
 Why the parsers were lost is not known. A compile may take 4 s of CPU but only 30 s by the clock, so one that gets under a seventh of a core is begun again for ever. That was read from the code, and not tried or changed.
 
 **503, "the API key could not be looked up in time".** Its record was gone, and a rerun had none without a cause. The code showed two ways to it, and both are mended:

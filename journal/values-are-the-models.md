@@ -123,4 +123,4 @@ tokens that were taken back are unknown to an engine that takes over. A bare quo
 
 A template that shows no system message, or only a later one, also hides a `response_format` schema from the model. The schema still holds, but errors may be more common.
 
-**Tests.** `tests/model/test_facts.py`, `tests/front/test_refused_values.py`, and that of a refusal in `tests/engine/test_doubts.py`.
+**Tests.** `tests/model/test_facts.py`, `tests/front/requests/test_refused_values.py`, and that of a refusal in `tests/engine/test_doubts.py`.

@@ -2,7 +2,7 @@
 
 import threading
 
-from shoal.front.grammars import Grammars
+from shoal.front.requests.grammars import Grammars
 from shoal.model.text.grammar import MAX_LOSSES, PATIENCE_S
 from shoal.threads import WatchedThreads
 

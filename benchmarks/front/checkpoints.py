@@ -8,8 +8,8 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
-from shoal.front.checkpoints import BYTES_PER_S, PERIOD_S, Checkpoints, ReplyProgress
-from shoal.front.sealing import Seal
+from shoal.front.ids.checkpoints import BYTES_PER_S, PERIOD_S, Checkpoints, ReplyProgress
+from shoal.front.ids.sealing import Seal
 from shoal.store.sqlite import SqliteStore
 
 REPLIES, TOKENS, VOCABULARY, WRITES = 1_700, 100, 50_000, 20

@@ -14,7 +14,7 @@ A front that reaches no other coordinator's engine reads their heartbeats. Until
 and its own engines have all lacked a layer for 5 s, it is stranded. Then `/readyz` fails, and new requests and chats that stand still get 503. That came 7 to 10 s after the cut.
 With all workers killed and no cut, chats still wait, and all fronts stay ready.
 
-**Tests.** `tests/front/test_cut_off.py`.
+**Tests.** `tests/front/engines/test_cut_off.py`.
 
 **Cost.** Such a front scans the heartbeats twice a second.
 A front that still reaches some other coordinator's engine is never stranded.

@@ -34,4 +34,4 @@ Afterwards no attempt got it, but 2 deadlines and 10 `slice_uncovered` had no ca
 
 **Cost.** A herd's request whose deadline goes in waiting for its handshake gets 504, or the look-up's 503, where it got 429. A short line may hold a request for over 30 s, if the store answers that slowly.
 
-**Tests.** The last four in `tests/front/test_herds.py`. They replace two that pinned the deleted guess. Three tests that refused a lone request in a stopped line now set a herd's size to one, and assert what they did.
+**Tests.** The last four in `tests/front/queue/test_herds.py`. They replace two that pinned the deleted guess. Three tests that refused a lone request in a stopped line now set a herd's size to one, and assert what they did.

@@ -26,4 +26,4 @@ What grew in the engine was its cache of idle sequences, which has a budget. Fai
 
 **Left.** aiohttp leaves a small cycle of its own for a 404 and for a request that it can't parse or that breaks off. None holds a chat.
 
-**Tests.** `tests/front/test_garbage.py`, all 32 cases of which fail on 0.2.1, and `test_a_closed_connection_is_freed_without_a_collection`.
+**Tests.** `tests/front/requests/test_garbage.py`, all 32 cases of which fail on 0.2.1, and `test_a_closed_connection_is_freed_without_a_collection`.

@@ -8,7 +8,7 @@
 
 **Fix.** Until it has its few dozen rows, it is the plain mean.
 
-**Tests.** `tests/promises/test_layer_times.py`. `test_slow_devices` in `tests/front/test_bottlenecks.py` had been [loosened](tests-that-failed-by-chance.md) to
+**Tests.** `tests/promises/test_layer_times.py`. `test_slow_devices` in `tests/front/status/test_bottlenecks.py` had been [loosened](tests-that-failed-by-chance.md) to
 anything from 100 ms to 10 s. It again asks for under a second, as in 0.2.0.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** With several addresses, a refusal without Shoal's error in it gets only the usual pause, of up to 12 s.
 
-**Test.** That of a proxy's wait in `tests/front/test_streams.py`.
+**Test.** That of a proxy's wait in `tests/front/requests/test_streams.py`.
 
 **Cost.** Such a proxy is asked again sooner than it wished.

@@ -9,6 +9,6 @@ whose traceback has the frames of them all. Python 3.11 closes a waiting corouti
 
 **Fix.** The front drops the tracebacks, and leaves the frames alone.
 
-**Test.** `tests/front/test_refusals.py`.
+**Test.** `tests/front/requests/test_refusals.py`.
 
 **Cost.** None.

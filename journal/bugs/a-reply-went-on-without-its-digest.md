@@ -9,6 +9,6 @@ among those, it went on with the right tokens, and ended with a wrong `logits_di
 
 **Fix.** A front resumes and checkpoints only up to the last token that had a digest, and skips what is sent again. It passes over an earlier release's checkpoint that has none.
 
-**Tests.** `test_no_reply_goes_on_from_a_token_that_came_without_its_digest` and the one after it, in `tests/front/test_checkpoints.py`.
+**Tests.** `test_no_reply_goes_on_from_a_token_that_came_without_its_digest` and the one after it, in `tests/front/ids/test_checkpoints.py`.
 
 **Cost.** Those few tokens may be computed twice. A front that is not upgraded still has the bug.

@@ -11,6 +11,6 @@ One run in eleven, on crowded cores, ended with 564, and its logs were not kept.
 
 **Fix.** Only the docs and the command's warning changed: they list it among what a restore gives up.
 
-**Tests.** In `tests/front/test_deeds.py`, the move that a restore forgets.
+**Tests.** In `tests/front/accounts/test_deeds.py`, the move that a restore forgets.
 
 **Cost.** Until the device moves again, whoever has its old secret can take the id, as before the first move.

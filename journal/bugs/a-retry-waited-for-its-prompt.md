@@ -9,6 +9,6 @@ With scripted engines only: a retry that was being prepared did not count as a u
 
 **Fix.** A request with an id that is not prepared within 0.5 s has that looked up meanwhile, and goes on as a retry if it is bound. A retry keeps its version in use while it is prepared for that.
 
-**Tests.** `tests/front/test_slow_retries.py`.
+**Tests.** `tests/front/ids/test_slow_retries.py`.
 
 **Cost.** One read of the store for such a request. If it is a retry that has to run, it joins the line for tokenizing anew.

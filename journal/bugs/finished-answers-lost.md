@@ -8,7 +8,7 @@ just after the reply, or if the clock had been two days ahead for a minute.
 **Cause.** The front saved after the reply had gone out, up to half a second later. It dropped in silence what one record could
 not hold, and whatever came past 10,000 unsaved ones. The sweep believed one machine's wall clock.
 
-**Fix.** In `front/answers.py`:
+**Fix.** In `front/ids/answers.py`:
 
 - A reply's end waits until its answer is safe. If the store is slow or away, the sealed records go to the front's disk, the
   reply ends, and this process or the next goes on trying without a limit.
@@ -17,7 +17,7 @@ not hold, and whatever came past 10,000 unsaved ones. The sweep believed one mac
 - The store has a clock that only sweeps advance. An answer is stamped with it, and goes once it is a day old by both clocks.
   Checkpoints and unearned deeds are swept by a time that follows no jump ahead.
 
-**Tests.** `tests/front/test_answers.py`.
+**Tests.** `tests/front/ids/test_answers.py`.
 
 **Cost.** A reply's last event waits for one write, or for a second while the store is away, and writes are no longer gathered.
 With three members on one busy machine's loopback, 40 idle replies ended a median of 3.6 ms after their last token, and at worst 14 ms.

@@ -18,7 +18,7 @@ Afterwards two herds of 2,000 got no `store_away`.
 Leaving the crowded time out only until the store first failed the call was not enough: the driver's own 7 s ran out too.
 Nor was counting only the port's turns: 226 of a herd then got `store_away` while it left the line.
 
-**Tests.** The two `test_nor_is_the_time_in_which…` in `tests/front/test_herds.py`, `test_another_addresss_handshake_passes_a_herds`, and `python -m checks local --faults surges`.
+**Tests.** The two `test_nor_is_the_time_in_which…` in `tests/front/queue/test_herds.py`, `test_another_addresss_handshake_passes_a_herds`, and `python -m checks local --faults surges`.
 
 **The fix hid a store that was away.** One crowded turn began the 5 s anew, so 32 connections every 2 s kept a request waiting for good, as an independent test (model-run) found.
 Then such a turn excused its own half second, and two bursts a second still hid it. Now only the time that crowded turns take is excused, with the three turns after them.

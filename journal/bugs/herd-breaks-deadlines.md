@@ -33,7 +33,7 @@ then woke in one turn. So that queue follows the store's pace, those requests go
 | The 5,000 chats of 30 tokens at one SQLite coordinator | 3,358 served, 1,642 got 429, and none `store_away`. All of the other account's chats were served |
 | 5,000 streams of 4 tokens in 1 s, over three fronts | All served, within 6 s |
 
-**Tests.** `tests/front/test_herds.py`, `tests/store/test_own_queue.py`, and `test_requests_and_hang_ups_of_many_addresses_are_spread_over_turns`.
+**Tests.** `tests/front/queue/test_herds.py`, `tests/store/test_own_queue.py`, and `test_requests_and_hang_ups_of_many_addresses_are_spread_over_turns`.
 
 **Cost.** A request may wait up to 30 s for its headers, and a client that gives up sooner loses its place. When over about 500 requests of one key are still open
 at one deadline, the others end with 429 up to a tenth sooner. The pace of ending is fixed, at 1 ms of room each, and is not measured. Refusals take time too:

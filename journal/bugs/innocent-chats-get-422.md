@@ -11,7 +11,7 @@ two kills 12 s apart.
 one place would then go on for ever, so five losses without new ground count too. Either way the chat is only a suspect: it sits out for a
 random 3 to 10 s, and gets 422 if its next engine is lost as well. The black-box check accepts no 422 again.
 
-**Test.** `tests/front/test_deadly_chats.py` and `tests/checks/test_lost_engines.py`.
+**Test.** `tests/front/engines/test_deadly_chats.py` and `tests/checks/test_lost_engines.py`.
 
 **Cost.** A chat that really kills takes three engines in place of two, or six if it kills far into a prompt that is read anew each time.
 `Started` has one more field, which older fronts ignore. Older engines report no reading.

@@ -13,6 +13,6 @@ In a small experiment, a thread beside a loop with turns of 0.7 or 3 ms did not 
 
 **Fix.** A front's threads demand the lock after 10 µs. In that experiment the thread then ran over 5,000 times a second, down to turns of 0.08 ms. The script's short chat waited 0.23 s, in one run on SQLite.
 
-**Test.** `tests/front/test_busy_loop.py`.
+**Test.** `tests/front/requests/test_busy_loop.py`.
 
 **Cost.** While a thread and the loop both run Python, they switch more often. That was not measured.

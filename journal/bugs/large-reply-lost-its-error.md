@@ -11,6 +11,6 @@ arrived only if the reader had kept up.
 
 **Fix.** A reply that broke off waits for its connection to end. A reader that takes nothing is still dropped after 30 s.
 
-**Test.** `tests/front/test_broken_off.py`, with and without TLS.
+**Test.** `tests/front/requests/test_broken_off.py`, with and without TLS.
 
 **Cost.** Such a reply's unread bytes stay for up to 30 s, as any other's do.

@@ -8,6 +8,6 @@
 
 **Fix.** They keep the fields that they don't know. The other writers of an account end its suspension on purpose.
 
-**Tests.** `test_new_terms_leave_a_suspended_volunteer_among_those_that_all_reinstates` in `tests/front/test_volunteer_keys.py`.
+**Tests.** `test_new_terms_leave_a_suspended_volunteer_among_those_that_all_reinstates` in `tests/front/accounts/test_volunteer_keys.py`.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ After the upgrade, the retry of such a request got 400 or 409, though its answer
 also if the body is refused now. So it gets its stored answer, the same answer again, or 410 if its kind of reply has changed. A new id still gets 400.
 A response that uses a chat's names is bound under revision 2.
 
-**Tests.** The last three in `tests/front/test_revisions.py`.
+**Tests.** The last three in `tests/front/ids/test_revisions.py`.
 
 **Cost.** A binding gains a field, which older releases ignore. A refused body with an id is parsed twice, and may cost a read of the store.
 

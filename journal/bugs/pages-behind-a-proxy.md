@@ -10,7 +10,7 @@ credit on a reload, told a banned device "Connecting" and that its key was wrong
 **Fix.** Such a URL counts as unreachable, so the relay is tried. Paths are relative to the page. The page reads its saved receipts when it opens, says
 "Turned away" with the reason, and shows its public name and owner. A banned device's key is refused as such.
 
-**Tests.** `tests/browser/test_protocol.py`, `tests/browser/test_join_page.py` and `tests/front/test_volunteer_keys.py`.
+**Tests.** `tests/browser/test_protocol.py`, `tests/browser/test_join_page.py` and `tests/front/accounts/test_volunteer_keys.py`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ without its parts. It then kept every later attempt's answer out.
 
 **Fix.** One heir gets all records, through its own coordinator's engine. If it fails, the next gets them all, up to three. An heir writes a head only after its parts.
 
-**Tests.** `test_an_heir_stores_no_head_before_its_parts` and the next two, in `tests/front/test_answers.py`.
+**Tests.** `test_an_heir_stores_no_head_before_its_parts` and the next two, in `tests/front/ids/test_answers.py`.
 
 **Cost.** While the store is away, a reply ends a second later for each front that is heard but does not answer.
 

@@ -11,6 +11,6 @@ while it slept in the handler had that failure as its context. Clearing the refu
 
 A test of the front's fixes (model-run) met the same in a scripted front, where requests shared a schema whose parsers were lost. Each now gets its own 503.
 
-**Test.** `tests/front/test_shared_failures.py`.
+**Test.** `tests/front/requests/test_shared_failures.py`.
 
 **Cost.** None.

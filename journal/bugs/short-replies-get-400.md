@@ -11,7 +11,7 @@ context.
 **Fix.** Such a reply needs room only for its next token, is cut to each engine that it runs on, and moves on when it reaches that. A front
 remembers what an engine held before its restart, and refuses nothing for memory while an engine has yet to say.
 
-**Test.** The three tests after `test_a_reply_of_the_default_length_is_never_cut_short_by_memory` in `tests/front/test_long_prompts.py`.
+**Test.** The three tests after `test_a_reply_of_the_default_length_is_never_cut_short_by_memory` in `tests/front/engines/test_long_prompts.py`.
 
 **Cost.** While an engine loads, a request that fits no other waits or gets 429 before it gets its 400. An explicit `max_tokens` that fits
 no engine left in the map still gets 400.

@@ -37,7 +37,7 @@ The one share is a 0 for 9 out of 10, at temperature 1. On the 46 prompts, 1.5% 
 Its 1 for 92% remains: there Granite wants to write a string, and never begins 92.
 
 **Tests.** `tests/model/test_doubts.py`; `tests/engine/test_doubts.py`, under lies, drafts, short memory and a move after each token; that of
-a small number in `tests/model/test_tools.py`, which replaces the one that pinned the old rule; that of a reply in doubt in `tests/front/test_long_prompts.py`.
+a small number in `tests/model/test_tools.py`, which replaces the one that pinned the old rule; that of a reply in doubt in `tests/front/engines/test_long_prompts.py`.
 
 **Cost.** Under bounds, a number is streamed once it has ended. Each try costs its passes, which the fleet computes and nobody is charged for:
 about three for most percentages, and at most 64 and one more try at each place. `Start` has a new last field, and `Failed` a new cause, which only a front that sets

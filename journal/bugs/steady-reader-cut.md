@@ -9,6 +9,6 @@ the next choices were at no engine, so their version looked idle and retired.
 
 **Fix.** A reader counts as reading while the kernel sees its acknowledgements rise. Fronts report the versions that open requests need, and the heartbeat has them beside the engines'.
 
-**Tests.** `tests/front/test_slow_readers.py`, and `test_a_version_that_a_front_needs_is_busy`.
+**Tests.** `tests/front/requests/test_slow_readers.py`, and `test_a_version_that_a_front_needs_is_busy`.
 
 **Cost.** A slow reader can keep an old version until its deadline. No account pays for a reply that has ended, so its last 4 MiB must still go at 32 KiB/s, after 30 s of grace.

@@ -27,7 +27,7 @@ Three coordinators of `fd5caab`, and then of `faaec0d`, were upgraded in turn. A
 In each run none of 96 ids got a second answer, in 600 attempts. From `fd5caab`, only changed requests got 410, and only those that were still unfinished at the end.
 
 **Tests.** In `tests/model/test_doubts.py`, those of a fraction that is finer than its step, of a listed number, of an element for several calls, and of odd numbers.
-Rows of the test of a move in `tests/engine/test_doubts.py`. Those of revision 2 in `tests/front/test_revisions.py` and `tests/engine/test_releases.py`.
+Rows of the test of a move in `tests/engine/test_doubts.py`. Those of revision 2 in `tests/front/ids/test_revisions.py` and `tests/engine/test_releases.py`.
 
 **Cost.** With [the next fixes](numbers-begun-with-the-wrong-digit.md), all requests with a grammar have revision 3, but for those that allow no call to a model that thinks. All others keep theirs.
 During an upgrade from `fd5caab`, they are [served as any changed request is](upgrades-mix-releases.md), and fronts of the two releases adopt none of each other's abandoned replies.

@@ -12,7 +12,7 @@
 | Clients gave up on a waiting stream of `/v1/responses` | It had only comments | It has an event that changes nothing, every 30 s |
 | A takeover skipped a mirror where the chat had once run | Engines that it had left were passed over for good | A token clears that list |
 
-**Tests.** In `tests/front/test_streams.py`, and `test_the_retry_of_a_reply_that_outgrew_memory_fails_alike`. The older test of a reader that
+**Tests.** In `tests/front/requests/test_streams.py`, and `test_the_retry_of_a_reply_that_outgrew_memory_fails_alike`. The older test of a reader that
 never reads now shortens the 10 s.
 
 **Cost.** A slow reader can hold its reply until its deadline. One that vanishes without a word is noticed later: at 4 MiB, at the deadline, or when TCP gives up.

@@ -12,6 +12,6 @@ for the 30 and the prompt alone. So a key could get 8 times its tokens a minute.
 
 **Not built.** A limit for each reply. An engine that takes a reply over can't know how much of it is spent, and would write another reply.
 
-**Tests.** `test_a_front_hears_once_how_many_tokens_were_taken_back` in `tests/engine/test_doubts.py`, and that of such tokens in `tests/front/test_keys.py`.
+**Tests.** `test_a_front_hears_once_how_many_tokens_were_taken_back` in `tests/engine/test_doubts.py`, and that of such tokens in `tests/front/accounts/test_keys.py`.
 
 **Cost.** `Token` has a new last field. Earlier fronts ignore it and earlier engines don't send it, so beside them these tokens are still free. A percentage that is begun anew costs its key about three tokens more.

@@ -13,6 +13,6 @@ was killed in the second of its answer, before storing it. No later release can 
 **Fix.** An engine that was never heard counts as old. A changed request gets 410 only if every front in the map was known to be of this release before its answer was looked for.
 So that a dead coordinator of this release doesn't pass for an old one, heartbeats and the map say each coordinator's revision.
 
-**Tests.** The last two in `tests/front/test_upgrades.py`, and `test_the_map_has_the_revisions_that_coordinators_say`.
+**Tests.** The last two in `tests/front/engines/test_upgrades.py`, and `test_the_map_has_the_revisions_that_coordinators_say`.
 
 **Cost.** The heartbeat and the map gain a field, which older releases ignore. While two releases serve, an id from a third gets 503 where it got 410.

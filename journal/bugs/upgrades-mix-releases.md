@@ -28,7 +28,7 @@ So it counts until it has left the map, or has come back upgraded.
 **What an old front still does.** A later test (model-run) sent an id with `typical_p: 1`, which 0.2.0 refuses and 0.2.1 passes over. A new front answered it, and an old one gave its retry 400.
 No new code can change that, since the old front refuses the body before it reads any record. A 503 at the new front would only make the request fail at both. No client that worked before the upgrade sends such a body.
 
-**Tests.** `tests/front/test_upgrades.py`, `tests/front/test_revisions.py` and `tests/engine/test_releases.py`.
+**Tests.** `tests/front/engines/test_upgrades.py`, `tests/front/ids/test_revisions.py` and `tests/engine/test_releases.py`.
 
 The scripts that showed the two bugs beside 0.1.0 waited for `/readyz`, which now rightly fails there. Copies that also accept that
 answer gave 503 for all 44 chats at the upgraded front, and 200 for all 40 at the old ones.

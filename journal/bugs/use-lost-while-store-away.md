@@ -10,6 +10,6 @@ use and wrote no checkpoints.
 **Fix.** A front numbers each batch, and the account's record names its last one, so a batch is tried until it is known to be
 added, once. Both writers run through the drain.
 
-**Tests.** `tests/front/test_usage.py`.
+**Tests.** `tests/front/accounts/test_usage.py`.
 
 **Cost.** An account's record gains a number for each front, which older releases keep. A front that is killed still loses its last 10 s.

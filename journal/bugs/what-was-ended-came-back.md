@@ -14,7 +14,7 @@ with a new identity. Volunteers' keys are ended in their records before new term
 to an earlier release.
 
 **Tests.** The forced start in `tests/store/test_growth.py`; the setback that is killed at each step, and the bans, in
-`test_mark.py`; two tests in `tests/front/test_volunteer_keys.py`. `tests/store/test_forced_starts.py` kills a real member after each of its eight steps,
+`test_mark.py`; two tests in `tests/front/accounts/test_volunteer_keys.py`. `tests/store/test_forced_starts.py` kills a real member after each of its eight steps,
 from its note to the note's removal. Its mongod runs on, and another coordinator must find the key suspended wherever that serves. The members must also finish
 by themselves if their next start needs no force. `shoal store replace` has no such test, since it is one change of MongoDB's configuration.
 

@@ -18,7 +18,7 @@ from shoal.dispatch.devices.handshake import Handshake, Venue
 from shoal.dispatch.devices.tickets import Tickets, verify_ticket
 from shoal.durable import write_private
 from shoal.errors import BadInput
-from shoal.front.sealing import Sealing
+from shoal.front.ids.sealing import Sealing
 from shoal.model.experts.work import BOTH, HEADER
 from shoal.model.text.body import parse_request
 from shoal.wire import frames, messages

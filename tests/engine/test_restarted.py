@@ -3,7 +3,7 @@
 import pytest
 
 from shoal.engine.rules import Rules
-from shoal.front.choice import EngineLoad, Wish, choose
+from shoal.front.engines.choice import EngineLoad, Wish, choose
 from shoal.wire.cluster_map import Cell
 from shoal.wire.row_messages import CellHealth, Health
 from tests.engine.fleet import Fleet, Pair

@@ -17,9 +17,9 @@ from shoal.cluster import secrets
 from shoal.cluster.bans import Bans
 from shoal.cluster.local import plan_coordinator
 from shoal.durable import write_private
-from shoal.front.accounts import ANONYMOUS
-from shoal.front.records import CONFIRMING_REVISION, request_key
-from shoal.front.sealing import Seal, Sealing
+from shoal.front.accounts.keys import ANONYMOUS
+from shoal.front.ids.records import CONFIRMING_REVISION, request_key
+from shoal.front.ids.sealing import Seal, Sealing
 from shoal.front.server import Front
 from shoal.ledger.writer import CreditWriter
 from shoal.model.format import Model

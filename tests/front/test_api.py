@@ -16,7 +16,7 @@ import openai
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from shoal.front import credits
+from shoal.front.accounts import credits
 from shoal.front.pages import WEB
 from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from shoal.front import checkpoints
+from shoal.front.ids import checkpoints
 from tests.front.scripted import Rig, chat, events, text_of, until
 
 RELEASED = json.loads(Path(__file__).with_name("released_records.json").read_text())

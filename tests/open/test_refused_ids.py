@@ -1,8 +1,8 @@
 import pytest
 
 from tests.front.conftest import rig, settings, two_versions  # noqa: F401
+from tests.front.ids.test_request_ids import refuse_as_the_store_goes
 from tests.front.scripted import Rig, chat
-from tests.front.test_request_ids import refuse_as_the_store_goes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/id-gone-though-it-never-ran.md")

@@ -13,8 +13,9 @@ from shoal.dispatch.devices import leases
 from shoal.dispatch.jobs import Jobs
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.tables import Move, each_pick, pack_items
-from shoal.front import exchange, records, sealing
 from shoal.front import server as front
+from shoal.front.ids import records, sealing
+from shoal.front.requests import exchange
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.packing import pack
 

@@ -10,10 +10,10 @@ from aiohttp import test_utils, web
 from shoal.cluster import bans, orders, rebinding
 from shoal.cluster.state import KEYS_ENDED_KEY, MEMBERS_PREFIX, overwrite
 from shoal.cluster.steward.service import Steward
-from shoal.front.accounts import Accounts
-from shoal.front.admin import AdminRoutes
+from shoal.front.accounts.admin import AdminRoutes
+from shoal.front.accounts.keys import Accounts
+from shoal.front.accounts.shares import ShareTerms
 from shoal.front.errors import ApiError
-from shoal.front.shares import ShareTerms
 from shoal.ledger import deeds
 from shoal.store import guard, keys
 from shoal.store.base import StoreAway

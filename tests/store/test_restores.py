@@ -17,8 +17,8 @@ from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, read_saved, without_hosts
 from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.cluster.steward.service import Steward
-from shoal.front import shares
-from shoal.front.accounts import Accounts
+from shoal.front.accounts import shares
+from shoal.front.accounts.keys import Accounts
 from shoal.front.errors import ApiError
 from shoal.ledger import deeds
 from shoal.store import election, guard, keys, mark

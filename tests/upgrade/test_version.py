@@ -12,7 +12,9 @@ import msgspec
 import pytest
 
 from shoal.cluster import bans, secrets, state
-from shoal.front import accounts, answers, checkpoints, records, shares
+from shoal.front.accounts import keys as accounts
+from shoal.front.accounts import shares
+from shoal.front.ids import answers, checkpoints, records
 from shoal.ledger import records as ledger
 from shoal.model import format as model_format
 from shoal.model.experts import work

@@ -1,4 +1,4 @@
-// An API key for this device's credit, where the operator gives any: shoal/front/volunteer_keys.py.
+// An API key for this device's credit, where the operator gives any: shoal/front/accounts/volunteer_keys.py.
 
 import { byId, count, getJson } from "../page.js";
 import { setText, showNotice } from "./view.js";

@@ -1,0 +1,1 @@
+"""Who may ask, and how much: keys, limits, use and credit."""

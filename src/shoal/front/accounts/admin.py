@@ -1,0 +1,100 @@
+"""The routes behind `shoal keys` and `shoal ban`."""
+
+import hmac
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from shoal.cluster import bans, orders
+from shoal.cluster.admin_keys import REPLACED, is_replaced
+from shoal.cluster.bans import Bans, read_bans
+from shoal.front.accounts.keys import Account, Accounts, Limits
+from shoal.front.accounts.shares import ShareTerms
+from shoal.front.accounts.usage import UNUSED, Usage
+from shoal.front.errors import ApiError
+from shoal.front.http import bearer_key, json_response, read_json
+from shoal.store.base import Store, upsert
+
+
+class _Named(msgspec.Struct, forbid_unknown_fields=True):
+    subject: bans.Subject
+
+
+class AdminRoutes:
+    """The admin key is needed even on loopback, where any web page could otherwise call."""
+
+    def __init__(self, store: Store, accounts: Accounts, usage: Usage, admin_key: Callable[[], str]) -> None:
+        """The key is asked for each time, since it may be rotated."""
+        self._store, self._accounts, self._usage = store, accounts, usage
+        self._admin_key = admin_key
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/accounts", self._list),
+            web.post("/v1/accounts", self._create),
+            web.post("/v1/accounts/{name}/key", self._rotate),
+            web.delete("/v1/accounts/{name}/key", self._revoke),
+            *(web.route(method, "/v1/volunteer-terms", self._terms) for method in ("GET", "POST", "DELETE")),
+            web.get("/v1/bans", self._list_bans),
+            *(
+                web.route(method, path, partial(self._change_bans, change))
+                for method in ("POST", "DELETE")
+                for path, change in (("/v1/bans", Bans.with_ban), ("/v1/bans/names", Bans.with_blank))
+            ),
+        ]
+
+    async def _check(self, request: web.Request) -> None:
+        key = bearer_key(request)
+        if not key.isascii() or not hmac.compare_digest(key, self._admin_key()):
+            raise ApiError(401, "invalid_admin_key", "This needs the cluster's admin key.")
+        if await is_replaced(self._store, key):
+            raise ApiError(401, "invalid_admin_key", REPLACED)
+
+    async def _list(self, request: web.Request) -> web.Response:
+        await self._check(request)
+        used, accounts = await self._usage.read_all(), await self._accounts.describe_all()
+        listed = [{**each, **used.get(str(each["name"]), UNUSED)} for each in accounts]
+        return json_response({"accounts": listed})
+
+    async def _create(self, request: web.Request) -> web.Response:
+        await self._check(request)
+        return json_response({"key": await self._accounts.create(await read_json(request, Account))})
+
+    async def _rotate(self, request: web.Request) -> web.Response:
+        await self._check(request)
+        limits = await read_json(request, Limits)
+        return json_response({"key": await self._accounts.rotate(request.match_info["name"], limits)})
+
+    async def _revoke(self, request: web.Request) -> web.Response:
+        await self._check(request)
+        await self._accounts.revoke(request.match_info["name"])
+        return json_response({"revoked": True})
+
+    async def _terms(self, request: web.Request) -> web.Response:
+        await self._check(request)
+        if is_order := request.method in ("POST", "DELETE"):
+            terms = await read_json(request, ShareTerms) if request.method == "POST" else None
+            await self._accounts.set_terms(terms)
+        response = json_response({"terms": await self._accounts.terms()})
+        if is_order:
+            await orders.wait_until_saved(self._store)
+        return response
+
+    async def _list_bans(self, request: web.Request) -> web.Response:
+        await self._check(request)
+        record = await self._store.get(bans.KEY)
+        return json_response(read_bans(record.value if record else b""))
+
+    async def _change_bans(
+        self, change: Callable[[Bans, str, bool], Bans], request: web.Request
+    ) -> web.Response:
+        await self._check(request)
+        subject, holds = (await read_json(request, _Named)).subject, request.method == "POST"
+        await upsert(
+            self._store, bans.KEY, lambda value: msgspec.json.encode(change(read_bans(value), subject, holds))
+        )
+        response = await self._list_bans(request)
+        await orders.wait_until_saved(self._store)
+        return response

@@ -1,0 +1,231 @@
+"""Accounts and their API keys. A key names its account, and the store has only the key's hash.
+
+A key ends in a seal, made with the cluster's secret, so that a made-up one costs the store nothing.
+"""
+
+import hashlib
+import hmac
+import re
+import secrets
+from collections.abc import Callable
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from shoal.cluster.bans import Bans
+from shoal.cluster.state import KEYS_ENDED_KEY, later_time
+from shoal.front.accounts import shares
+from shoal.front.accounts.shares import Limit, ShareTerms, TokenLimit
+from shoal.front.cache import Cache
+from shoal.front.errors import ApiError
+from shoal.front.ids.records import patiently
+from shoal.store.base import Record, Store, scan_all, update, upsert
+
+KEY_PREFIX = "shoal_"
+KEY_TRUSTED_S = 5.0  # So a revoked key works on other fronts for at most this long.
+MAX_CACHED_KEYS = 50_000
+MAX_TRIES = 5
+
+_NAME = r"[a-z0-9][a-z0-9.-]{0,47}"
+_KEY = re.compile(rf"(?P<body>{KEY_PREFIX}(?P<name>{_NAME})_[0-9a-f]{{48}})(?P<seal>[0-9a-f]{{16}})")
+_ENDED = "ended"  # The hash of no key. Unlike a revoked one, it lets its volunteer ask again.
+_SUSPENDED = (
+    "The API key is suspended, since the store was restored and it may have been revoked. "
+    "An operator can reinstate it with `shoal store reinstate`, or replace it."
+)
+
+
+class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A limit of 0 is no limit."""
+
+    name: Annotated[str, Meta(pattern=rf"^{_NAME}\Z")]
+    chats: Limit = 16
+    requests_per_minute: Limit = 120
+    tokens_per_minute: TokenLimit = 0
+
+
+class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Changes to an account's limits."""
+
+    chats: Limit | None = None
+    requests_per_minute: Limit | None = None
+    tokens_per_minute: TokenLimit | None = None
+
+
+class _Stored(msgspec.Struct, omit_defaults=True):
+    account: Account
+    key_hash: str | None  # None once revoked. The account stays, and so do its request ids.
+    suspended_key_hash: str | None = None  # After a restore: see `shoal.store.keys`.
+    credit: int | None = None  # A volunteer's, when it got its key. Its limits follow the operator's terms.
+
+    def under(self, terms: ShareTerms | None) -> Account | None:
+        if self.credit is None:
+            return self.account
+        limits = terms.limits(self.credit) if terms else None
+        return Account(self.account.name, **limits) if limits else None
+
+
+# Whoever needs no key. No account can be created under this name.
+ANONYMOUS = Account("(anonymous)", chats=0, requests_per_minute=0)
+
+
+def _hash(key: str) -> str:
+    # Keys are long and random, so a fast hash is enough.
+    return hashlib.sha256(key.encode()).hexdigest()
+
+
+def _read(record: Record) -> _Stored:
+    return msgspec.json.decode(record.value, type=_Stored)
+
+
+def _with_volunteers_key_ended(value: bytes) -> bytes:
+    stored = msgspec.json.decode(value, type=_Stored)
+    if stored.credit is not None:
+        stored.key_hash = stored.key_hash and _ENDED
+        stored.suspended_key_hash = stored.suspended_key_hash and _ENDED
+    # It may have fields of `shoal.store.keys` too.
+    return msgspec.json.encode(msgspec.json.decode(value) | msgspec.to_builtins(stored))
+
+
+def _nonce(record: Record | None) -> str:
+    return hashlib.sha256(b"nonce" + (record.value if record else b"")).hexdigest()
+
+
+def _describe(stored: _Stored, terms: ShareTerms | None) -> dict[str, object]:
+    account = stored.under(terms)
+    suspension = {"suspended": True} if stored.suspended_key_hash else {}
+    is_revoked = stored.key_hash in (None, _ENDED) or not account
+    return {**msgspec.structs.asdict(account or stored.account), "revoked": is_revoked, **suspension}
+
+
+class Accounts:
+    def __init__(self, store: Store, needs_keys: bool, secret: bytes, bans: Callable[[], Bans]) -> None:
+        self._store, self._bans = store, bans
+        self._terms: Cache[ShareTerms | None] = Cache(1.0)
+        self._needs_keys = needs_keys
+        self._secret = secret
+        self._by_key: Cache[Account | None] = Cache(KEY_TRUSTED_S, MAX_CACHED_KEYS, ahead_s=KEY_TRUSTED_S / 2)
+
+    def may_know(self, key: str) -> bool:
+        """False if `authenticate` would surely refuse it."""
+        return self._is_placeholder(key) or self._sealed_name(key) is not None
+
+    async def authenticate(self, key: str) -> Account:
+        if self._is_placeholder(key):
+            return ANONYMOUS
+        name = self._sealed_name(key)
+        # Each caller has its own patience, though it may join a look-up that began long ago.
+        if name and (
+            account := await patiently(lambda: self._by_key.get(lambda: self._look_up(name, key), key))
+        ):
+            return account
+        cause = "The API key is wrong or revoked." if key else "Send an API key: 'Authorization: Bearer KEY'."
+        if name and name.startswith(shares.ACCOUNT_PREFIX) and self._is_banned(name):
+            cause = "The operator has banned this key's device."
+        raise ApiError(401, "invalid_api_key", cause)
+
+    async def create(self, account: Account) -> str:
+        key = self._new_key(account.name)
+        value = msgspec.json.encode(_Stored(account, _hash(key)))
+        record = await patiently(lambda: self._store.put_if_absent(f"account/{account.name}", value))
+        if record.value != value:
+            raise ApiError(409, "account_exists", f"The account '{account.name}' exists. Rotate its key.")
+        return key
+
+    async def rotate(self, name: str, limits: Limits) -> str:
+        key = self._new_key(name)
+        await self._update(name, _hash(key), limits)
+        return key
+
+    async def revoke(self, name: str) -> None:
+        await self._update(name, None, Limits())
+
+    async def describe_all(self) -> list[dict[str, object]]:
+        stored = [_read(record) async for _, record in scan_all(self._store, "account/")]
+        terms = await self.terms()
+        return [_describe(each, terms) for each in stored]
+
+    async def terms(self) -> ShareTerms | None:
+        return await patiently(lambda: self._terms.get(self._read_terms))
+
+    async def set_terms(self, terms: ShareTerms | None) -> None:
+        """Without terms no volunteer's key works. Those keys end for good before there are new terms."""
+        record = await patiently(lambda: self._store.get(shares.KEY))
+        if terms and not (record and record.value):
+            async for key, _ in scan_all(self._store, f"account/{shares.ACCOUNT_PREFIX}"):
+                await update(self._store, key, _with_volunteers_key_ended)
+            if record:
+                await upsert(self._store, KEYS_ENDED_KEY, later_time)
+        await upsert(self._store, shares.KEY, lambda _: msgspec.json.encode(terms) if terms else b"")
+        self._terms.clear()
+        self._by_key.clear()
+
+    async def nonce(self, device: str) -> str:
+        """For a volunteer to sign. It changes with the key, so a signature is good once."""
+        return _nonce(await self._get(shares.ACCOUNT_PREFIX + device))
+
+    async def give_volunteer(self, device: str, nonce: str, credit: int, limits: dict[str, int]) -> str:
+        """Its earlier key ends. It cannot undo what the operator did to its account."""
+        name = shares.ACCOUNT_PREFIX + device
+        record, key = await self._get(name), self._new_key(name)
+        if record and not (_read(record).key_hash and _read(record).credit):
+            raise ApiError(403, "key_withheld", "The operator has revoked, suspended or taken over this key.")
+        value = msgspec.json.encode(_Stored(Account(name, **limits), _hash(key), credit=credit))
+        if nonce == _nonce(record) and (
+            await self._store.cas(f"account/{name}", record.revision, value)
+            if record
+            else (await self._store.put_if_absent(f"account/{name}", value)).value == value
+        ):
+            return key
+        raise ApiError(409, "account_busy", "This identity has got a key meanwhile. Ask again.")
+
+    def _is_placeholder(self, key: str) -> bool:
+        """OpenAI's clients insist on some key, so where none is needed, any will do."""
+        return not self._needs_keys and not key.startswith(KEY_PREFIX)
+
+    def _sealed_name(self, key: str) -> str | None:
+        match = _KEY.fullmatch(key)
+        return (
+            match["name"] if match and hmac.compare_digest(match["seal"], self._seal(match["body"])) else None
+        )
+
+    def _new_key(self, name: str) -> str:
+        body = f"{KEY_PREFIX}{name}_{secrets.token_hex(24)}"
+        return body + self._seal(body)
+
+    def _seal(self, body: str) -> str:
+        return hmac.digest(self._secret, body.encode(), "sha256")[:8].hex()
+
+    async def _get(self, name: str) -> Record | None:
+        return await patiently(lambda: self._store.get(f"account/{name}"))
+
+    async def _read_terms(self) -> ShareTerms | None:
+        record = await self._store.get(shares.KEY)
+        return msgspec.json.decode(record.value, type=ShareTerms) if record and record.value else None
+
+    async def _look_up(self, name: str, key: str) -> Account | None:
+        if (record := await self._store.get(f"account/{name}")) is None:
+            return None
+        stored = _read(record)
+        if hmac.compare_digest(stored.suspended_key_hash or "", _hash(key)):
+            raise ApiError(401, "invalid_api_key", _SUSPENDED)
+        if not hmac.compare_digest(stored.key_hash or "", _hash(key)):
+            return None
+        if stored.credit is None:
+            return stored.account
+        return None if self._is_banned(name) else stored.under(await self._terms.get(self._read_terms))
+
+    def _is_banned(self, name: str) -> bool:
+        return name.removeprefix(shares.ACCOUNT_PREFIX) in self._bans().devices
+
+    async def _update(self, name: str, key_hash: str | None, limits: Limits) -> None:
+        for _ in range(MAX_TRIES):
+            if (record := await self._get(name)) is None:
+                raise ApiError(404, "no_such_account", f"There is no account '{name}'.")
+            account = msgspec.structs.replace(_read(record).account, **msgspec.to_builtins(limits))
+            value = msgspec.json.encode(_Stored(account, key_hash))
+            if await self._store.cas(f"account/{name}", record.revision, value):
+                self._by_key.clear()
+                return
+        raise ApiError(409, "account_busy", f"Someone else is changing the account '{name}'.")

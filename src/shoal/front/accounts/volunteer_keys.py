@@ -1,0 +1,57 @@
+"""The routes by which a volunteer gets an API key, where the operator allows it.
+
+GET gives the terms, a nonce, and the URL to which the signed request must go. The signature covers that
+URL, so a cluster that names another's never sees it.
+"""
+
+from aiohttp import web
+
+from shoal.cluster.role import Role
+from shoal.cluster.strangers import Visit
+from shoal.errors import BadInput
+from shoal.front.accounts.credits import Credits
+from shoal.front.accounts.keys import Accounts
+from shoal.front.accounts.shares import ShareTerms
+from shoal.front.errors import ApiError
+from shoal.front.http import json_response, read_json
+from shoal.ledger import deeds
+from shoal.store.base import Store
+from shoal.wire.credentials import asks_for_key, device_id
+from shoal.wire.messages import KeyRequest
+
+PATH = "/v1/volunteer-keys/{device:[0-9a-f]{24}}"
+MAX_BODY_BYTES = 1024
+
+
+class VolunteerKeys:
+    def __init__(self, role: Role, store: Store, accounts: Accounts, credits: Credits) -> None:
+        self._role, self._store, self._accounts, self._credits = role, store, accounts, credits
+        self._url = (role.settings.front_url or role.settings.url).rstrip("/")
+
+    def routes(self) -> list[web.RouteDef]:
+        return [web.get(PATH, self._offer), web.post(PATH, self._give)]
+
+    async def _offer(self, request: web.Request) -> web.Response:
+        terms, nonce = await self._terms(), await self._accounts.nonce(request.match_info["device"])
+        return json_response({"terms": terms, "nonce": nonce, "url": self._url})
+
+    async def _give(self, request: web.Request) -> web.Response:
+        device, terms, bans = request.match_info["device"], await self._terms(), self._role.bans
+        asked = await read_json(request, KeyRequest, MAX_BODY_BYTES)
+        if not asks_for_key(self._url, device, asked):
+            raise BadInput(f"the signature is not this key's, for {self._url}")
+        if device != device_id(asked.key) and await deeds.key_of(self._store, device) != asked.key:
+            raise BadInput("this key does not hold that id. For an id from 0.1, run `shoal identity move`")
+        if device in bans.devices or bans.has_address(Visit.of(request).address):
+            raise ApiError(403, "banned", "The operator has banned this device or its address.")
+        credit = (await self._credits.of(device, request)).total
+        if (limits := terms.limits(credit)) is None:
+            message = f"A key needs {terms.credit:,} credit, and this device has {credit:,}."
+            raise ApiError(403, "too_little_credit", message)
+        key = await self._accounts.give_volunteer(device, asked.nonce, credit, limits)
+        return json_response({"key": key, **limits})
+
+    async def _terms(self) -> ShareTerms:
+        if terms := await self._accounts.terms():
+            return terms
+        raise ApiError(403, "no_volunteer_keys", "This cluster gives volunteers no API keys.")

@@ -1,0 +1,268 @@
+"""Finished answers, which the store keeps for a day, under their request's seal.
+
+A reply ends only once its answer is safe: in the store, or while that is away, on this disk and
+on another front's.
+"""
+
+import asyncio
+import itertools
+import logging
+import time
+import uuid
+from collections.abc import Awaitable, Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.durable import write_private
+from shoal.front import errors
+from shoal.front.cache import Cache
+from shoal.front.ids.records import STORE_RETRY_S, Binding, patiently
+from shoal.front.ids.sealing import Seal
+from shoal.front.weights import echoed_bytes
+from shoal.model.text.transcript import ChoiceAnswer
+from shoal.store.base import MAX_VALUE_BYTES, Store, StoreAway, scan_large, upsert
+
+log = logging.getLogger(__name__)
+
+ANSWER_KEPT_S = 86_400
+MAX_UNSAVED, MAX_UNSAVED_BYTES = 10_000, 1 << 30  # Past these, no request is accepted.
+WAIT_S, WAIT_S_PER_BYTE = 1.0, 0.25 / (1 << 20)  # Of a reply's end, for the store.
+HEIR_WAIT_S = 1.0  # And then for another front, for each of its records.
+MOST_HEIRS = 3  # That are asked, one after another.
+WHOLE_BYTES, PART_BYTES = MAX_VALUE_BYTES - 1024, 1 << 20
+# How long the cluster has been sweeping. Unlike a wall clock, it never jumps.
+CLOCK_KEY = "clock/answers"
+CLOCK_READ_KEPT_S = 60.0
+CLOCK_LAG_S = 300  # More than a reading can be behind.
+
+_PURPOSE = b"answers"
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class _Kept(msgspec.Struct, frozen=True, omit_defaults=True):
+    finished_s: float
+    clock_s: float = 0.0
+    sealed: bytes | None = None  # None in a record of release 0.1, which is itself one plain `ChoiceAnswer`.
+    parts: list[str] = []  # Of an answer that no one record holds: how the keys of its records end.
+
+
+class _Large(msgspec.Struct, frozen=True, array_like=True):
+    answers: list[ChoiceAnswer]
+    repeats: list[int]  # These leave out their echo, which is that of the one before.
+
+
+_Unsaved = list[tuple[str, _Kept]]  # By key, in the order of writing.
+Heir = Callable[[bytes, float], Awaitable[bool]]  # Whether it has a record safe, within so many seconds.
+
+
+def _answer_key(key: str, binding: Binding) -> str:
+    # In order of age, so that a sweep reads little more than it deletes.
+    return f"answer/{int(binding.created_s):012d}/{key}"
+
+
+def _close(store_key: str, seal: Seal, answers: list[ChoiceAnswer]) -> _Unsaved:
+    echoes = [answer.pieces[0] if answer.echoed else None for answer in answers]
+    repeats = [at for at in range(1, len(answers)) if echoes[at] and echoes[at] == echoes[at - 1]]
+    lean = [
+        replace(each, pieces=each.pieces[1:]) if at in repeats else each for at, each in enumerate(answers)
+    ]
+    plain, now_s = _encode(_Large(lean, repeats)), time.time()
+    if len(plain) + echoed_bytes(echoes) <= WHOLE_BYTES:
+        return [(store_key, _Kept(now_s, sealed=seal.close(_encode(answers), _PURPOSE)))]
+    # Two attempts differ in their usage, so their parts must not mix.
+    attempt, parts = uuid.uuid4().hex, {}
+    for start in range(0, len(plain), PART_BYTES):
+        name = f"/{attempt}/{start}"
+        parts[name] = _Kept(now_s, sealed=seal.close(plain[start : start + PART_BYTES], name.encode()))
+    head = _Kept(now_s, sealed=b"", parts=list(parts))
+    return [*((store_key + name, part) for name, part in parts.items()), (store_key, head)]
+
+
+def _size_bytes(unsaved: _Unsaved) -> int:
+    return sum(len(kept.sealed or b"") for _, kept in unsaved)
+
+
+def _open_large(plain: bytes) -> list[ChoiceAnswer]:
+    large = msgspec.msgpack.decode(plain, type=_Large)
+    for at in large.repeats:
+        large.answers[at].pieces.insert(0, large.answers[at - 1].pieces[0])
+    return large.answers
+
+
+class Answers:
+    def __init__(self, store: Store, unsaved_dir: Path, heirs: Callable[[], Iterable[Heir]] = list) -> None:
+        self._store, self._unsaved_dir, self._heirs = store, unsaved_dir, heirs
+        self._confirming: set[asyncio.Task[None]] = set()
+        self._saving: dict[asyncio.Task[None], int] = {}  # Each with its size in bytes.
+        self._safe: dict[str, asyncio.Event] = {}  # Of those, by key.
+        self._clock: Cache[float] = Cache(CLOCK_READ_KEPT_S)
+        self._unsaved_bytes = 0
+        self._disk = ThreadPoolExecutor()  # Its own, since a disk that hangs takes every thread.
+
+    async def find(self, key: str, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
+        """One for each choice, or none."""
+        store_key = _answer_key(key, binding)
+        record = await patiently(lambda: self._store.get(store_key))
+        if record is None:
+            return []
+        kept = msgspec.msgpack.decode(record.value, type=_Kept)
+        if kept.sealed is None:
+            return [msgspec.msgpack.decode(record.value, type=ChoiceAnswer)]
+        if kept.parts:
+            parts = [await self._part(store_key, name, seal) for name in kept.parts]
+            return _open_large(b"".join(parts)) if all(parts) else []
+        plain = seal.open(kept.sealed, _PURPOSE)
+        return msgspec.msgpack.decode(plain, type=list[ChoiceAnswer]) if plain else []
+
+    async def keep(
+        self, key: str, binding: Binding, seal: Seal, answers: list[ChoiceAnswer], most_s: float
+    ) -> None:
+        """Returns once they are safe. The store gets up to `most_s` first. Cancelling ends only the wait."""
+        store_key = _answer_key(key, binding)
+        if store_key not in self._safe:
+            unsaved = _close(store_key, seal, answers)
+            patience_s = min(WAIT_S + WAIT_S_PER_BYTE * _size_bytes(unsaved), most_s)
+            self._begin(unsaved, patience_s, heir_s=most_s - patience_s)
+        await self._safe[store_key].wait()
+
+    def inherit(self, data: bytes, confirm: Callable[[], None]) -> None:
+        """Saves another front's answer too, in case that one dies before the store is back."""
+        unsaved = msgspec.msgpack.decode(data, type=_Unsaved)
+        store_key, _ = unsaved[-1]
+        if store_key not in self._safe:
+            if self._is_full:
+                return
+            self._begin(unsaved, 0.0)
+        safe = self._safe[store_key]
+
+        async def confirm_once_safe() -> None:
+            await safe.wait()
+            confirm()
+
+        self._confirming.add(task := asyncio.create_task(confirm_once_safe()))
+        task.add_done_callback(self._confirming.discard)
+
+    def check_room(self) -> None:
+        if self._is_full:
+            raise errors.store_away()
+
+    @property
+    def _is_full(self) -> bool:
+        return len(self._saving) >= MAX_UNSAVED or self._unsaved_bytes >= MAX_UNSAVED_BYTES
+
+    def resume(self) -> None:
+        """Goes on saving what this front's last process left on the disk."""
+        for path in self._unsaved_dir.glob("*.answer"):
+            try:
+                self._begin(msgspec.msgpack.decode(path.read_bytes(), type=_Unsaved), 0.0, path)
+            except (OSError, msgspec.DecodeError) as error:
+                log.warning("cannot read the unsaved answer %s: %s", path, error)
+
+    async def finish_saving(self, timeout_s: float) -> None:
+        if self._saving:
+            await asyncio.wait(self._saving, timeout=timeout_s)
+
+    async def sweep(self, now_s: float, elapsed_s: float) -> None:
+        """Deletes what is over a day old by both clocks. `elapsed_s` has passed since the last sweep."""
+        await upsert(self._store, CLOCK_KEY, lambda value: b"%f" % (float(value or 0) + elapsed_s))
+        cutoff_s, clock_cutoff_s = int(now_s) - ANSWER_KEPT_S, await self._read_clock() - ANSWER_KEPT_S
+        if clock_cutoff_s < 0:
+            return
+        async for store_key, record in scan_large(self._store, "answer/"):
+            if store_key >= f"answer/{cutoff_s:012d}":
+                return
+            kept = msgspec.msgpack.decode(record.value, type=_Kept)
+            if kept.finished_s < cutoff_s and kept.clock_s < clock_cutoff_s:
+                await self._store.delete(store_key)
+
+    async def _part(self, store_key: str, name: str, seal: Seal) -> bytes:
+        """Empty if it is gone or damaged."""
+        record = await patiently(lambda: self._store.get(store_key + name))
+        sealed = record and msgspec.msgpack.decode(record.value, type=_Kept).sealed
+        return (sealed and seal.open(sealed, name.encode())) or b""
+
+    async def _read_clock(self) -> float:
+        record = await self._store.get(CLOCK_KEY)
+        return float(record.value or 0) if record else 0.0
+
+    def _begin(
+        self, unsaved: _Unsaved, patience_s: float, path: Path | None = None, heir_s: float | None = None
+    ) -> None:
+        """With `heir_s`, another front gets it too if the store does not, and has so long to say so."""
+        store_key, _ = unsaved[-1]
+        safe = self._safe[store_key] = asyncio.Event()
+        task = asyncio.create_task(self._save(unsaved, safe, patience_s, path, heir_s))
+        self._saving[task] = _size_bytes(unsaved)
+        self._unsaved_bytes += self._saving[task]
+
+        def end(_: object) -> None:
+            safe.set()
+            self._safe.pop(store_key, None)
+            self._unsaved_bytes -= self._saving.pop(task)
+
+        task.add_done_callback(end)
+
+    async def _save(
+        self,
+        unsaved: _Unsaved,
+        safe: asyncio.Event,
+        patience_s: float,
+        path: Path | None,
+        heir_s: float | None,
+    ) -> None:
+        async def write() -> None:
+            await self._write(unsaved)
+            safe.set()  # Also while this disk hangs.
+
+        writing = asyncio.create_task(write())
+        await asyncio.wait([writing], timeout=patience_s)
+        if path is None and (not writing.done() or writing.exception()):
+            copying = asyncio.sleep(0) if heir_s is None else self._hand_on(unsaved, heir_s, writing)
+            path, _ = await asyncio.gather(self._set_aside(_encode(unsaved)), copying)
+        safe.set()
+        await writing
+        if path:
+            await asyncio.wrap_future(self._disk.submit(path.unlink, missing_ok=True))
+
+    async def _hand_on(self, unsaved: _Unsaved, most_s: float, writing: asyncio.Task[None]) -> None:
+        """One record at a time, since tokens share the links. An heir gets the head only after all parts."""
+        ends_s = time.monotonic() + most_s
+
+        async def is_safe_with(heir: Heir) -> bool:
+            for record in unsaved:
+                if writing.done() and not writing.exception():
+                    break
+                if not await heir(_encode([record]), min(HEIR_WAIT_S, ends_s - time.monotonic())):
+                    return False
+            return True
+
+        for heir in itertools.islice(self._heirs(), MOST_HEIRS):
+            if await is_safe_with(heir) or time.monotonic() >= ends_s:
+                return
+
+    async def _set_aside(self, data: bytes) -> Path | None:
+        path = self._unsaved_dir / f"{uuid.uuid4().hex}.answer"
+        try:
+            await asyncio.wrap_future(self._disk.submit(write_private, path, data))
+        except OSError as error:
+            log.warning("the store is away, and a finished answer is only in memory: %s", error)
+            return None
+        return path
+
+    async def _write(self, unsaved: _Unsaved) -> None:
+        """An heir saves each record by itself. A head without its parts would keep other attempts out."""
+        for store_key, kept in unsaved:
+            parts = [store_key + name for name in kept.parts]
+            while any(part in self._safe for part in parts) or not await self._put(store_key, kept):
+                await asyncio.sleep(STORE_RETRY_S)
+
+    async def _put(self, store_key: str, kept: _Kept) -> bool:
+        try:
+            clock_s = await self._clock.get(self._read_clock) + CLOCK_LAG_S
+            await self._store.put_if_absent(store_key, _encode(replace(kept, clock_s=clock_s)))
+        except StoreAway:
+            return False
+        return True

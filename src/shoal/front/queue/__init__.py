@@ -1,0 +1,1 @@
+"""Which requests a front takes, and in what order."""

@@ -1,0 +1,1 @@
+"""A request's way, from its body to its last token."""

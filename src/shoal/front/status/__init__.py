@@ -1,0 +1,1 @@
+"""What a front reports: the status, metrics and probes."""

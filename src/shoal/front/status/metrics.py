@@ -1,0 +1,64 @@
+"""Prometheus's text format, for this coordinator's processes and for the cluster as a whole."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+from prometheus_client import Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
+from prometheus_client.registry import Collector
+
+from shoal.front.status.figures import Figures
+from shoal.front.traffic import Histogram, Traffic
+
+
+@dataclass
+class Sample(Collector):
+    processes: dict[str, dict[str, float]]
+    status: dict[str, Any]  # Empty while there is no leader.
+    traffic: Traffic
+    overview: Figures
+
+    def collect(self) -> Iterator[Metric]:
+        yield from self._of_chats()
+        yield from self._of_processes()
+        yield from self._of_cluster()
+        yield from self._of_traffic()
+
+    def _of_chats(self) -> Iterator[Metric]:
+        for name, value in msgspec.structs.asdict(self.overview).items():
+            if isinstance(value, int | float):
+                yield GaugeMetricFamily(f"shoal_chats_{name}", f"the cluster's {name}, lately", value)
+
+    def _of_processes(self) -> Iterator[Metric]:
+        for name in sorted({name for values in self.processes.values() for name in values}):
+            kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+            family = kind(f"shoal_{name}", name.replace("_", " "), labels=["process"])
+            for process, values in self.processes.items():
+                if name in values:
+                    family.add_metric([process], values[name])
+            yield family
+
+    def _of_cluster(self) -> Iterator[Metric]:
+        yield GaugeMetricFamily("shoal_cluster_has_leader", "1 if a leader answers", bool(self.status))
+        for name, value in self.status.items():
+            if isinstance(value, int | float):
+                yield GaugeMetricFamily(f"shoal_cluster_{name}", f"the leader's {name}", value)
+
+    def _of_traffic(self) -> Iterator[Metric]:
+        requests = CounterMetricFamily("shoal_requests", "completion requests that ended", labels=["outcome"])
+        for outcome, count in self.traffic.outcomes.items():
+            requests.add_metric([outcome], count)
+        yield requests
+        yield _histogram(
+            "shoal_first_token_seconds", "time to a reply's first token", self.traffic.first_tokens
+        )
+        yield _histogram("shoal_token_gap_seconds", "time between a reply's tokens", self.traffic.gaps)
+
+
+def _histogram(name: str, about: str, histogram: Histogram) -> Metric:
+    bounds = [*map(str, histogram.bounds_s), "+Inf"]
+    buckets = list(zip(bounds, itertools.accumulate(histogram.counts), strict=True))
+    return HistogramMetricFamily(name, about, buckets, histogram.sum_s)

@@ -1,0 +1,118 @@
+"""The routes that only read: models, status, the directory, metrics and probes."""
+
+import contextlib
+import random
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+
+from shoal.cluster.role import Role
+from shoal.front import errors
+from shoal.front.accounts.keys import Accounts
+from shoal.front.cache import Cache
+from shoal.front.engines.chat import ChatSurroundings
+from shoal.front.http import bearer_key, json_response
+from shoal.front.requests.completions import Completions
+from shoal.front.requests.prompts import Prompts
+from shoal.front.status.figures import Figures
+from shoal.front.status.metrics import Sample
+from shoal.front.status.overview import survey
+from shoal.front.traffic import GAP_BOUNDS_S
+from shoal.store.base import StoreAway
+from shoal.wire.messages import Directory
+
+STATUS_FRESH_S = 0.25
+DIRECTORY_DISPATCHERS = 8
+
+
+class ReadRoutes:
+    def __init__(
+        self,
+        role: Role,
+        around: ChatSurroundings,
+        accounts: Accounts,
+        prompts: Prompts,
+        completions: Completions,
+        obstacle: Callable[[], str | None],
+    ) -> None:
+        self._role, self._accounts, self._prompts, self._completions = role, accounts, prompts, completions
+        self._engines, self._bulletins, self._traffic, _ = around
+        self._obstacle = obstacle
+        self._statuses: Cache[bytes] = Cache(STATUS_FRESH_S)
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/models", self._models),
+            web.get("/v1/models/{name:.+}", self._model),
+            web.get("/v1/status", self._status),
+            web.get("/v1/traffic", self._recent_traffic),
+            web.get("/v1/directory", self._directory),
+            web.get("/metrics", self._metrics),
+            web.get("/healthz", self._alive),
+            web.get("/readyz", self._ready),
+            web.get("/health", self._ready),
+        ]
+
+    def _overview(self) -> Figures:
+        windows = [self._traffic.window(), *self._bulletins.others_windows]
+        return survey(self._engines.reached, windows, self._role.uncovered)
+
+    async def _served_models(self, request: web.Request) -> list[dict[str, object]]:
+        await self._accounts.authenticate(bearer_key(request))
+        if not (version := self._role.map and self._role.map.serving):
+            return []
+        model = (await self._prompts.load(version)).model
+        context = self._engines.context(model)
+        about = {"version": version, "context_length": context, "max_model_len": context}
+        # Some clients take what stands before a slash for the name of a provider.
+        names = dict.fromkeys(filter(None, [model.manifest.name.rpartition("/")[2], model.manifest.name]))
+        return [{"id": name, "object": "model", "created": 0, "owned_by": "shoal", **about} for name in names]
+
+    async def _models(self, request: web.Request) -> web.Response:
+        return json_response({"object": "list", "data": await self._served_models(request)})
+
+    async def _model(self, request: web.Request) -> web.Response:
+        for model in await self._served_models(request):
+            if request.match_info["name"] in (model["id"], model["version"]):
+                return json_response(model)
+        raise errors.model_not_found("No such model is served: see /v1/models.")
+
+    async def _status(self, request: web.Request) -> web.Response:
+        leaders = msgspec.json.decode(
+            await self._statuses.get(self._role.status), type=dict[str, msgspec.Raw]
+        )
+        return json_response({"chats": self._overview(), **leaders})
+
+    async def _recent_traffic(self, request: web.Request) -> web.Response:
+        about = {"chats": len(self._completions.open), "needs_key": self._role.settings.api_keys}
+        window = self._traffic.window()
+        gaps = {"gap_bounds_s": GAP_BOUNDS_S, "gap_counts": window.gap_counts}
+        name = self._role.settings.name
+        return json_response({"coordinator": name, **about, "tokens_per_s": window.tokens_per_s, **gaps})
+
+    async def _directory(self, request: web.Request) -> web.Response:
+        if (cluster_map := self._role.map) is None:
+            raise errors.unavailable("it has not joined its cluster yet")
+        dispatchers = [process.device_url for process in cluster_map.dispatchers]
+        few = random.sample(dispatchers, min(DIRECTORY_DISPATCHERS, len(dispatchers)))
+        return json_response(Directory(few, [each.url for each in cluster_map.coordinators if each.url]))
+
+    async def _metrics(self, request: web.Request) -> web.Response:
+        status: dict[str, Any] = {}
+        with contextlib.suppress(StoreAway):
+            status = msgspec.json.decode(await self._statuses.get(self._role.status))
+        text = generate_latest(Sample(await self._role.metrics(), status, self._traffic, self._overview()))
+        return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _alive(self, request: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def _ready(self, request: web.Request) -> web.Response:
+        if self._completions.draining:
+            raise errors.unavailable("it is stopping")
+        if obstacle := self._obstacle():
+            raise errors.unavailable(obstacle)
+        return web.Response(text="ok\n")

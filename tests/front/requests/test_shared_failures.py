@@ -1,0 +1,94 @@
+import asyncio
+import gc
+import threading
+from functools import partial
+from unittest.mock import Mock
+
+import pytest
+
+from shoal.front.accounts.keys import ANONYMOUS
+from shoal.front.errors import ApiError
+from shoal.front.ids import records
+from shoal.front.ids.records import request_key
+from shoal.front.requests import grammars
+from shoal.front.requests.grammars import Grammars
+from shoal.model.text.grammar import ParsersLost
+from shoal.model.text.options import Options
+from shoal.store.base import StoreAway
+from shoal.tracebacks import drop_locals
+from tests.front.scripted import PATIENCE_S, Rig, chat
+
+
+async def test_a_request_that_gives_up_on_a_shared_read_does_not_break_those_that_still_wait(monkeypatch):
+    shared, is_away = StoreAway("switched off"), True
+
+    async def read():
+        if is_away:
+            raise shared
+        return "found"
+
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 600)
+    waiting = asyncio.create_task(records.patiently(read))
+    await asyncio.sleep(0)
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.01)
+    with pytest.raises(ApiError) as refusal:
+        await records.patiently(read)
+    drop_locals(refusal.value)
+    is_away = False
+    assert await waiting == "found"
+
+
+@pytest.mark.parametrize("slow", ["a", "b"])
+async def test_all_who_wait_for_one_grammar_hear_that_its_parsers_were_lost(rig: Rig, monkeypatch, slow):
+    check, waiting, all_wait = Grammars.check, [], threading.Event()
+    slow_waits = asyncio.Event()
+
+    async def count_and_check(*arguments):
+        waiting.append(None)
+        if len(waiting) == 2:
+            asyncio.get_running_loop().call_later(0, all_wait.set)
+        await check(*arguments)
+
+    def lose(*arguments):
+        all_wait.wait(PATIENCE_S)
+        raise ParsersLost()
+
+    async def look_up(self, key):
+        """One request is refused while the other still waits for the store."""
+        if key == request_key(ANONYMOUS.name, slow):
+            slow_waits.set()
+            await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
+        else:
+            await slow_waits.wait()
+
+    monkeypatch.setattr(Grammars, "check", count_and_check)
+    monkeypatch.setattr(grammars, "check_grammar", lose)
+    monkeypatch.setattr(records.Records, "binding", look_up)
+    body = chat(response_format={"type": "json_object"})
+    asked = [asyncio.create_task(rig.ask(body, id)) for id in "ab"]
+    async with asyncio.timeout(PATIENCE_S):
+        assert [status for status, _ in await asyncio.gather(*asked)] == [503, 503]
+
+
+async def test_parsers_that_are_lost_after_their_request_has_ended_leave_no_traceback(monkeypatch, caplog):
+    has_begun, has_ended = threading.Event(), threading.Event()
+
+    def lose(*arguments):
+        has_begun.set()
+        has_ended.wait(PATIENCE_S)
+        raise ParsersLost()
+
+    monkeypatch.setattr(grammars, "check_grammar", lose)
+    check = partial(Grammars().check, Mock(), Mock(options=Options(grammar="{}")), Mock(), "ada")
+    first = asyncio.create_task(check())
+    await asyncio.to_thread(has_begun.wait, PATIENCE_S)
+    first.cancel()
+    await asyncio.wait([first])
+    del first
+    has_ended.set()
+    with pytest.raises(ApiError, match="keep being lost"):
+        await check()
+    await asyncio.sleep(0)
+    del check
+    gc.collect()
+    assert not caplog.records
