@@ -47,7 +47,7 @@ async def test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer(ri
         ((key, record),) = await rig.store.real.scan("request/")
         revisions.append(msgspec.msgpack.decode(record.value, type=Binding).defaults.revision)
         await rig.store.real.delete(key)
-    assert revisions == [2, 4]  # An older one could never be freed.
+    assert revisions == [2, 5]  # An older one could never be freed.
     await add_old_coordinator(rig, 0)
     assert (await rig.ask(chat(), "id"))[0] == 200
     ((_, record),) = await rig.store.real.scan("request/")

@@ -82,15 +82,15 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
     ("more", "revision"),
     [
         ({"logprobs": True}, 2),
-        ({"messages": calling("{}"), "ignore_eos": True}, 4),
+        ({"messages": calling("{}"), "ignore_eos": True}, 5),
         ({"messages": [HELLO, BEGUN | {"reasoning_content": None}], "continue_final_message": True}, 2),
-        ({"tools": TOOLS}, 4),
-        ({"response_format": {"type": "json_object"}}, 4),
-        ({"tools": TOOLS, "tool_choice": "none"}, 4),
-        ({"messages": calling("{}")}, 4),
+        ({"tools": TOOLS}, 5),
+        ({"response_format": {"type": "json_object"}}, 5),
+        ({"tools": TOOLS, "tool_choice": "none"}, 5),
+        ({"messages": calling("{}")}, 5),
     ],
 )
-@pytest.mark.parametrize("bound", [2, 3])
+@pytest.mark.parametrize("bound", [2, 3, 4])
 async def test_an_id_is_computed_again_unless_a_later_revision_has_changed_it(
     rig: Rig, monkeypatch, more, revision, bound
 ):

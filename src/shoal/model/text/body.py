@@ -26,7 +26,7 @@ from shoal.model.text.response_request import as_chat_body, as_sent, has_chat_na
 from shoal.model.text.template import variables_taken
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
-REVISION = 4
+REVISION = 5
 
 MAX_MESSAGES = 2048
 MAX_STOPS = 4
@@ -239,7 +239,9 @@ def parse_request(body: bytes, kind: Kind) -> Request:
 
 
 def parse_as_before(body: bytes, kind: Kind, revision: int = 0) -> Request:
-    """As a release before revision 4 read it, which passed over some keys that are now heeded or refused."""
+    """As this revision read it. Those before 4 passed over some keys that are now heeded or refused."""
+    if revision >= 4:
+        return parse_request(body, kind)
     given = sent = decode_body(body)
     if kind == "response":
         given = as_chat_body(sent := heeded_before(given, revision))
