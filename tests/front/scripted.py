@@ -310,6 +310,7 @@ class Rig:
             return role.map and role.map.serving
 
         role = SimpleNamespace(
+            name=f"{name}/front-0",
             settings=settings,
             security=SECURITY,
             public_port=settings.port,

@@ -15,6 +15,7 @@ from shoal.cluster import bans, secrets, state
 from shoal.front.accounts import keys as accounts
 from shoal.front.accounts import shares
 from shoal.front.ids import answers, checkpoints, records
+from shoal.front.jobs import records as jobs
 from shoal.ledger import records as ledger
 from shoal.model import format as model_format
 from shoal.model.experts import work
@@ -28,6 +29,7 @@ RECORDED = Path(__file__).with_name("formats.json")
 FORMATS = {
     "protocol": [messages, frames, work],
     "requests": [records, answers, checkpoints, transcript.ChoiceAnswer],
+    "jobs": [jobs],
     "accounts": [accounts, shares],
     "ledger": [ledger],
     "cluster": [state.State, state.CoordinatorRecord, election, bans, secrets],

@@ -31,6 +31,8 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.answers import Answers
 from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.records import Records
+from shoal.front.jobs.replies import Replies
+from shoal.front.jobs.service import Jobs
 from shoal.front.queue.intake import Intake
 from shoal.front.queue.store_queue import QueuedStore
 from shoal.front.requests.admission import Admission
@@ -78,6 +80,10 @@ class Front:
         self._completions = Completions(
             role, around, accounts, admission, answers, checkpoints, quotas, intake, isolation
         )
+        running = self._completions.unattended
+        replies = Replies(role, accounts, quotas, prompts, admission, answers, checkpoints, running)
+        self._jobs = Jobs(role, store, accounts, self._bulletins, replies, self._obstacle)
+        self._completions.accept_job = self._jobs.responses.accept
         credits = Credits(store, lambda: role.bans)
         self._deeds = Deeds(store, credits, role.secret("cluster id"))
 
@@ -86,7 +92,7 @@ class Front:
         app = web.Application(middlewares=[self._port.pace, http.openai_errors])
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.extend([http.add_common_headers, self._close_if_draining])
-        self._replying = set(app.add_routes(self._completions.routes()))
+        self._replying = set(app.add_routes([*self._completions.routes(), *self._jobs.routes()]))
         app.add_routes(
             ReadRoutes(role, around, accounts, prompts, self._completions, self._obstacle).routes()
         )
@@ -120,6 +126,7 @@ class Front:
             stack.push_async_callback(self._drain)
             async with self._writing() as tasks:
                 tasks.create_task(self._sweep_forever())
+                tasks.create_task(self._jobs.runner.scan_forever())
                 while True:
                     await self._tick()
 
@@ -160,6 +167,7 @@ class Front:
         self._traffic.tick(self._engines.work_tokens)
         self._bulletins.tick(self._traffic.window(), time.monotonic())
         self._completions.tick(time.monotonic())
+        self._jobs.tick()
 
     async def _sweep_forever(self) -> None:
         offset_s, swept_s = time.time() - time.monotonic(), time.monotonic()
@@ -173,9 +181,11 @@ class Front:
                     await self._answers.sweep(time.time(), elapsed_s)
                     await self._checkpoints.sweep(steady_s)
                     await self._deeds.sweep(steady_s)
+                    await self._jobs.storage.sweep(steady_s)
 
     async def _drain(self) -> None:
         self._completions.draining = True
+        await self._jobs.hand_over()
         log.info("draining %d requests", len(self._completions.open))
         deadline_s = time.monotonic() + self._role.settings.drain_s - STOPPING_S
         async with self._writing():

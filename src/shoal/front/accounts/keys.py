@@ -125,6 +125,14 @@ class Accounts:
             cause = "The operator has banned this key's device."
         raise ApiError(401, "invalid_api_key", cause)
 
+    async def named(self, name: str) -> Account:
+        """For a job, which outlives the key that it came with, and that key's suspension."""
+        if name == ANONYMOUS.name:
+            return ANONYMOUS
+        if account := await patiently(lambda: self._by_key.get(lambda: self._look_up_name(name), name)):
+            return account
+        raise ApiError(401, "invalid_api_key", "The account's API key has been revoked.")
+
     async def create(self, account: Account) -> str:
         key = self._new_key(account.name)
         value = msgspec.json.encode(_Stored(account, _hash(key)))
@@ -212,9 +220,20 @@ class Accounts:
             raise ApiError(401, "invalid_api_key", _SUSPENDED)
         if not hmac.compare_digest(stored.key_hash or "", _hash(key)):
             return None
+        return await self._in_force(stored)
+
+    async def _look_up_name(self, name: str) -> Account | None:
+        record = await self._store.get(f"account/{name}")
+        if record and ((stored := _read(record)).key_hash or stored.suspended_key_hash) not in (None, _ENDED):
+            return await self._in_force(stored)
+        return None
+
+    async def _in_force(self, stored: _Stored) -> Account | None:
         if stored.credit is None:
             return stored.account
-        return None if self._is_banned(name) else stored.under(await self._terms.get(self._read_terms))
+        if self._is_banned(stored.account.name):
+            return None
+        return stored.under(await self._terms.get(self._read_terms))
 
     def _is_banned(self, name: str) -> bool:
         return name.removeprefix(shares.ACCOUNT_PREFIX) in self._bans().devices

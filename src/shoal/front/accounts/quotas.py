@@ -14,7 +14,7 @@ from shoal.front.accounts.shares import party_of
 from shoal.front.errors import ApiError
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
 
-LOADS_AT_ONCE = 2
+LOADS_AT_ONCE, READS_AT_ONCE = 2, 64
 CACHED_KNOWN_S = 2.0  # How long a request may wait to hear whether earlier ones have really overdrawn.
 
 
@@ -54,6 +54,7 @@ class _Use:
     extra_lanes: int = 0
     held_bytes: int = 0
     loading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(LOADS_AT_ONCE))
+    reading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(READS_AT_ONCE))
 
     @property
     def chats(self) -> int:
@@ -106,16 +107,25 @@ class Quotas:
 
     def enter(self, account: Account, key: str, now_s: float) -> None:
         """Count a request, or refuse it. Attempts at the same request count as one chat."""
-        use = self._uses[account.name]
-        if account.chats and key not in use.open_keys and use.chats >= account.chats:
+        if key not in self._uses[account.name].open_keys and not self.may_chat(account):
             message = f"The account '{account.name}' may run {account.chats} chats at once."
             raise ApiError(429, "too_many_chats", message)
+        self.count_request(account, now_s)
+        self.open_chat(account, key)
+
+    def may_chat(self, account: Account) -> bool:
+        return not account.chats or self._uses[account.name].chats < account.chats
+
+    def open_chat(self, account: Account, key: str) -> None:
+        self._uses[account.name].open_keys[key] += 1
+
+    def count_request(self, account: Account, now_s: float) -> None:
+        use = self._uses[account.name]
         if limit := account.requests_per_minute:
             use.requests.check(
                 limit, now_s, f"The account '{account.name}' may send {limit} requests a minute."
             )
             use.requests.add(1, limit, now_s)
-        use.open_keys[key] += 1
         self._count(account, requests=1)
 
     def leave(self, account: Account, key: str) -> None:
@@ -151,6 +161,10 @@ class Quotas:
         finally:
             use.held_bytes -= size_bytes
             self._held_bytes -= size_bytes
+
+    def reading(self, account: Account) -> contextlib.AbstractAsyncContextManager[None]:
+        """Held while a body is read that counts as no chat yet."""
+        return self._uses[account.name].reading if account.chats else contextlib.nullcontext()
 
     def loading(self, account: Account) -> asyncio.Semaphore:
         """Held while an answer that may be large is read, since its size is known only afterwards."""

@@ -1,4 +1,4 @@
-"""What fronts tell each other: where prompts went, what clients saw, which hung up, and unsaved answers.
+"""What fronts tell each other: where prompts went, what clients saw, which hung up, unsaved answers, jobs.
 
 Any engine passes it on. Losing any of it costs only time, or an answer's second copy.
 """
@@ -40,6 +40,7 @@ class _News(msgspec.Struct):
     revision: int | None = None
     bequest: _Bequest | None = None
     inherited: bytes = b""  # The id of a bequest that is safe with its heir.
+    jobs: bytes = b""
 
 
 class Bulletins:
@@ -52,6 +53,7 @@ class Bulletins:
         self._bequests: dict[bytes, asyncio.Event] = {}
         # It gets an answer, and what to call once that is safe.
         self.on_bequest: Callable[[bytes, Callable[[], None]], None] = lambda unsaved, confirm: None
+        self.on_jobs: Callable[[bytes], None] = lambda news: None
         engines.on_bulletin = self._hear
 
     @property
@@ -109,6 +111,9 @@ class Bulletins:
         self._orphans.expire(now_s)
         self._tell(_News(self._front, window=window))
 
+    def tell_of_jobs(self, news: bytes) -> None:
+        self._tell(_News(self._front, jobs=news))
+
     def _tell_places(self) -> None:
         placed, self._untold = self._untold, []
         self._tell(_News(self._front, placed))
@@ -136,5 +141,7 @@ class Bulletins:
             self.on_bequest(bequest.unsaved, lambda: self._tell(confirmation))
         if inherited := self._bequests.get(news.inherited):
             inherited.set()
+        if news.jobs:
+            self.on_jobs(news.jobs)
         if news.window:
             self._windows[news.front] = now_s + WINDOW_KEPT_S, news.window

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from aiohttp import web
@@ -12,7 +12,7 @@ from aiohttp import web
 from shoal.client import EARLY_HEADER
 from shoal.cluster.role import Role
 from shoal.front import errors
-from shoal.front.accounts.keys import Accounts
+from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Bill, Quotas
 from shoal.front.accounts.shares import party_of
 from shoal.front.engines.chat import ChatSurroundings, RemoteChat
@@ -26,6 +26,7 @@ from shoal.front.ids.records import request_key
 from shoal.front.queue.endings import Endings
 from shoal.front.queue.intake import Intake
 from shoal.front.requests.admission import Admission, Admitted, Asked
+from shoal.front.requests.background import without_background
 from shoal.front.requests.exchange import Exchange
 from shoal.model.text.body import Kind, Request, parse_as_before, parse_request
 from shoal.model.text.fields import RequestError
@@ -36,6 +37,8 @@ MAX_LANES = 16  # How many of one request's choices run at once.
 CUT_OFF_STALL_S = 5.0
 CUT_OFF_PROMPT_S = 30.0
 UNMAPPING_S = 10.0  # After `away_s`, for a map without the coordinators that are gone.
+
+JobView = Callable[[], Awaitable[web.StreamResponse]]  # Shows a job that has been accepted.
 
 
 def _read(body: bytes, kind: Kind, may_be_retry: bool) -> tuple[Request, RequestError | None]:
@@ -65,6 +68,8 @@ class Completions:
         self.open: set[Exchange] = set()
         self.closing = 0  # Replies that have ended, and are still being read.
         self.draining = False
+        self.unattended: set[RemoteChat] = set()  # Of jobs.
+        self.accept_job: Callable[[Exchange, Account, bytes], Awaitable[JobView]]
         self._role, self._accounts, self._admission = role, accounts, admission
         self._engines, self._bulletins, self._traffic, _ = around
         self._answers, self._checkpoints, self._quotas = answers, checkpoints, quotas
@@ -89,19 +94,19 @@ class Completions:
         for exchange in self.open:
             exchange.is_cut_off, exchange.uncovered = is_cut_off, uncovered
             exchange.tick()
-            for chat in exchange.running:
-                chat.leave_stranded_engine(now_s)
-                if not is_cut_off and (missing := chat.missing_slice(uncovered)):
-                    self._traffic.stuck[missing] += 1
-                if reaches_none or chat.homeless:
-                    self._rescue(chat, now_s)
-                elif can_mirror:
-                    chat.replace_lost_mirror(names)
+        for chat in [*self.unattended, *(chat for exchange in self.open for chat in exchange.running)]:
+            chat.leave_stranded_engine(now_s)
+            if not is_cut_off and (missing := chat.missing_slice(uncovered)):
+                self._traffic.stuck[missing] += 1
+            if reaches_none or chat.homeless:
+                self._rescue(chat, now_s)
+            elif can_mirror:
+                chat.replace_lost_mirror(names)
 
     def busy_versions(self) -> list[str]:
         """While a reader is behind, its next choices are at no engine yet."""
         running = {exchange.version for exchange in self.open if exchange.version}
-        return list(running.union(self._admission.retried_versions))
+        return list(running.union(self._admission.retried_versions, (c.version for c in self.unattended)))
 
     def end_all(self) -> None:
         for exchange in self.open:
@@ -140,6 +145,8 @@ class Completions:
             drop_locals(failure)
         finally:
             self._traffic.outcomes[exchange.outcome or "hung_up"] += 1
+        if callable(response):
+            return await response()
         if exchange.outlet:
             self.closing += 1
             try:
@@ -148,7 +155,7 @@ class Completions:
                 self.closing -= 1
         return response
 
-    async def _answer_in_time(self, exchange: Exchange, kind: Kind) -> web.StreamResponse:
+    async def _answer_in_time(self, exchange: Exchange, kind: Kind) -> web.StreamResponse | JobView:
         if self.draining:
             raise errors.unavailable("it is stopping")
         if len(self.open) >= MAX_OPEN_REQUESTS:
@@ -167,15 +174,24 @@ class Completions:
 
     async def _answer(
         self, exchange: Exchange, kind: Kind, book_end: Callable[[], None]
-    ) -> web.StreamResponse:
+    ) -> web.StreamResponse | JobView:
         account = await self._accounts.authenticate(bearer_key(exchange.request))
         exchange.is_authenticated = True
         await self._intake.arrivals.wait()
-        key = request_key(account.name, exchange.request_id)
+        key, body = request_key(account.name, exchange.request_id), None
+        party = party_of(account.name) or account.name
+        if kind == "response":  # Only its body says whether it is a job, which may wait for a free chat.
+            async with self._quotas.reading(account):
+                body = await read_body(exchange.request)
+            if job_body := without_background(body):
+                self._quotas.count_request(account, time.monotonic())
+                await exchange.wait_in_line(party, len(body))
+                exchange.is_in_line = False
+                view, exchange.outcome = await self.accept_job(exchange, account, job_body), "accepted"
+                return view
         self._quotas.enter(account, key, time.monotonic())
         try:
-            body = await read_body(exchange.request)
-            party = party_of(account.name) or account.name
+            body = body or await read_body(exchange.request)
             await exchange.wait_in_line(party, len(body))
             book_end()
             exchange.is_in_line = False

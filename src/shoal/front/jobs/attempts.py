@@ -1,0 +1,89 @@
+"""Runs a job's request as a patient client would: in its turn, and again after each refusal that may pass."""
+
+import asyncio
+import weakref
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from shoal.front.errors import ApiError
+from shoal.front.http import as_api_error
+from shoal.model.text.transcript import Transcript
+
+STARTING, ACCOUNT_STARTING = 16, 4  # Attempts at once that no engine has taken yet.
+FIRST_PAUSE_S, MAX_PAUSE_S = 1.0, 8.0
+MAX_INTERNAL_ERRORS = 3
+
+T = TypeVar("T")
+
+
+def is_final(error: ApiError) -> bool:
+    return error.status < 500 and error.status != 429
+
+
+class Progress:
+    """How far a job has come in this process, and who waits to hear of that."""
+
+    def __init__(self) -> None:
+        self.on_taken: Callable[[], None] = lambda: None  # An engine has its present attempt.
+        self.started = asyncio.Event()  # An engine has let some attempt in.
+        self.transcript: Transcript | None = None  # A later attempt's may be shorter, but never differs.
+        self.note: Callable[[], str] = str  # What its present attempt waits for, if anything.
+        self.refusal = ""  # Why it has no attempt.
+        self.listeners: set[asyncio.Event] = set()
+
+    def wake(self, *_: object) -> None:
+        for listener in self.listeners:
+            listener.set()
+
+
+class _Slot:
+    def __init__(self, slots: asyncio.Semaphore) -> None:
+        self._slots, self._is_held = slots, False
+
+    async def hold(self) -> None:
+        self._is_held = self._is_held or await self._slots.acquire()
+
+    def free(self) -> None:
+        if self._is_held:
+            self._is_held = False
+            self._slots.release()
+
+
+class Turns:
+    """Accounts take turns at a few slots. So a full fleet is asked by a few jobs, however many wait."""
+
+    def __init__(self) -> None:
+        self._slots = asyncio.Semaphore(STARTING)
+        self._own_slots = weakref.WeakValueDictionary[str, asyncio.Semaphore]()
+
+    async def insist(
+        self, account: str, progress: Progress, attempt: Callable[[], Awaitable[T]]
+    ) -> T | ApiError:
+        """An error is one that every attempt would get."""
+        own = _Slot(self._own_slots.setdefault(account, asyncio.Semaphore(ACCOUNT_STARTING)))
+        common, pause_s, internal_errors = _Slot(self._slots), FIRST_PAUSE_S, 0
+
+        def free_both() -> None:
+            own.free()
+            common.free()
+
+        progress.on_taken = free_both
+        try:
+            while True:
+                await own.hold()
+                await common.hold()
+                try:
+                    progress.refusal = ""
+                    return await attempt()
+                except Exception as failure:
+                    error = as_api_error(failure)
+                progress.refusal, internal_errors = str(error), internal_errors + (error.status == 500)
+                if is_final(error) or internal_errors >= MAX_INTERNAL_ERRORS:
+                    return error
+                await asyncio.sleep(FIRST_PAUSE_S)
+                if error.code != "overloaded":  # The next in line may fare better.
+                    common.free()
+                await asyncio.sleep(pause_s - FIRST_PAUSE_S)
+                pause_s = min(2 * pause_s, MAX_PAUSE_S)
+        finally:
+            free_both()

@@ -1,0 +1,210 @@
+"""Runs a batch's lines on spare capacity, and stores their results many at a time."""
+
+import asyncio
+import contextlib
+import time
+import weakref
+from collections.abc import AsyncIterator, Iterator
+from functools import partial
+
+from shoal.front.errors import ApiError
+from shoal.front.http import as_api_error
+from shoal.front.jobs import objects
+from shoal.front.jobs.attempts import Progress, Turns
+from shoal.front.jobs.files import Room, read_lines
+from shoal.front.jobs.lines import Entries, Entry
+from shoal.front.jobs.records import BatchJob, Ticket
+from shoal.front.jobs.replies import Replies, Reply
+from shoal.front.jobs.storage import PART_BYTES, Storage, not_found
+from shoal.model.text.body import Kind
+from shoal.model.text.response import format_of
+from shoal.store.base import StoreAway
+
+MAX_RUNNING_LINES = 256  # Of one account, if its limit on chats is no lower.
+# Results are stored this often, and ever less often: each write lists all of the batch's parts.
+SAVE_S, SAVE_S_PER_PART = 2.0, 0.1
+LOOK_S = 30.0  # In case the news of its cancelling was lost.
+TURN_S = 0.005  # Of the loop.
+KINDS: dict[str, Kind] = {
+    "/v1/chat/completions": "chat",
+    "/v1/completions": "completion",
+    "/v1/responses": "response",
+}
+
+_CANCELLED = ApiError(409, "batch_cancelled", "The batch was cancelled before this line had ended.")
+_EXPIRED = ApiError(504, "batch_expired", "The batch's time ran out before this line had ended.")
+
+
+class BatchRuns:
+    def __init__(self, storage: Storage, replies: Replies, room: Room) -> None:
+        self.storage, self.replies, self.room, self.turns = storage, replies, room, Turns()
+        self._slots = weakref.WeakValueDictionary[tuple[str, int], asyncio.Semaphore]()
+
+    async def work(self, ticket: Ticket, progress: Progress) -> BatchJob | None:
+        batch = await self.storage.read(BatchJob, ticket.name)
+        if batch is None or batch.ended_s:
+            return batch
+        run = _Run(self, batch)
+        progress.listeners.add(run.has_news)
+        try:
+            return await run.to_its_end()
+        finally:
+            progress.listeners.remove(run.has_news)
+
+    async def slots(self, account: str) -> asyncio.Semaphore:
+        count = min((await self.replies.account(account)).chats or MAX_RUNNING_LINES, MAX_RUNNING_LINES)
+        return self._slots.setdefault((account, count), asyncio.Semaphore(count))
+
+
+class _Run:
+    """If it fails or is cancelled, the next begins from what is stored."""
+
+    def __init__(self, runs: BatchRuns, batch: BatchJob) -> None:
+        self.has_news = asyncio.Event()
+        self._runs, self._storage, self._batch = runs, runs.storage, batch
+        self._unsaved: dict[str, dict[int, bytes]] = {"output": {}, "error": {}}  # By the line's index.
+        self._unsaved_bytes = 0
+
+    async def to_its_end(self) -> BatchJob:
+        stop = await self._compute()
+        await self._save()
+        if stop:
+            await self._give_up_rest(stop)
+        ended = await self._storage.change(
+            BatchJob, self._batch.name, lambda batch: batch.ended(stop is _EXPIRED, time.time())
+        )
+        return ended or self._batch
+
+    async def _compute(self) -> ApiError | None:
+        """Returns why it stopped, unless every line has a result."""
+        batch, looked_s, counted_bytes = self._batch, time.time(), self._batch.size_bytes
+        ends_s = batch.ends_s
+        running = asyncio.create_task(self._run_lines())
+        running.add_done_callback(lambda _: self.has_news.set())
+        try:
+            while not (self._batch.cancelling_s or time.time() >= ends_s):
+                parts = sum(len(content.parts) for content in self._batch.results.values())
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(
+                        min(max(SAVE_S, SAVE_S_PER_PART * parts), ends_s - time.time())
+                    ):
+                        await self.has_news.wait()
+                if running.done():
+                    return running.result()
+                must_look = self.has_news.is_set() or time.time() > looked_s + LOOK_S
+                self.has_news.clear()
+                with _riding_out_the_store():
+                    await self._save()
+                    if must_look:
+                        looked_s = time.time()
+                        self._note(await self._storage.read(BatchJob, batch.name))
+                    if self._batch.size_bytes > counted_bytes + PART_BYTES:
+                        async with self._runs.room.taking(batch.account, 0):
+                            counted_bytes = self._batch.size_bytes
+        except ApiError as error:
+            if error.status >= 500:
+                raise
+            return error
+        finally:
+            running.cancel()
+            await asyncio.gather(running, return_exceptions=True)
+        return _CANCELLED if self._batch.cancelling_s else _EXPIRED
+
+    async def _left(self) -> AsyncIterator[tuple[int, Entry]]:
+        """The lines without a result."""
+        entries, index, turn_s = Entries(self._batch.endpoint), 0, time.monotonic()
+        async for line in read_lines(self._storage, self._batch.input):
+            entry = entries.read(line)
+            if not self._batch.is_done(index):
+                yield index, entry
+            index += 1
+            if time.monotonic() > turn_s + TURN_S:
+                await asyncio.sleep(0)
+                turn_s = time.monotonic()
+
+    async def _run_lines(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as lines:
+                async for index, entry in self._left():
+                    if entry.problem:
+                        self._add_error(index, entry, ApiError(400, "bad_input", entry.problem))
+                        continue
+                    slots = await self._runs.slots(self._batch.account)
+                    await slots.acquire()
+                    lines.create_task(self._run_line(index, entry)).add_done_callback(partial(_free, slots))
+        except ExceptionGroup as failures:
+            raise failures.exceptions[0] from None
+
+    async def _run_line(self, index: int, entry: Entry) -> None:
+        batch, progress, id = self._batch, Progress(), objects.line_id(self._batch, index)
+
+        async def attempt() -> Reply:
+            kind = KINDS[batch.endpoint]
+            return await self._runs.replies.run(batch.account, id, kind, entry.body, progress, is_batch=True)
+
+        outcome = await self._runs.turns.insist(batch.account, progress, attempt)
+        if isinstance(outcome, ApiError):
+            self._add(
+                "error", index, objects.answered_line(id, entry.custom_id, outcome.status, outcome.body())
+            )
+        else:
+            body = format_of(outcome.heading).whole(outcome.answers)
+            self._add("output", index, objects.answered_line(id, entry.custom_id, 200, body))
+
+    async def _give_up_rest(self, cause: ApiError) -> None:
+        try:
+            async for index, entry in self._left():
+                self._add_error(
+                    index, entry, ApiError(400, "bad_input", entry.problem) if entry.problem else cause
+                )
+                if self._unsaved_bytes > PART_BYTES:
+                    await self._save()
+        except ApiError as error:
+            if error.status >= 500:
+                raise
+            for index in range(self._batch.input.lines):  # Its file is gone.
+                if index not in self._unsaved["error"]:
+                    self._add_error(index, Entry(None, None), error)
+        await self._save()
+
+    def _add_error(self, index: int, entry: Entry, error: ApiError) -> None:
+        self._add("error", index, objects.unanswered_line(objects.line_id(self._batch, index), entry, error))
+
+    def _add(self, which: str, index: int, result: bytes) -> None:
+        self._unsaved[which][index] = result
+        self._unsaved_bytes += len(result)
+        if self._unsaved_bytes > PART_BYTES:
+            self.has_news.set()
+
+    async def _save(self) -> None:
+        """Where another front has been first with some of the lines, the others are written again."""
+        self._unsaved_bytes = 0
+        for which, unsaved in self._unsaved.items():
+            ready = sorted(unsaved)
+            while indexes := [index for index in ready if not self._batch.is_done(index)]:
+                content = await self._storage.put_parts(
+                    self._batch.name, b"".join(unsaved[i] for i in indexes)
+                )
+                add = partial(BatchJob.with_results, which=which, indexes=indexes, content=content)
+                self._note(await self._storage.change(BatchJob, self._batch.name, add))
+            for index in ready:
+                del unsaved[index]
+
+    def _note(self, batch: BatchJob | None) -> None:
+        if batch is None:
+            raise not_found("batch")
+        self._batch = batch
+
+
+def _free(slots: asyncio.Semaphore, _: object) -> None:
+    slots.release()
+
+
+@contextlib.contextmanager
+def _riding_out_the_store() -> Iterator[None]:
+    """Running lines go on while it is away, and their results wait."""
+    try:
+        yield
+    except (ApiError, StoreAway) as failure:
+        if as_api_error(failure).code != "store_away":
+            raise

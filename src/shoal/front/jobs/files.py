@@ -1,0 +1,252 @@
+"""/v1/files: what batches read and write."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import AsyncIterator
+from typing import Annotated, Literal
+
+import msgspec
+from aiohttp import BodyPartReader, web
+from msgspec.structs import replace
+
+from shoal.client import MAX_DEADLINE_S
+from shoal.cluster.strangers import has_room
+from shoal.front.accounts.keys import Account
+from shoal.front.accounts.shares import party_of
+from shoal.front.cache import Cache
+from shoal.front.errors import ApiError
+from shoal.front.http import BODY_TIMEOUT_S, json_response
+from shoal.front.jobs import objects
+from shoal.front.jobs.lines import MAX_FILE_BYTES, Line, Splitter, check_format
+from shoal.front.jobs.records import BatchJob, Content, File, Name, key_of, keys_of, new_id
+from shoal.front.jobs.storage import PART_BYTES, Storage, not_found
+from shoal.model.text.fields import RequestError, convert
+from shoal.store.base import StoreAway
+
+KEPT_S = 7 * 86_400
+MAX_STORED_BYTES = 2 << 30  # Of all files. An account may hold as much as it leaves free.
+LEAST_BYTES = 128 << 10  # That a file or a batch counts for, which bounds their number.
+USE_KEPT_S = 5.0
+MAX_UPLOADS = 64  # At once, shared in the same way.
+FIELD_BYTES, MAX_FIELDS = 8192, 8
+
+
+class Expiry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    anchor: Literal["created_at"] = "created_at"
+    seconds: Annotated[int, msgspec.Meta(ge=3600, le=30 * 86_400)] = KEPT_S
+
+
+def _too_large() -> ApiError:
+    return ApiError(413, "too_large", f"A file may have {MAX_FILE_BYTES >> 20} MiB.", param="file")
+
+
+async def read_lines(storage: Storage, file: File) -> AsyncIterator[Line]:
+    splitter = Splitter()
+    for part in (*file.content.parts, None):
+        for line in splitter.feed(await storage.part(file.name, part) if part else b""):
+            yield line
+
+
+class Room:
+    """Fronts count apart, so together they may take a little more."""
+
+    def __init__(self, storage: Storage) -> None:
+        self._storage = storage
+        self._uses: Cache[Counter[str]] = Cache(USE_KEPT_S)
+        self._coming = Counter[str]()
+
+    @contextlib.asynccontextmanager
+    async def taking(self, account: str, size_bytes: int) -> AsyncIterator[None]:
+        """For as long as so many bytes are being stored."""
+        party, uses = party_of(account) or account, await self._uses.get(self._count)
+        wanted = Counter({party: size_bytes})
+        after = uses + self._coming + wanted
+        if not has_room(after[party], after.total(), MAX_STORED_BYTES):
+            self._uses.clear()  # Its client may now delete some, at any front.
+            raise ApiError(413, "storage_full", "The account's files take all their room. Delete some.")
+        self._coming += wanted
+        try:
+            yield
+            uses += wanted
+        finally:
+            self._coming -= wanted
+
+    async def _count(self) -> Counter[str]:
+        uses = Counter[str]()
+        for keys in "file/", "batch/":
+            async for envelope in self._storage.envelopes(keys):
+                uses[envelope.party] += LEAST_BYTES + envelope.size_bytes
+        return uses
+
+
+class _Upload:
+    """A form is stored as it comes, so a front holds one part of it at a time."""
+
+    def __init__(self, storage: Storage, account: str) -> None:
+        self._storage, self._account, self._now_s = storage, account, time.time()
+        self._id = new_id("file-", self._now_s)
+        self._name, self._content = self._name_for(KEPT_S), Content()
+        self._splitter = Splitter()
+
+    async def receive(self, request: web.Request) -> File:
+        filename, expiry = None, {}
+        form = await request.multipart()
+        for _ in range(MAX_FIELDS):
+            async with asyncio.timeout(BODY_TIMEOUT_S):
+                field = await form.next()
+            if not isinstance(field, BodyPartReader):
+                break
+            if field.name == "file" and filename is None:
+                filename = (field.filename or "file")[:255].encode(errors="replace").decode()
+                await self._receive_content(field)
+                continue
+            name, value = field.name or "", (await _read(field, FIELD_BYTES)).decode()
+            if name.startswith("expires_after["):
+                expiry[name.removeprefix("expires_after[")[:-1]] = int(value) if value.isdigit() else value
+            elif (name, value) != ("purpose", "batch"):
+                raise RequestError("the form takes one 'file', 'expires_after', and the 'purpose' batch")
+        if filename is None or not self._splitter.count:
+            raise RequestError("the form has no 'file', or an empty one", "file")
+        kept_s = convert("expires_after", expiry, Expiry).seconds
+        if kept_s != KEPT_S:
+            await self._move(self._name_for(kept_s))
+        return File(
+            id=self._id,
+            name=self._name,
+            account=self._account,
+            created_s=self._now_s,
+            filename=filename,
+            purpose="batch",
+            content=self._content,
+            expires_s=int(self._now_s) + kept_s,
+            lines=self._splitter.count,
+        )
+
+    async def discard(self) -> None:
+        with contextlib.suppress(StoreAway):  # Then they go when they expire.
+            await self._storage.delete_parts(self._name, self._content)
+
+    def _name_for(self, kept_s: int) -> Name:
+        return Name.new(key_of("file", self._account, self._id), self._now_s + kept_s + MAX_DEADLINE_S)
+
+    async def _receive_content(self, field: BodyPartReader) -> None:
+        while True:
+            data = await _read(field, PART_BYTES - 4 * FIELD_BYTES)
+            if self._content.size_bytes + len(data) > MAX_FILE_BYTES:
+                raise _too_large()
+            lines = self._splitter.feed(data)
+            if lines and len(lines) == self._splitter.count:
+                check_format(lines[0])
+            if not data:
+                return
+            self._content += await self._storage.put_parts(self._name, data)
+
+    async def _move(self, name: Name) -> None:
+        """A part's key has its expiry, which a form may give after the file."""
+        content = Content()
+        for part in self._content.parts:
+            content += await self._storage.put_parts(name, await self._storage.part(self._name, part))
+        await self.discard()
+        self._name, self._content = name, content
+
+
+async def _read(field: BodyPartReader, enough_bytes: int) -> bytes:
+    data = bytearray()
+    while len(data) < enough_bytes and not field.at_eof():
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            data += await field.read_chunk(2 * FIELD_BYTES)
+    return bytes(data)
+
+
+class Files:
+    def __init__(self, storage: Storage, room: Room) -> None:
+        self._storage, self._room = storage, room
+        self._uploads = Counter[str]()
+
+    async def find(self, account: str, id: str) -> File:
+        file = await self._storage.find(File, key_of("file", account, id))
+        batch_id, _, which = id.removeprefix("file-").rpartition("-")
+        if batch_id and (batch := await self._storage.find(BatchJob, key_of("batch", account, batch_id))):
+            file = objects.result_files(batch).get(which)
+        if file is None or file.expires_s <= time.time():
+            raise not_found("file")
+        return file
+
+    async def create(self, request: web.Request, account: Account) -> web.Response:
+        if (request.content_length or 0) > MAX_FILE_BYTES + FIELD_BYTES:
+            raise _too_large()
+        if request.content_type != "multipart/form-data":
+            raise RequestError("a file must be sent as multipart/form-data", "file")
+        if not has_room(self._uploads[account.name], self._uploads.total(), MAX_UPLOADS):
+            raise ApiError(429, "rate_limit_exceeded", "Too many files are being uploaded at once.")
+        self._uploads[account.name] += 1
+        try:
+            async with self._room.taking(
+                account.name, LEAST_BYTES + (request.content_length or MAX_FILE_BYTES)
+            ):
+                # A client that hangs up fails the reading, which then takes its parts out of the store.
+                file = await asyncio.shield(self._store(request, _Upload(self._storage, account.name)))
+        finally:
+            self._uploads -= Counter([account.name])
+        return json_response(objects.file_object(file))
+
+    async def _store(self, request: web.Request, upload: _Upload) -> File:
+        try:
+            file = await upload.receive(request)
+        except Exception as failure:
+            await upload.discard()
+            if isinstance(failure, ApiError | RequestError | ConnectionError):
+                raise
+            if isinstance(failure, TimeoutError):
+                raise ApiError(408, "slow_body", f"The file stalled for {BODY_TIMEOUT_S:g} s.") from None
+            # aiohttp has no one error for a broken form.
+            raise RequestError(f"the body is no whole form: {str(failure)[:100]!a}") from None
+        return await self._storage.create(file)
+
+    async def list(self, request: web.Request, account: Account) -> web.Response:
+        files = await self._storage.heads(File, keys_of("file", account.name))
+        for batch in await self._storage.heads(BatchJob, keys_of("batch", account.name)):
+            files += objects.result_files(batch).values()
+        purpose = request.query.get("purpose")
+        shown = [file for file in files if file.expires_s > time.time() and purpose in (None, file.purpose)]
+        return json_response(
+            objects.page([*map(objects.file_object, shown)], request.query, objects.MAX_PAGE)
+        )
+
+    async def fetch(self, request: web.Request, account: Account) -> web.Response:
+        return json_response(objects.file_object(await self.find(account.name, request.match_info["id"])))
+
+    async def content(self, request: web.Request, account: Account) -> web.StreamResponse:
+        file = await self.find(account.name, request.match_info["id"])
+        response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+        response.content_length = file.content.size_bytes
+        try:
+            for part in file.content.parts:
+                data = await self._storage.part(file.name, part)
+                await response.prepare(request)
+                await response.write(data)
+        except (ApiError, ConnectionError):
+            if not response.prepared:
+                raise
+            response.force_close()  # Short of its length, so every client raises.
+        return response
+
+    async def delete(self, request: web.Request, account: Account) -> web.Response:
+        file = await self.find(account.name, request.match_info["id"])
+        for batch in await self._storage.heads(BatchJob, keys_of("batch", account.name)):
+            if batch.input.id == file.id and not batch.ended_s:
+                raise ApiError(409, "file_in_use", f"The batch {batch.id} still reads it. Cancel that first.")
+        await asyncio.shield(self._delete(file))
+        return json_response({"id": file.id, "object": "file", "deleted": True})
+
+    async def _delete(self, file: File) -> None:
+        def without_it(batch: BatchJob) -> BatchJob:
+            return replace(batch, results={k: v for k, v in batch.results.items() if v != file.content})
+
+        if file.purpose == "batch":
+            await self._storage.delete(file.name)
+        else:
+            await self._storage.change(BatchJob, file.name, without_it)
+        await self._storage.delete_parts(file.name, file.content)

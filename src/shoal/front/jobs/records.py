@@ -1,0 +1,151 @@
+"""What the store keeps of jobs and files. No I/O."""
+
+import hashlib
+import secrets
+from typing import Literal, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.model.text.transcript import ChoiceAnswer
+
+Kind = Literal["response", "batch", "file"]
+
+
+class Name(NamedTuple):
+    """Where a job or a file is stored. An id that is used again, after a delete, has another `nonce`."""
+
+    key: str
+    nonce: str
+    expires_s: int
+
+    @classmethod
+    def new(cls, key: str, expires_s: float) -> "Name":
+        return cls(key, secrets.token_hex(8), int(expires_s))
+
+
+def new_id(prefix: str, now_s: float) -> str:
+    return f"{prefix}{int(now_s * 1000):012x}{secrets.token_hex(12)}"
+
+
+def keys_of(kind: Kind, account: str) -> str:
+    return f"{kind}/{account}/"
+
+
+def key_of(kind: Kind, account: str, id: str) -> str:
+    """It names the account, so no other can ask for it."""
+    return keys_of(kind, account) + hashlib.sha256(id.encode(errors="replace")).hexdigest()[:32]
+
+
+class Ticket(msgspec.Struct, frozen=True, gc=False):
+    """All that every front knows of a job that has not ended. It is stored in the clear."""
+
+    name: Name
+    kind: Kind
+    account: str
+    front: str  # The process that accepted it.
+    created_s: float
+    ends_s: float
+    has_started: bool = False  # An engine has let it in. This never goes back.
+
+
+class Envelope(msgspec.Struct, frozen=True):
+    nonce: str
+    party: str  # Whose share of the room for files it takes,
+    size_bytes: int  # and how much.
+    sealed: bytes  # A `Head`.
+
+
+class Head(msgspec.Struct, frozen=True, kw_only=True):
+    """The one record that says what has become of a job or a file."""
+
+    id: str
+    name: Name
+    account: str
+    created_s: float
+
+    @property
+    def size_bytes(self) -> int:
+        return 0
+
+
+class Job(Head, frozen=True, kw_only=True):
+    ends_s: float  # Nothing more is computed from then on, so that it has ended by its deadline.
+
+
+class ResponseJob(Job, frozen=True, kw_only=True):
+    request_id: str
+    content: bytes  # A hash of the request.
+    queued: bytes  # The response object as it was accepted, in JSON.
+    body: bytes  # Empty once it has ended.
+    final: bytes = b""  # The response object that it ended with. This is set once.
+    answer: ChoiceAnswer | None = None  # With `final`, unless it failed or was cancelled.
+
+
+class Content(msgspec.Struct, frozen=True):
+    """A file's bytes, in records of their own. Each is written before the head that lists it."""
+
+    parts: tuple[str, ...] = ()
+    size_bytes: int = 0
+
+    def __add__(self, more: "Content") -> "Content":
+        return Content(self.parts + more.parts, self.size_bytes + more.size_bytes)
+
+
+class File(Head, frozen=True, kw_only=True):
+    filename: str
+    purpose: str
+    content: Content
+    expires_s: int  # Its name may last longer, for a batch that still reads it.
+    lines: int = 0
+
+    @property
+    def size_bytes(self) -> int:
+        return self.content.size_bytes
+
+
+class BatchJob(Job, frozen=True, kw_only=True):
+    endpoint: str
+    input: File
+    metadata: dict[str, str] | None
+    deadline_at_s: float
+    status: Literal["in_progress", "cancelling", "completed", "cancelled", "expired"] = "in_progress"
+    done: bytes = b""  # A bit for each line whose result is in `results`.
+    completed: int = 0
+    failed: int = 0  # With `completed`, as many as `done` has bits. At the end, as many as there are lines.
+    results: dict[str, Content] = {}  # "output" and "error", unless empty or deleted.
+    cancelling_s: float | None = None
+    ended_s: float | None = None
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(content.size_bytes for content in self.results.values())
+
+    def is_done(self, index: int) -> bool:
+        return index >> 3 < len(self.done) and bool(self.done[index >> 3] >> (index & 7) & 1)
+
+    def with_results(self, which: str, indexes: list[int], content: Content) -> "BatchJob":
+        """Unchanged if any of these lines has a result already. So none ever gets a second."""
+        if any(map(self.is_done, indexes)):
+            return self
+        done = bytearray(self.done.ljust(self.input.lines // 8 + 1, b"\0"))
+        for index in indexes:
+            done[index >> 3] |= 1 << (index & 7)
+        return replace(
+            self,
+            done=bytes(done),
+            completed=self.completed + (len(indexes) if which == "output" else 0),
+            failed=self.failed + (len(indexes) if which == "error" else 0),
+            results=self.results | {which: self.results.get(which, Content()) + content},
+        )
+
+    def cancelling(self, now_s: float) -> "BatchJob":
+        return (
+            replace(self, status="cancelling", cancelling_s=now_s) if self.status == "in_progress" else self
+        )
+
+    def ended(self, has_expired: bool, now_s: float) -> "BatchJob":
+        if self.ended_s:
+            return self
+        status = "cancelled" if self.cancelling_s else "expired" if has_expired else "completed"
+        return replace(self, status=status, ended_s=now_s)

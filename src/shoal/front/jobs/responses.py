@@ -1,0 +1,159 @@
+"""/v1/responses with `background`: accepts a job, runs it, and tells what has become of it."""
+
+import asyncio
+import contextlib
+import hashlib
+import hmac
+import time
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from shoal.front.accounts.keys import Account
+from shoal.front.errors import ApiError
+from shoal.front.http import json_response
+from shoal.front.jobs import objects
+from shoal.front.jobs.attempts import Progress, Turns, is_final
+from shoal.front.jobs.records import Name, ResponseJob, Ticket, key_of
+from shoal.front.jobs.replies import Replies, Reply
+from shoal.front.jobs.runner import Runner
+from shoal.front.jobs.storage import Storage, not_found
+from shoal.front.jobs.streams import Streams
+from shoal.front.requests.completions import JobView
+from shoal.front.requests.exchange import Exchange
+from shoal.model.text.body import parse_request
+from shoal.model.text.fields import RequestError
+
+KEPT_S = 2 * 86_400  # From its acceptance, so for at least a day after its end.
+
+
+def _overdue(progress: Progress) -> ApiError:
+    cause = progress.refusal or (progress.note() and f"It was {progress.note()}.")
+    return ApiError(504, "deadline", f"The response was not finished by its deadline. {cause}".strip())
+
+
+class Responses:
+    def __init__(self, storage: Storage, runner: Runner, replies: Replies, id_secret: bytes) -> None:
+        self._storage, self._runner, self._replies, self._id_secret = storage, runner, replies, id_secret
+        self._turns, self._rejoining = Turns(), Turns()
+        self.streams = Streams(runner, self._refresh)
+        runner.works["response"] = self._work
+
+    async def accept(self, exchange: Exchange, account: Account, body: bytes) -> JobView:
+        parsed, request_id, now_s = parse_request(body, "response"), exchange.request_id, time.time()
+        ends_s = now_s + exchange.left_s
+        # Where all share one account, a job is private because nobody can work out its id.
+        owner = msgspec.json.encode([account.name, request_id])
+        id = "resp_" + hmac.digest(self._id_secret, owner, "sha256")[:24].hex()
+        key = key_of("response", account.name, id)
+        content = hashlib.sha256(msgspec.json.encode(parsed.content())).digest()
+        if not (exchange.given_id and (job := await self._storage.find(ResponseJob, key))):
+            self._runner.check_room("response", account.name)
+            heading = await self._replies.check(account, request_id, parsed, body)
+            job = ResponseJob(
+                id=id,
+                name=Name.new(key, now_s + KEPT_S),
+                account=account.name,
+                created_s=now_s,
+                request_id=request_id,
+                content=content,
+                ends_s=ends_s,
+                queued=objects.queued_response(heading, id, now_s),
+                body=body,
+            )
+            job = await self._runner.accept("response", job)
+        if job.content != content:
+            raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
+        return partial(self._show, exchange.request, await self._settle(job), -1 if parsed.stream else None)
+
+    async def fetch(self, request: web.Request, account: Account) -> web.StreamResponse:
+        stream = request.query.get("stream", "false").lower()
+        if stream not in ("true", "false"):
+            raise RequestError("'stream' must be true or false", "stream")
+        after = objects.whole_number(request.query, "starting_after", -1, -1, objects.BROKEN_OFF_NUMBER)
+        return await self._show(
+            request, await self._find(request, account), after if stream == "true" else None
+        )
+
+    async def cancel(self, request: web.Request, account: Account) -> web.StreamResponse:
+        async def end() -> ResponseJob:
+            return await self._settle(await self._end(job.name, objects.cancelled))
+
+        job = await self._find(request, account)
+        return await self._show(request, await asyncio.shield(end()), None)
+
+    async def delete(self, request: web.Request, account: Account) -> web.StreamResponse:
+        async def remove() -> None:
+            await self._storage.delete(job.name)
+            await self._runner.retire(job.name)
+
+        job = await self._find(request, account)
+        await asyncio.shield(remove())
+        return json_response({"id": job.id, "object": "response.deleted", "deleted": True})
+
+    async def _show(self, request: web.Request, job: ResponseJob, after: int | None) -> web.StreamResponse:
+        if after is None:
+            return json_response(objects.response_object(job, self._runner.roster.place(job.name)))
+        return await self.streams.follow(request, job, after)
+
+    async def _find(self, request: web.Request, account: Account) -> ResponseJob:
+        key = key_of("response", account.name, request.match_info["id"])
+        return await self._settle(await self._storage.find(ResponseJob, key))
+
+    async def _refresh(self, job: ResponseJob) -> ResponseJob:
+        return await self._settle(await self._storage.read(ResponseJob, job.name))
+
+    async def _settle(self, job: ResponseJob | None) -> ResponseJob:
+        """So nobody sees a job open after its deadline, whatever has become of its front."""
+        if job and not job.final and time.time() >= job.ends_s:
+            overdue = _overdue(self._runner.progress(job.name))
+            job = await self._end(job.name, partial(objects.failed, error=overdue))
+        if job is None:
+            raise not_found("response")
+        if not job.final:
+            await self._runner.recall("response", job)
+        elif job.name in self._runner.roster.tickets:
+            await self._runner.retire(job.name)
+        return job
+
+    async def _end(self, name: Name, end: Callable[[ResponseJob], ResponseJob]) -> ResponseJob | None:
+        return await self._storage.change(ResponseJob, name, lambda job: job if job.final else end(job))
+
+    async def _work(self, ticket: Ticket, progress: Progress) -> ResponseJob | None:
+        noting = asyncio.create_task(self._note_start(ticket, progress))
+        try:
+            async with asyncio.timeout(ticket.ends_s - time.time()):
+                outcome = await self._run(ticket, progress)
+        except TimeoutError:
+            outcome = _overdue(progress)
+        except ApiError as error:
+            if not is_final(error):
+                raise
+            outcome = error
+        finally:
+            noting.cancel()
+        if isinstance(outcome, ApiError):
+            return await self._end(ticket.name, partial(objects.failed, error=outcome))
+        heading, (answer,) = outcome
+        return await self._end(ticket.name, lambda job: objects.completed(job, heading, answer, time.time()))
+
+    async def _run(self, ticket: Ticket, progress: Progress) -> Reply | ApiError:
+        async def attempt() -> Reply:
+            """It reads the body anew, since thousands may wait, each with 1 MiB."""
+            job = await self._storage.read(ResponseJob, ticket.name)
+            if job is None or job.final:
+                raise not_found("response")
+            return await self._replies.run(job.account, job.request_id, "response", job.body, progress)
+
+        turns = self._rejoining if ticket.has_started else self._turns
+        async with self._replies.as_chat(ticket):
+            return await turns.insist(ticket.account, progress, attempt)
+
+    async def _note_start(self, ticket: Ticket, progress: Progress) -> None:
+        await progress.started.wait()
+        while not ticket.has_started:
+            with contextlib.suppress(ApiError):
+                ticket = await self._storage.note_start(ticket)
+                self._runner.change(ticket.name, ticket)

@@ -1,0 +1,127 @@
+"""Which jobs have not ended, which front runs each, and their places in line. No I/O.
+
+A job is run by the process that accepted it. While that is silent or unfit, the fit ones share its jobs by
+rendezvous hashing. Fronts tell each other their changes in numbered news, so the store is read only by one
+that has missed some. Fronts that disagree run a job twice or late, which costs only time.
+"""
+
+import hashlib
+import math
+from collections import Counter
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from shoal.front.jobs.records import Name, Ticket
+
+SILENT_S = 4.0  # Fronts send news every second.
+SCAN_S = 60.0  # For a write that took effect after its front had given it up.
+
+
+class News(msgspec.Struct, frozen=True):
+    front: str
+    serial: int  # One more than its last. A process begins with a random one.
+    is_fit: bool
+    changes: list[tuple[Name, Ticket | None]]  # None for a job that has ended.
+
+
+class _Peer(NamedTuple):
+    heard_s: float
+    serial: int
+    is_fit: bool
+
+
+class Roster:
+    def __init__(self, front: str, serial: int) -> None:
+        self.front = front
+        self.tickets: dict[Name, Ticket] = {}
+        self._serial, self._is_fit = serial, False
+        self._peers: dict[str, _Peer] = {}
+        self._untold: dict[Name, Ticket | None] = {}
+        self._since_scan: dict[Name, Ticket | None] = {}  # These are newer than what a scan finds.
+        self._scan_at_s = self._ticked_s = -math.inf
+        self._awake_s = math.inf  # Since when this process has been listening without a pause.
+        self._places: dict[Name, int] | None = None  # None if they must be counted again.
+
+    def change(self, name: Name, ticket: Ticket | None) -> None:
+        """After this front has stored that."""
+        self._note(name, ticket)
+        self._untold[name] = ticket
+
+    def tell(self) -> News:
+        changes, self._untold = list(self._untold.items()), {}
+        self._serial += 1
+        return News(self.front, self._serial, self._is_fit, changes)
+
+    def hear(self, news: News, now_s: float) -> None:
+        if news.front == self.front:
+            return
+        last = self._peers.get(news.front)
+        if last is None or news.serial != last.serial + 1:
+            self.doubt()
+        self._peers[news.front] = _Peer(now_s, news.serial, news.is_fit)
+        for name, ticket in news.changes:
+            self._note(name, ticket)
+
+    def tick(self, is_fit: bool, now_s: float) -> None:
+        if now_s - self._ticked_s > SILENT_S / 2:
+            self._awake_s = now_s
+        self._is_fit, self._ticked_s, self._places = is_fit, now_s, None
+        if self._has_listened:
+            for front in [front for front, peer in self._peers.items() if now_s - peer.heard_s > SILENT_S]:
+                del self._peers[front]
+                self.doubt()  # Its last changes may be untold.
+
+    def doubt(self) -> None:
+        self._scan_at_s = -math.inf
+
+    def begin_scan(self, now_s: float) -> bool:
+        """Whether the store's tickets are to be read now. If that fails, call `doubt`."""
+        if now_s < self._scan_at_s:
+            return False
+        self._scan_at_s, self._since_scan = now_s + SCAN_S, {}
+        return True
+
+    def end_scan(self, tickets: Iterable[Ticket]) -> None:
+        oldest_first = sorted(tickets, key=lambda ticket: ticket.created_s)
+        found = {ticket.name: ticket for ticket in oldest_first} | self._since_scan
+        self.tickets = {name: ticket for name, ticket in found.items() if ticket}
+
+    def is_mine(self, ticket: Ticket) -> bool:
+        """If no front is fit, all count as fit, so that jobs still end by their deadlines."""
+        if ticket.front == self.front and self._is_fit:
+            return True
+        if (acceptor := self._peers.get(ticket.front)) and acceptor.is_fit:
+            return False
+        fit = [front for front, peer in self._peers.items() if peer.is_fit] + [self.front] * self._is_fit
+        fronts = fit or [*self._peers, self.front]
+        if ticket.front in fronts:
+            return ticket.front == self.front
+        heir = max(fronts, key=lambda front: hashlib.sha256((ticket.name.nonce + front).encode()).digest())
+        return heir == self.front and self._has_listened
+
+    def place(self, name: Name) -> int | None:
+        """1 for the next response to start, if accounts take turns. None for one that does not wait."""
+        if name not in self.tickets or self.tickets[name].has_started:
+            return None
+        if self._places is None:
+            waiting = [t for t in self.tickets.values() if t.kind == "response" and not t.has_started]
+            rounds, order = Counter[str](), []
+            for ticket in sorted(waiting, key=lambda ticket: ticket.created_s):
+                rounds[ticket.account] += 1
+                order.append((rounds[ticket.account], ticket.created_s, ticket.name))
+            self._places = {name: place for place, (_, _, name) in enumerate(sorted(order), 1)}
+        return self._places.setdefault(name, len(self._places) + 1)
+
+    @property
+    def _has_listened(self) -> bool:
+        """One that has just started, or woken, has heard nobody, and must not take all their jobs."""
+        return self._ticked_s - self._awake_s >= SILENT_S / 2
+
+    def _note(self, name: Name, ticket: Ticket | None) -> None:
+        self._since_scan[name] = ticket
+        if ticket is None:
+            self.tickets.pop(name, None)
+        elif ticket.has_started or name not in self.tickets:
+            self.tickets[name] = ticket

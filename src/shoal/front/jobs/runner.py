@@ -1,0 +1,142 @@
+"""Keeps a task running for each job that is this front's, or that a client follows here."""
+
+import asyncio
+import logging
+import secrets
+import time
+import weakref
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+
+from shoal.cluster.strangers import has_room
+from shoal.front.errors import ApiError
+from shoal.front.jobs.attempts import Progress
+from shoal.front.jobs.records import Job, Kind, Name, Ticket
+from shoal.front.jobs.roster import News, Roster
+from shoal.front.jobs.storage import Storage
+from shoal.store.base import StoreAway
+
+log = logging.getLogger(__name__)
+
+TICK_S = 1.0
+GATHER_S = 0.02  # Changes are told together.
+RETRY_S = 5.0
+HEADLESS_S = 60.0  # A ticket is stored first. For so long, its head may yet come.
+# That have not ended. An account may have as many as it leaves free.
+MAX_JOBS: dict[Kind, int] = {"response": 20_000, "batch": 200}
+
+J = TypeVar("J", bound=Job)
+Work = Callable[[Ticket, Progress], Awaitable[Job | None]]  # Returns once the job has ended, or is gone.
+
+
+class Runner:
+    def __init__(
+        self, front: str, storage: Storage, tell: Callable[[bytes], None], obstacle: Callable[[], str | None]
+    ) -> None:
+        self.roster, self.obstacle = Roster(front, secrets.randbits(52)), obstacle
+        self.works: dict[Kind, Work] = {}
+        self.tasks: dict[Name, asyncio.Task[None]] = {}
+        self._storage, self._send = storage, tell
+        self._progress = weakref.WeakValueDictionary[Name, Progress]()
+        self._will_tell = self._has_stopped = False
+
+    def progress(self, name: Name) -> Progress:
+        return self._progress.setdefault(name, Progress())
+
+    async def accept(self, kind: Kind, head: J) -> J:
+        """Returns the job that has its id, which is an earlier one if there is one."""
+        ticket = self._ticket(kind, head)
+        stored = await self._storage.create(head, ticket)
+        if stored.name != head.name:
+            await self.retire(head.name)
+        elif time.time() > head.created_s + HEADLESS_S / 2:  # After a pause, its ticket may be gone.
+            self.change(head.name, await self._storage.put_ticket(ticket))
+        else:
+            self.change(head.name, ticket)
+        return stored
+
+    def check_room(self, kind: Kind, account: str) -> None:
+        accounts = [ticket.account for ticket in self.roster.tickets.values() if ticket.kind == kind]
+        if not has_room(accounts.count(account), len(accounts), MAX_JOBS[kind]):
+            raise ApiError(429, "too_many_jobs", "Too many jobs have not ended. Wait, or cancel some.")
+
+    async def recall(self, kind: Kind, head: Job) -> None:
+        """For a job that has not ended. Its news may be late, or a backup may lack its ticket."""
+        if head.name not in self.roster.tickets:
+            self.change(head.name, await self._storage.put_ticket(self._ticket(kind, head)))
+
+    async def retire(self, name: Name) -> None:
+        """For a job that has ended, or is gone."""
+        await self._storage.delete_ticket(name)
+        self.change(name, None)
+
+    def change(self, name: Name, ticket: Ticket | None) -> None:
+        self.roster.change(name, ticket)
+        self._notice(name)
+        if not self._will_tell:
+            self._will_tell = True
+            asyncio.get_running_loop().call_later(GATHER_S, self._tell)
+
+    def hear(self, data: bytes) -> None:
+        news = msgspec.msgpack.decode(data, type=News)
+        self.roster.hear(news, time.monotonic())
+        for name, _ in news.changes:
+            self._notice(name)
+
+    def tick(self) -> None:
+        self.roster.tick(not self.obstacle(), time.monotonic())
+        self._tell()
+        for name in [*self.roster.tickets, *self.tasks]:
+            self.review(name)
+
+    def review(self, name: Name) -> None:
+        """A follower's attempt joins the chat at its engine. Before the start, it would jump the line."""
+        ticket, progress = self.roster.tickets.get(name), self._progress.get(name)
+        is_followed = ticket and ticket.has_started and progress and progress.listeners
+        if ticket and (self.roster.is_mine(ticket) or is_followed) and not self._has_stopped:
+            if name not in self.tasks:
+                self.tasks[name] = asyncio.create_task(self._work(ticket, self.progress(name)))
+        elif task := self.tasks.pop(name, None):
+            task.cancel()
+
+    async def scan_forever(self) -> None:
+        while True:
+            if self.roster.begin_scan(time.monotonic()):
+                try:
+                    self.roster.end_scan(await self._storage.tickets())
+                    for name in set(self._progress) - set(self.roster.tickets):
+                        self._notice(name)
+                except StoreAway:
+                    self.roster.doubt()
+            await asyncio.sleep(TICK_S)
+
+    async def stop(self, cause: str) -> None:
+        tasks, self.obstacle, self._has_stopped = list(self.tasks.values()), lambda: cause, True
+        self.tick()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _ticket(self, kind: Kind, head: Job) -> Ticket:
+        return Ticket(head.name, kind, head.account, self.roster.front, head.created_s, head.ends_s)
+
+    def _notice(self, name: Name) -> None:
+        if progress := self._progress.get(name):
+            progress.wake()
+        self.review(name)
+
+    def _tell(self) -> None:
+        self._will_tell = False
+        self._send(msgspec.msgpack.encode(self.roster.tell()))
+
+    async def _work(self, ticket: Ticket, progress: Progress) -> None:
+        while True:
+            try:
+                head = await self.works[ticket.kind](ticket, progress)
+                if head or time.time() > ticket.created_s + HEADLESS_S:
+                    return await self.retire(ticket.name)
+            except (ApiError, StoreAway) as error:
+                log.debug("the job %s must wait: %s", ticket.name.key, error)
+            except Exception:
+                log.exception("the job %s failed, and is tried again", ticket.name.key)
+            await asyncio.sleep(RETRY_S)

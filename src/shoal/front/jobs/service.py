@@ -1,0 +1,80 @@
+"""Puts the jobs' parts together, with their routes."""
+
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from aiohttp import web
+
+from shoal.cluster.role import Role
+from shoal.front.accounts.keys import Account, Accounts
+from shoal.front.engines.bulletins import Bulletins
+from shoal.front.http import SITES, bearer_key
+from shoal.front.jobs.batch_runs import BatchRuns
+from shoal.front.jobs.batches import Batches
+from shoal.front.jobs.files import Files, Room
+from shoal.front.jobs.replies import Replies
+from shoal.front.jobs.responses import Responses
+from shoal.front.jobs.runner import Runner
+from shoal.front.jobs.storage import Storage
+from shoal.store.base import Store
+
+STOPPING = "it is stopping"
+
+Handler = Callable[[web.Request, Account], Awaitable[web.StreamResponse]]
+
+
+class Jobs:
+    def __init__(
+        self,
+        role: Role,
+        store: Store,
+        accounts: Accounts,
+        bulletins: Bulletins,
+        replies: Replies,
+        obstacle: Callable[[], str | None],
+    ) -> None:
+        self._accounts, self._replies = accounts, replies
+        self.storage = storage = Storage(store, role.secrets.derive_all("jobs"))
+        self.runner = runner = Runner(role.name, storage, bulletins.tell_of_jobs, obstacle)
+        bulletins.on_jobs = runner.hear
+        room = Room(storage)
+        self.responses = Responses(storage, runner, replies, role.secret("seeds"))
+        self._files = Files(storage, room)
+        self._batches = Batches(storage, runner, self._files, room)
+        runner.works["batch"] = BatchRuns(storage, replies, room).work
+
+    def routes(self) -> list[web.RouteDef]:
+        responses, files, batches = self.responses, self._files, self._batches
+        handlers: list[tuple[str, str, Handler]] = [
+            ("GET", "/v1/responses/{id}", responses.fetch),
+            ("DELETE", "/v1/responses/{id}", responses.delete),
+            ("POST", "/v1/responses/{id}/cancel", responses.cancel),
+            ("POST", "/v1/files", files.create),
+            ("GET", "/v1/files", files.list),
+            ("GET", "/v1/files/{id}", files.fetch),
+            ("DELETE", "/v1/files/{id}", files.delete),
+            ("GET", "/v1/files/{id}/content", files.content),
+            ("POST", "/v1/batches", batches.create),
+            ("GET", "/v1/batches", batches.list),
+            ("GET", "/v1/batches/{id}", batches.fetch),
+            ("POST", "/v1/batches/{id}/cancel", batches.cancel),
+        ]
+        return [web.route(method, path, partial(self._handle, handler)) for method, path, handler in handlers]
+
+    def tick(self) -> None:
+        self.runner.tick()
+        self.responses.streams.tick(time.monotonic())
+
+    async def hand_over(self) -> None:
+        """A front that stops need not wait for its jobs: the others go on with them at once."""
+        self.responses.streams.send_elsewhere(STOPPING)
+        await self.runner.stop(STOPPING)
+
+    async def _handle(self, handler: Handler, request: web.Request) -> web.StreamResponse:
+        if refusal := request.app[SITES].proxy_refusal(request.headers.items()):
+            raise refusal
+        account = await self._accounts.authenticate(bearer_key(request))
+        if handler in (self._files.create, self._batches.create):
+            self._replies.count_request(account)
+        return await handler(request, account)

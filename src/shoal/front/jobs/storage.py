@@ -1,0 +1,165 @@
+"""Jobs and files in the store, sealed with the cluster's secret.
+
+A backup is no snapshot: it reads in the order of keys, so tickets, then heads, then parts. A ticket goes only
+after its head has ended, and a part comes before the head that lists it. So a backup holds all of a job
+that was accepted before it began.
+"""
+
+import asyncio
+import hashlib
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.front import errors
+from shoal.front.accounts.shares import party_of
+from shoal.front.errors import ApiError
+from shoal.front.ids.records import patiently
+from shoal.front.ids.sealing import Seal
+from shoal.front.jobs.records import Content, Envelope, Head, Kind, Name, Ticket
+from shoal.store.base import Store, scan_all, update
+
+TICKETS, HEADS, PARTS = "jobs/active/", "jobs/head/", "jobs/part/"
+PART_BYTES = 1 << 20
+PARTS_A_PAGE = 8
+
+H = TypeVar("H", bound=Head)
+
+_encode = msgspec.msgpack.Encoder().encode
+_envelope = msgspec.msgpack.Decoder(Envelope).decode
+_ticket = msgspec.msgpack.Decoder(Ticket).decode
+
+
+def not_found(kind: Kind) -> ApiError:
+    return ApiError(404, "not_found", f"This account has no such {kind}. It may have expired.")
+
+
+def _ticket_key(name: Name) -> str:
+    return f"{TICKETS}{name.key}/{name.nonce}"
+
+
+def _part_key(name: Name, part: str) -> str:
+    """In order of expiry, so that a sweep reads little more than it deletes."""
+    return f"{PARTS}{name.expires_s:012d}/{name.nonce}/{part}/{name.key}"
+
+
+class Storage:
+    def __init__(self, store: Store, secrets: list[bytes]) -> None:
+        """The first of `secrets` seals. The others are from before rotations."""
+        self._store = store
+        self._seals = [Seal(hashlib.sha512(secret).digest()) for secret in secrets]
+
+    async def create(self, head: H, ticket: Ticket | None = None) -> H:
+        """Returns the head that its key now has, which is an earlier one if there is one."""
+        sealed = self._close(head)
+        first = {_part_key(head.name, ""): b""}  # By this empty part a sweep finds the head.
+        first |= {_ticket_key(head.name): _encode(ticket)} if ticket else {}
+
+        async def put() -> bytes:
+            await asyncio.gather(*(self._store.put_if_absent(*each) for each in first.items()))
+            return (await self._store.put_if_absent(HEADS + head.name.key, sealed)).value
+
+        return self._open_head(type(head), head.name.key, await patiently(put))
+
+    async def find(self, kind: type[H], key: str) -> H | None:
+        record = await patiently(lambda: self._store.get(HEADS + key))
+        head = self._open_head(kind, key, record.value) if record else None
+        return head if head and head.name.expires_s > time.time() else None
+
+    async def read(self, kind: type[H], name: Name) -> H | None:
+        return await self.change(kind, name, lambda head: head)
+
+    async def change(self, kind: type[H], name: Name, change: Callable[[H], H]) -> H | None:
+        """Returns what it has become, or None if it is deleted. `change` may be given its own result."""
+
+        async def swap() -> H | None:
+            while record := await self._store.get(HEADS + name.key):
+                head = self._open_head(kind, name.key, record.value)
+                if head.name != name:
+                    break
+                new = change(head)
+                if new == head or await self._store.cas(HEADS + name.key, record.revision, self._close(new)):
+                    return new
+            return None
+
+        return await patiently(swap)
+
+    async def delete(self, name: Name) -> None:
+        record = await self._store.get(HEADS + name.key)
+        if record and _envelope(record.value).nonce == name.nonce:
+            await self._store.delete(HEADS + name.key)
+
+    async def heads(self, kind: type[H], keys: str) -> list[H]:
+        found = scan_all(self._store, HEADS + keys)
+        heads = [self._open_head(kind, key.removeprefix(HEADS), record.value) async for key, record in found]
+        return [head for head in heads if head.name.expires_s > time.time()]
+
+    async def envelopes(self, keys: str) -> AsyncIterator[Envelope]:
+        async for _, record in scan_all(self._store, HEADS + keys):
+            yield _envelope(record.value)
+
+    async def tickets(self) -> list[Ticket]:
+        return [_ticket(record.value) async for _, record in scan_all(self._store, TICKETS)]
+
+    async def put_ticket(self, ticket: Ticket) -> Ticket:
+        """Returns the one that is stored."""
+        record = await patiently(lambda: self._store.put_if_absent(_ticket_key(ticket.name), _encode(ticket)))
+        return _ticket(record.value)
+
+    async def note_start(self, ticket: Ticket) -> Ticket:
+        started = replace(ticket, has_started=True)
+        await patiently(lambda: update(self._store, _ticket_key(ticket.name), lambda _: _encode(started)))
+        return started
+
+    async def delete_ticket(self, name: Name) -> None:
+        await patiently(lambda: self._store.delete(_ticket_key(name)))
+
+    async def put_parts(self, name: Name, data: bytes) -> Content:
+        parts = {secrets.token_hex(6): start for start in range(0, len(data), PART_BYTES)}
+        for part, start in parts.items():
+            key = _part_key(name, part)
+            sealed = self._seals[0].close(data[start : start + PART_BYTES], key.encode())
+            await patiently(partial(self._store.put_if_absent, key, sealed))
+        return Content(tuple(parts), len(data))
+
+    async def part(self, name: Name, part: str) -> bytes:
+        key = _part_key(name, part)
+        if (record := await patiently(lambda: self._store.get(key))) is None:
+            raise ApiError(410, "file_gone", "The file was deleted, or is not whole in a restored store.")
+        return self._open(key, record.value)
+
+    async def delete_parts(self, name: Name, content: Content) -> None:
+        for part in content.parts:
+            await self._store.delete(_part_key(name, part))
+
+    async def sweep(self, now_s: float) -> None:
+        while page := await self._store.scan(PARTS, "", PARTS_A_PAGE):
+            expired = [key for key, _ in page if key < f"{PARTS}{int(now_s):012d}"]
+            await asyncio.gather(*map(self._expire, expired))
+            if len(expired) < PARTS_A_PAGE:
+                return
+
+    async def _expire(self, part_key: str) -> None:
+        expires_s, nonce, part, key = part_key.removeprefix(PARTS).split("/", 3)
+        if not part:
+            await self.delete(Name(key, nonce, int(expires_s)))
+        await self._store.delete(part_key)
+
+    def _close(self, head: Head) -> bytes:
+        sealed = self._seals[0].close(_encode(head), head.name.key.encode())
+        party = party_of(head.account) or head.account
+        return _encode(Envelope(head.name.nonce, party, head.size_bytes, sealed))
+
+    def _open_head(self, kind: type[H], key: str, value: bytes) -> H:
+        return msgspec.msgpack.decode(self._open(key, _envelope(value).sealed), type=kind)
+
+    def _open(self, key: str, sealed: bytes) -> bytes:
+        for seal in self._seals:
+            if (plain := seal.open(sealed, key.encode())) is not None:
+                return plain
+        raise errors.unavailable("it lacks the secret under which that was stored")

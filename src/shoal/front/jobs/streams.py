@@ -1,0 +1,113 @@
+"""The streams of background responses. Tokens come from the engine, and only the end from the store."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from aiohttp import web
+
+from shoal.cluster.strangers import has_room
+from shoal.front import errors
+from shoal.front.errors import ApiError
+from shoal.front.http import as_api_error
+from shoal.front.jobs.attempts import Progress
+from shoal.front.jobs.objects import ResponseEvents
+from shoal.front.jobs.records import ResponseJob
+from shoal.front.jobs.runner import Runner
+from shoal.front.requests.events import EventStream
+from shoal.model.text.transcript import ChoiceAnswer, Transcript
+
+MAX_STREAMS = 20_000  # An account may have as many as it leaves free.
+MAX_JOB_STREAMS = 8
+UNFIT_S = 5.0  # A front that can't serve for so long sends its clients elsewhere.
+PIECES_A_TURN = 256  # Of the loop, also where `starting_after` leaves them unsent.
+
+
+class _Stream(NamedTuple):
+    outlet: EventStream
+    events: ResponseEvents
+    progress: Progress
+    has_news: asyncio.Event
+
+
+class Streams:
+    def __init__(self, runner: Runner, refresh: Callable[[ResponseJob], Awaitable[ResponseJob]]) -> None:
+        self._runner, self._refresh = runner, refresh
+        self._open: dict[_Stream, Callable[[], str]] = {}  # Each with what its keep-alives say.
+        self._counts = Counter[str]()
+        self._fit_s, self._obstacle = time.monotonic(), ""
+
+    def tick(self, now_s: float) -> None:
+        if not (obstacle := self._runner.obstacle()):
+            self._fit_s, self._obstacle = now_s, ""
+        elif now_s - self._fit_s > UNFIT_S:
+            self.send_elsewhere(obstacle)
+        for stream, note in self._open.items():
+            stream.outlet.tick(note)
+
+    def send_elsewhere(self, obstacle: str) -> None:
+        self._obstacle = obstacle
+        for stream in self._open:
+            stream.has_news.set()
+
+    async def follow(self, request: web.Request, job: ResponseJob, after: int) -> web.StreamResponse:
+        progress, events = self._runner.progress(job.name), ResponseEvents(job, after)
+        is_full = not has_room(self._counts[job.account], len(self._open), MAX_STREAMS)
+        if is_full or len(progress.listeners) >= MAX_JOB_STREAMS:
+            raise ApiError(
+                429, "rate_limit_exceeded", "Too many streams of this response or account are open."
+            )
+
+        def note() -> str:
+            place = self._runner.roster.place(job.name)
+            return (
+                ", ".join(filter(None, [f"place {place}" if place else "", progress.note()])) or "keep-alive"
+            )
+
+        stream = _Stream(await EventStream.open(request, {}), events, progress, asyncio.Event())
+        self._open[stream] = note
+        self._counts[job.account] += 1
+        progress.listeners.add(stream.has_news)
+        try:
+            try:
+                stream.outlet.send(events.opening())
+                stream.outlet.keep_alive(note())
+                await self._send(stream, job)
+            except Exception as failure:
+                stream.outlet.fail(events.interruption(as_api_error(failure)))
+            await stream.outlet.close()
+        finally:
+            del self._open[stream]
+            self._counts[job.account] -= 1
+            progress.listeners.remove(stream.has_news)
+        return stream.outlet.response
+
+    async def _send(self, stream: _Stream, job: ResponseJob) -> None:
+        while not job.final:
+            self._runner.review(job.name)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(job.ends_s - time.time()):
+                    await self._send_while_open(stream, job)
+            job = await self._refresh(job)
+        if job.answer:
+            await self._catch_up(stream, job.answer)
+        stream.outlet.send(stream.events.closing(job))
+
+    async def _send_while_open(self, stream: _Stream, job: ResponseJob) -> None:
+        while job.name in self._runner.roster.tickets:
+            stream.has_news.clear()
+            if self._obstacle:
+                raise errors.unavailable(self._obstacle)
+            if stream.progress.transcript and stream.progress.started.is_set():
+                await self._catch_up(stream, stream.progress.transcript)
+            await stream.has_news.wait()
+
+    async def _catch_up(self, stream: _Stream, so_far: Transcript | ChoiceAnswer) -> None:
+        for count, events in enumerate(stream.events.catch_up(so_far), 1):
+            stream.outlet.send(events)
+            await stream.outlet.pace()
+            if not count % PIECES_A_TURN:
+                await asyncio.sleep(0)
