@@ -55,7 +55,7 @@ class Reply:
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
         self.party, self.read_tokens = "", 0
-        self.revision, self.may_go_on = REVISION, False
+        self.revision, self.may_go_on, self.is_batch = REVISION, False, False
 
     @property
     def done(self):
@@ -76,6 +76,7 @@ class Reply:
             party=self.party,
             revision=self.revision,
             may_go_on=self.may_go_on,
+            is_batch=self.is_batch,
         )
         engine.handle(self, request, now)
         return self

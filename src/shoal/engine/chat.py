@@ -24,10 +24,18 @@ class Recipient(NamedTuple):
     stream: int
 
 
+class Kind(enum.IntEnum):
+    """Of the work that waits for admission, the most urgent first."""
+
+    SHORT = 0
+    LONG = 1
+    BATCH = 2
+
+
 class Turn(NamedTuple):
     """Prompts are computed in this order."""
 
-    is_long: bool = False
+    kind: Kind = Kind.SHORT
     due: float = 0.0  # On its lane's clock.
     since: float = 0.0  # When it began to wait, at any engine.
 
@@ -85,7 +93,8 @@ class Timing(msgspec.Struct, gc=False):
 class Chat:
     """While it runs, sequence.settled <= fed <= tape.drafted, and its passes end at `fed` without a hole.
 
-    `read_until` stays as it was when the chat was let in. The door feeds it only that far.
+    `read_until` stays as it was when the chat was let in. The door feeds it up to `feed_until`, which is
+    the same, except in batch work: there each token of the reply waits for the door too.
     """
 
     def __init__(self, request: Start, sequence: Sequence) -> None:
@@ -109,7 +118,8 @@ class Chat:
         self.turn = Turn()
         self.new_tokens = 0  # Those that had no KV when it joined its lane, or was let in.
         self.cached_tokens = 0
-        self.read_until = 0  # Passes before this position are the prompt's, and the others are replies.
+        self.read_until = 0  # Passes before this position are the prompt's.
+        self.feed_until = 0
         self.said_read = 0  # How far its listeners know it to be read.
         self.made = 0  # How many tokens have passed their check, with those that its constraint holds.
         self.wasted = 0  # Those that were taken back since one was last kept.
@@ -143,6 +153,13 @@ class Chat:
     def unread_tokens(self) -> int:
         """Before it is let in: how many have no KV."""
         return self.sequence.known - self.sequence.settled
+
+    @property
+    def rank_tokens(self) -> int:
+        """Dispatchers serve prompts with fewer first. A reply under way has a reader who waits now."""
+        if self.request.is_batch:
+            return self.version.shape.context
+        return 0 if self.is_under_way else self.new_tokens
 
     def say(self, message: Callable[[int], Message]) -> None:
         """Sends each listener the message for its stream."""
@@ -213,5 +230,5 @@ class Pass(msgspec.Struct, eq=False):
         scored = max(end - max(start, tape.sampled - 1), 0)
         weight = 2 + (end - start) * (1 + start / version.width)  # Reading the weights costs about two rows.
         return cls(
-            chat, version, chat.sequence.cache, start, end, hidden, start >= chat.read_until, scored, weight
+            chat, version, chat.sequence.cache, start, end, hidden, start >= chat.feed_until, scored, weight
         )

@@ -125,11 +125,11 @@ class Engine:
     def load(self) -> Load:
         chats, door = self._chats, self._chats.door
         return Load(
-            chats=len(chats.by_key),
+            chats=len(chats.interactive),
             room=math.floor(max(min(door.room, 1 << 20), 0)) if chats.versions else 0,
             versions=sorted({chat.version.id for chat in chats.by_key.values()}),
             context={version.id: chats.pages.context(version) for version in chats.versions.values()},
-            waiting=len(door.waiting),
+            waiting=len(chats.interactive) - door.running,
             backlog_tokens=door.backlog_tokens,
             wait_s=door.longest_wait_s,
             retry_after_s=self._budget.headroom.wait_s(door.room),
@@ -154,6 +154,7 @@ class Engine:
                 if any(map(self._routes.is_unreached, range(version.layers)))
             ],
             stalled=sorted({chat.version.id for chat in chats.by_key.values() if chat.waiting_for}),
+            batch_chats=len(chats.by_key) - len(chats.interactive),
         )
 
     def metrics(self) -> dict[str, float]:

@@ -37,6 +37,10 @@ class Rules:
     least_of_replies: float = 0.5  # Long prompts may always take so many tokens for each of a reply.
     window_units: float = 5.0  # A prompt's time in flight at each layer. Its last check takes two more.
 
+    # Batch work.
+    batch_fullness: float = 0.5  # Beside replies, it may fill the fleet, dispatchers and engines so far.
+    batch_of_replies: float = 0.02  # It may always take so many tokens for each of a reply.
+
     # Waiting for others.
     unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
     stranded_s: float = 5.0  # For a layer that another engine reaches. Then its chats are given up.
@@ -92,6 +96,7 @@ QUIET_TICKS = 4  # A dispatcher reports about every other tick. One that misses 
 ENOUGH_STRENGTH = 0.85  # A primary that has just started takes over once it has this share of the devices.
 HUNG_S, HUNG_FACTOR = 120.0, 100  # A batch has hung after so long, plus so many times its expected time.
 JAM_S = 10.0
+WARM_S = 60.0  # For so long after a turn, batch work does not take its conversation's memory.
 
 REMEMBERED_S = 30.0  # Of how fast chats end and prompts are read. A backlog of this length is logged.
 LEAST_SAMPLES, MOST_SAMPLES = 32, 1024  # That an estimate rests on.

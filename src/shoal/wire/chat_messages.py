@@ -41,6 +41,7 @@ class Start(Message):
     party: str = ""  # Accounts of one party take their turns in line as one.
     revision: int = 0  # The lowest that gives this reply. An engine of a lower one is not asked.
     may_go_on: bool = False  # The reply's own limit is higher than `max_tokens`, which is all that fits.
+    is_batch: bool = False  # Nobody reads along. It gets only the capacity and the memory that others leave.
 
     @property
     def in_line_as(self) -> str:
@@ -91,6 +92,7 @@ class Load(Message):
     # The versions that need such a layer, while a dispatcher of it is unheard. Another engine may run them.
     unreached: list[str] = msgspec.field(default_factory=list)
     stalled: list[str] = msgspec.field(default_factory=list)  # The versions whose chats wait for a slice.
+    batch_chats: int = 0  # Running or waiting. The other counts and waits leave them out.
 
     def __post_init__(self) -> None:
         """Releases before revision 2 don't say theirs. It shows in where their report ends."""

@@ -27,6 +27,7 @@ class Rows(Message, gc=False):
     rows: bytes
     prompt_tokens: int = 0  # The new tokens of the whole prompt. A short one's rows go before a long one's.
     sent_at: float = 0.0  # On the engine's clock, which shows how long frames queue. 0 if it is sent again.
+    is_batch: bool = False  # Nobody waits for it. Its priority is a prompt's, and it goes after those.
 
 
 class Keep(Message, gc=False):

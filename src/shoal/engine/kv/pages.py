@@ -1,13 +1,17 @@
 """The engine's KV memory. Running chats are promised theirs, and idle sequences have what is left.
 
+Batch work takes only what is free or has long been unused, and gives it back as soon as a chat needs it.
 A page is never used again once it is let go, so a batch that still runs for a dead pass can do no harm.
 """
 
 from collections import OrderedDict
-from collections.abc import Container
+from collections.abc import Callable, Container
+from itertools import chain
+from math import inf
 
 from shoal.engine.kv.prefixes import Prefixes
 from shoal.engine.kv.sequence import Sequence, SharedPage, pages_for
+from shoal.engine.rules import WARM_S
 from shoal.engine.version import Version
 from shoal.model.trunk.forward import PAGE_TOKENS, Page
 
@@ -22,6 +26,9 @@ class Pages:
         self.prefixes = Prefixes()
         self.by_key: dict[bytes, Sequence] = {}  # The idle ones, as places to resume from.
         self._idle: OrderedDict[Sequence, None] = OrderedDict()  # The least recently used first.
+        self._idle_batch: OrderedDict[Sequence, None] = OrderedDict()  # Some of those, which go before all.
+        self._running: set[Sequence] = set()
+        self.preempt: Callable[[], bool] = lambda: False  # Stops some batch work, if any runs.
         self._tail_bytes: dict[Sequence, int] = {}  # Of idle ones, for their tokens that have no page.
 
     def context(self, version: Version) -> int:
@@ -48,6 +55,9 @@ class Pages:
         self.by_key[sequence.key] = sequence
         self._idle[sequence] = None
         self._idle.move_to_end(sequence)
+        self._idle_batch.pop(sequence, None)
+        if sequence.is_batch:
+            self._idle_batch[sequence] = None
 
     def count_tail(self, sequence: Sequence, paged_tokens: int) -> bool:
         """An idle sequence that no chat waits with pays for the rest of its tokens too, or is forgotten."""
@@ -59,6 +69,13 @@ class Pages:
         self.forget(sequence)
         return False
 
+    def can_spare(self, sequence: Sequence, tokens: int, now: float) -> bool:
+        """Whether it could have so many tokens and leave their KV to all conversations that may go on."""
+        need_bytes = (pages_for(tokens) - len(sequence.pages)) * _new_page_bytes(sequence.version)
+        for other in self._running:
+            need_bytes += (other.promised_pages - len(other.pages)) * _new_page_bytes(other.version)
+        return self._make_room(need_bytes, sequence, unused_since=now - WARM_S)
+
     def run(self, sequence: Sequence, tokens: int) -> bool:
         """Promises an idle sequence the memory for so many tokens, if running ones leave that much."""
         version, whole = sequence.version, sequence.settled // PAGE_TOKENS
@@ -69,6 +86,7 @@ class Pages:
         if self.promised_bytes + more_bytes > self.budget_bytes:
             return False
         self._remove_idle(sequence)
+        self._running.add(sequence)
         self.promised_bytes += more_bytes
         self.own_last_page(sequence)
         for page in sequence.pages:
@@ -84,8 +102,9 @@ class Pages:
         if more_pages <= 0:
             return True
         more_bytes = more_pages * _new_page_bytes(sequence.version)
-        if self.promised_bytes + more_bytes > self.budget_bytes:
-            return False
+        while self.promised_bytes + more_bytes > self.budget_bytes:
+            if sequence.is_batch or not self.preempt():
+                return False
         self.promised_bytes += more_bytes
         sequence.promised_pages += more_pages
         return True
@@ -116,6 +135,7 @@ class Pages:
             self.promised_bytes -= HOLDER_BYTES + (0 if page.runners else version.trunk.page_bytes)
         self.promised_bytes -= (sequence.promised_pages - len(sequence.pages)) * _new_page_bytes(version)
         sequence.running, sequence.promised_pages = False, 0
+        self._running.remove(sequence)
         self._cut(sequence, pages_for(sequence.settled))
         self.keep(sequence, now)
 
@@ -133,16 +153,18 @@ class Pages:
         for sequence in [sequence for sequence in self._idle if sequence.version.id not in kept]:
             self.forget(sequence)
 
-    def _make_room(self, more_bytes: int, sequence: Sequence) -> bool:
+    def _make_room(self, more_bytes: int, sequence: Sequence, unused_since: float = inf) -> bool:
         while self.used_bytes + more_bytes > self.budget_bytes:
-            oldest = next((other for other in self._idle if other is not sequence), None)
-            if oldest is None:
+            idle = chain(self._idle_batch, self._idle)
+            oldest = next((other for other in idle if other is not sequence), None)
+            if oldest is None or (oldest.used_at > unused_since and not oldest.is_batch):
                 return False
             self.forget(oldest)
         return True
 
     def _remove_idle(self, sequence: Sequence) -> None:
         self._idle.pop(sequence, None)
+        self._idle_batch.pop(sequence, None)
         self.used_bytes -= self._tail_bytes.pop(sequence, 0)
         if self.by_key.get(sequence.key) is sequence:
             del self.by_key[sequence.key]

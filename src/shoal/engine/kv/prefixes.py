@@ -86,7 +86,9 @@ class Prefixes:
         page = (sequence.settled + 1) // PAGE_TOKENS
         end = (page + 1) * PAGE_TOKENS
         reader = self._readers.get(sequence.prefix(page + 1)) if end < sequence.known else None
-        return reader is not None and reader.settled < end
+        if reader is None or (reader.is_batch and not sequence.is_batch):
+            return False
+        return reader.settled < end
 
 
 def common_length(some: list[int], others: list[int]) -> int:

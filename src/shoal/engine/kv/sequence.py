@@ -38,6 +38,7 @@ class Sequence:
         self.settled = 0  # How many tokens have their KV for good. The newest checked token never has.
         self.told = 0  # How many of its reply's tokens have gone to some front.
         self.running = False
+        self.is_batch = False  # Then its memory is the first to be taken.
         self.promised_pages = 0
         self.used_at = 0.0
         # Scored pages are kept apart, so that all that one finds have the scores that it needs.

@@ -7,8 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from shoal.engine.chat import Kind
 from shoal.engine.plan.headroom import Headroom, Strides
-from shoal.engine.plan.window import PromptWindow, Replies
+from shoal.engine.plan.window import Allowance, PromptWindow, Replies
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Load
@@ -31,8 +32,10 @@ class Budget:
     def __init__(self, rules: Rules) -> None:
         self.headroom = Headroom(rules)
         self.window = PromptWindow(rules)
+        self.batch = Allowance(rules)
         self.drafts_a_pass = float(rules.most_drafts)
         self._rules = rules
+        self._reply_jobs = 0
         self._fullness = 0.0  # Of whatever is fullest.
 
     def review(self, gauge: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float) -> None:
@@ -40,6 +43,26 @@ class Budget:
         replies = Replies(usage.reply_jobs, usage.reply_jobs_s, self.headroom.idle_stride_s)
         self.window.review(gauge, replies, usage.queued_tokens, others, elapsed_s)
         self._allow_drafts(gauge, usage, others, elapsed_s)
+        self._allow_batch(gauge, usage, others, elapsed_s)
+
+    def allowance(self, kind: Kind) -> Allowance:
+        return self.batch if kind is Kind.BATCH else self.window.allowances[kind]
+
+    def _allow_batch(
+        self, gauge: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float
+    ) -> None:
+        rules, batch, long = self._rules, self.batch, self.window.allowances[Kind.LONG]
+        jobs, self._reply_jobs = usage.reply_jobs - self._reply_jobs, usage.reply_jobs
+        whole_per_s = gauge.tokens_per_s / self.window.engines
+        if not (whole_per_s and long.tokens):
+            return
+        if usage.running or any(load.chats for load in others):
+            spare = rules.batch_fullness - self._fullness
+        else:
+            spare = 1 - gauge.backlog_s / (rules.most_backlog_units * gauge.unit_s)
+        least_per_s = rules.batch_of_replies * jobs / gauge.layers / (elapsed_s or math.inf)
+        batch.tokens_per_s = max(spare * whole_per_s, least_per_s)
+        batch.tokens = batch.tokens_per_s * long.tokens / long.tokens_per_s
 
     def _allow_drafts(
         self, gauge: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float

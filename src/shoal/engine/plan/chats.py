@@ -28,10 +28,11 @@ class Chats:
     ) -> None:
         self.versions: dict[str, Version] = {}
         self.by_key: dict[bytes, Chat] = {}
+        self.interactive: set[Chat] = set()  # Those that are not batch work.
         self.pages = Pages(kv_bytes)
         self.mirrors = Mirrors(rules)
         self._copies = Copies(self.pages, self.versions)
-        self.scheduler = scheduler = Scheduler(rules, routes, self.pages, drafter, self.by_key, self)
+        self.scheduler = scheduler = Scheduler(rules, routes, self.pages, drafter, self.interactive, self)
         self.door, self._cadence = scheduler.door, scheduler.cadence
         self.outlet = Outlet(self._cadence, self._end)
         self.pace = Pace(rules)
@@ -61,6 +62,8 @@ class Chats:
             link.send(Failed(request.stream, "busy", retry_after_s))
             return
         self.by_key[request.key] = chat
+        if not request.is_batch:
+            self.interactive.add(chat)
         self._listen(chat, listener, request)
         if chat.sampled_all:
             link.send(Started(request.stream, len(chat.sequence.given)))
@@ -76,7 +79,8 @@ class Chats:
             self._end(chat, now)
 
     def set_mirror(self, link: Link, change: Mirror, now: float) -> None:
-        if chat := self._listening.get(Recipient(link, change.stream)):
+        chat = self._listening.get(Recipient(link, change.stream))
+        if chat and not chat.request.is_batch:
             self.mirrors.follow(chat.sequence, change.mirror)
 
     def send_copies(self) -> None:
@@ -150,8 +154,9 @@ class Chats:
     def metrics(self) -> dict[str, float]:
         unpaced_gaps_s = self._cadence.unpaced_gaps.sorted()
         return {
-            "chats": len(self.by_key),
-            "waiting_chats": len(self.door.waiting),
+            "chats": len(self.interactive),
+            "waiting_chats": len(self.interactive) - self.door.running,
+            "batch_chats": len(self.by_key) - len(self.interactive),
             "refusals_total": self._refusals,
             "door_wait_seconds": self.door.longest_wait_s,
             "window_tokens": self.scheduler.budget.window.allowances[True].tokens,
@@ -205,6 +210,7 @@ class Chats:
                 request.key, request.account, version, request.prompt, Options.unpack(request.options)
             )
         self._copies.close(sequence)
+        sequence.is_batch = request.is_batch
         # Only the digest at a reply's end is ever shown, and the end is not among these.
         picks = [Pick(token, b"") for token in request.reply[:-1]]
         picks += [Pick(token, request.digest) for token in request.reply[-1:]]
@@ -224,7 +230,8 @@ class Chats:
         chat.listeners[listener] = len(request.reply)
         chat.unheard_since = None
         self._listening[listener] = chat
-        self.mirrors.follow(chat.sequence, request.mirror)
+        if not chat.request.is_batch:
+            self.mirrors.follow(chat.sequence, request.mirror)
 
     def _stop_listening(self, listener: Recipient, now: float) -> Chat | None:
         chat = self._listening.pop(listener, None)
@@ -240,6 +247,7 @@ class Chats:
 
     def _end(self, chat: Chat, now: float) -> None:
         del self.by_key[chat.request.key]
+        self.interactive.discard(chat)
         for listener in chat.listeners:
             del self._listening[listener]
         self.outlet.stop(chat)

@@ -1,13 +1,14 @@
 """Who is let in, and when. A chat waits here, holding no memory, until the fleet can read its prompt.
 
 Only a window of prompt tokens is in flight, so prompts finish in order, and not all late.
-Short ones have their own lane and a quicker pace, and leave long ones a share.
+Short ones have their own lane and a quicker pace, and leave long ones a share. Batch work has a third,
+and is preempted when another chat needs its memory.
 """
 
 import math
 from typing import NamedTuple
 
-from shoal.engine.chat import Chat, Status, Turn
+from shoal.engine.chat import Chat, Kind, Status, Turn
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.budget import Budget
 from shoal.engine.plan.lane import Lane
@@ -19,12 +20,13 @@ from shoal.wire.chat_messages import Queued
 class Lanes(NamedTuple):
     short: Lane
     long: Lane
+    batch: Lane
 
 
 class Door:
     def __init__(self, rules: Rules, pages: Pages, passes: Passes, budget: Budget) -> None:
         self.due_at = math.inf  # When `admit` may be able to do more.
-        self.running = 0
+        self.running = 0  # Without batch work, as are all its other figures.
         self.lacks_memory = False  # At the last review.
         self.waiting: dict[Chat, float] = {}  # With when each was last told.
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
@@ -32,6 +34,8 @@ class Door:
         self._lanes: dict[str, Lanes] = {}  # By version, so that one without holders holds up no other.
         self._sharing: list[Chat] = []  # Those that await a prefix.
         self._kept: dict[bytes, tuple[float, Turn]] = {}  # For a retry, each with its expiry.
+        self._batch: dict[Chat, None] = {}  # The batch work that runs, the oldest first.
+        pages.preempt = self._preempt
 
     @property
     def starting(self) -> int:
@@ -46,13 +50,13 @@ class Door:
 
     @property
     def backlog_tokens(self) -> int:
-        return sum(lane.tokens_ahead(math.inf) + lane.flying_tokens for lane in self._every_lane())
+        return sum(lane.tokens_ahead(math.inf) + lane.flying_tokens for lane in self._chats_lanes())
 
     @property
     def longest_wait_s(self) -> float:
         """For a prompt that came now."""
         return max(
-            (self._time_s(lane, lane.tokens_ahead(math.inf)) for lane in self._every_lane()), default=0
+            (self._time_s(lane, lane.tokens_ahead(math.inf)) for lane in self._chats_lanes()), default=0
         )
 
     def refusal_s(self, chat: Chat, now: float) -> float | None:
@@ -72,7 +76,7 @@ class Door:
         """Lets it in, or gives it a place. Either way its listeners are told."""
         chat.turn = self._turn(chat, now)
         is_moving = chat.is_under_way and chat.unread_tokens <= self._rules.pass_tokens
-        if is_moving and self._let_in(chat, now):
+        if is_moving and not chat.request.is_batch and self._let_in(chat, now):
             return
         self._kept.pop(chat.request.key, None)
         self.waiting[chat] = now
@@ -93,8 +97,11 @@ class Door:
             self._passes.stop(chat)
             self._pages.rest(chat.sequence, now)
             self._lane(chat).recount(chat)
-            self.running -= 1
-            self._budget.headroom.on_end()
+            if chat.request.is_batch:
+                del self._batch[chat]
+            else:
+                self.running -= 1
+                self._budget.headroom.on_end()
         self._try_again()
 
     def wait_s(self, chat: Chat) -> float:
@@ -113,17 +120,19 @@ class Door:
             self._reuse(chat, now)
             self._join(chat, now)
         is_held = False
-        for short, long in self._lanes.values():
+        for short, long, _ in self._lanes.values():
             is_held |= self._fill(long, short.flying_tokens, now) | self._fill(short, 0, now)
         if not is_held:
             self._budget.window.on_free()
+        for lanes in self._lanes.values():
+            self._fill(lanes.batch, 0, now)
 
     def review(self, elapsed_s: float, now: float) -> None:
         self._kept = {key: kept for key, kept in self._kept.items() if kept[0] >= now}
-        self.lacks_memory = any(lane.lacks_memory for lane in self._every_lane())
+        self.lacks_memory = any(lane.lacks_memory for lane in self._chats_lanes())
         stale_at = now - self._rules.notice_period_s
         for lane in self._every_lane():
-            lane.review(elapsed_s, self._budget.window.allowances[lane.is_long].tokens)
+            lane.review(elapsed_s, self._budget.allowance(lane.kind).tokens)
             for chat, ahead in lane.with_tokens_ahead():
                 if self.waiting[chat] <= stale_at:
                     self._tell(chat, self._time_s(lane, ahead), now)
@@ -142,8 +151,8 @@ class Door:
 
     def _fill(self, lane: Lane, beside_tokens: int, now: float) -> bool:
         """Starts passes while the window allows, beside others in flight. Returns whether any is held."""
-        rules, allowance = self._rules, self._budget.window.allowances[lane.is_long]
-        least_tokens = rules.pass_tokens * (1 if lane.is_long else 2)  # These never wait for the window.
+        rules, allowance = self._rules, self._budget.allowance(lane.kind)
+        least_tokens = rules.pass_tokens * (2, 1, 0)[lane.kind]  # These never wait for the window.
         taken_tokens = min(beside_tokens, (1 - rules.long_share) * allowance.tokens)
         while lane.waiting or lane.unfed:
             opens_at = allowance.opens_at(taken_tokens + lane.flying_tokens)
@@ -160,10 +169,12 @@ class Door:
     def _next_to_read(self, lane: Lane, now: float) -> Chat | None:
         """A long prompt that waits for the trunk is not passed, since that would not be any quicker."""
         can_read = self._passes.can_read
-        first = next((chat for chat in lane.unfed if lane.is_long or can_read(chat)), None)
+        first = next((chat for chat in lane.unfed if lane.kind is not Kind.SHORT or can_read(chat)), None)
         while lane.waiting and not lane.lacks_memory and not (first and first.turn <= lane.waiting[0].turn):
             chat = lane.waiting[0]
-            short, long = self._lanes[chat.version.id]
+            short, long, batch = self._lanes[chat.version.id]
+            if lane is batch and any(other.lacks_memory for other in self._chats_lanes()):
+                break
             if self.running + 1 > self._budget.headroom.most_chats and not chat.is_under_way:
                 break
             if lane is short and long.lacks_memory and self._is_starving(long) and not chat.is_under_way:
@@ -208,10 +219,17 @@ class Door:
 
     def _let_in(self, chat: Chat, now: float) -> bool:
         sequence = chat.sequence
-        if not self._pages.run(sequence, self._tokens_to_promise(chat)):
+        tokens, is_batch = self._tokens_to_promise(chat), chat.request.is_batch
+        if is_batch and not self._pages.can_spare(sequence, tokens, now):
             return False
+        while not self._pages.run(sequence, tokens):
+            if is_batch or not self._preempt():
+                return False
         chat.status = Status.RUNNING
-        self.running += 1
+        if is_batch:
+            self._batch[chat] = None
+        else:
+            self.running += 1
         chat.cached_tokens = min(sequence.settled, len(sequence.given))
         if chat.is_under_way:
             self.recomputed_tokens += chat.unread_tokens - 1
@@ -220,12 +238,23 @@ class Door:
         self._lane(chat).recount(chat)
         return True
 
+    def _preempt(self) -> bool:
+        """The newest batch work waits again. Its checked tokens stay, and its KV if there is room."""
+        if not self._batch:
+            return False
+        chat = next(reversed(self._batch))
+        since = chat.sequence.used_at
+        self.leave(chat, since)
+        self.waiting[chat] = -math.inf
+        self._join(chat, since)
+        return True
+
     def _join(self, chat: Chat, now: float) -> None:
         """The lane that suits what it still lacks, unless another chat is reading that."""
         if self._pages.prefixes.is_being_read(chat.sequence):
             self._await_prefix(chat)
             return
-        if chat.turn.is_long != (chat.unread_tokens > self._rules.short_prompt_tokens):
+        if chat.turn.kind is not self._kind(chat):
             chat.turn = self._turn(chat, now)
         if chat.status is not Status.NEEDS_MEMORY:
             chat.status = Status.QUEUED
@@ -236,19 +265,27 @@ class Door:
         self._sharing.append(chat)
 
     def _turn(self, chat: Chat, now: float) -> Turn:
-        is_long, request = chat.unread_tokens > self._rules.short_prompt_tokens, chat.request
+        kind, request = self._kind(chat), chat.request
         if chat.version.id not in self._lanes:
-            self._lanes[chat.version.id] = Lanes(Lane(is_long=False), Lane(is_long=True))
+            self._lanes[chat.version.id] = Lanes(*map(Lane, Kind))
         if chat.is_under_way:
-            return Turn(is_long, 0.0, now)
-        if (kept := self._kept.get(request.key)) and kept[1].is_long == is_long:
+            return Turn(kind, 0.0, now)
+        if (kept := self._kept.get(request.key)) and kept[1].kind is kind:
             return kept[1]
-        lane, since = self._lanes[chat.version.id][is_long], now - request.waited_s
+        lane, since = self._lanes[chat.version.id][kind], now - request.waited_s
         due = lane.next_due(request.in_line_as, self._tokens_to_promise(chat) - chat.sequence.settled)
-        return Turn(is_long, min(due, lane.due_of_later(since)) if request.waited_s else due, since)
+        return Turn(kind, min(due, lane.due_of_later(since)) if request.waited_s else due, since)
 
     def _lane(self, chat: Chat) -> Lane:
-        return self._lanes[chat.version.id][chat.turn.is_long]
+        return self._lanes[chat.version.id][chat.turn.kind]
+
+    def _kind(self, chat: Chat) -> Kind:
+        if chat.request.is_batch:
+            return Kind.BATCH
+        return Kind.LONG if chat.unread_tokens > self._rules.short_prompt_tokens else Kind.SHORT
+
+    def _chats_lanes(self) -> list[Lane]:
+        return [lane for short, long, _ in self._lanes.values() for lane in (short, long)]
 
     def _every_lane(self) -> list[Lane]:
         return [lane for lanes in self._lanes.values() for lane in lanes]

@@ -10,15 +10,15 @@ from bisect import bisect_left, insort
 from collections.abc import Iterator
 from operator import attrgetter
 
-from shoal.engine.chat import Chat, Status
+from shoal.engine.chat import Chat, Kind, Status
 from shoal.engine.rules import REMEMBERED_S
 
 _turn_of = attrgetter("turn")
 
 
 class Lane:
-    def __init__(self, is_long: bool) -> None:
-        self.is_long = is_long
+    def __init__(self, kind: Kind) -> None:
+        self.kind = kind
         self.waiting: list[Chat] = []  # By their turns.
         self.unfed: list[Chat] = []  # The same for those that were let in, until their last pass has started.
         self.flying_tokens = 0  # Fed, and not yet settled.
@@ -55,23 +55,23 @@ class Lane:
 
     def tokens_ahead(self, due: float) -> int:
         """Those that would be fed before a chat that joined with this."""
-        ahead = sum(chat.read_until - chat.fed for chat in self.unfed if chat.turn.due <= due)
+        ahead = sum(chat.feed_until - chat.fed for chat in self.unfed if chat.turn.due <= due)
         return ahead + sum(chat.new_tokens for chat in self.waiting if chat.turn.due <= due)
 
     def with_tokens_ahead(self) -> Iterator[tuple[Chat, int]]:
-        ahead = sum(chat.read_until - chat.fed for chat in self.unfed)
+        ahead = sum(chat.feed_until - chat.fed for chat in self.unfed)
         for chat in self.waiting.copy():
             yield chat, ahead
             ahead += chat.new_tokens
 
     def recount(self, chat: Chat) -> None:
         """A chat that it has let in has been fed, has settled, has been cut back, or has stopped."""
-        is_reading = chat.status is Status.RUNNING and chat.sequence.settled < chat.read_until
-        flying = min(chat.fed, chat.read_until) - chat.sequence.settled if is_reading else 0
+        is_reading = chat.status is Status.RUNNING and chat.sequence.settled < chat.feed_until
+        flying = min(chat.fed, chat.feed_until) - chat.sequence.settled if is_reading else 0
         self.flying_tokens += flying - self._flying.pop(chat, 0)
         if flying:
             self._flying[chat] = flying
-        is_unfed = is_reading and chat.fed < chat.read_until
+        is_unfed = is_reading and chat.fed < chat.feed_until
         if is_unfed and chat not in self.unfed:
             insort(self.unfed, chat, key=_turn_of)
         elif not is_unfed and chat in self.unfed:
@@ -80,7 +80,7 @@ class Lane:
     def on_fed(self, chat: Chat, tokens: int) -> None:
         self._fed_tokens += tokens
         self._has_fed = True
-        self._clock = max(self._clock, chat.turn.due - max(chat.read_until - chat.fed, 0))
+        self._clock = max(self._clock, chat.turn.due - max(chat.feed_until - chat.fed, 0))
         self.recount(chat)
 
     def review(self, elapsed_s: float, window_tokens: float) -> None:

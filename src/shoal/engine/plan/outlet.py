@@ -29,8 +29,9 @@ class Outlet:
         """More of its tokens may be checked. The chat ends with its last."""
         tape = chat.tape
         is_complete = tape.checked == tape.sampled and chat.sampled_all
-        if tape.released < (scored := min(len(chat.sequence.given), tape.checked)):  # Nobody reads along.
-            tape.released = scored
+        unpaced = tape.checked if chat.request.is_batch else min(len(chat.sequence.given), tape.checked)
+        if tape.released < unpaced:  # Nobody reads along with batch work, or with a prompt's scores.
+            tape.released = unpaced
             chat.tell()
         while tape.released < tape.checked:
             due_at = self._cadence.release_at(chat, is_complete)

@@ -56,8 +56,10 @@ class Passes:
         chat.fed, chat.said_read, chat.new_tokens = settled, settled, chat.unread_tokens
         is_reply = chat.new_tokens <= (self._rules.pass_tokens if chat.is_under_way else 1)
         chat.read_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
+        chat.feed_until = chat.read_until
         chat.timing.mean_burst = self._cadence.mean_burst
-        self._drafting.open(chat)
+        if not chat.request.is_batch:
+            self._drafting.open(chat)
         self._reply(chat, now)
 
     def can_read(self, chat: Chat) -> bool:
@@ -66,9 +68,9 @@ class Passes:
 
     def read(self, chat: Chat) -> int:
         """Starts the prompt's next pass, if it has one. Returns its tokens."""
-        if chat.fed >= chat.read_until:
+        if chat.fed >= chat.feed_until:
             return 0
-        start, end = chat.fed, min(chat.fed + self._rules.pass_tokens, chat.read_until)
+        start, end = chat.fed, min(chat.fed + self._rules.pass_tokens, chat.feed_until)
         # A scored prompt's tokens go on the tape like drafts that are always right.
         chat.tape.tokens += chat.sequence.given[chat.tape.drafted : end + 1]
         self._start_pass(chat, end)
@@ -121,13 +123,17 @@ class Passes:
     def _reply(self, chat: Chat, now: float) -> None:
         """Starts a pass for the newest token and its drafts, if that token has none."""
         tape = chat.tape
-        if not chat.read_until <= chat.fed < tape.sampled or chat.sampled_all:
+        if not chat.feed_until <= chat.fed < tape.sampled or chat.sampled_all:
             return
         if tape.sampled - tape.checked >= self._rules.most_unchecked_tokens and chat.passes:
             return
         if not self._pages.promise(chat.sequence, tape.sampled):
             if not chat.passes:
                 self._events.on_outgrown(chat, now)
+            return
+        if chat.request.is_batch:
+            chat.feed_until = tape.sampled
+            self.moved.add(chat)
             return
         chat.timing.stride_start = now, tape.sampled
         if self._drafting.is_wanted:
@@ -229,14 +235,15 @@ class Passes:
                     kept = chat.sampler.doubts.kept(tape.tokens, kept)
                 sequence.settled, tape.checked = max(sequence.settled, kept - 1), max(tape.checked, kept)
         self.work_tokens += sequence.settled - was_settled
-        if was_settled < chat.read_until:
+        if was_settled < chat.feed_until:
             self.moved.add(chat)
         if was_settled < chat.read_until or was_settled // PAGE_TOKENS < sequence.settled // PAGE_TOKENS:
             self._pages.prefixes.publish(sequence)
         self._reply(chat, now)
         if tape.checked > was_checked:
             chat.wasted, chat.said_read = 0, min(chat.said_read, tape.checked)
-            self._time_checks(chat, tape.checked - max(was_checked, len(sequence.given)), now)
+            if not chat.request.is_batch:
+                self._time_checks(chat, tape.checked - max(was_checked, len(sequence.given)), now)
             self._events.on_checked(chat, now)
         if tape.checked < tape.sampled and not passes and chat.sampled_all:
             self._events.on_cut_in_doubt(chat, now)
@@ -258,3 +265,4 @@ class Passes:
         chat.fed = fed
         chat.drafts.chances.clear()
         chat.tape.truncate(tokens)
+        chat.feed_until = max(chat.read_until, min(chat.feed_until, chat.tape.sampled))

@@ -30,17 +30,20 @@ class Allowance:
     def __init__(self, rules: Rules) -> None:
         self.tokens_per_s = self.tokens = 0.0  # The latter may be in flight.
         self._rules = rules
-        self._opens_at = -math.inf
+        self._owed_tokens, self._spent_at = 0.0, -math.inf  # As of its last pass. It may have saved some.
 
     def opens_at(self, flying_tokens: float) -> float:
         """When the next pass may start, if nothing settles before."""
-        return self._opens_at if flying_tokens < self.tokens else math.inf
+        if flying_tokens >= self.tokens:
+            return math.inf
+        return self._spent_at + self._owed_tokens / self.tokens_per_s
 
     def spend(self, tokens: int, now: float) -> None:
         if self.tokens_per_s:
             # It may save up for two passes, or for the time that a timer may be late.
-            saved_s = max(2 * self._rules.pass_tokens / self.tokens_per_s, self._rules.prompt_budget_s)
-            self._opens_at = min(max(self._opens_at, now - saved_s), now) + tokens / self.tokens_per_s
+            most_saved = max(2 * self._rules.pass_tokens, self._rules.prompt_budget_s * self.tokens_per_s)
+            owed = self._owed_tokens - (now - self._spent_at) * self.tokens_per_s
+            self._owed_tokens, self._spent_at = min(max(owed, -most_saved), 0.0) + tokens, now
 
 
 class PromptWindow:

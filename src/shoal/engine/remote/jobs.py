@@ -173,15 +173,12 @@ class Jobs:
     def _send(self, job: SentJob, route: Route, may_run_ahead: bool, sent_at: float = 0.0) -> None:
         peer, job.cell = route
         job.peers += peer.alone
-        pass_ = job.pass_
+        pass_, version = job.pass_, job.pass_.version.id
         priority = REPLY if pass_.is_reply and job.unchecked is None else PROMPT
-        # The reader of a reply that is under way waits for it now, however much must be read again.
-        prompt_tokens = 0 if pass_.is_reply or pass_.chat.is_under_way else pass_.chat.new_tokens
-        peer.send(
-            Rows(
-                job.id, pass_.version.id, job.cell, priority, may_run_ahead, job.rows, prompt_tokens, sent_at
-            )
-        )
+        rows = Rows(job.id, version, job.cell, priority, may_run_ahead, job.rows, 0, sent_at)
+        if not pass_.is_reply:
+            rows.prompt_tokens, rows.is_batch = pass_.chat.rank_tokens, pass_.chat.request.is_batch
+        peer.send(rows)
 
     def _leave_to(self, job: SentJob, answerer: Peer) -> None:
         """Another's verdict would be on its own answer."""
