@@ -6,7 +6,7 @@ import logging
 
 import pytest
 from pymongo.asynchronous.collection import AsyncCollection
-from pymongo.errors import AutoReconnect
+from pymongo.errors import AutoReconnect, BulkWriteError, ExecutionTimeout, OperationFailure
 
 from shoal.cluster.settings import parse_settings
 from shoal.cluster.stores import open_guarded
@@ -64,6 +64,27 @@ async def test_a_call_gives_up_although_the_driver_hangs_past_its_timeout(tmp_pa
         await asyncio.wait_for(store.get("key"), PATIENCE_S)
     handshake.set()
     await store.close()
+
+
+@pytest.mark.parametrize(
+    ("error", "said"),
+    [
+        (OperationFailure("not authorized on shoal", 13), "MongoDB refuses: not authorized"),
+        (OperationFailure("Authentication failed.", 18), "MongoDB refuses: Authentication"),
+        (BulkWriteError({"writeErrors": [{"code": 121, "errmsg": "invalid"}]}), "MongoDB refuses: invalid"),
+        (BulkWriteError({"writeErrors": []}), "the store is away: no majority"),
+        (OperationFailure("Failed to confirm that read was linearizable.", 187), "the store is away"),
+        (ExecutionTimeout("operation exceeded time limit", 50), "the store is away"),
+        (AutoReconnect("connection closed"), "the store is away"),
+    ],
+)
+async def test_a_refusal_is_not_called_an_absence(monkeypatch, error, said):
+    async def attempt():
+        raise error
+
+    monkeypatch.setattr(mongo, "PATIENCE_S", 0.01)
+    with pytest.raises(StoreAway, match=f"^{said}"):
+        await mongo._persist(attempt)
 
 
 async def test_a_call_leaves_a_silent_primary_once_there_is_another(tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from bson import Timestamp
-from pymongo.errors import OperationFailure, PyMongoError
+from pymongo.errors import NetworkTimeout, OperationFailure, PyMongoError
 
 from shoal import renewal
 from shoal.errors import BadInput
@@ -317,6 +317,8 @@ class Member:
         try:
             self._report.config, self._report.voters = await self._own.membership(self._members)
             standing = await self._own.standing()
+            if await self._mongod.is_deaf():
+                raise NetworkTimeout("mongod takes no new connection")
         except PyMongoError as error:
             self._patience_s -= COMMAND_S if error.timeout else 0
             if self._patience_s <= 0:

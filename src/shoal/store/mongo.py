@@ -13,16 +13,24 @@ from urllib.parse import unquote_plus
 import pymongo
 from bson import ObjectId
 from pymongo import UpdateOne
-from pymongo.errors import BulkWriteError, ConfigurationError, PyMongoError
+from pymongo.errors import (
+    BulkWriteError,
+    ConfigurationError,
+    OperationFailure,
+    PyMongoError,
+    WriteConcernError,
+)
 from pymongo.read_concern import ReadConcern
 
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.store.dials import Dials
 from shoal.store.turns import Turns
 
 PATIENCE_S = 7.0
 ATTEMPT_S = 1.0  # While no primary is known. With one, an attempt has the whole patience.
+DIAL_S = 0.5  # An attempt that has no new connection by then is left, for one that may get an old one.
 RETRY_PAUSE_S = 0.1
 DRIVER_GRACE_S = 0.25
 WATCH_PRIMARY_S = 0.05
@@ -30,6 +38,7 @@ WATCH_PRIMARY_S = 0.05
 READ_LANES, INSERT_LANES, OTHER_LANES = 8, 8, 16
 BATCH_RECORDS, BATCH_BYTES = 512, 1 << 20
 DUPLICATE_KEY, IMMUTABLE_FIELD, DATABASE_DIFFERS_IN_CASE = 11000, 66, 13297
+NO_MAJORITY = 134, 187  # Of a read, at a new primary and at a deposed one.
 MAX_NAME_BYTES = 63
 FORCED_TAG = "shoal-forced-start"
 
@@ -39,7 +48,7 @@ Document = dict[str, Any]
 
 
 class Overtaken(Exception):
-    """The record or the primary changed during an attempt."""
+    """The record or the primary changed during an attempt, or it got no connection."""
 
 
 class _Unquoted(Document):
@@ -89,6 +98,7 @@ class MongoStore:
 
     def __init__(self, uri: str, **options: Any) -> None:
         _check_database(uri)
+        self._dials = Dials()
         try:
             self._client: pymongo.AsyncMongoClient[Document] = pymongo.AsyncMongoClient(
                 uri,
@@ -100,6 +110,7 @@ class MongoStore:
                 connectTimeoutMS=2000,
                 heartbeatFrequencyMS=2500,
                 maxPoolSize=READ_LANES + INSERT_LANES + OTHER_LANES,
+                event_listeners=[self._dials, *options.pop("event_listeners", ())],
                 **options,
             )
         except (ConfigurationError, ValueError, OSError) as error:
@@ -257,11 +268,16 @@ class MongoStore:
         # Once it is left, nobody sees it fail, and asyncio would log that.
         running.add_done_callback(lambda done: done.cancelled() or done.exception())
         # That timeout leaves out the TLS handshake, which a frozen server holds for a minute.
-        async with asyncio.timeout(allowed_s + DRIVER_GRACE_S):
-            while not running.done():
-                if primary and self._primary() not in (primary, None):
-                    raise Overtaken("another member has become primary")
-                await asyncio.wait([running], timeout=WATCH_PRIMARY_S)
+        try:
+            async with asyncio.timeout(allowed_s + DRIVER_GRACE_S):
+                while not running.done():
+                    if primary and self._primary() not in (primary, None):
+                        raise Overtaken("another member has become primary")
+                    if self._dials.waited_s(running) > DIAL_S:
+                        raise Overtaken("its primary is slow to take a new connection")
+                    await asyncio.wait([running], timeout=WATCH_PRIMARY_S)
+        finally:
+            self._dials.leave(running)
         return running.result()
 
     def _primary(self) -> object | None:
@@ -300,4 +316,17 @@ async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
                         raise StoreAway(f"`store_uri` cannot name that database: {brief(error)}") from error
                     cause = error
                 await asyncio.sleep(RETRY_PAUSE_S)
-    raise StoreAway(f"the store is away: {brief(cause)}") from cause
+    raise StoreAway(_explain(cause)) from cause
+
+
+def _explain(error: Exception) -> str:
+    """A refusal is retried like an absence, since a login is refused while a store opens or is rotated."""
+    if isinstance(error, BulkWriteError):
+        failures = [OperationFailure(each["errmsg"], each["code"]) for each in error.details["writeErrors"]]
+        error = failures[0] if failures else WriteConcernError("no majority has confirmed a write")
+    is_refusal = (
+        isinstance(error, OperationFailure | ConfigurationError)
+        and not (error.timeout or isinstance(error, WriteConcernError))
+        and getattr(error, "code", None) not in NO_MAJORITY
+    )
+    return f"{'MongoDB refuses' if is_refusal else 'the store is away'}: {brief(error)}"

@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 
 MIN_FREE_BYTES = 512 << 20
 MAX_LOG_BYTES = 64 << 20
+KNOCK_S = 3.0
 STOP_PATIENCE_S = 10.0
 MAX_CLOCK_STEP_S = 3.0
 LOOK_S, MAX_STOPPED_LOOKS = 0.5, 10
@@ -164,6 +165,19 @@ class Mongod:
                             "mongod has been stopped for %g s, so it is killed", MAX_STOPPED_LOOKS * LOOK_S
                         )
                         process.kill()
+
+    async def is_deaf(self) -> bool:
+        """It may serve its old connections, and leave new ones waiting. Only silence counts."""
+        host, port, _ = self._settings.local(self._settings.address.mongod_port)
+        try:
+            async with asyncio.timeout(KNOCK_S):
+                reader, writer = await asyncio.open_connection(host, port)
+                with contextlib.closing(writer):
+                    writer.write_eof()
+                    await reader.read()
+        except OSError as error:
+            return isinstance(error, TimeoutError)
+        return False
 
     async def end_orphan(self) -> None:
         """If the gate alone was killed, its mongod still runs, and votes."""
