@@ -1,5 +1,6 @@
 """What a `listen` address means, how a caller's is read, and which callers are limited as one."""
 
+import contextlib
 import re
 from collections.abc import Iterable
 from ipaddress import IPv4Address, IPv6Address, ip_address
@@ -8,11 +9,23 @@ Address = IPv4Address | IPv6Address
 
 EVERY_ADDRESS = "::"  # Of IPv4 too.
 UNKNOWN = IPv6Address("100::")  # A caller whose proxy names no address. No host has this one (RFC 6666).
+_MAY_HAVE_PORT = re.compile(r"[\w:]*::[\w:]*:[1-9]\d{0,3}")
 
 # A hop of `Forwarded` is read whole, since its quoted `host` is the caller's own text.
 _VALUE = r'(?>"[^"\\]*"|[^"\\;]*)'
 _PAIR = rf"[\w\s!#$%&'*+.^`|~-]+={_VALUE}"
 _FOR = re.compile(rf"(?>;*(?:{_PAIR};+)*?\s*for=({_VALUE}))(?:;+{_PAIR})*[;\s]*", re.IGNORECASE)
+
+
+class Ambiguous(IPv6Address):
+    """A hop such as `2001:db8::7:443`, whose last group may be a port. The relay needs its spelling."""
+
+    def __init__(self, text: str) -> None:
+        super().__init__(text)
+        self._text, self.without_port = text, read_address(text.rpartition(":")[0])
+
+    def __str__(self) -> str:
+        return self._text
 
 
 def bind_host(listen: str) -> str | None:
@@ -56,6 +69,14 @@ def read_address(text: str) -> Address:
             continue
         return (address.ipv4_mapped or address) if isinstance(address, IPv6Address) else address
     return UNKNOWN
+
+
+def read_hop(text: str) -> Address:
+    """Like `read_address`, for what a proxy wrote. Some add a port to IPv6 without brackets."""
+    if _MAY_HAVE_PORT.fullmatch(bare := text.strip().strip('"')):
+        with contextlib.suppress(ValueError):
+            return Ambiguous(bare)
+    return read_address(text)
 
 
 def block_of(address: Address) -> Address:

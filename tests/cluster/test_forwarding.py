@@ -28,6 +28,22 @@ def test_each_spelling_is_the_same_caller(header):
             assert caller(line, peer="203.0.113.9") == ip_address("203.0.113.9")
 
 
+@pytest.mark.parametrize("port", [1, 80, 443, 9999, 50123])
+@pytest.mark.parametrize("ban", ["2001:db8::7", "2001:db8::", "2001:db8:1:2:3::7", "2001:DB8::A:b:c:d/64"])
+def test_a_ban_finds_an_ipv6_caller_whose_port_has_no_brackets_also_through_the_relay(ban, port):
+    bans, host = Bans().with_ban(ban, True), ban.partition("/")[0]
+    for line in f"X-Forwarded-For: {host}:{port}", f'Forwarded: for="{host}:{port}"':
+        for address in caller(line), FORWARDING.observe("127.0.0.1", FORWARDING.vouch(str(caller(line)))):
+            assert bans.has_address(address)
+            assert not Bans().with_ban("2001:db8:9::7", True).has_address(address)
+
+
+def test_an_address_that_can_have_no_port_is_read_one_way():
+    bans = Bans().with_ban("2001:db8::7", True)
+    assert not bans.has_address(caller("X-Forwarded-For: [2001:db8::7:443]"))
+    assert not bans.has_address(caller(peer="2001:db8::7:443"))
+
+
 def test_a_caller_cannot_outbid_its_proxy_with_another_header():
     lines = "Forwarded: for=198.51.100.1", "X-Real-IP: 198.51.100.1", "X-Forwarded-For: 192.0.2.7"
     assert caller(*lines) == ip_address("192.0.2.7")

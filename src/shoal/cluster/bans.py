@@ -8,7 +8,7 @@ from typing import Annotated, Self
 import msgspec
 from msgspec.structs import replace
 
-from shoal.addresses import UNKNOWN, Address
+from shoal.addresses import UNKNOWN, Address, Ambiguous
 from shoal.errors import BadInput
 from shoal.ledger.labels import likeness, tidy
 from shoal.wire.messages import ID_CHARS, MAX_NAME_CHARS
@@ -36,6 +36,8 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
     def has_address(self, address: Address) -> bool:
         if address == UNKNOWN:  # It may be any of them.
             return bool(self.networks)
+        if isinstance(address, Ambiguous) and self.has_address(address.without_port):
+            return True
         return any(int(address) >> shift in starts for shift, starts in self._starts[address.version].items())
 
     def shown(self, device: str, label: str) -> str:

@@ -3,7 +3,7 @@
 import hmac
 from ipaddress import ip_network
 
-from shoal.addresses import UNKNOWN, Address, read_address
+from shoal.addresses import UNKNOWN, Address, read_address, read_hop
 
 
 class Forwarding:
@@ -15,12 +15,12 @@ class Forwarding:
         """The last address on the way here that is not one of our own proxies."""
         relayed, _, _ = forwarded.partition(";")
         if self._relay_secret and forwarded.isascii() and hmac.compare_digest(forwarded, self.vouch(relayed)):
-            return read_address(relayed)
+            return read_hop(relayed)
         address = read_address(peer)
         for hop in reversed(forwarded.split(",")) if forwarded else ():
             if address == UNKNOWN or not self.is_proxy(address):
                 break
-            address = read_address(hop)
+            address = read_hop(hop)
         return address
 
     def is_proxy(self, address: Address) -> bool:
