@@ -213,3 +213,12 @@ In `test_facts`, `"never"` for an enum of `"no"` is now an error, since the word
 **The dispatcher's kernels** (a model-run reading, not by their author). `test_twins.py` went with the Python twins. `test_kernels.py` is as strict on what the promises need:
 that a pick goes once to a holder of its slice, and when a sum is used and judged. It is laxer on which holder is chosen and on the arithmetic of bookings, which touch only speed.
 The broken guard `check` now believes a wrong sum in `take_back`, to the same effect.
+
+## A tab's paced download
+
+`test_a_download_slows_while_it_delays_the_calls` failed in one of four whole runs, and `8773f49` moved it to reserved cores. A second reader (model-run) logged the tab's round trips in 14 runs on crowded cores.
+The test delayed each renewal by 100 ms from the second heartbeat on. But a delay is measured against the quickest round trip so far, and in two runs the first had taken 294 and 630 ms, since the tab was still starting.
+The delayed ones were then the quickest that it had seen. In one of the two it never slowed down, and rightly. The other twelve began with 2 to 50 ms, and fetched 22 to 34 ranges.
+
+So the product was not at fault, and the move was fair in that it changed no limit and hid no bug. But it only made a slow first round trip rarer.
+The test now waits for one under 25 ms, and is back in the crowded lane. Its delay, sizes and assertion are the same.

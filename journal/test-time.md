@@ -42,4 +42,4 @@ The first run on a fresh clone took 11 minutes 17 seconds, beside other work on 
 One had [a seed that did not fix its schedule](bugs/tests-that-failed-by-chance.md). The `nodes` check broke no promise, but its chats were so slow that
 it drew only two requests with tools, and neither ended. It counts an unexercised promise as a failure, so it can still fail on starved cores.
 The next run passed in 10 minutes 50 seconds, and there 25 attempts with tools ended in that check.
-The test of a tab's paced download failed in one of four whole runs, and once at a load of 140. It judges delays of 25 ms, so it now runs in the `alone` lane. The cause was not traced.
+The test of a tab's paced download failed in one of four whole runs, and once at a load of 140. [Its set-up was at fault](changed-tests.md#a-tabs-paced-download).

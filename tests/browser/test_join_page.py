@@ -113,11 +113,22 @@ async def test_it_says_when_the_identity_may_be_erased(phone, script):
     await shows(await join(phone, script.url), "#persistence-notice", "Export it")
 
 
-@pytest.mark.alone
 async def test_a_download_slows_while_it_delays_the_calls(phone, script, rng):
     (held,), (wanted,) = make_files(rng, 1), make_files(rng, 1, 2048, 1024)
-    _, peer = await serving(phone, script, [held])
-    await eventually(lambda: peer.heartbeats)
+    page, peer = await serving(phone, script, [held])
+    (network,) = [thread for thread in page.workers if thread.url.endswith("network-thread.js")]
+    await network.evaluate(
+        """async () => {
+          const { Line } = await import("./line.js");
+          const { delayMs } = Line.prototype;
+          Line.prototype.delayMs = function () {
+            const sentAt = performance.now();
+            return delayMs.call(this).finally(() => (self.wasQuick ||= performance.now() - sentAt < 25));
+          };
+        }"""
+    )
+    while not await network.evaluate("self.wasQuick"):  # Only then are 100 ms a delay.
+        await page.wait_for_timeout(100)
     script.bytes_per_s, peer.renewal_delay_s = 8e6, 0.1
     script.grant(peer, held, wanted)
     await peer.holds(held, wanted)
