@@ -86,6 +86,18 @@ This is one pair, and all were still reading their first prompts, so it does not
 In the long twin those three held 14.6 GB, against 6.1 now. That twin gave no token within 27 s in either version. Its ramps are longer now, but have not been tried.
 **Neither file with all 58 layers has been run.**
 
+Later `real-width-fifth.toml` ran whole, with default settings, on 32 quiet cores that again had only AVX2. 0.2.1 alternated with 8773f49, both on the first arithmetic,
+and each cell gives them in that order. No answer was wrong.
+
+| Seed | Reply tokens/s | With prompts | p99 gap, s | Median gap, s | First token at p99, s | Engine's ms a row | CPU that the host withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10101 | 13.6; 78.8 | 46; 136 | 4.82; 1.25 | 2.76; 0.95 | 38; 27 | 11.6; 10.3 | 1; 27 |
+| 10102 | 12.1; 84.8 | 35; 135 | 5.91; 1.13 | 3.52; 0.97 | 37; 24 | 13.0; 10.0 | 3; 42 |
+| 10103 | 13.1; 87.1 | 49; 145 | 4.81; 1.12 | 3.27; 0.87 | 38; 22 | 10.4; 10.0 | 1; 1 |
+
+The sixfold gain in reply tokens flatters the new code, since 0.2.1 was still reading its first prompts. All work rose 3.0 to 3.9 times. A row cost only 5 to 23% less CPU,
+so on this processor most of the gain comes from putting more cores to work.
+
 ## Left to do
 
 Send the experts' rows before the shared expert, which saved the prototype a sixth of a layer's delay. Let prompts' rows join the replies' batches.
